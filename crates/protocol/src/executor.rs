@@ -1,0 +1,228 @@
+//! Between the coordinator and an executor, the process that runs one job on one worker.
+//! The worker passes these along in both directions.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, JobId, JobKey, JobSpec, PartitionId, Rank};
+
+/// From a worker to its executor. An executor exits when its channel closes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToExecutor {
+    /// Always first, and only once.
+    Setup(Arc<JobSetup>, Resources),
+    /// Drop any older attempt and run this one, at this rank. Ignored unless it is newer than all before it.
+    Begin(Arc<AttemptPlan>, Rank),
+    Orders(Orders),
+    /// Comes with the socket of a peer that greeted the worker's port with this.
+    Peer(PeerHello),
+}
+
+/// What holds for all attempts of a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSetup {
+    pub id: JobId,
+    pub key: JobKey,
+    pub spec: JobSpec,
+    /// The job's folder in the store. Executors write `graph/*` and `checkpoints/*` there.
+    pub folder: String,
+    /// The object in the store that lists the input's files and their versions.
+    pub listing: String,
+    /// The URL of the folder in which parts of the output wait for the commit.
+    pub staging_url: String,
+    pub partitions: u32,
+    /// How long a link may be silent before its peer is reported unreachable.
+    pub failure_timeout: Duration,
+}
+
+/// What a worker lends its executor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resources {
+    pub store_url: String,
+    pub threads: u32,
+    /// The limit for the worker and its executor together.
+    pub memory_bytes: u64,
+    pub scratch: PathBuf,
+}
+
+/// Who holds what in one attempt, and where it starts. It is in the log before anyone acts on it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AttemptPlan {
+    pub attempt: Attempt,
+    /// Indexed by [`Rank`]. Sums are taken in this order, so a replacement takes the rank and the
+    /// partitions of the worker it replaces, and results keep their bits.
+    pub members: Vec<Member>,
+    /// Indexed by [`PartitionId`]. Every member owns at least one.
+    pub owners: Vec<Rank>,
+    /// Oldest first. A partition that is in none of these, or is damaged, is built from the input.
+    pub graph: Vec<SavedFile>,
+    /// `None` starts from superstep 0.
+    pub restore: Option<Checkpoint>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub address: String,
+}
+
+/// A durable object in the store. Its path has the writer's attempt and rank, so no other writes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedFile {
+    pub path: String,
+    pub partitions: Vec<PartitionId>,
+    pub bytes: u64,
+}
+
+/// Names the state of every partition at the start of one superstep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointId {
+    pub attempt: Attempt,
+    pub superstep: u64,
+}
+
+impl CheckpointId {
+    /// The folder of this checkpoint's files, inside the job's.
+    pub fn folder(self, job_folder: &str) -> String {
+        format!("{job_folder}/checkpoints/{}-{}", self.attempt, self.superstep)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub id: CheckpointId,
+    pub files: Vec<SavedFile>,
+}
+
+/// What the coordinator now wants of one member. Orders for any other attempt are ignored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Orders {
+    pub attempt: Attempt,
+    /// The newest checkpoint in the log. No snapshot is taken until the one before it shows here.
+    pub complete: Option<CheckpointId>,
+    /// A snapshot is taken at the first barrier where this holds for every member. It is not
+    /// consulted when the job sets its own interval, nor for the snapshot after the last superstep.
+    pub checkpoint_due: bool,
+    /// Leave to move saved state to or from the store. Held until `wants_permit` is false.
+    pub permit: Option<Permit>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Permit {
+    pub bytes_per_second: Option<u64>,
+}
+
+/// All that an executor knows of its current attempt. It is sent at once when anything changes that
+/// the coordinator acts on, and otherwise ten times a second, as the executor's sign of life.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// 0 before the first [`ToExecutor::Begin`].
+    pub attempt: Attempt,
+    pub phase: Phase,
+    /// The superstep being computed or, from [`Phase::Writing`] on, the last one.
+    pub superstep: u64,
+    pub last_superstep: Option<u64>,
+    /// Of this member's loading, from 0 to 1.
+    pub loaded_fraction: f64,
+    /// Of the whole job, as agreed at the last barrier.
+    pub totals: Totals,
+    pub own: Share,
+    pub wants_permit: bool,
+    /// The partitions that this executor has saved, in this attempt or an earlier one.
+    pub graph: Vec<SavedFile>,
+    /// This member's file of the newest snapshot of this attempt, once it is durable.
+    pub checkpoint: Option<CheckpointPart>,
+    /// The names in the staging folder of this member's durable parts; set with [`Phase::Finished`].
+    pub parts: Vec<String>,
+    /// Set while work that the job cannot do without is retried: the store is down, a disk is full.
+    pub waiting_for: Option<String>,
+    /// Set when this member has given the attempt up. It then waits for the next.
+    pub trouble: Option<Trouble>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Phase {
+    /// Connecting, and getting partitions and state from memory, the store or the input.
+    #[default]
+    Loading,
+    Running,
+    /// Every vertex has halted and no message is in flight.
+    Writing,
+    Finished,
+}
+
+/// The counters go back with a rollback, so they describe the one history that gives the answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Totals {
+    pub vertices: u64,
+    pub edges: u64,
+    pub messages_sent: u64,
+    pub messages_received: u64,
+    pub network_bytes: u64,
+    pub spilled_bytes: u64,
+}
+
+/// One member's part of the job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    pub vertices: u64,
+    pub edges: u64,
+    /// Sent in this attempt's supersteps.
+    pub network_bytes: u64,
+    /// Over this executor's life.
+    pub input_bytes_read: u64,
+    /// The executor's own; the worker adds its part on the way.
+    pub peak_memory_bytes: u64,
+    /// Time in this attempt's supersteps that was not spent waiting for peers.
+    pub busy: Duration,
+    /// What that time was spent on, in units of about one edge, comparable between members.
+    pub work: u64,
+    /// The memory that this member needs for its partitions, once known.
+    pub footprint: Option<Footprint>,
+}
+
+/// A worker that holds `n` of a job's partitions needs `fixed_bytes + n * partition_bytes`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Footprint {
+    pub fixed_bytes: u64,
+    pub partition_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckpointPart {
+    pub superstep: u64,
+    pub file: SavedFile,
+    /// The time that copying and encoding took from the computation.
+    pub cost: Duration,
+}
+
+/// Why a member gave an attempt up, sorted by what the coordinator does next.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// Another attempt would end the same way: bad input, a program that panics. Fail the job.
+    Fatal(String),
+    /// The link to this peer broke, or could not be made, or was silent for the failure timeout.
+    /// A member that gives up keeps its other links open and alive until the next attempt, so this
+    /// is evidence about that one link.
+    Unreachable(Rank),
+    /// A file of the checkpoint to restore is missing or corrupt. Fall back to an older one.
+    CheckpointDamaged(String),
+    /// This member's partitions do not fit its memory. Deal them anew, pause, or fail.
+    OutOfMemory(Footprint),
+    /// This machine cannot do its part: its scratch disk is full, say. Go on without it.
+    Unfit(String),
+    /// The executor died, or message counts did not reconcile. Roll back, but not for ever.
+    Broken(String),
+}
+
+/// The first message on any connection to a worker's port.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerHello {
+    pub job: JobKey,
+    pub attempt: Attempt,
+    pub from: Rank,
+    pub to: Rank,
+}

@@ -1,0 +1,59 @@
+//! Distinct types for the numbers and names that could be swapped.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! identifier {
+    ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+identifier! {
+    /// The name by which users know a job; unique within one store.
+    JobId(String)
+}
+identifier! {
+    /// A random number drawn for each job. Frames and paths carry it instead of the [`JobId`],
+    /// which another cluster that shares the network or the output folder may use too.
+    #[derive(Copy)]
+    JobKey(u64)
+}
+identifier! {
+    /// Starts at 1 and rises with each rollback. Nothing from one attempt is accepted in another.
+    #[derive(Copy)]
+    Attempt(u32)
+}
+identifier! {
+    /// A worker's position among the members of one attempt.
+    #[derive(Copy)]
+    Rank(u32)
+}
+identifier! {
+    /// A range of vertex ids with their out-edges: the unit that is placed, saved and moved.
+    /// A job's partitions are numbered in id order, and cut so that all cost about the same.
+    #[derive(Copy)]
+    PartitionId(u32)
+}
+
+impl Rank {
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl PartitionId {
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}

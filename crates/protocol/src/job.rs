@@ -1,0 +1,61 @@
+//! A job as its user describes it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// Two submissions are the same job when their specs are equal. URLs are absolute.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    pub program: ProgramSpec,
+    pub input: InputSpec,
+    pub output: String,
+    pub output_format: OutputFormat,
+    /// `None` takes every worker that the cluster has when the job starts.
+    pub workers: Option<u32>,
+    /// `None` is half of the workers, rounded up.
+    pub min_workers: Option<u32>,
+    /// In supersteps. `Some(0)` saves nothing, not even the graph; `None` lets the coordinator choose.
+    pub checkpoint_every: Option<u64>,
+    /// Whether to use the program's combiner, if it has one.
+    pub combine: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProgramSpec {
+    pub name: String,
+    /// The program's options, named without their dashes: `iterations` gives `20`.
+    pub parameters: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InputSpec {
+    /// A file, folder or glob of edges.
+    pub edges: String,
+    /// A file, folder or glob of ids that are vertices even if no edge names them.
+    pub vertices: Option<String>,
+    /// Each edge also counts in the other direction.
+    pub undirected: bool,
+    /// Names of the source, target and optionally weight columns; empty for the first two or three.
+    pub columns: Vec<String>,
+    /// Whether text files start with a header; `None` decides for each file by its first line.
+    pub header: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutputFormat {
+    #[default]
+    Parquet,
+    Tsv,
+    Csv,
+}
+
+impl OutputFormat {
+    pub fn extension(self) -> &'static str {
+        match self {
+            OutputFormat::Parquet => "parquet",
+            OutputFormat::Tsv => "tsv",
+            OutputFormat::Csv => "csv",
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! What Lockstep's processes say to each other, and the words they share.
+//!
+//! Control traffic is level-triggered: each message states all that its sender wants or knows, so
+//! one that is lost or repeated does no harm, and a new coordinator learns everything from the next.
+
+pub mod channel;
+mod executor;
+mod ids;
+mod job;
+mod status;
+
+pub use executor::*;
+pub use ids::*;
+pub use job::*;
+pub use status::*;

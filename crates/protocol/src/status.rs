@@ -1,0 +1,92 @@
+//! What `status --json` and `--report` show. The field names are a public interface.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, JobId};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub workers: Vec<WorkerStatus>,
+    pub jobs: Vec<JobStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub name: String,
+    pub address: String,
+    pub threads: u32,
+    pub memory_bytes: u64,
+    /// `None` for a worker that stands by.
+    pub job: Option<JobId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum JobState {
+    #[default]
+    Queued,
+    Loading,
+    Running,
+    Recovering,
+    Paused,
+    Writing,
+    Done,
+    Failed,
+    Cancelled,
+}
+
+impl JobState {
+    pub fn has_ended(self) -> bool {
+        matches!(self, JobState::Done | JobState::Failed | JobState::Cancelled)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub job: JobId,
+    pub program: String,
+    pub state: JobState,
+    /// Why the job is queued, recovering, paused or failed.
+    pub reason: Option<String>,
+    pub attempt: Attempt,
+    pub superstep: u64,
+    /// The last superstep, for a program that knows it in advance.
+    pub last_superstep: Option<u64>,
+    pub checkpoint_superstep: Option<u64>,
+    pub supersteps_redone: u64,
+    /// How much of loading is behind, from 0 to 1.
+    pub loaded_fraction: f64,
+    /// Bytes of input files read, over all attempts.
+    pub input_bytes_read: u64,
+    pub vertices: u64,
+    pub edges: u64,
+    pub messages_sent: u64,
+    pub messages_received: u64,
+    pub network_bytes: u64,
+    pub spilled_bytes: u64,
+    pub seconds: Seconds,
+    /// The workers that now hold part of the job, or held it at its end.
+    pub workers: Vec<MemberStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seconds {
+    pub total: f64,
+    /// From submission to the first superstep.
+    pub load: f64,
+    pub compute: f64,
+    /// From noticing a failure after loading to computing again, pauses included.
+    pub recovery: f64,
+    /// From the last superstep to `_SUCCESS`.
+    pub write: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub name: String,
+    pub vertices: u64,
+    pub edges: u64,
+    pub network_bytes: u64,
+    /// Of the worker and its executor together.
+    pub peak_memory_bytes: u64,
+}
