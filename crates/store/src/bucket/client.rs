@@ -1,0 +1,69 @@
+//! Building a provider's client from the environment.
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, S3CopyIfNotExists};
+use object_store::azure::MicrosoftAzureBuilder;
+use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
+
+use super::remote::SILENCE_LIMIT;
+use crate::url::Provider;
+
+pub(super) fn build(
+    provider: Provider,
+    bucket_url: &str,
+    overrides: &[(String, String)],
+) -> object_store::Result<Arc<dyn ObjectStore>> {
+    // A limit on a whole request would cut off slow transfers, so `remote` does the timing instead.
+    // Plain HTTP is only ever used for an endpoint that the user has spelled that way.
+    let options = ClientOptions::new()
+        .with_timeout_disabled()
+        .with_connect_timeout(SILENCE_LIMIT)
+        .with_allow_http(true);
+    // Enough to step over a stale connection or a stray 503. Outages are the caller's to ride out.
+    let retry = RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(10), ..Default::default() };
+
+    Ok(match provider {
+        Provider::Amazon => {
+            let builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
+            let builder = configure(builder, "AWS_", overrides, AmazonS3Builder::with_config);
+            // One request. The library's other way, a multipart copy, reads the source in one request and
+            // commits in another, so a process that slept between them could publish a deleted source.
+            let one_request = S3CopyIfNotExists::Header("if-none-match".to_owned(), "*".to_owned());
+            Arc::new(builder.with_copy_if_not_exists(one_request).with_url(bucket_url).build()?)
+        }
+        Provider::Google => {
+            let builder =
+                GoogleCloudStorageBuilder::from_env().with_client_options(options).with_retry(retry);
+            let builder = configure(builder, "GOOGLE_", overrides, GoogleCloudStorageBuilder::with_config);
+            Arc::new(builder.with_url(bucket_url).build()?)
+        }
+        Provider::Azure => {
+            let builder = MicrosoftAzureBuilder::from_env().with_client_options(options).with_retry(retry);
+            let builder = configure(builder, "AZURE_", overrides, MicrosoftAzureBuilder::with_config);
+            Arc::new(builder.with_url(bucket_url).build()?)
+        }
+    })
+}
+
+/// Applies the provider's environment variables, then the overrides, on top of our defaults.
+fn configure<Builder, Key: FromStr>(
+    mut builder: Builder,
+    name_prefix: &str,
+    overrides: &[(String, String)],
+    set: impl Fn(Builder, Key, String) -> Builder,
+) -> Builder {
+    let environment = std::env::vars_os()
+        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
+    for (name, value) in environment.chain(overrides.iter().cloned()) {
+        if name.starts_with(name_prefix)
+            && let Ok(key) = name.to_ascii_lowercase().parse()
+        {
+            builder = set(builder, key, value);
+        }
+    }
+    builder
+}

@@ -1,0 +1,179 @@
+//! A store in an S3, Google or Azure bucket, through `object_store`.
+//!
+//! Calls block on one small runtime, which starts with the first request: a process that uses only
+//! folders never has its threads. Every wait is bounded, as [`remote`] describes.
+
+mod client;
+mod errors;
+mod remote;
+mod upload;
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStoreExt};
+use tokio::runtime::Runtime;
+
+use crate::backend::{Backend, Existing, Upload};
+use crate::url::{Provider, join};
+use crate::{Error, Object, Result};
+use remote::{Remote, Work};
+use upload::BucketUpload;
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(2).thread_name("store").enable_all().build().expect("two threads can be started")
+});
+
+pub(crate) struct Bucket {
+    /// The store's root, whose key is the prefix of every other.
+    root: Remote,
+}
+
+impl Bucket {
+    pub fn open(
+        provider: Provider,
+        url: String,
+        prefix: String,
+        settings: &[(String, String)],
+    ) -> Result<Self> {
+        let refuse = |error| Error::Refused(format!("cannot open {}: {error}", join(&url, &prefix)));
+        let client = client::build(provider, &url, settings).map_err(refuse)?;
+        let key = Path::parse(&prefix).map_err(|error| refuse(error.into()))?;
+        Ok(Bucket { root: Remote { client, key, url: join(&url, &prefix) } })
+    }
+
+    fn remote(&self, path: &str) -> Result<Remote> {
+        let url = join(&self.root.url, path);
+        // `parse` keeps a name as it is, where `from` would escape it.
+        let key = Path::parse(join(self.root.key.as_ref(), path))
+            .map_err(|error| Error::Refused(format!("{url} cannot name an object: {error}")))?;
+        Ok(Remote { client: self.root.client.clone(), key, url })
+    }
+}
+
+impl Backend for Bucket {
+    fn get(&self, path: &str) -> Result<Bytes> {
+        let remote = self.remote(path)?;
+        RUNTIME.block_on(async {
+            let reply = remote.ask("read", remote.client.get(&remote.key)).await?;
+            let mut content = Vec::with_capacity(reply.meta.size as usize);
+            append_body(&remote, reply, &mut content).await?;
+            Ok(content.into())
+        })
+    }
+
+    fn head(&self, path: &str) -> Result<Object> {
+        Ok(describe(path.to_owned(), &RUNTIME.block_on(self.remote(path)?.head())?))
+    }
+
+    fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
+        let remote = self.remote(&object.path)?;
+        let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
+        RUNTIME.block_on(async {
+            let reply = remote.ask("read", remote.client.get_opts(&remote.key, options)).await?;
+            if version(&reply.meta) != object.version {
+                return Err(Error::changed(&remote.url));
+            }
+            append_body(&remote, reply, into).await
+        })
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<Object>> {
+        let remote = self.remote(folder)?;
+        let key_prefix = if remote.key.is_root() { String::new() } else { format!("{}/", remote.key) };
+        RUNTIME.block_on(async {
+            let mut listing = remote.client.list(Some(&remote.key));
+            let mut objects = Vec::new();
+            while let Some(meta) = remote.ask("list", listing.try_next()).await? {
+                // Consoles mark a folder with an empty object of its name, which is not under it.
+                if let Some(rest) = meta.location.as_ref().strip_prefix(&key_prefix) {
+                    objects.push(describe(join(folder, rest), &meta));
+                }
+            }
+            Ok(objects)
+        })
+    }
+
+    fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {
+        RUNTIME.block_on(self.remote(path)?.put(content, existing))
+    }
+
+    fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
+        Ok(Box::new(BucketUpload::new(self.remote(path)?)))
+    }
+
+    fn publish(&self, from: &str, to: &str) -> Result<()> {
+        let (source, target) = (self.remote(from)?, self.remote(to)?);
+        RUNTIME.block_on(async {
+            // Looking first guards the target on a server that ignores the condition on a copy.
+            let (source_meta, target_meta) = tokio::join!(source.head(), target.head());
+            let work = Work::OnServer { bytes: source_meta?.size };
+            match target_meta {
+                Ok(_) => return Err(Error::already_exists(&target.url)),
+                Err(Error::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
+            let copy = target.client.copy_if_not_exists(&source.key, &target.key);
+            match target.ask_for(work, "publish", copy).await {
+                Err(error @ (Error::NotFound(_) | Error::Refused(_))) => source.head().await.and(Err(error)),
+                outcome => outcome,
+            }
+        })
+    }
+
+    fn delete(&self, path: &str) -> Result<()> {
+        let remote = self.remote(path)?;
+        ignore_absence(RUNTIME.block_on(remote.ask("delete", remote.client.delete(&remote.key))))
+    }
+
+    fn delete_folder(&self, folder: &str) -> Result<()> {
+        let remote = self.remote(folder)?;
+        let keys = self.list(folder)?.into_iter().map(|object| Ok(self.remote(&object.path)?.key));
+        let keys = keys.collect::<Result<Vec<Path>>>()?;
+        RUNTIME.block_on(async {
+            let mut deletions = remote.client.delete_stream(stream::iter(keys).map(Ok).boxed());
+            loop {
+                match remote.ask("delete", deletions.try_next()).await {
+                    Ok(None) => return Ok(()),
+                    outcome => ignore_absence(outcome.map(drop))?,
+                }
+            }
+        })
+    }
+
+    fn remove_folder_if_empty(&self, _folder: &str) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// The wait is bounded for each chunk, so a download may be as slow as it likes while it moves.
+async fn append_body(remote: &Remote, reply: GetResult, into: &mut Vec<u8>) -> Result<()> {
+    let mut chunks = reply.into_stream();
+    while let Some(chunk) = remote.ask("read", chunks.try_next()).await? {
+        into.extend_from_slice(&chunk);
+    }
+    Ok(())
+}
+
+fn ignore_absence(outcome: Result<()>) -> Result<()> {
+    match outcome {
+        Err(Error::NotFound(_)) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+fn describe(path: String, meta: &ObjectMeta) -> Object {
+    Object { path, bytes: meta.size, version: version(meta) }
+}
+
+/// Some servers quote an ETag in a header but not in a listing.
+fn version(meta: &ObjectMeta) -> String {
+    match &meta.e_tag {
+        Some(tag) => format!("{}@{}", meta.size, tag.trim_matches('"')),
+        None => format!("{}@{}", meta.size, meta.last_modified.timestamp()),
+    }
+}

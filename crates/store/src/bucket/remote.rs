@@ -1,0 +1,102 @@
+//! Requests about one key, and how long to wait for them.
+//!
+//! A dead server must be noticed soon, yet a slow one must work. So most requests may be silent for
+//! [`SILENCE_LIMIT`]. An upload or a copy shows no progress until it ends; it gets more time in
+//! proportion to its size, but only while the server keeps answering small questions on the side.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use tokio::time::{sleep, timeout};
+
+use super::errors;
+use crate::backend::Existing;
+use crate::{Error, Result};
+
+pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(20);
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const SLOWEST_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
+const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
+
+#[derive(Clone)]
+pub(super) struct Remote {
+    pub client: Arc<dyn ObjectStore>,
+    pub key: Path,
+    pub url: String,
+}
+
+/// What a request must get through before its reply can start.
+#[derive(Clone, Copy)]
+pub(super) enum Work {
+    Upload { bytes: u64 },
+    OnServer { bytes: u64 },
+}
+
+impl Remote {
+    pub async fn head(&self) -> Result<ObjectMeta> {
+        self.ask("read", self.client.head(&self.key)).await
+    }
+
+    pub async fn put(&self, content: Bytes, existing: Existing) -> Result<()> {
+        let work = Work::Upload { bytes: content.len() as u64 };
+        let mode = match existing {
+            Existing::Replace => PutMode::Overwrite,
+            Existing::Keep => PutMode::Create,
+        };
+        let put = self.client.put_opts(&self.key, content.into(), mode.into());
+        self.ask_for(work, "write", put).await.map(drop)
+    }
+
+    /// Waits for a reply that should come at once.
+    pub async fn ask<T>(
+        &self,
+        action: &str,
+        reply: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        self.wait(SILENCE_LIMIT, action, reply).await
+    }
+
+    /// Waits for a reply that comes after some work.
+    pub async fn ask_for<T>(
+        &self,
+        work: Work,
+        action: &str,
+        reply: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        let allowance = Duration::from_secs(match work {
+            Work::Upload { bytes } => bytes / SLOWEST_UPLOAD_BYTES_PER_SECOND,
+            Work::OnServer { bytes } => bytes / SLOWEST_COPY_BYTES_PER_SECOND,
+        });
+        tokio::select! {
+            biased;
+            outcome = self.wait(SILENCE_LIMIT + allowance, action, reply) => outcome,
+            () = self.until_server_is_silent() => Err(self.no_answer(action, SILENCE_LIMIT)),
+        }
+    }
+
+    async fn wait<T>(
+        &self,
+        limit: Duration,
+        action: &str,
+        reply: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        let outcome = timeout(limit, reply).await.map_err(|_| self.no_answer(action, limit))?;
+        outcome.map_err(|cause| errors::sort(action, &self.url, cause))
+    }
+
+    async fn until_server_is_silent(&self) {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if let Err(Error::Unavailable(_)) = self.head().await {
+                return;
+            }
+        }
+    }
+
+    fn no_answer(&self, action: &str, waited: Duration) -> Error {
+        Error::Unavailable(format!("cannot {action} {}: no answer in {} s", self.url, waited.as_secs()))
+    }
+}

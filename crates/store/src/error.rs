@@ -1,0 +1,41 @@
+//! The store's errors, sorted by what the caller does next.
+
+/// Why a call failed. Each message names the object's whole URL.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// There is no such object.
+    #[error("{0}")]
+    NotFound(String),
+    /// A create-only write found an object in place. After a lost reply, it may be the caller's own.
+    #[error("{0}")]
+    AlreadyExists(String),
+    /// A bundle is truncated, damaged, or was written under another path.
+    #[error("{0}")]
+    Corrupt(String),
+    /// The object is no longer the version that the caller listed.
+    #[error("{0}")]
+    Changed(String),
+    /// An outage, a timeout or a full disk, which may pass. A write may or may not have happened.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A bad URL, a missing permission or a missing bucket, which trying again will not mend.
+    #[error("{0}")]
+    Refused(String),
+}
+
+/// The result of a call to a store.
+pub type Result<T> = std::result::Result<T, Error>;
+
+impl Error {
+    pub(crate) fn not_found(url: &str) -> Error {
+        Error::NotFound(format!("{url} does not exist"))
+    }
+
+    pub(crate) fn already_exists(url: &str) -> Error {
+        Error::AlreadyExists(format!("{url} already exists"))
+    }
+
+    pub(crate) fn changed(url: &str) -> Error {
+        Error::Changed(format!("{url} has changed since it was listed"))
+    }
+}

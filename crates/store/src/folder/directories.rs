@@ -1,0 +1,87 @@
+//! Making the directories above a new file, and making them last.
+//!
+//! A name survives a power cut only once its directory is synced, and so on upwards. That a directory
+//! exists does not show that it was synced, since its maker may be paused or dead. So every write syncs
+//! all the way to the store's root, and beyond the root for as far as it made directories itself.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use super::io_error;
+use crate::{Error, Result};
+
+/// How often to remake a directory that others remove, as empty, before a file gets into it.
+const REMAKES: usize = 4;
+
+/// The directories that lead to one file.
+pub(super) struct Directories {
+    parent: PathBuf,
+    /// The highest one that must be synced.
+    top: PathBuf,
+    /// Those that this write made, outermost first.
+    made: Vec<PathBuf>,
+}
+
+impl Directories {
+    pub fn above(file: &Path, root: &Path) -> Directories {
+        Directories { parent: file.parent().unwrap_or(file).into(), top: root.into(), made: Vec::new() }
+    }
+
+    pub fn parent(&self) -> &Path {
+        &self.parent
+    }
+
+    /// Runs `add_file`, making the directories if it fails for want of them.
+    pub fn make_for<T>(&mut self, add_file: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let mut outcome = add_file();
+        for _ in 0..REMAKES {
+            if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+                outcome = self.make().and_then(|()| add_file());
+            }
+        }
+        outcome
+    }
+
+    fn make(&mut self) -> io::Result<()> {
+        let missing: Vec<&Path> = self.parent.ancestors().take_while(|path| !path.exists()).collect();
+        for directory in missing.into_iter().rev() {
+            match fs::create_dir(directory) {
+                Ok(()) => self.made.push(directory.into()),
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                Err(error) => return Err(error),
+            }
+            if self.top.starts_with(directory) {
+                self.top = directory.parent().unwrap_or(directory).into();
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes back the directories that this write made, except those that others have since used.
+    pub fn remove_made(&mut self) {
+        for directory in self.made.drain(..).rev() {
+            let _ = fs::remove_dir(directory);
+        }
+    }
+
+    /// Makes the outcome of naming `file` durable. A name that was there already is synced too,
+    /// because a caller that is retrying will take it for its own success.
+    pub fn settle(&self, file: &Path, named: io::Result<()>) -> Result<()> {
+        let outcome = match named {
+            Ok(()) => Ok(()),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                Err(Error::already_exists(&file.to_string_lossy()))
+            }
+            Err(error) => return Err(io_error("write", file, error)),
+        };
+        for directory in self.parent.ancestors().take_while(|path| path.starts_with(&self.top)) {
+            sync(directory).map_err(|error| io_error("sync", directory, error))?;
+        }
+        outcome
+    }
+}
+
+pub(super) fn sync(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}

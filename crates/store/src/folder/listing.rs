@@ -1,0 +1,73 @@
+//! Listing the regular files under a directory, through symbolic links.
+//!
+//! A listing decides which edges a graph has, so what might be an input but cannot be described, such
+//! as a broken link, is an error and is never skipped. What is deleted during the walk is left out.
+
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use super::upload::UNFINISHED_PREFIX;
+use super::{describe, io_error, is_absence};
+use crate::url::join;
+use crate::{Error, Object, Result};
+
+pub(super) fn list(root: &str, folder: &str) -> Result<Vec<Object>> {
+    let mut walk = Walk { root, ancestors: Vec::new(), objects: Vec::new() };
+    if let Some(metadata) = metadata_of(Path::new(&join(root, folder)))?.filter(Metadata::is_dir) {
+        walk.descend(folder, &metadata)?;
+    }
+    Ok(walk.objects)
+}
+
+struct Walk<'a> {
+    root: &'a str,
+    /// The device and inode of each directory that is being walked, to notice a link back to one.
+    ancestors: Vec<(u64, u64)>,
+    objects: Vec<Object>,
+}
+
+impl Walk<'_> {
+    fn descend(&mut self, folder: &str, metadata: &Metadata) -> Result<()> {
+        let identity = (metadata.dev(), metadata.ino());
+        if self.ancestors.contains(&identity) {
+            return Ok(());
+        }
+        self.ancestors.push(identity);
+        for name in names_in(Path::new(&join(self.root, folder)))? {
+            let path = join(folder, &name);
+            match metadata_of(Path::new(&join(self.root, &path)))? {
+                Some(metadata) if metadata.is_dir() => self.descend(&path, &metadata)?,
+                Some(metadata) if metadata.is_file() => self.objects.push(describe(path, &metadata)),
+                _ => {}
+            }
+        }
+        self.ancestors.pop();
+        Ok(())
+    }
+}
+
+fn names_in(directory: &Path) -> Result<Vec<String>> {
+    let entries: Vec<_> = match fs::read_dir(directory).and_then(Iterator::collect) {
+        Ok(entries) => entries,
+        Err(error) if is_absence(&error) => Vec::new(),
+        Err(error) => return Err(io_error("list", directory, error)),
+    };
+    let names = entries.iter().map(|entry| {
+        let refuse = |_| Error::Refused(format!("the name of {:?} is not UTF-8; rename it", entry.path()));
+        entry.file_name().into_string().map_err(refuse)
+    });
+    names.filter(|name| !name.as_ref().is_ok_and(|name| name.starts_with(UNFINISHED_PREFIX))).collect()
+}
+
+fn metadata_of(path: &Path) -> Result<Option<Metadata>> {
+    match fs::metadata(path) {
+        Ok(metadata) => Ok(Some(metadata)),
+        Err(error) if path.is_symlink() => Err(Error::Refused(format!(
+            "cannot follow the link {}: {error}; mend it or remove it",
+            path.display()
+        ))),
+        Err(error) if is_absence(&error) => Ok(None),
+        Err(error) => Err(io_error("list", path, error)),
+    }
+}

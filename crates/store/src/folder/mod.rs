@@ -1,0 +1,188 @@
+//! A store in a folder, on a local disk or a shared mount.
+//!
+//! An object is written under a hidden name, synced, and renamed into place; then the directories that
+//! lead to it are synced. Symbolic links are followed, and names are used as they are.
+
+mod directories;
+mod listing;
+mod upload;
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+
+use crate::backend::{Backend, Existing, Upload};
+use crate::url::join;
+use crate::{Error, Object, Result};
+use directories::Directories;
+use upload::FileUpload;
+
+pub(crate) struct Folder {
+    root: String,
+}
+
+impl Folder {
+    pub fn new(root: String) -> Folder {
+        Folder { root }
+    }
+
+    fn file(&self, path: &str) -> PathBuf {
+        join(&self.root, path).into()
+    }
+
+    fn directories_above(&self, file: &Path) -> Directories {
+        Directories::above(file, Path::new(&self.root))
+    }
+
+    fn start_upload(&self, path: &str) -> Result<FileUpload> {
+        let file = self.file(path);
+        let directories = self.directories_above(&file);
+        FileUpload::start(file, directories)
+    }
+}
+
+impl Backend for Folder {
+    fn get(&self, path: &str) -> Result<Bytes> {
+        let file = self.file(path);
+        fs::read(&file).map(Bytes::from).map_err(|error| read_error(&file, error))
+    }
+
+    fn head(&self, path: &str) -> Result<Object> {
+        let file = self.file(path);
+        let metadata = fs::metadata(&file).map_err(|error| read_error(&file, error))?;
+        if !metadata.is_file() {
+            return Err(Error::NotFound(format!("{} is not a regular file", file.display())));
+        }
+        Ok(describe(path.to_owned(), &metadata))
+    }
+
+    fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
+        let path = self.file(&object.path);
+        let failed = |error| read_error(&path, error);
+        let file = File::open(&path).map_err(failed)?;
+        let outcome = append_range(&file, range, into);
+        // Looking afterwards also catches a change in the middle of the read.
+        if version(&file.metadata().map_err(failed)?) != object.version {
+            return Err(Error::changed(&path.to_string_lossy()));
+        }
+        outcome.map_err(failed)
+    }
+
+    fn list(&self, folder: &str) -> Result<Vec<Object>> {
+        listing::list(&self.root, folder)
+    }
+
+    fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {
+        let mut upload = self.start_upload(path)?;
+        upload.write(&content)?;
+        upload.commit(existing)
+    }
+
+    fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
+        Ok(Box::new(self.start_upload(path)?))
+    }
+
+    fn publish(&self, from: &str, to: &str) -> Result<()> {
+        self.head(from)?;
+        let (source, file) = (self.file(from), self.file(to));
+        let mut directories = self.directories_above(&file);
+        let linked = directories.make_for(|| fs::hard_link(&source, &file));
+        if linked.as_ref().is_err_and(|error| error.kind() != ErrorKind::AlreadyExists) {
+            // The source may have gone since the check, and then not even a folder may stay.
+            directories.remove_made();
+            self.head(from)?;
+        }
+        directories.settle(&file, linked)
+    }
+
+    fn delete(&self, path: &str) -> Result<()> {
+        let file = self.file(path);
+        settle_removal(&file, fs::remove_file(&file))
+    }
+
+    fn delete_folder(&self, folder: &str) -> Result<()> {
+        let directory = self.file(folder);
+        settle_removal(&directory, fs::remove_dir_all(&directory))
+    }
+
+    fn remove_folder_if_empty(&self, folder: &str) -> Result<()> {
+        let directory = self.file(folder);
+        match fs::remove_dir(&directory) {
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
+            outcome => settle_removal(&directory, outcome),
+        }
+    }
+}
+
+/// Reads straight into the vector's spare capacity, which the caller has reserved.
+fn append_range(file: &File, mut range: Range<u64>, into: &mut Vec<u8>) -> io::Result<()> {
+    while !range.is_empty() {
+        let room = &mut into.spare_capacity_mut()[..(range.end - range.start) as usize];
+        let filled = rustix::io::pread(file, room, range.start).map(|(filled, _)| filled.len());
+        match filled {
+            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(filled_bytes) => {
+                // SAFETY: `pread` initialised the first `filled_bytes` of the spare capacity.
+                unsafe { into.set_len(into.len() + filled_bytes) };
+                range.start += filled_bytes as u64;
+            }
+            Err(rustix::io::Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+/// Syncs even if the name was already gone: whoever removed it may have died before syncing.
+fn settle_removal(path: &Path, outcome: io::Result<()>) -> Result<()> {
+    let ignoring_absence = |outcome: io::Result<()>| match outcome {
+        Err(error) if !is_absence(&error) => Err(io_error("delete", path, error)),
+        _ => Ok(()),
+    };
+    ignoring_absence(outcome)?;
+    ignoring_absence(path.parent().map_or(Ok(()), directories::sync))
+}
+
+fn describe(path: String, metadata: &Metadata) -> Object {
+    Object { path, bytes: metadata.len(), version: version(metadata) }
+}
+
+/// Leaves out the inode and the change time, which differ between machines that hold the same input.
+fn version(metadata: &Metadata) -> String {
+    format!("{}@{}.{:09}", metadata.len(), metadata.mtime(), metadata.mtime_nsec())
+}
+
+fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+fn read_error(file: &Path, error: io::Error) -> Error {
+    if is_absence(&error) || error.kind() == ErrorKind::IsADirectory {
+        return Error::not_found(&file.to_string_lossy());
+    }
+    io_error("read", file, error)
+}
+
+/// Whatever is not known to be permanent may pass: a full disk, a mount that has gone away, a folder
+/// that was deleted during a write.
+fn io_error(action: &str, file: &Path, error: io::Error) -> Error {
+    let message = format!("cannot {action} {}: {error}", file.display());
+    match error.kind() {
+        ErrorKind::CrossesDevices => Error::Refused(format!(
+            "{message}; results are linked into place from beside their folder, so that folder cannot \
+             be a mount point or a link to another disk: try a folder inside it"
+        )),
+        ErrorKind::PermissionDenied
+        | ErrorKind::ReadOnlyFilesystem
+        | ErrorKind::NotADirectory
+        | ErrorKind::IsADirectory
+        | ErrorKind::InvalidFilename
+        | ErrorKind::InvalidInput
+        | ErrorKind::Unsupported => Error::Refused(message),
+        _ => Error::Unavailable(message),
+    }
+}

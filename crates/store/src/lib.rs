@@ -1,0 +1,34 @@
+//! Folders and buckets behind one blocking interface, and checksummed [`bundle`]s on top of it.
+//!
+//! Every write is atomic: a reader sees all of an object or none of it. Every write and delete is
+//! durable when it returns. [`Store::create`] and [`Store::publish`] never replace an object, and the
+//! cluster's safety rests on that. No call to a bucket waits for ever: an outage is
+//! [`Error::Unavailable`], and the caller decides how long to go on trying.
+//!
+//! ```
+//! use lockstep_store::{Error, Store};
+//!
+//! let folder = tempfile::tempdir()?;
+//! let store = Store::open(folder.path().to_str().unwrap())?;
+//! store.create("log/1", "first".into())?;
+//! assert!(matches!(store.create("log/1", "second".into()), Err(Error::AlreadyExists(_))));
+//! assert_eq!(store.get("log/1")?, "first");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod atomicity;
+mod backend;
+mod bucket;
+pub mod bundle;
+mod error;
+mod folder;
+mod pace;
+mod store;
+mod url;
+mod writer;
+
+pub use bytes::Bytes;
+pub use error::{Error, Result};
+pub use store::{Object, Store};
+pub use url::{absolute_url, split_url};
+pub use writer::Writer;

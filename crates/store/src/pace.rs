@@ -1,0 +1,40 @@
+//! A limit on bytes a second, shared by the threads of one transfer.
+//!
+//! Idle time earns no credit, so a transfer that pauses does not come back with a burst.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+pub(crate) struct Pace {
+    bytes_per_second: Option<u64>,
+    /// When all that has been admitted will have been paid for.
+    paid_until: Mutex<Instant>,
+}
+
+impl Pace {
+    pub fn new(bytes_per_second: Option<u64>) -> Pace {
+        Pace { bytes_per_second, paid_until: Mutex::new(Instant::now()) }
+    }
+
+    /// Runs a transfer of `bytes`, and returns no sooner than the limit allows.
+    pub fn transfer<T>(&self, bytes: u64, transfer: impl FnOnce() -> T) -> T {
+        let Some(bytes_per_second) = self.bytes_per_second else { return transfer() };
+        let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64);
+        let turn = {
+            let mut paid_until = self.paid_until.lock();
+            let turn = (*paid_until).max(Instant::now());
+            *paid_until = turn + cost;
+            turn
+        };
+        sleep_until(turn);
+        let outcome = transfer();
+        sleep_until(turn + cost);
+        outcome
+    }
+}
+
+fn sleep_until(time: Instant) {
+    thread::sleep(time.saturating_duration_since(Instant::now()));
+}

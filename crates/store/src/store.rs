@@ -1,0 +1,163 @@
+//! The interface that folders and buckets share.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::backend::{Backend, Existing};
+use crate::bucket::Bucket;
+use crate::folder::Folder;
+use crate::url::{Location, join};
+use crate::{Error, Result, Writer, atomicity};
+
+/// One version of an object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Object {
+    /// Relative to the store's root.
+    pub path: String,
+    /// The object's size.
+    pub bytes: u64,
+    /// Changes when the content does: an ETag, or a file's size and modification time.
+    pub version: String,
+}
+
+/// A folder, or a prefix in a bucket. Paths are `/`-separated and relative to it. Clones are cheap.
+///
+/// Calls block, so asynchronous code must make them on a thread of its own.
+#[derive(Clone)]
+pub struct Store {
+    url: Arc<str>,
+    backend: Arc<dyn Backend>,
+}
+
+impl Store {
+    /// Opens a folder, or an `s3://`, `gs://` or `az://` URL with the provider's usual environment
+    /// variables. It creates nothing and sends nothing.
+    pub fn open(url: &str) -> Result<Store> {
+        Store::open_with(url, &[])
+    }
+
+    /// Like [`Store::open`], with settings that override the environment variables of the same names.
+    pub fn open_with(url: &str, settings: &[(String, String)]) -> Result<Store> {
+        let location = Location::parse(url)?;
+        let url = location.url().into();
+        let backend: Arc<dyn Backend> = match location {
+            Location::Folder(root) => Arc::new(Folder::new(root)),
+            Location::Bucket { provider, root, prefix } => {
+                Arc::new(Bucket::open(provider, root, prefix, settings)?)
+            }
+        };
+        Ok(Store { url, backend })
+    }
+
+    /// The store's absolute URL.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Whether this is a folder rather than a bucket.
+    pub fn is_local(&self) -> bool {
+        self.url.starts_with('/')
+    }
+
+    /// Races creates of fresh objects, and refuses a store that lets two of them succeed.
+    pub fn check_atomic_create(&self) -> Result<()> {
+        atomicity::check(self, |path, content| self.create(path, content))
+    }
+
+    /// Reads a whole object.
+    pub fn get(&self, path: &str) -> Result<Bytes> {
+        self.backend.get(self.checked(path)?)
+    }
+
+    /// Gives an object's size and version. A folder is not an object.
+    pub fn head(&self, path: &str) -> Result<Object> {
+        self.backend.head(self.checked(path)?)
+    }
+
+    /// Appends a range of that very version of the object to `into`, or fails and appends nothing.
+    pub fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
+        let path = self.checked(&object.path)?;
+        if range.end > object.bytes {
+            let url = self.url_of(path);
+            return Err(Error::Refused(format!("{url} has {} bytes, so no range {range:?}", object.bytes)));
+        }
+        if range.is_empty() {
+            let unchanged = self.head(path)?.version == object.version;
+            return if unchanged { Ok(()) } else { Err(Error::changed(&self.url_of(path))) };
+        }
+        let length_before = into.len();
+        into.reserve((range.end - range.start) as usize);
+        self.backend.read_range(object, range, into).inspect_err(|_| into.truncate(length_before))
+    }
+
+    /// Lists the objects under a folder at any depth, sorted by path. A missing folder has none.
+    pub fn list(&self, folder: &str) -> Result<Vec<Object>> {
+        let mut objects = self.backend.list(self.checked(folder)?)?;
+        objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+        Ok(objects)
+    }
+
+    /// Writes an object, in place of any other at its path.
+    pub fn put(&self, path: &str, content: Bytes) -> Result<()> {
+        self.backend.put(self.checked(path)?, content, Existing::Replace)
+    }
+
+    /// Writes an object only if there is none at its path.
+    ///
+    /// A request that is sent again can collide with itself, so a caller that must know whether it
+    /// won puts a nonce in the content, and reads the object back after any error.
+    pub fn create(&self, path: &str, content: Bytes) -> Result<()> {
+        self.backend.put(self.checked(path)?, content, Existing::Keep)
+    }
+
+    /// Starts an object that is too large to hold in memory.
+    pub fn writer(&self, path: &str) -> Result<Writer> {
+        self.backend.upload(self.checked(path)?).map(Writer::new)
+    }
+
+    /// Makes `to` a copy of `from` in one create-only step: a hard link, or one server-side copy (of at
+    /// most 5 GiB on S3). No other name ever appears beside `to`.
+    ///
+    /// Once `from` is deleted, the answer is [`Error::NotFound`] and nothing is created, however long
+    /// the caller slept within this call.
+    pub fn publish(&self, from: &str, to: &str) -> Result<()> {
+        self.backend.publish(self.checked(from)?, self.checked(to)?)
+    }
+
+    /// Deletes an object, if it exists.
+    pub fn delete(&self, path: &str) -> Result<()> {
+        self.backend.delete(self.checked(path)?)
+    }
+
+    /// Deletes everything under a folder. On a disk that includes unfinished files and the folder itself.
+    pub fn delete_folder(&self, folder: &str) -> Result<()> {
+        self.backend.delete_folder(self.checked(folder)?)
+    }
+
+    /// Removes a directory that has nothing in it. Buckets have no directories.
+    pub fn remove_folder_if_empty(&self, folder: &str) -> Result<()> {
+        self.backend.remove_folder_if_empty(self.checked(folder)?)
+    }
+
+    pub(crate) fn url_of(&self, path: &str) -> String {
+        join(&self.url, path)
+    }
+
+    /// Keeps paths, which may hold a name that a user chose, from leading out of the store.
+    fn checked<'a>(&self, path: &'a str) -> Result<&'a str> {
+        if path.starts_with('/') || path.split('/').any(|name| name == "..") {
+            return Err(Error::Refused(format!("{path:?} is not a path within {}", self.url)));
+        }
+        Ok(path.trim_end_matches('/'))
+    }
+}
+
+impl fmt::Debug for Store {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Store").field(&self.url).finish()
+    }
+}

@@ -1,0 +1,95 @@
+//! The URLs of folders and buckets.
+//!
+//! A URL is taken literally: nothing is percent-decoded, and `#`, `?` and `*` are ordinary characters,
+//! so odd file names and globs pass through unharmed.
+
+use crate::{Error, Result};
+
+/// Who serves a bucket.
+#[derive(Clone, Copy)]
+pub(crate) enum Provider {
+    Amazon,
+    Google,
+    Azure,
+}
+
+/// A URL in parts. `root` is the URL of the whole bucket; `prefix` has no slash at either end.
+pub(crate) enum Location {
+    Folder(String),
+    Bucket { provider: Provider, root: String, prefix: String },
+}
+
+impl Location {
+    pub fn parse(url: &str) -> Result<Location> {
+        let refuse = |why: &str| {
+            Error::Refused(format!("{url:?} {why}; give a folder, or s3://, gs:// or az://BUCKET/PATH"))
+        };
+        let (provider, scheme, rest) = match url.split_once("://") {
+            None if url.is_empty() => return Err(refuse("is empty")),
+            None => return absolute_folder(url).map(Location::Folder),
+            Some(("file", path)) if path.starts_with('/') => return Location::parse(path),
+            Some((scheme @ "s3", rest)) => (Provider::Amazon, scheme, rest),
+            Some((scheme @ "gs", rest)) => (Provider::Google, scheme, rest),
+            Some((scheme @ "az", rest)) => (Provider::Azure, scheme, rest),
+            Some(_) => return Err(refuse("is not a kind of store that Lockstep knows")),
+        };
+        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+        if bucket.is_empty() || !bucket.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c)) {
+            return Err(refuse("does not name a bucket"));
+        }
+        Ok(Location::Bucket { provider, root: format!("{scheme}://{bucket}"), prefix: normalise(prefix) })
+    }
+
+    pub fn url(&self) -> String {
+        match self {
+            Location::Folder(path) => path.clone(),
+            Location::Bucket { root, prefix, .. } => join(root, prefix),
+        }
+    }
+}
+
+/// Gives a URL that means the same in any working directory, without `.`, `..` or spare slashes.
+///
+/// ```
+/// assert_eq!(lockstep_store::absolute_url("/data/old/../links//*.tsv")?, "/data/links/*.tsv");
+/// # Ok::<(), lockstep_store::Error>(())
+/// ```
+pub fn absolute_url(url: &str) -> Result<String> {
+    Ok(Location::parse(url)?.url())
+}
+
+/// Splits an absolute URL into its parent's URL and its last name. `/` and a bare bucket have no parent.
+pub fn split_url(url: &str) -> Option<(String, String)> {
+    let (parent, name) = url.trim_end_matches('/').rsplit_once('/')?;
+    match parent {
+        "" => Some(("/".to_owned(), name.to_owned())),
+        scheme if scheme.ends_with(":/") => None,
+        _ => Some((parent.to_owned(), name.to_owned())),
+    }
+}
+
+/// Joins two paths, either of which may be empty.
+pub(crate) fn join(parent: &str, path: &str) -> String {
+    let needs_slash = !(parent.is_empty() || path.is_empty() || parent.ends_with('/'));
+    [parent, path].join(if needs_slash { "/" } else { "" })
+}
+
+fn absolute_folder(path: &str) -> Result<String> {
+    let refuse = |why: &str| Error::Refused(format!("cannot make {path} absolute: {why}"));
+    let absolute = std::path::absolute(path).map_err(|error| refuse(&error.to_string()))?;
+    let absolute = absolute.to_str().ok_or_else(|| refuse("the working directory's name is not UTF-8"))?;
+    Ok(format!("/{}", normalise(absolute)))
+}
+
+/// Resolves `..` by the names alone, as a shell's `cd` does, because the path need not exist yet.
+fn normalise(path: &str) -> String {
+    let mut names = Vec::new();
+    for name in path.split('/') {
+        match name {
+            "" | "." => {}
+            ".." => drop(names.pop()),
+            _ => names.push(name),
+        }
+    }
+    names.join("/")
+}

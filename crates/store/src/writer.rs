@@ -1,0 +1,45 @@
+//! Streaming an object into a store.
+//!
+//! Invariant: after one write fails, every later call fails too, so an object never has a gap.
+
+use std::io;
+
+use crate::Result;
+use crate::backend::Upload;
+
+/// Writes one object in bounded memory. It is invisible until finished, and abandoned if dropped.
+pub struct Writer {
+    upload: Result<Box<dyn Upload>>,
+    written_bytes: u64,
+}
+
+impl Writer {
+    pub(crate) fn new(upload: Box<dyn Upload>) -> Writer {
+        Writer { upload: Ok(upload), written_bytes: 0 }
+    }
+
+    /// Appends all of `bytes`. After an error, start again with a new writer.
+    pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        let upload = self.upload.as_mut().map_err(|error| error.clone())?;
+        upload.write(bytes).inspect_err(|error| self.upload = Err(error.clone()))?;
+        self.written_bytes += bytes.len() as u64;
+        Ok(())
+    }
+
+    /// Makes the object visible and durable, in place of any other at its path, and gives its size.
+    pub fn finish(self) -> Result<u64> {
+        self.upload?.finish()?;
+        Ok(self.written_bytes)
+    }
+}
+
+/// For encoders. [`io::Error::downcast`] gives back the store's [`crate::Error`].
+impl io::Write for Writer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Writer::write(self, bytes).map(|()| bytes.len()).map_err(io::Error::other)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
