@@ -103,9 +103,13 @@ pub struct Orders {
     pub attempt: Attempt,
     /// The newest checkpoint in the log. No snapshot is taken until the one before it shows here.
     pub complete: Option<CheckpointId>,
-    /// A snapshot is taken at the first barrier where this holds for every member. It is not
-    /// consulted when the job sets its own interval, nor for the snapshot after the last superstep.
+    /// A snapshot is taken at the first barrier where this holds for every member. That is besides
+    /// those at the job's own interval and after the last superstep, which need no order. For a job with
+    /// its own interval it is set only while failures come faster than checkpoints.
     pub checkpoint_due: bool,
+    /// The job is paused: give this attempt up, keep partitions and snapshots, and wait for the next.
+    /// It is never taken back.
+    pub halt: bool,
     /// Leave to move saved state to or from the store. Held until `wants_permit` is false.
     pub permit: Option<Permit>,
 }

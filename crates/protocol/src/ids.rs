@@ -45,6 +45,21 @@ identifier! {
     #[derive(Copy)]
     PartitionId(u32)
 }
+identifier! {
+    /// Rises with each change of the leading coordinator. The first leader's is 1.
+    #[derive(Copy)]
+    Term(u64)
+}
+identifier! {
+    /// A random number that a coordinator draws each time it starts.
+    #[derive(Copy)]
+    CoordinatorId(u64)
+}
+identifier! {
+    /// A random number that a worker draws each time it starts. A name may return; this never does.
+    #[derive(Copy)]
+    Incarnation(u64)
+}
 
 impl Rank {
     pub fn index(self) -> usize {

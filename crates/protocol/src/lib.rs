@@ -4,11 +4,13 @@
 //! one that is lost or repeated does no harm, and a new coordinator learns everything from the next.
 
 pub mod channel;
+mod cluster;
 mod executor;
 mod ids;
 mod job;
 mod status;
 
+pub use cluster::*;
 pub use executor::*;
 pub use ids::*;
 pub use job::*;

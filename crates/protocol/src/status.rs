@@ -8,6 +8,8 @@ use crate::{Attempt, JobId};
 pub struct ClusterStatus {
     pub workers: Vec<WorkerStatus>,
     pub jobs: Vec<JobStatus>,
+    /// The most workers that have had leave to move saved state at once, under this leader.
+    pub peak_store_transfers: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

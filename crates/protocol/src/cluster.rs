@@ -1,0 +1,150 @@
+//! Between a coordinator and its workers and clients.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attempt, AttemptPlan, ClusterStatus, CoordinatorId, Incarnation, JobId, JobKey, JobSetup, JobSpec,
+    JobStatus, Orders, Permit, Progress, Rank, Term,
+};
+
+/// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
+/// Beacons are hints: only the log says who leads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Beacon {
+    pub coordinator: CoordinatorId,
+    pub address: String,
+    /// The term in which this coordinator leads, or `None` for a standby.
+    pub term: Option<Term>,
+    /// Differs in each write.
+    pub beat: u64,
+    /// The workers that follow a leader, or that knock at a standby because they have no leader.
+    pub workers: u32,
+}
+
+impl Beacon {
+    pub const FOLDER: &str = "coordinators";
+
+    pub fn path(coordinator: CoordinatorId) -> String {
+        format!("{}/{:016x}", Self::FOLDER, coordinator.0)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a beacon is plain data")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Beacon> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// A caller names the coordinator that it means, because a dead one's port may now be another cluster's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    /// A worker's first message.
+    Hello(CoordinatorId, WorkerInfo),
+    Report(Report),
+    /// A client awaits the reply to each before it sends the next.
+    Request(CoordinatorId, Box<Request>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromCoordinator {
+    /// A standby's sign of life to a worker. The connection stays open, ready for a takeover.
+    Standby {
+        failure_timeout: Duration,
+    },
+    /// Another live worker has this name. The newcomer tries again, and gets in once the other is gone.
+    NameTaken,
+    Directive(Directive),
+    Reply(Box<Reply>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerInfo {
+    pub incarnation: Incarnation,
+    pub name: String,
+    /// Where peers reach this worker.
+    pub address: String,
+    pub threads: u32,
+    pub memory_bytes: u64,
+}
+
+/// All that a worker has to say, and its sign of life.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The term of the leader that this worker has lately heard from, if any.
+    pub following: Option<Term>,
+    pub work: Option<Box<Work>>,
+}
+
+/// A worker's part in the latest attempt that it was given.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Work {
+    pub job: JobKey,
+    /// The executor's, with input bytes and peak memory carried over from the executors before it.
+    pub progress: Progress,
+    /// Whether some leader ordered this attempt to halt, so that no other waits for it to go on.
+    pub halted: bool,
+    /// The time since this worker began the attempt, from which a new leader learns how much it missed.
+    pub attempt_age: Duration,
+    /// Counts the times that the executor has stopped wanting a permit.
+    pub transfer: u32,
+    pub permit: Option<Permit>,
+}
+
+/// All that the leader wants of a worker, and its sign of life. Workers obey the highest term they have seen.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Directive {
+    pub term: Term,
+    pub failure_timeout: Duration,
+    /// The sender has not seen the log lately and may have been deposed: obey, but look for another.
+    pub in_doubt: bool,
+    /// Comes with the first duty of each attempt on each connection.
+    pub assignment: Option<Assignment>,
+    /// `None` for a worker that has no job.
+    pub duty: Option<Duty>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub setup: Arc<JobSetup>,
+    pub plan: Arc<AttemptPlan>,
+    pub rank: Rank,
+    /// The worker has been a member of every attempt from this one on. An executor that is older has
+    /// missed an attempt, so what it holds is not trusted.
+    pub member_since: Attempt,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Duty {
+    pub job: JobKey,
+    pub orders: Orders,
+    /// The [`Work::transfer`] that the permit is for. One that arrives after that has ended is void.
+    pub transfer: u32,
+}
+
+/// Every request may be repeated, to the same coordinator or another, without harm.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    Submit(JobId, JobSpec),
+    Cluster,
+    Status(JobId),
+    /// Like `Status`, but answered after a tenth of a second, or as soon as the job has ended.
+    Watch(JobId),
+    /// Answered once the job has ended, or refused if its output is committed.
+    Cancel(JobId),
+}
+
+/// With `in_doubt` the sender may have been deposed, and the client looks for a newer leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    NotLeader,
+    Submitted,
+    Refused(String),
+    NoSuchJob,
+    Job { status: Box<JobStatus>, in_doubt: bool },
+    Cluster { status: ClusterStatus, in_doubt: bool },
+}
