@@ -1,0 +1,38 @@
+//! Times one thread reading an input, and prints a sum by which two formats of a graph can be compared.
+//!
+//! `cargo run --release -p lockstep-formats --example time_reading -- URL [--weights]`
+
+use std::error::Error;
+use std::ops::ControlFlow;
+use std::time::Instant;
+
+use lockstep_formats::{Batch, Listing, Reader, Weights};
+use lockstep_protocol::InputSpec;
+
+const TRIALS: usize = 5;
+const SPLITS: usize = 4;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let mut arguments = std::env::args().skip(1);
+    let edges =
+        lockstep_store::absolute_url(&arguments.next().ok_or("usage: time_reading URL [--weights]")?)?;
+    let weights = if arguments.any(|flag| flag == "--weights") { Weights::Any } else { Weights::Ignore };
+    let input = InputSpec { edges, ..InputSpec::default() };
+    let listing = Listing::list(&input)?;
+    let reader = Reader::new(&listing, &input, weights)?;
+    for _ in 0..TRIALS {
+        let (start, mut edges, mut sum) = (Instant::now(), 0, 0u64);
+        for split in listing.splits(SPLITS) {
+            reader.read(&split, &mut |batch| {
+                if let Batch::Edges { sources, targets, .. } = batch {
+                    edges += sources.len();
+                    sum = sources.iter().chain(targets).fold(sum, |sum, &id| sum.wrapping_add(id));
+                }
+                ControlFlow::Continue(())
+            })?;
+        }
+        let nanoseconds = start.elapsed().as_nanos() as f64 / edges as f64;
+        println!("{nanoseconds:.2} ns an edge, {edges} edges, ids sum to {sum}");
+    }
+    Ok(())
+}

@@ -1,0 +1,29 @@
+//! Failures, sorted by whether trying again can help.
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Final: the input is malformed, missing, empty, truncated, or has changed since it was listed.
+    #[error("{0}")]
+    BadInput(String),
+    /// The storage that holds the input did not answer. Reading again may succeed.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl Error {
+    /// What it means for the input at `url` that its storage failed with `error`.
+    pub(crate) fn from_store(url: &str, error: lockstep_store::Error) -> Error {
+        use lockstep_store::Error::{Changed, NotFound, Unavailable};
+        const ADVICE: &str = "leave the input alone while a job runs, and submit the job again";
+        match error {
+            Unavailable(_) => Error::Unavailable(format!("cannot read {url}: {error}")),
+            Changed(_) => Error::BadInput(format!("{url} has changed since the job listed it; {ADVICE}")),
+            NotFound(_) => Error::BadInput(format!(
+                "{url} has vanished since the job listed it; check that every worker can see it, {ADVICE}"
+            )),
+            _ => Error::BadInput(format!("cannot read {url}: {error}")),
+        }
+    }
+}

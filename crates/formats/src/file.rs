@@ -1,0 +1,48 @@
+//! One version of one input file. Every read checks that the file is still that version.
+
+use std::fmt::Display;
+use std::ops::Range;
+
+use lockstep_store::{Object, Store};
+
+use crate::encoding::Encoding;
+use crate::{Error, Result};
+
+/// A read from a folder should still be in the cache when it is parsed.
+pub(crate) const FOLDER_READ_BYTES: u64 = 256 << 10;
+/// A request to a bucket should take much longer than its round trip.
+pub(crate) const BUCKET_READ_BYTES: u64 = 8 << 20;
+/// For reads of which only the first line or so is wanted.
+pub(crate) const GLANCE_BYTES: u64 = 8 << 10;
+
+#[derive(Clone)]
+pub(crate) struct InputFile {
+    pub(crate) store: Store,
+    pub(crate) object: Object,
+    pub(crate) url: String,
+}
+
+impl InputFile {
+    /// Appends the part of `range` that lies within the file, and returns its length.
+    pub(crate) fn read(&self, range: Range<u64>, into: &mut Vec<u8>) -> Result<u64> {
+        let range = range.start..range.end.min(self.object.bytes);
+        if range.is_empty() {
+            return Ok(0);
+        }
+        self.store
+            .read_range(&self.object, range.clone(), into)
+            .map_err(|error| Error::from_store(&self.url, error))?;
+        Ok(range.end - range.start)
+    }
+
+    pub(crate) fn read_bytes(&self) -> u64 {
+        if self.store.is_local() { FOLDER_READ_BYTES } else { BUCKET_READ_BYTES }
+    }
+}
+
+pub(crate) fn damaged(url: &str, encoding: Encoding, detail: impl Display) -> Error {
+    let encoding = encoding.name();
+    Error::BadInput(format!(
+        "{url} is truncated, damaged or not a {encoding} file ({detail}); copy or write it again"
+    ))
+}

@@ -1,0 +1,81 @@
+//! The files that a URL stands for: one file, all under a folder, or all that match a glob.
+
+use globset::GlobBuilder;
+use lockstep_store::{Object, Store, split_url};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+const GLOB_CHARACTERS: [char; 4] = ['*', '?', '[', '{'];
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FileSet {
+    /// As the user gave it.
+    pub(crate) url: String,
+    /// The folder that the files' paths start from.
+    pub(crate) root: String,
+    /// Sorted by path.
+    pub(crate) files: Vec<Object>,
+}
+
+impl FileSet {
+    /// A URL that matches nothing gives an empty set.
+    pub(crate) fn find(url: &str) -> Result<FileSet> {
+        let found = |root: &str, files| Ok(FileSet { url: url.to_owned(), root: root.to_owned(), files });
+        if let Some((parent, name)) = split_url(url) {
+            match open(&parent)?.head(&name) {
+                Ok(file) => return found(&parent, vec![file]),
+                Err(lockstep_store::Error::NotFound(_)) => {}
+                Err(error) => return Err(Error::from_store(url, error)),
+            }
+        }
+        // A real name wins over a pattern, so that `edges[2024]` needs no escaping.
+        let mut files = list(url)?;
+        files.retain(|file| is_visible(&file.path, ""));
+        let Some(first_wildcard) = url.find(GLOB_CHARACTERS).filter(|_| files.is_empty()) else {
+            return found(url, files);
+        };
+        let (root, pattern) = match url[..first_wildcard].rfind('/') {
+            Some(slash) => url.split_at(slash + 1),
+            None => (".", url),
+        };
+        found(root, matching(root, pattern.trim_end_matches('/'))?)
+    }
+
+    pub(crate) fn url_of(&self, file: &Object) -> String {
+        format!("{}/{}", self.root.trim_end_matches('/'), file.path)
+    }
+}
+
+pub(crate) fn open(url: &str) -> Result<Store> {
+    Store::open(url).map_err(|error| Error::from_store(url, error))
+}
+
+fn list(url: &str) -> Result<Vec<Object>> {
+    open(url)?.list("").map_err(|error| Error::from_store(url, error))
+}
+
+/// The files under `root` that match `pattern`, or lie in a folder that does.
+fn matching(root: &str, pattern: &str) -> Result<Vec<Object>> {
+    let glob = GlobBuilder::new(pattern)
+        .literal_separator(true)
+        .build()
+        .map_err(|error| Error::BadInput(format!("{root}{pattern} is not a valid glob: {}", error.kind())))?
+        .compile_matcher();
+    let mut files = list(root)?;
+    files.retain(|Object { path, .. }| {
+        let mut folders = path.match_indices('/').map(|(slash, _)| &path[..slash]);
+        is_visible(path, pattern) && (glob.is_match(path) || folders.any(|folder| glob.is_match(folder)))
+    });
+    Ok(files)
+}
+
+/// Names that start with `_` or `.` are markers, checksums and unfinished files, unless the pattern
+/// itself starts that name so.
+fn is_visible(path: &str, pattern: &str) -> bool {
+    let mut pattern = pattern.split('/');
+    path.split('/').all(|name| {
+        let wanted = pattern.next().unwrap_or("");
+        ['_', '.'].iter().all(|&mark| !name.starts_with(mark) || wanted.starts_with(mark))
+    })
+}

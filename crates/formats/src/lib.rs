@@ -1,0 +1,27 @@
+//! Edge files in, results out.
+//!
+//! A [`Listing`] fixes which files make up the input, and their versions. It is cut into [`Split`]s
+//! without any I/O, so every worker finds the same ones, and a [`Reader`] turns a split into
+//! [`Batch`]es. Each edge of the input is in exactly one split. Whatever cannot be read as an edge is
+//! an [`Error`] that names its place: nothing is skipped but comments, blank lines and a header.
+//!
+//! [`PartWriter`] writes a part of a job's output and [`read_part`] reads one back. [`EdgeWriter`]
+//! writes files that a `Reader` can read.
+
+mod batch;
+mod columns;
+mod encoding;
+mod error;
+mod file;
+mod find;
+mod listing;
+mod output;
+mod parquet;
+mod reader;
+mod text;
+
+pub use batch::{Batch, Weights};
+pub use error::{Error, Result};
+pub use listing::{Listing, Split};
+pub use output::{Column, ColumnKind, EdgeWriter, Part, PartWriter, Values, read_part};
+pub use reader::Reader;

@@ -1,0 +1,145 @@
+//! Files that we write: the parts of a job's output, and lists of edges.
+//!
+//! The bytes depend only on the rows, not on how they were divided among calls.
+
+mod delimited;
+mod read_back;
+mod row_groups;
+
+use std::io::{self, Write};
+use std::ops::Range;
+
+use lockstep_protocol::OutputFormat;
+
+use self::delimited::DelimitedWriter;
+pub use self::read_back::{Part, Values, read_part};
+use self::row_groups::{Field, ParquetWriter};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Column<'a> {
+    F64(&'a [f64]),
+    U64(&'a [u64]),
+    I64(&'a [i64]),
+    Text(&'a [String]),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnKind {
+    F64,
+    U64,
+    I64,
+    Text,
+}
+
+impl<'a> Column<'a> {
+    fn shape(self) -> (ColumnKind, usize) {
+        match self {
+            Column::F64(values) => (ColumnKind::F64, values.len()),
+            Column::U64(values) => (ColumnKind::U64, values.len()),
+            Column::I64(values) => (ColumnKind::I64, values.len()),
+            Column::Text(values) => (ColumnKind::Text, values.len()),
+        }
+    }
+
+    fn slice(self, rows: Range<usize>) -> Column<'a> {
+        match self {
+            Column::F64(values) => Column::F64(&values[rows]),
+            Column::U64(values) => Column::U64(&values[rows]),
+            Column::I64(values) => Column::I64(&values[rows]),
+            Column::Text(values) => Column::Text(&values[rows]),
+        }
+    }
+}
+
+/// Writes one part of a job's output: the columns `id` and `value`, in bounded memory.
+pub struct PartWriter<W: Write + Send>(Table<W>);
+
+impl<W: Write + Send> PartWriter<W> {
+    pub fn new(format: OutputFormat, kind: ColumnKind, sink: W) -> io::Result<Self> {
+        let fields =
+            [Field { ascending: true, ..Field::new("id", ColumnKind::U64) }, Field::new("value", kind)];
+        Table::new(format, &fields, sink).map(PartWriter)
+    }
+
+    /// Ids should ascend: the file is then smaller. Panics unless each id has one value of the part's kind.
+    pub fn write(&mut self, ids: &[u64], values: Column<'_>) -> io::Result<()> {
+        self.0.write(&[Column::U64(ids), values])
+    }
+
+    /// Completes the file, which is valid even without rows.
+    pub fn finish(self) -> io::Result<W> {
+        self.0.finish()
+    }
+}
+
+/// Writes edges as text without a header, or as Parquet with the columns `src`, `dst` and perhaps `weight`.
+pub struct EdgeWriter<W: Write + Send>(Table<W>);
+
+impl<W: Write + Send> EdgeWriter<W> {
+    pub fn new(format: OutputFormat, weighted: bool, sink: W) -> io::Result<Self> {
+        let mut fields = vec![Field::new("src", ColumnKind::U64), Field::new("dst", ColumnKind::U64)];
+        fields.extend(weighted.then_some(Field::new("weight", ColumnKind::F64)));
+        Table::new(format, &fields, sink).map(EdgeWriter)
+    }
+
+    /// `weights` is unused if the file has none. Panics unless the columns are equally long.
+    pub fn write(&mut self, sources: &[u64], targets: &[u64], weights: &[f64]) -> io::Result<()> {
+        let columns = [Column::U64(sources), Column::U64(targets), Column::F64(weights)];
+        self.0.write(&columns[..self.0.kinds.len()])
+    }
+
+    pub fn finish(self) -> io::Result<W> {
+        self.0.finish()
+    }
+}
+
+struct Table<W: Write + Send> {
+    kinds: Vec<ColumnKind>,
+    writer: Writer<W>,
+}
+
+enum Writer<W: Write + Send> {
+    Delimited(DelimitedWriter<W>),
+    Parquet(Box<ParquetWriter<W>>),
+}
+
+impl<W: Write + Send> Table<W> {
+    fn new(format: OutputFormat, fields: &[Field], sink: W) -> io::Result<Self> {
+        let writer = match format {
+            OutputFormat::Tsv => Writer::Delimited(DelimitedWriter::new(b'\t', sink)),
+            OutputFormat::Csv => Writer::Delimited(DelimitedWriter::new(b',', sink)),
+            OutputFormat::Parquet => {
+                Writer::Parquet(Box::new(ParquetWriter::new(fields, sink).map_err(into_io)?))
+            }
+        };
+        Ok(Table { kinds: fields.iter().map(|field| field.kind).collect(), writer })
+    }
+
+    fn write(&mut self, columns: &[Column<'_>]) -> io::Result<()> {
+        let (_, rows) = columns[0].shape();
+        for (column, &kind) in columns.iter().zip(&self.kinds) {
+            assert_eq!(column.shape(), (kind, rows), "a column of the wrong kind or length");
+        }
+        match &mut self.writer {
+            Writer::Delimited(writer) => writer.write(columns, rows),
+            Writer::Parquet(writer) => writer.write(columns, rows).map_err(into_io),
+        }
+    }
+
+    fn finish(self) -> io::Result<W> {
+        match self.writer {
+            Writer::Delimited(writer) => writer.finish(),
+            Writer::Parquet(writer) => writer.finish().map_err(into_io),
+        }
+    }
+}
+
+/// Gives the caller its sink's own error back, so that it can tell an outage from a refusal.
+fn into_io(error: parquet::errors::ParquetError) -> io::Error {
+    match error {
+        parquet::errors::ParquetError::External(cause) => {
+            cause.downcast().map_or_else(io::Error::other, |cause| *cause)
+        }
+        error => io::Error::other(error),
+    }
+}

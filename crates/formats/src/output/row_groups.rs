@@ -1,0 +1,130 @@
+//! Rows as Parquet, of which one row group is held in memory. `journal/output-format.md` has the
+//! measurements behind the encodings.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use parquet::basic::{Encoding, LogicalType, Repetition, Type as PhysicalType};
+use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int64Type};
+use parquet::errors::Result;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::Type;
+
+use super::{Column, ColumnKind};
+
+const GROUP_ROWS: usize = 128 << 10;
+/// A group of long texts ends early, at the first row that takes it past this size.
+const GROUP_TEXT_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Copy)]
+pub(super) struct Field {
+    pub(super) name: &'static str,
+    pub(super) kind: ColumnKind,
+    pub(super) ascending: bool,
+}
+
+impl Field {
+    pub(super) fn new(name: &'static str, kind: ColumnKind) -> Field {
+        Field { name, kind, ascending: false }
+    }
+
+    fn parquet_type(&self) -> Result<Arc<Type>> {
+        let (physical, logical) = match self.kind {
+            ColumnKind::F64 => (PhysicalType::DOUBLE, None),
+            ColumnKind::U64 => (PhysicalType::INT64, Some(LogicalType::integer(64, false))),
+            ColumnKind::I64 => (PhysicalType::INT64, None),
+            ColumnKind::Text => (PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
+        };
+        let builder = Type::primitive_type_builder(self.name, physical).with_logical_type(logical);
+        builder.with_repetition(Repetition::REQUIRED).build().map(Arc::new)
+    }
+}
+
+/// One column of the unfinished group. Only the vector for its kind is used.
+#[derive(Default)]
+struct Pending {
+    integers: Vec<i64>,
+    floats: Vec<f64>,
+    texts: Vec<ByteArray>,
+}
+
+pub(super) struct ParquetWriter<W: Write + Send> {
+    file: SerializedFileWriter<W>,
+    pending: Vec<(ColumnKind, Pending)>,
+    pending_rows: usize,
+    pending_text_bytes: usize,
+}
+
+impl<W: Write + Send> ParquetWriter<W> {
+    pub(super) fn new(fields: &[Field], sink: W) -> Result<Self> {
+        let types = fields.iter().map(Field::parquet_type).collect::<Result<_>>()?;
+        let schema = Type::group_type_builder("schema").with_fields(types).build()?;
+        let mut properties = WriterProperties::builder()
+            .set_dictionary_enabled(false)
+            .set_statistics_enabled(EnabledStatistics::None);
+        for field in fields.iter().filter(|field| field.ascending) {
+            properties = properties
+                .set_column_encoding(field.name.into(), Encoding::DELTA_BINARY_PACKED)
+                .set_column_statistics_enabled(field.name.into(), EnabledStatistics::Chunk);
+        }
+        Ok(ParquetWriter {
+            file: SerializedFileWriter::new(sink, Arc::new(schema), Arc::new(properties.build()))?,
+            pending: fields.iter().map(|field| (field.kind, Pending::default())).collect(),
+            pending_rows: 0,
+            pending_text_bytes: 0,
+        })
+    }
+
+    pub(super) fn write(&mut self, columns: &[Column<'_>], rows: usize) -> Result<()> {
+        let has_text = columns.iter().any(|column| matches!(column, Column::Text(_)));
+        let mut start = 0;
+        while start < rows {
+            let count = if has_text { 1 } else { (rows - start).min(GROUP_ROWS - self.pending_rows) };
+            for (column, (_, pending)) in columns.iter().zip(&mut self.pending) {
+                match column.slice(start..start + count) {
+                    Column::F64(values) => pending.floats.extend_from_slice(values),
+                    Column::U64(values) => pending.integers.extend_from_slice(bytemuck::cast_slice(values)),
+                    Column::I64(values) => pending.integers.extend_from_slice(values),
+                    Column::Text(values) => {
+                        pending.texts.extend(values.iter().map(|text| ByteArray::from(text.as_str())));
+                        self.pending_text_bytes += values.iter().map(String::len).sum::<usize>();
+                    }
+                }
+            }
+            start += count;
+            self.pending_rows += count;
+            if self.pending_rows == GROUP_ROWS || self.pending_text_bytes >= GROUP_TEXT_BYTES {
+                self.write_group()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish(mut self) -> Result<W> {
+        if self.pending_rows > 0 {
+            self.write_group()?;
+        }
+        self.file.into_inner()
+    }
+
+    fn write_group(&mut self) -> Result<()> {
+        let mut group = self.file.next_row_group()?;
+        for (kind, Pending { integers, floats, texts }) in &mut self.pending {
+            let mut column = group.next_column()?.expect("the schema has a column for each field");
+            match kind {
+                ColumnKind::F64 => column.typed::<DoubleType>().write_batch(floats, None, None)?,
+                ColumnKind::U64 | ColumnKind::I64 => {
+                    column.typed::<Int64Type>().write_batch(integers, None, None)?
+                }
+                ColumnKind::Text => column.typed::<ByteArrayType>().write_batch(texts, None, None)?,
+            };
+            column.close()?;
+            integers.clear();
+            floats.clear();
+            texts.clear();
+        }
+        (self.pending_rows, self.pending_text_bytes) = (0, 0);
+        group.close().map(drop)
+    }
+}

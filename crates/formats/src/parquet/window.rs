@@ -1,0 +1,104 @@
+//! An input file as the Parquet library reads it, holding one bounded range in memory.
+
+use std::io::{self, Read};
+use std::sync::{Arc, OnceLock};
+
+use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
+use parquet::errors::{ParquetError, Result};
+use parquet::file::reader::{ChunkReader, Length};
+
+use crate::Error;
+use crate::file::{BUCKET_READ_BYTES, GLANCE_BYTES, InputFile};
+
+#[derive(Clone)]
+pub(super) struct Window {
+    shared: Arc<Shared>,
+    /// Nothing from here on is read.
+    end: u64,
+    /// The latest read, and where it started.
+    held: Arc<Mutex<(u64, Bytes)>>,
+}
+
+struct Shared {
+    file: InputFile,
+    /// The library turns errors into text, but an outage must not be mistaken for damage.
+    failure: OnceLock<Error>,
+}
+
+impl Window {
+    pub(super) fn new(file: InputFile) -> Window {
+        let end = file.object.bytes;
+        Window { shared: Arc::new(Shared { file, failure: OnceLock::new() }), end, held: Arc::default() }
+    }
+
+    /// Another window on the same file, for a column that stops at `end`.
+    pub(super) fn ending_at(&self, end: u64) -> Window {
+        Window { shared: self.shared.clone(), end: end.min(self.end), held: Arc::default() }
+    }
+
+    pub(super) fn url(&self) -> &str {
+        &self.shared.file.url
+    }
+
+    /// The first failure of the storage under any window on this file.
+    pub(super) fn failure(&self) -> Option<Error> {
+        self.shared.failure.get().cloned()
+    }
+
+    /// At least `bytes` bytes from `start` on.
+    fn at_least(&self, start: u64, bytes: u64) -> Result<Bytes> {
+        if start.saturating_add(bytes) > self.end {
+            return Err(ParquetError::EOF(format!("{bytes} bytes are missing at offset {start}")));
+        }
+        let (held_start, held) = &mut *self.held.lock();
+        if start < *held_start || start + bytes > *held_start + held.len() as u64 {
+            let file = &self.shared.file;
+            // From a folder, a page is read when its header has told its size.
+            let ahead = if file.store.is_local() { GLANCE_BYTES } else { BUCKET_READ_BYTES };
+            *held = Bytes::new();
+            let mut buffer = Vec::new();
+            file.read(start..self.end.min(start + bytes + ahead), &mut buffer).map_err(|error| {
+                ParquetError::General(self.shared.failure.get_or_init(|| error).to_string())
+            })?;
+            (*held_start, *held) = (start, buffer.into());
+        }
+        Ok(held.slice((start - *held_start) as usize..))
+    }
+}
+
+impl Length for Window {
+    fn len(&self) -> u64 {
+        self.end
+    }
+}
+
+impl ChunkReader for Window {
+    type T = Cursor;
+
+    fn get_read(&self, start: u64) -> Result<Cursor> {
+        Ok(Cursor { window: self.clone(), ready: Bytes::new(), next: start })
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
+        Ok(self.at_least(start, length as u64)?.slice(..length))
+    }
+}
+
+/// Fails at the end of its window, where the library would otherwise go on asking for more.
+pub(super) struct Cursor {
+    window: Window,
+    ready: Bytes,
+    /// The offset of the byte after `ready`.
+    next: u64,
+}
+
+impl Read for Cursor {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.ready.is_empty() && !into.is_empty() {
+            self.ready = self.window.at_least(self.next, 1)?;
+            self.next += self.ready.len() as u64;
+        }
+        (&mut self.ready).reader().read(into)
+    }
+}

@@ -1,0 +1,73 @@
+//! From a split to batches, whatever its file turns out to hold.
+
+use std::ops::ControlFlow;
+
+use lockstep_protocol::InputSpec;
+use lockstep_store::Store;
+
+use crate::batch::{Batch, Content, Weights};
+use crate::columns::Request;
+use crate::encoding::Encoding;
+use crate::file::{GLANCE_BYTES, InputFile, damaged};
+use crate::find::{self, FileSet};
+use crate::{Error, Listing, Result, Split, parquet, text};
+
+/// Reads the splits of one listing, from any number of threads.
+pub struct Reader {
+    edges: Source,
+    vertices: Option<Source>,
+}
+
+struct Source {
+    store: Store,
+    set: FileSet,
+    request: Request,
+}
+
+impl Reader {
+    pub fn new(listing: &Listing, input: &InputSpec, weights: Weights) -> Result<Reader> {
+        let names = input.columns.clone();
+        if !matches!(names.len(), 0 | 2 | 3) {
+            return Err(Error::BadInput(format!(
+                "--columns takes the names of the source, the target and optionally the weight, not {names:?}"
+            )));
+        }
+        let source =
+            |set: &FileSet, request| Ok(Source { store: find::open(&set.root)?, set: set.clone(), request });
+        let edges = Request { content: Content::Edges, weights, names, header: input.header };
+        // What the user says about the edges' header must not cost a list of vertices its first id.
+        let vertices = Request { content: Content::Vertices, weights, names: Vec::new(), header: None };
+        Ok(Reader {
+            edges: source(&listing.edges, edges)?,
+            vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
+        })
+    }
+
+    /// Gives `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
+    /// and their boundaries depend only on the split. `undirected` is left to the caller.
+    ///
+    /// After an error, discard what the split gave: a checksum may come after the rows that it covers.
+    pub fn read(&self, split: &Split, sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>) -> Result<()> {
+        let Source { store, set, request } = match split.content {
+            Content::Edges => &self.edges,
+            Content::Vertices => self.vertices.as_ref().expect("the split is of this reader's listing"),
+        };
+        let object = set.files[split.file].clone();
+        let file = InputFile { store: store.clone(), url: set.url_of(&object), object };
+
+        let mut first_bytes = Vec::new();
+        file.read(0..GLANCE_BYTES, &mut first_bytes)?;
+        match (Encoding::from_first_bytes(&first_bytes), Encoding::from_name(&file.object.path)) {
+            (Encoding::Parquet, _) => parquet::read(file, split, request, sink),
+            (Encoding::Plain, Encoding::Plain) => {
+                text::read_plain(&file, first_bytes, split.share_of(file.object.bytes), request, sink)
+            }
+            (Encoding::Plain, named) => Err(damaged(&file.url, named, "it starts as none does")),
+            // If its name hid the compression, the file was cut into pieces; the first then takes it all.
+            (compressed, _) if split.piece == 0 => {
+                text::read_compressed(&file, compressed, first_bytes, request, sink)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! A stream as runs of whole lines.
+//!
+//! Every line that is handed out ends in a newline, the file's last too. The buffer holds one read and
+//! at most one unfinished line, whose length is bounded.
+
+use memchr::{memchr, memrchr};
+
+use super::grammar::{MAX_LINE_BYTES, Problem};
+use super::stream::Stream;
+use crate::Error;
+
+/// Why reading ended early.
+pub(super) enum Stop {
+    Read(Error),
+    /// `offset` lies in the bad line, and counts decoded bytes.
+    Line {
+        offset: u64,
+        problem: Problem,
+    },
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Stop {
+        Stop::Read(error)
+    }
+}
+
+pub(super) struct Lines<'a> {
+    stream: Stream<'a>,
+    buffer: Vec<u8>,
+    /// Where in the file the buffer starts.
+    buffer_offset: u64,
+    /// `buffer[consumed..complete]` is whole lines.
+    consumed: usize,
+    complete: usize,
+}
+
+impl<'a> Lines<'a> {
+    /// `buffer` holds the bytes from `buffer_offset` up to where `stream` begins.
+    pub(super) fn new(stream: Stream<'a>, buffer_offset: u64, buffer: Vec<u8>) -> Lines<'a> {
+        let complete = memrchr(b'\n', &buffer).map_or(0, |newline| newline + 1);
+        Lines { stream, buffer, buffer_offset, consumed: 0, complete }
+    }
+
+    /// Where in the file the next line starts.
+    pub(super) fn offset(&self) -> u64 {
+        self.buffer_offset + self.consumed as u64
+    }
+
+    pub(super) fn consume(&mut self, bytes: usize) {
+        self.consumed += bytes;
+    }
+
+    /// The next line; empty at the end of the file.
+    pub(super) fn peek_line(&mut self) -> Result<&[u8], Stop> {
+        self.peek_lines_before(self.offset() + 1)
+    }
+
+    pub(super) fn skip_line(&mut self) -> Result<(), Stop> {
+        self.consumed += self.peek_line()?.len();
+        Ok(())
+    }
+
+    /// Some of the next lines that start before `end`; empty if there are none.
+    pub(super) fn peek_lines_before(&mut self, end: u64) -> Result<&[u8], Stop> {
+        let Some(last_start) = end.checked_sub(self.offset() + 1) else { return Ok(&[]) };
+        if self.consumed == self.complete {
+            self.refill()?;
+        }
+        let text = &self.buffer[self.consumed..self.complete];
+        let last_start = last_start.min(text.len() as u64) as usize;
+        Ok(memchr(b'\n', &text[last_start..]).map_or(text, |newline| &text[..=last_start + newline]))
+    }
+
+    fn refill(&mut self) -> Result<(), Stop> {
+        self.buffer.drain(..self.consumed);
+        self.buffer_offset += self.consumed as u64;
+        (self.consumed, self.complete) = (0, 0);
+        loop {
+            let unfinished = self.buffer.len();
+            if unfinished > MAX_LINE_BYTES {
+                return Err(Stop::Line { offset: self.buffer_offset, problem: Problem::TooLong });
+            }
+            if self.stream.append_to(&mut self.buffer)? == 0 {
+                if unfinished == 0 {
+                    return Ok(());
+                }
+                self.buffer.push(b'\n');
+            }
+            if let Some(newline) = memrchr(b'\n', &self.buffer[unfinished..]) {
+                self.complete = unfinished + newline + 1;
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Delimited text, plain or compressed.
+//!
+//! A line belongs to the split that holds its first byte. Every split looks at the top of the file for
+//! a header, so all agree on where the rows begin and what their columns are.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+mod fields;
+mod grammar;
+mod lines;
+mod stream;
+
+use std::ops::Range;
+
+use self::grammar::{BadLine, Grammar, Problem, significant};
+use self::lines::{Lines, Stop};
+use self::stream::Stream;
+use crate::batch::{Rows, Sink};
+use crate::columns::Request;
+use crate::encoding::Encoding;
+use crate::file::InputFile;
+use crate::{Error, Result};
+
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+/// Reads the lines that start in `range`. `first_bytes` is a prefix of the file.
+pub(crate) fn read_plain(
+    file: &InputFile,
+    first_bytes: Vec<u8>,
+    range: Range<u64>,
+    request: &Request,
+    sink: &mut Sink<'_>,
+) -> Result<()> {
+    let read = || {
+        let mut lines = Lines::new(Stream::plain(file, first_bytes.len() as u64..range.end), 0, first_bytes);
+        let Some(grammar) = read_top(&mut lines, range.end, request)? else { return Ok(()) };
+        if lines.offset() < range.start {
+            // The line that holds the byte before the range belongs to an earlier split.
+            let before = range.start - 1;
+            lines = Lines::new(Stream::plain(file, before..range.end), before, Vec::new());
+            lines.skip_line()?;
+        }
+        read_rows(&mut lines, range.end, &grammar, request, sink)
+    };
+    read().map_err(|stop| explain(stop, file, Encoding::Plain))
+}
+
+pub(crate) fn read_compressed(
+    file: &InputFile,
+    encoding: Encoding,
+    first_bytes: Vec<u8>,
+    request: &Request,
+    sink: &mut Sink<'_>,
+) -> Result<()> {
+    let read = || {
+        let mut lines = Lines::new(Stream::whole(file, encoding, first_bytes)?, 0, Vec::new());
+        let Some(grammar) = read_top(&mut lines, u64::MAX, request)? else { return Ok(()) };
+        read_rows(&mut lines, u64::MAX, &grammar, request, sink)
+    };
+    read().map_err(|stop| explain(stop, file, encoding))
+}
+
+/// Passes over what comes before the first row. `None` means that no row starts before `end`.
+fn read_top(lines: &mut Lines<'_>, end: u64, request: &Request) -> Result<Option<Grammar>, Stop> {
+    if lines.peek_line()?.starts_with(BYTE_ORDER_MARK) {
+        lines.consume(BYTE_ORDER_MARK.len());
+    }
+    loop {
+        let offset = lines.offset();
+        let stop = |problem| Stop::Line { offset, problem };
+        let Some((_newline, line)) = lines.peek_line()?.split_last().filter(|_| offset < end) else {
+            return Ok(None);
+        };
+        let Some(line) = significant(line).map_err(stop)? else {
+            lines.skip_line()?;
+            continue;
+        };
+        if !request.header.unwrap_or_else(|| fields::could_be_header(line)) {
+            return Grammar::without_header(request).map(Some).map_err(stop);
+        }
+        let grammar = Grammar::from_header(line, request).map_err(stop)?;
+        lines.skip_line()?;
+        return Ok(Some(grammar));
+    }
+}
+
+/// Reads the lines that start before `end`.
+fn read_rows(
+    lines: &mut Lines<'_>,
+    end: u64,
+    grammar: &Grammar,
+    request: &Request,
+    sink: &mut Sink<'_>,
+) -> Result<(), Stop> {
+    let mut rows = Rows::new();
+    loop {
+        let offset = lines.offset();
+        let text = lines.peek_lines_before(end)?;
+        if text.is_empty() {
+            let _ = rows.flush(request.content, sink);
+            return Ok(());
+        }
+        let parsed = parse_lines(text, grammar, &mut rows)
+            .map_err(|BadLine { start, problem }| Stop::Line { offset: offset + start as u64, problem })?;
+        lines.consume(parsed);
+        if rows.is_full() && rows.flush(request.content, sink).is_break() {
+            return Ok(());
+        }
+    }
+}
+
+/// [`Grammar::parse_lines`], by the fastest route that this processor has.
+fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(parsed) = avx2::parse_lines(text, grammar, rows) {
+        return parsed;
+    }
+    grammar.parse_lines(text, rows)
+}
+
+/// Lines are counted only here, by reading the file again from its top: a split cannot know how many
+/// came before it.
+fn explain(stop: Stop, file: &InputFile, encoding: Encoding) -> Error {
+    let (offset, problem): (u64, Problem) = match stop {
+        Stop::Line { offset, problem } => (offset, problem),
+        Stop::Read(error) => return error,
+    };
+    match Stream::whole(file, encoding, Vec::new()).and_then(|stream| stream.count_newlines(offset)) {
+        Ok(newlines) => Error::BadInput(format!("{}, line {}: {problem}", file.url, newlines + 1)),
+        Err(error) => error,
+    }
+}

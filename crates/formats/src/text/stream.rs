@@ -1,0 +1,112 @@
+//! The decoded bytes of a file, a bounded piece at a time.
+
+use std::io::{self, BufRead, Read};
+use std::ops::Range;
+
+use flate2::bufread::MultiGzDecoder;
+
+use crate::encoding::Encoding;
+use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
+use crate::{Error, Result};
+
+pub(super) enum Stream<'a> {
+    Plain(Stored<'a>),
+    Compressed { decoder: Box<dyn Read + 'a>, url: &'a str, encoding: Encoding },
+}
+
+impl<'a> Stream<'a> {
+    /// Runs from the start of `wanted` to the end of the file, but reads ahead only within `wanted`.
+    pub(super) fn plain(file: &'a InputFile, wanted: Range<u64>) -> Stream<'a> {
+        Stream::Plain(Stored { file, wanted })
+    }
+
+    /// `first_bytes` is a prefix of a compressed file, and empty for a plain one.
+    pub(super) fn whole(file: &'a InputFile, encoding: Encoding, first_bytes: Vec<u8>) -> Result<Stream<'a>> {
+        let stored = Stored { file, wanted: first_bytes.len() as u64..file.object.bytes };
+        let buffered = |stored| Buffered { stored, buffer: first_bytes, consumed: 0 };
+        let decoder: Box<dyn Read> = match encoding {
+            Encoding::Gzip => Box::new(MultiGzDecoder::new(buffered(stored))),
+            Encoding::Zstd => {
+                Box::new(zstd::Decoder::with_buffer(buffered(stored)).map_err(|error| {
+                    Error::Unavailable(format!("cannot decompress {}: {error}", file.url))
+                })?)
+            }
+            Encoding::Plain | Encoding::Parquet => return Ok(Stream::Plain(stored)),
+        };
+        Ok(Stream::Compressed { decoder, url: &file.url, encoding })
+    }
+
+    /// Appends the next bytes and returns how many: none only at the true end of an intact file.
+    pub(super) fn append_to(&mut self, buffer: &mut Vec<u8>) -> Result<u64> {
+        match self {
+            Stream::Plain(stored) => stored.append_to(buffer),
+            Stream::Compressed { decoder, url, encoding } => {
+                match decoder.take(FOLDER_READ_BYTES).read_to_end(buffer) {
+                    Ok(bytes) => Ok(bytes as u64),
+                    Err(error) => {
+                        Err(error.downcast().unwrap_or_else(|error| damaged(url, *encoding, error)))
+                    }
+                }
+            }
+        }
+    }
+
+    /// The newlines among the next `bytes`.
+    pub(super) fn count_newlines(mut self, mut bytes: u64) -> Result<u64> {
+        let (mut buffer, mut newlines) = (Vec::new(), 0);
+        while bytes > 0 && self.append_to(&mut buffer)? > 0 {
+            let counted = bytes.min(buffer.len() as u64);
+            newlines += memchr::memchr_iter(b'\n', &buffer[..counted as usize]).count() as u64;
+            bytes -= counted;
+            buffer.clear();
+        }
+        Ok(newlines)
+    }
+}
+
+pub(super) struct Stored<'a> {
+    file: &'a InputFile,
+    /// Starts at the next byte to read.
+    wanted: Range<u64>,
+}
+
+impl Stored<'_> {
+    fn append_to(&mut self, buffer: &mut Vec<u8>) -> Result<u64> {
+        // The glance beyond what is wanted finishes a split's last line without another request.
+        let Range { start, end } = self.wanted;
+        let bytes = (end.saturating_sub(start) + GLANCE_BYTES).min(self.file.read_bytes());
+        let bytes = self.file.read(start..start + bytes, buffer)?;
+        self.wanted.start += bytes;
+        Ok(bytes)
+    }
+}
+
+/// Stored bytes as the decoders take them. Our own errors travel through a decoder inside `io::Error`.
+struct Buffered<'a> {
+    stored: Stored<'a>,
+    buffer: Vec<u8>,
+    consumed: usize,
+}
+
+impl BufRead for Buffered<'_> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.consumed == self.buffer.len() {
+            self.buffer.clear();
+            self.consumed = 0;
+            self.stored.append_to(&mut self.buffer).map_err(io::Error::other)?;
+        }
+        Ok(&self.buffer[self.consumed..])
+    }
+
+    fn consume(&mut self, bytes: usize) {
+        self.consumed += bytes;
+    }
+}
+
+impl Read for Buffered<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.fill_buf()?.read(into)?;
+        self.consume(bytes);
+        Ok(bytes)
+    }
+}
