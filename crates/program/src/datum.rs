@@ -1,0 +1,162 @@
+//! Values, messages and aggregates as bytes, for the network and for checkpoints.
+
+use std::cmp::Ordering;
+
+const _: () = assert!(cfg!(target_endian = "little"), "arrays of numbers are shipped as they lie in memory");
+
+/// Data that can travel and be saved. It may vary in size. Numbers, `bool`, `String`, and vectors
+/// and tuples of these have it already; a record of your own can pass through a tuple.
+pub trait Datum: Clone + Default + Send + Sync + 'static {
+    fn encode(&self, out: &mut Vec<u8>);
+
+    /// Takes one encoded datum off the front of `input`; `None` if there is no whole one.
+    fn decode(input: &mut &[u8]) -> Option<Self>;
+
+    /// Any total order in which only identical data are equal. A vertex reads its messages in this
+    /// order, which is what makes a run independent of the order in which they arrive.
+    fn order(&self, other: &Self) -> Ordering;
+
+    /// Memory owned beyond `size_of::<Self>()`, which counts towards a worker's limit.
+    fn heap_bytes(&self) -> usize {
+        0
+    }
+
+    /// The same bytes as encoding each in turn.
+    fn encode_all(data: &[Self], out: &mut Vec<u8>) {
+        data.iter().for_each(|datum| datum.encode(out));
+    }
+}
+
+macro_rules! numbers {
+    ($order:ident: $($number:ty),*) => {$(
+        impl Datum for $number {
+            #[inline]
+            fn encode(&self, out: &mut Vec<u8>) {
+                out.extend_from_slice(&self.to_le_bytes());
+            }
+
+            #[inline]
+            fn decode(input: &mut &[u8]) -> Option<Self> {
+                let (bytes, rest) = input.split_first_chunk()?;
+                *input = rest;
+                Some(Self::from_le_bytes(*bytes))
+            }
+
+            #[inline]
+            fn order(&self, other: &Self) -> Ordering {
+                self.$order(other)
+            }
+
+            fn encode_all(data: &[Self], out: &mut Vec<u8>) {
+                out.extend_from_slice(bytemuck::cast_slice(data));
+            }
+        }
+    )*};
+}
+
+numbers!(cmp: u8, u16, u32, u64, i8, i16, i32, i64);
+numbers!(total_cmp: f32, f64);
+
+macro_rules! tuples {
+    ($(($($field:tt $part:ident),*))*) => {$(
+        #[allow(unused_variables, reason = "the empty tuple uses none")]
+        impl<$($part: Datum),*> Datum for ($($part,)*) {
+            #[inline]
+            fn encode(&self, out: &mut Vec<u8>) {
+                $(self.$field.encode(out);)*
+            }
+
+            #[inline]
+            fn decode(input: &mut &[u8]) -> Option<Self> {
+                Some(($($part::decode(input)?,)*))
+            }
+
+            #[inline]
+            fn order(&self, other: &Self) -> Ordering {
+                Ordering::Equal$(.then_with(|| self.$field.order(&other.$field)))*
+            }
+
+            fn heap_bytes(&self) -> usize {
+                0 $(+ self.$field.heap_bytes())*
+            }
+        }
+    )*};
+}
+
+tuples!(() (0 A, 1 B) (0 A, 1 B, 2 C) (0 A, 1 B, 2 C, 3 D));
+
+impl Datum for bool {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(u8::from(*self));
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        Some(u8::decode(input)? != 0)
+    }
+
+    fn order(&self, other: &Self) -> Ordering {
+        self.cmp(other)
+    }
+}
+
+impl<T: Datum> Datum for Vec<T> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.len() as u64).encode(out);
+        T::encode_all(self, out);
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        (0..u64::decode(input)?).map(|_| T::decode(input)).collect()
+    }
+
+    fn order(&self, other: &Self) -> Ordering {
+        let first_difference = self.iter().zip(other).map(|(a, b)| a.order(b)).find(|order| order.is_ne());
+        first_difference.unwrap_or(self.len().cmp(&other.len()))
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.capacity() * size_of::<T>() + self.iter().map(T::heap_bytes).sum::<usize>()
+    }
+}
+
+impl Datum for String {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.len() as u64).encode(out);
+        out.extend_from_slice(self.as_bytes());
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        String::from_utf8(Vec::decode(input)?).ok()
+    }
+
+    fn order(&self, other: &Self) -> Ordering {
+        self.cmp(other)
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.capacity()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nested_data_read_back_and_every_truncation_is_noticed() {
+        let datum = (u64::MAX, vec![(1.5f64, true), (-0.0, false)], "naïve".to_owned());
+        let mut bytes = Vec::new();
+        datum.encode(&mut bytes);
+        assert_eq!(Datum::decode(&mut &bytes[..]), Some(datum));
+        for length in 0..bytes.len() {
+            assert_eq!(<(u64, Vec<(f64, bool)>, String)>::decode(&mut &bytes[..length]), None);
+        }
+    }
+
+    #[test]
+    fn only_identical_data_are_equal_in_order() {
+        assert!((-0.0f64).order(&0.0).is_lt());
+        assert!(vec![1u8].order(&vec![1, 0]).is_lt());
+        assert!((1u8, 3u8).order(&(1, 2)).is_gt());
+    }
+}

@@ -1,0 +1,138 @@
+//! Combiners and aggregators: ways to merge many data into one.
+
+use std::marker::PhantomData;
+
+use crate::Datum;
+
+/// An associative and commutative operation, up to rounding, with an identity. The engine folds in
+/// an order fixed by the graph and its placement, so even rounding repeats from run to run.
+pub trait Fold: 'static {
+    type Item: Datum;
+
+    fn identity() -> Self::Item;
+    fn fold(into: &mut Self::Item, item: Self::Item);
+}
+
+/// Integer sums wrap around.
+pub struct Sum<T>(PhantomData<T>);
+pub struct Min<T>(PhantomData<T>);
+pub struct Max<T>(PhantomData<T>);
+
+macro_rules! fold {
+    ($name:ident<$number:ty>, $identity:expr, |$a:ident, $b:ident| $result:expr) => {
+        impl Fold for $name<$number> {
+            type Item = $number;
+
+            #[inline]
+            fn identity() -> $number {
+                $identity
+            }
+
+            #[inline]
+            fn fold(into: &mut $number, $b: $number) {
+                let $a = *into;
+                *into = $result;
+            }
+        }
+    };
+}
+
+macro_rules! integers {
+    ($($number:ty),*) => {$(
+        fold!(Sum<$number>, 0, |a, b| a.wrapping_add(b));
+        fold!(Min<$number>, <$number>::MAX, |a, b| a.min(b));
+        fold!(Max<$number>, <$number>::MIN, |a, b| a.max(b));
+    )*};
+}
+
+macro_rules! floats {
+    ($($number:ty),*) => {$(
+        fold!(Sum<$number>, 0.0, |a, b| a + b);
+        fold!(Min<$number>, <$number>::INFINITY, |a, b| if b < a { b } else { a });
+        fold!(Max<$number>, <$number>::NEG_INFINITY, |a, b| if b > a { b } else { a });
+    )*};
+}
+
+integers!(u32, u64, i32, i64);
+floats!(f32, f64);
+
+macro_rules! tuples {
+    ($(($($field:tt $part:ident),*))*) => {$(
+        #[allow(unused_variables, clippy::unused_unit, reason = "the empty tuple has no parts")]
+        impl<$($part: Fold),*> Fold for ($($part,)*) {
+            type Item = ($($part::Item,)*);
+
+            #[inline]
+            fn identity() -> Self::Item {
+                ($($part::identity(),)*)
+            }
+
+            #[inline]
+            fn fold(into: &mut Self::Item, item: Self::Item) {
+                $($part::fold(&mut into.$field, item.$field);)*
+            }
+        }
+    )*};
+}
+
+tuples!(() (0 A, 1 B) (0 A, 1 B, 2 C) (0 A, 1 B, 2 C, 3 D));
+
+/// Either a [`Fold`] of messages or [`NoCombiner`]. Implement `Fold` rather than this.
+pub trait Combiner<M>: 'static {
+    const COMBINES: bool;
+
+    fn empty() -> M;
+    fn combine(into: &mut M, message: M);
+}
+
+impl<F: Fold> Combiner<F::Item> for F {
+    const COMBINES: bool = true;
+
+    #[inline]
+    fn empty() -> F::Item {
+        F::identity()
+    }
+
+    #[inline]
+    fn combine(into: &mut F::Item, message: F::Item) {
+        F::fold(into, message);
+    }
+}
+
+/// Every message is delivered singly.
+pub struct NoCombiner;
+
+impl<M> Combiner<M> for NoCombiner {
+    const COMBINES: bool = false;
+
+    fn empty() -> M {
+        panic!("this program has no combiner")
+    }
+
+    fn combine(_: &mut M, _: M) {
+        panic!("this program has no combiner")
+    }
+}
+
+/// Folds any number of messages in two levels. One running sum over a hub's hundred million
+/// similar terms would drift by more than 1e-9.
+pub fn combine_all<M, C: Combiner<M>>(mut messages: impl Iterator<Item = M>) -> M {
+    let mut total = C::empty();
+    while let Some(mut batch) = messages.next() {
+        messages.by_ref().take(4095).for_each(|message| C::combine(&mut batch, message));
+        C::combine(&mut total, batch);
+    }
+    total
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_sum_of_equal_terms_does_not_drift() {
+        let terms = std::iter::repeat_n(0.1, 20_000_000);
+        assert!((terms.clone().sum::<f64>() / 2e6 - 1.0).abs() > 1e-10, "the plain sum is meant to drift");
+        assert!((combine_all::<f64, Sum<f64>>(terms) / 2e6 - 1.0).abs() < 1e-12);
+    }
+}

@@ -1,0 +1,52 @@
+//! The other side of the trait: what an engine, or a test harness, provides to run a program.
+
+use crate::{Aggregate, Edge, Messages, Program, Vertex, VertexId};
+
+/// What all vertices see in one superstep.
+pub struct Superstep<P: Program> {
+    pub number: u64,
+    pub vertex_count: u64,
+    pub aggregated: Aggregate<P>,
+}
+
+/// The less usual things that a vertex asks for. `vertex` is the host's own index.
+pub trait Host<M> {
+    fn id(&self, vertex: usize) -> VertexId;
+    fn edge(&self, vertex: usize, nth: u64) -> Edge;
+    fn send(&mut self, to: VertexId, message: M);
+    /// For all but the last such message of a call, which is in its [`Outcome`].
+    fn send_to_neighbours(&mut self, vertex: usize, message: M);
+}
+
+/// One call of the per-vertex function.
+pub struct Call<'a, P: Program> {
+    pub superstep: &'a Superstep<P>,
+    pub host: &'a mut dyn Host<P::Message>,
+    pub vertex: usize,
+    pub out_degree: u64,
+    pub value: &'a mut P::Value,
+    pub aggregate: &'a mut Aggregate<P>,
+}
+
+/// The usual things that a call leaves behind, returned by value so that they stay in registers.
+pub struct Outcome<M> {
+    pub to_neighbours: Option<M>,
+    pub halted: bool,
+}
+
+impl<P: Program> Call<'_, P> {
+    /// The vertex's messages are `first`, then those of `rest`.
+    #[inline(always)]
+    pub fn run(
+        self,
+        program: &P,
+        first: Option<P::Message>,
+        rest: Option<&mut dyn Iterator<Item = P::Message>>,
+    ) -> Outcome<P::Message> {
+        let Call { superstep, host, vertex: index, out_degree, value, aggregate } = self;
+        let outcome = Outcome { to_neighbours: None, halted: false };
+        let mut vertex = Vertex { value, superstep, host, index, out_degree, aggregate, outcome };
+        program.compute(&mut vertex, Messages { first, rest });
+        vertex.outcome
+    }
+}

@@ -1,0 +1,111 @@
+//! The trait in which a user writes one per-vertex function.
+//!
+//! A job is a series of supersteps. In each, [`Program::compute`] is called once for every active
+//! vertex, with the messages sent to it in the superstep before. All vertices start active. One that
+//! votes to halt sleeps until a message wakes it, and the job ends when all sleep and no message is
+//! in flight (Malewicz et al., *Pregel*, 2010).
+//!
+//! ```
+//! use lockstep_program::{Messages, Parameters, Program, Sum, Vertex};
+//!
+//! /// Counts each vertex's in-edges.
+//! struct InDegree;
+//!
+//! impl Program for InDegree {
+//!     type Value = u64;
+//!     type Message = u64;
+//!     type Combiner = Sum<u64>;
+//!     type Aggregator = ();
+//!
+//!     fn new(_: &mut Parameters) -> Result<Self, String> {
+//!         Ok(InDegree)
+//!     }
+//!
+//!     #[inline]
+//!     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+//!         match vertex.superstep() {
+//!             0 => vertex.send_to_neighbours(1),
+//!             _ => *vertex.value = messages.combined(),
+//!         }
+//!         vertex.vote_to_halt();
+//!     }
+//! }
+//! ```
+
+mod datum;
+mod fold;
+pub mod host;
+mod output;
+mod parameters;
+mod vertex;
+
+pub use datum::Datum;
+pub use fold::{Combiner, Fold, Max, Min, NoCombiner, Sum, combine_all};
+pub use output::{Column, Output};
+pub use parameters::Parameters;
+pub use vertex::{Edge, Messages, Vertex};
+
+pub type VertexId = u64;
+
+/// What the vertices of program `P` add up in one superstep, and all read in the next.
+pub type Aggregate<P> = <<P as Program>::Aggregator as Fold>::Item;
+
+/// A vertex program. After a failure some supersteps run again, so `compute` should depend on nothing
+/// but its arguments, and change nothing but its vertex.
+pub trait Program: Sized + Send + Sync + 'static {
+    /// A vertex's state, and in the end its result. It starts as the default.
+    type Value: Datum + Output;
+    type Message: Datum;
+    /// How messages to one vertex may be merged on their way, or [`NoCombiner`]. The engine merges
+    /// some, all or none, so the result must not depend on which.
+    type Combiner: Combiner<Self::Message>;
+    /// A [`Fold`], a tuple of them for several aggregators, or `()` for none.
+    type Aggregator: Fold;
+
+    const EDGES: Edges = Edges::Out;
+    const WEIGHTS: Weights = Weights::Ignored;
+
+    /// Builds the program from the job's options. An option that is not taken is a usage error.
+    fn new(parameters: &mut Parameters) -> Result<Self, String>;
+
+    /// The per-vertex function. Mark it `#[inline]`, so that it becomes part of the engine's loop.
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>);
+
+    /// What a message to all neighbours becomes on an edge of this weight. Called only when
+    /// [`Self::WEIGHTS`] is not `Ignored`.
+    fn along_edge(&self, message: Self::Message, _weight: f64) -> Self::Message {
+        message
+    }
+
+    /// Ids that the options name. The job fails before its first superstep if one is no vertex.
+    fn required_vertices(&self) -> Vec<VertexId> {
+        Vec::new()
+    }
+
+    /// How many supersteps the job will take, if that is known. Used only to show progress.
+    fn supersteps(&self) -> Option<u64> {
+        None
+    }
+}
+
+/// Which edges a program uses. The less it asks for, the more freely the engine places them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Edges {
+    /// A vertex's neighbours are the targets of its out-edges.
+    Out,
+    /// Every edge leads both ways.
+    Both,
+    /// As `Out`, and [`Vertex::edges`] lists them one by one. All edges of a vertex then stay on
+    /// its worker, however many they are.
+    Own,
+}
+
+/// Which weights a program accepts. Any other fails the job, naming its file and line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weights {
+    /// They are neither read nor kept.
+    Ignored,
+    /// Any but NaN.
+    Any,
+    NonNegative,
+}

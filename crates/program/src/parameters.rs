@@ -1,0 +1,31 @@
+//! A program's options, such as `--iterations 20`.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::str::FromStr;
+
+use crate::Program;
+
+/// The options that [`Program::new`] has not yet taken, named without their dashes.
+pub struct Parameters(BTreeMap<String, String>);
+
+impl Parameters {
+    /// Builds a program, refusing any option that it does not take.
+    pub fn build<P: Program>(options: BTreeMap<String, String>) -> Result<P, String> {
+        let mut parameters = Parameters(options);
+        let program = P::new(&mut parameters)?;
+        match parameters.0.keys().next() {
+            Some(name) => Err(format!("this program does not take --{name}")),
+            None => Ok(program),
+        }
+    }
+
+    pub fn optional<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<Option<T>, String> {
+        let parse = |text: String| text.parse().map_err(|error| format!("--{name} {text}: {error}"));
+        self.0.remove(name).map(parse).transpose()
+    }
+
+    pub fn required<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<T, String> {
+        self.optional(name)?.ok_or_else(|| format!("this program needs --{name}"))
+    }
+}

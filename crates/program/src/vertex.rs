@@ -1,0 +1,128 @@
+//! What the per-vertex function sees: its vertex and its messages.
+
+use crate::host::{Host, Outcome, Superstep};
+use crate::{Aggregate, Combiner, Edges, Fold, Program, VertexId, combine_all};
+
+pub struct Vertex<'a, P: Program> {
+    pub value: &'a mut P::Value,
+    pub(crate) superstep: &'a Superstep<P>,
+    pub(crate) host: &'a mut dyn Host<P::Message>,
+    pub(crate) index: usize,
+    pub(crate) out_degree: u64,
+    pub(crate) aggregate: &'a mut Aggregate<P>,
+    pub(crate) outcome: Outcome<P::Message>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Edge {
+    pub target: VertexId,
+    /// 1 if the input gives none, or the program ignores weights.
+    pub weight: f64,
+}
+
+impl<P: Program> Vertex<'_, P> {
+    #[inline]
+    pub fn id(&self) -> VertexId {
+        self.host.id(self.index)
+    }
+
+    /// Counts from 0.
+    #[inline]
+    pub fn superstep(&self) -> u64 {
+        self.superstep.number
+    }
+
+    /// Of the whole graph.
+    #[inline]
+    pub fn vertex_count(&self) -> u64 {
+        self.superstep.vertex_count
+    }
+
+    /// How many messages [`Self::send_to_neighbours`] sends. Duplicate edges and self-loops count.
+    #[inline]
+    pub fn out_degree(&self) -> u64 {
+        self.out_degree
+    }
+
+    /// Out-edge number `nth`, below [`Self::out_degree`]. The program must declare [`Edges::Own`].
+    pub fn edge(&self, nth: u64) -> Edge {
+        const { assert!(matches!(P::EDGES, Edges::Own), "a program that reads its edges declares Edges::Own") };
+        assert!(nth < self.out_degree, "there is no edge {nth} among {}", self.out_degree);
+        self.host.edge(self.index, nth)
+    }
+
+    /// All out-edges, in the same order every time. The program must declare [`Edges::Own`].
+    pub fn edges(&self) -> impl Iterator<Item = Edge> {
+        (0..self.out_degree).map(|nth| self.edge(nth))
+    }
+
+    /// Sends `message` along every edge, through [`Program::along_edge`] if weights are used.
+    /// This is by far the cheapest way to send: it records one value, and the engine does the rest.
+    #[inline]
+    pub fn send_to_neighbours(&mut self, message: P::Message) {
+        if let Some(earlier) = self.outcome.to_neighbours.replace(message) {
+            self.host.send_to_neighbours(self.index, earlier);
+        }
+    }
+
+    /// Sends `message` to any vertex. The job fails if there is none with that id.
+    #[inline]
+    pub fn send(&mut self, to: VertexId, message: P::Message) {
+        self.host.send(to, message);
+    }
+
+    /// Contributes to what [`Self::aggregated`] gives in the next superstep.
+    #[inline]
+    pub fn aggregate(&mut self, item: Aggregate<P>) {
+        P::Aggregator::fold(self.aggregate, item);
+    }
+
+    /// The fold of all contributions of the superstep before; the identity if there were none.
+    #[inline]
+    pub fn aggregated(&self) -> &Aggregate<P> {
+        &self.superstep.aggregated
+    }
+
+    /// Sleeps from the next superstep on, until a message arrives.
+    #[inline]
+    pub fn vote_to_halt(&mut self) {
+        self.outcome.halted = true;
+    }
+}
+
+/// The messages sent to a vertex in the superstep before. They are a stream, as they may not fit in
+/// memory, and their order does not depend on their arrival. Those left unread are dropped.
+pub struct Messages<'a, P: Program> {
+    pub(crate) first: Option<P::Message>,
+    pub(crate) rest: Option<&'a mut dyn Iterator<Item = P::Message>>,
+}
+
+impl<P: Program> Messages<'_, P> {
+    /// All of them merged by the program's combiner; its identity if there are none.
+    #[inline]
+    pub fn combined(self) -> P::Message {
+        const { assert!(<P::Combiner as Combiner<P::Message>>::COMBINES, "this program has no combiner") };
+        match self.rest {
+            None => self.first.unwrap_or_else(P::Combiner::empty),
+            Some(rest) => combine_stream::<P>(self.first, rest),
+        }
+    }
+}
+
+/// Out of line, so that the usual case above stays small enough to inline.
+#[inline(never)]
+fn combine_stream<P: Program>(
+    first: Option<P::Message>,
+    rest: &mut dyn Iterator<Item = P::Message>,
+) -> P::Message {
+    combine_all::<_, P::Combiner>(first.into_iter().chain(rest))
+}
+
+impl<P: Program> Iterator for Messages<'_, P> {
+    type Item = P::Message;
+
+    #[inline]
+    fn next(&mut self) -> Option<P::Message> {
+        self.first.take().or_else(|| self.rest.as_mut()?.next())
+    }
+}

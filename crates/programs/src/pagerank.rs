@@ -1,0 +1,59 @@
+use lockstep_program::{Messages, Parameters, Program, Sum, Vertex};
+
+/// Ranks start at `1/N`. Each update gives a vertex
+/// `(1 - d)/N + d * (sum of rank/out-degree over its in-edges + dangling/N)`, where `dangling` is the
+/// rank of all vertices without out-edges. Ranks are never renormalised.
+///
+/// With a tolerance, it stops after the first update whose absolute changes sum to less than that.
+pub struct PageRank {
+    iterations: u64,
+    damping: f64,
+    tolerance: f64,
+}
+
+impl Program for PageRank {
+    type Value = f64;
+    type Message = f64;
+    type Combiner = Sum<f64>;
+    /// The dangling rank, and the change.
+    type Aggregator = (Sum<f64>, Sum<f64>);
+
+    fn new(parameters: &mut Parameters) -> Result<Self, String> {
+        let tolerance: Option<f64> = parameters.optional("tolerance")?;
+        let iterations =
+            parameters.optional("iterations")?.unwrap_or(if tolerance.is_some() { 1000 } else { 20 });
+        let damping = parameters.optional("damping")?.unwrap_or(0.85);
+        if !(0.0..=1.0).contains(&damping) {
+            return Err(format!("--damping {damping}: must be from 0 to 1"));
+        }
+        match tolerance.unwrap_or(0.0) {
+            tolerance @ 0.0.. => Ok(PageRank { iterations, damping, tolerance }),
+            tolerance => Err(format!("--tolerance {tolerance}: must be 0 or more")),
+        }
+    }
+
+    #[inline]
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let (dangling, change) = *vertex.aggregated();
+        if vertex.superstep() > 1 && change < self.tolerance {
+            return vertex.vote_to_halt();
+        }
+        let (d, even_share) = (self.damping, 1.0 / vertex.vertex_count() as f64);
+        let rank = match vertex.superstep() {
+            0 => even_share,
+            _ => (1.0 - d) * even_share + d * (messages.combined() + dangling * even_share),
+        };
+        let dangling = if vertex.out_degree() == 0 { rank } else { 0.0 };
+        vertex.aggregate((dangling, (rank - *vertex.value).abs()));
+        *vertex.value = rank;
+        if vertex.superstep() < self.iterations {
+            vertex.send_to_neighbours(rank / vertex.out_degree() as f64);
+        } else {
+            vertex.vote_to_halt();
+        }
+    }
+
+    fn supersteps(&self) -> Option<u64> {
+        (self.tolerance == 0.0).then_some(self.iterations.saturating_add(1))
+    }
+}

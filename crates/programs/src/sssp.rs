@@ -1,0 +1,45 @@
+use lockstep_program::{Messages, Min, Parameters, Program, Vertex, VertexId, Weights};
+
+/// The least sum of weights along a path from the source, added up in `f64` from the source on;
+/// infinity where there is no path. Rounded addition is monotone, so this is Dijkstra's answer bit for bit.
+pub struct ShortestPaths {
+    source: VertexId,
+}
+
+impl Program for ShortestPaths {
+    type Value = f64;
+    type Message = f64;
+    type Combiner = Min<f64>;
+    type Aggregator = ();
+
+    const WEIGHTS: Weights = Weights::NonNegative;
+
+    fn new(parameters: &mut Parameters) -> Result<Self, String> {
+        Ok(ShortestPaths { source: parameters.required("source")? })
+    }
+
+    #[inline]
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let mut distance = messages.combined();
+        if vertex.superstep() == 0 {
+            *vertex.value = f64::INFINITY;
+            if vertex.id() == self.source {
+                distance = 0.0;
+            }
+        }
+        if distance < *vertex.value {
+            *vertex.value = distance;
+            vertex.send_to_neighbours(distance);
+        }
+        vertex.vote_to_halt();
+    }
+
+    #[inline]
+    fn along_edge(&self, distance: f64, weight: f64) -> f64 {
+        distance + weight
+    }
+
+    fn required_vertices(&self) -> Vec<VertexId> {
+        vec![self.source]
+    }
+}
