@@ -1,0 +1,197 @@
+//! The out-edges of up to 65,536 senders, laid out for the busy superstep.
+//!
+//! A *row* lists the block's edges to one target, as 16-bit sender numbers. The senders' messages fit
+//! in a core's own cache, so folding a row never waits for memory. Rows are grouped in *classes* by
+//! length, so that the loop over a row's edges has no surprises for the branch predictor, and within
+//! a class their targets ascend, so that the rows for any range of ids are one run in each class.
+
+use std::ops::Range;
+
+use crate::Packed;
+use crate::bytes::{put_array, take_array};
+
+pub const BLOCK_SENDERS: usize = 1 << 16;
+
+/// Class `c` holds the rows of `c + 1` edges, and class `LONG` all longer ones.
+const LONG: usize = 16;
+
+#[derive(Debug, PartialEq)]
+pub struct Block {
+    /// The first row of each class, and the end of the last.
+    class_rows: [u32; LONG + 2],
+    /// The first edge of each class.
+    class_edges: [u32; LONG + 1],
+    /// The first edge of each long row, and the end of the last.
+    long_edges: Vec<u32>,
+    /// One for each row.
+    pub targets: Packed,
+    /// One for each edge, ascending within a row.
+    pub senders: Vec<u16>,
+    /// One for each edge, or none.
+    pub weights: Vec<f64>,
+}
+
+/// A run of rows of one class.
+#[derive(Clone, Copy, Debug)]
+pub struct Rows {
+    class: u32,
+    first: u32,
+    end: u32,
+}
+
+impl Rows {
+    pub fn range(self) -> Range<usize> {
+        self.first as usize..self.end as usize
+    }
+}
+
+/// Where the edges of some [`Rows`] are.
+pub enum RowShape<'a> {
+    Short {
+        edges: Range<usize>,
+        length: usize,
+    },
+    /// Row `r` has the edges from `bounds[r]` to `bounds[r + 1]`.
+    Long {
+        bounds: &'a [u32],
+    },
+}
+
+impl Block {
+    /// Lays out the edges of consecutive senders, given grouped by sender: `degrees` of each, with
+    /// `numbers` that index the ascending `targets`. `cursors` is working memory.
+    pub(crate) fn new(
+        degrees: &[u32],
+        numbers: &[u32],
+        weights: &[f64],
+        targets: &[u64],
+        cursors: &mut Vec<u32>,
+    ) -> Block {
+        assert!(degrees.len() <= BLOCK_SENDERS);
+        cursors.clear();
+        cursors.resize(targets.len(), 0);
+        numbers.iter().for_each(|&number| cursors[number as usize] += 1);
+
+        let class_of = |length: u32| (length as usize - 1).min(LONG);
+        let mut class_rows = [0; LONG + 2];
+        cursors
+            .iter()
+            .filter(|&&length| length > 0)
+            .for_each(|&length| class_rows[class_of(length) + 1] += 1);
+        (0..=LONG).for_each(|class| class_rows[class + 1] += class_rows[class]);
+        let class_edges = class_edges(&class_rows);
+
+        // Each target's length becomes the place of its row's next edge.
+        let (mut next_row, mut next_edge) = (class_rows, class_edges);
+        let mut row_targets = vec![0; class_rows[LONG + 1] as usize];
+        let mut long_edges = vec![class_edges[LONG]];
+        for (cursor, &target) in cursors.iter_mut().zip(targets).filter(|(length, _)| **length > 0) {
+            let (length, class) = (*cursor, class_of(*cursor));
+            row_targets[next_row[class] as usize] = target;
+            *cursor = next_edge[class];
+            next_row[class] += 1;
+            next_edge[class] += length;
+            if class == LONG {
+                long_edges.push(next_edge[LONG]);
+            }
+        }
+
+        let (mut senders, mut row_weights) = (vec![0; numbers.len()], vec![0.0; weights.len()]);
+        let mut edge = 0;
+        for (sender, &degree) in degrees.iter().enumerate() {
+            for &number in &numbers[edge..edge + degree as usize] {
+                let cursor = &mut cursors[number as usize];
+                senders[*cursor as usize] = sender as u16;
+                if let Some(&weight) = weights.get(edge) {
+                    row_weights[*cursor as usize] = weight;
+                }
+                *cursor += 1;
+                edge += 1;
+            }
+        }
+        Block {
+            class_rows,
+            class_edges,
+            long_edges,
+            targets: Packed::new(&row_targets),
+            senders,
+            weights: row_weights,
+        }
+    }
+
+    /// All rows, a run for each class that has any.
+    pub fn classes(&self) -> impl Iterator<Item = Rows> {
+        let classes = (0..).zip(self.class_rows.windows(2));
+        classes
+            .map(|(class, rows)| Rows { class, first: rows[0], end: rows[1] })
+            .filter(|rows| rows.first < rows.end)
+    }
+
+    /// Splits `rows` into those whose targets are below `id`, and the rest.
+    pub fn split(&self, rows: Rows, id: u64) -> (Rows, Rows) {
+        let middle = self.targets.seek(rows.range(), id) as u32;
+        (Rows { end: middle, ..rows }, Rows { first: middle, ..rows })
+    }
+
+    #[inline]
+    pub fn shape(&self, rows: Rows) -> RowShape<'_> {
+        let class = rows.class as usize;
+        let (first, end) =
+            ((rows.first - self.class_rows[class]) as usize, (rows.end - self.class_rows[class]) as usize);
+        if class == LONG {
+            return RowShape::Long { bounds: &self.long_edges[first..=end] };
+        }
+        let (start, length) = (self.class_edges[class] as usize, class + 1);
+        RowShape::Short { edges: start + first * length..start + end * length, length }
+    }
+
+    /// The edges of `rows`, which are consecutive.
+    pub fn edges(&self, rows: Rows) -> Range<usize> {
+        match self.shape(rows) {
+            RowShape::Short { edges, .. } => edges,
+            RowShape::Long { bounds } => bounds[0] as usize..bounds[bounds.len() - 1] as usize,
+        }
+    }
+
+    /// Every row's number and edges.
+    pub(crate) fn rows(&self) -> impl Iterator<Item = (u32, Range<usize>)> {
+        let singly =
+            |rows: Rows| (rows.first..rows.end).map(move |first| Rows { first, end: first + 1, ..rows });
+        self.classes().flat_map(singly).map(|row| (row.first, self.edges(row)))
+    }
+
+    pub(crate) fn heap_bytes(&self) -> usize {
+        self.targets.heap_bytes()
+            + size_of_val(&*self.long_edges)
+            + size_of_val(&*self.senders)
+            + size_of_val(&*self.weights)
+    }
+
+    pub(crate) fn put(&self, out: &mut Vec<u8>) {
+        put_array(out, &self.class_rows);
+        put_array(out, &self.long_edges);
+        self.targets.put(out);
+        put_array(out, &self.senders);
+        put_array(out, &self.weights);
+    }
+
+    pub(crate) fn take(input: &mut &[u8]) -> Option<Block> {
+        let class_rows: [u32; LONG + 2] = take_array(input)?.try_into().ok()?;
+        Some(Block {
+            class_rows,
+            class_edges: class_rows.is_sorted().then(|| class_edges(&class_rows))?,
+            long_edges: take_array(input)?,
+            targets: Packed::take(input)?,
+            senders: take_array(input)?,
+            weights: take_array(input)?,
+        })
+    }
+}
+
+fn class_edges(class_rows: &[u32; LONG + 2]) -> [u32; LONG + 1] {
+    let mut edges = [0; LONG + 1];
+    for class in 0..LONG {
+        edges[class + 1] = edges[class] + (class_rows[class + 1] - class_rows[class]) * (class as u32 + 1);
+    }
+    edges
+}

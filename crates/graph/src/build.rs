@@ -1,0 +1,135 @@
+//! Builds a partition from its chunks.
+//!
+//! Invariant: the result depends only on which edges there are, not on their order. Sums along its
+//! rows therefore have the same bits however the shuffle's frames were interleaved.
+
+use std::sync::OnceLock;
+
+use crate::partition::bounds_of;
+use crate::{BLOCK_SENDERS, Block, Chunk, Cuts, HubEdges, Numbering, Packed, Partition};
+
+#[derive(Debug, PartialEq)]
+pub enum BuildError {
+    Malformed,
+    /// A partition holds fewer than 2^32 edges.
+    TooManyEdges,
+}
+
+/// Working memory, reused from one partition to the next.
+#[derive(Default)]
+pub struct Builder {
+    edges: Chunk,
+    numbering: Numbering,
+    /// Target numbers and weights, grouped by sender.
+    numbers: Vec<u32>,
+    weights: Vec<f64>,
+    sender_numbers: Vec<u32>,
+    cursors: Vec<u32>,
+}
+
+impl Builder {
+    /// Each of `pages` holds whole encoded chunks, and is freed as soon as it has been read.
+    pub fn build(&mut self, cuts: &Cuts, pages: Vec<Vec<u8>>) -> Result<Partition, BuildError> {
+        self.edges.clear();
+        for page in pages {
+            let mut input = &page[..];
+            while !input.is_empty() {
+                self.edges.take_more(&mut input).ok_or(BuildError::Malformed)?;
+            }
+        }
+        if self.edges.len() >= u32::MAX as usize {
+            return Err(BuildError::TooManyEdges);
+        }
+        self.numbering.number(&self.edges.vertices);
+        let listed = Packed::new(&self.numbering.distinct);
+        let hub_edges = self.extract_hub_edges(cuts);
+
+        self.numbering.number(&self.edges.sources);
+        let senders = Packed::new(&self.numbering.distinct);
+        std::mem::swap(&mut self.sender_numbers, &mut self.numbering.numbers);
+        let mut degrees = vec![0; senders.len()];
+        self.sender_numbers.iter().for_each(|&sender| degrees[sender as usize] += 1);
+
+        self.numbering.number(&self.edges.targets);
+        let bounds = bounds_of(&degrees);
+        self.group_by_sender(&bounds);
+        let blocks =
+            (0..).step_by(BLOCK_SENDERS).zip(degrees.chunks(BLOCK_SENDERS)).map(|(first, degrees)| {
+                let edges = bounds[first] as usize..bounds[first + degrees.len()] as usize;
+                let weights = self.weights.get(edges.clone()).unwrap_or_default();
+                Block::new(
+                    degrees,
+                    &self.numbers[edges],
+                    weights,
+                    &self.numbering.distinct,
+                    &mut self.cursors,
+                )
+            });
+        Ok(Partition {
+            senders,
+            blocks: blocks.collect(),
+            degrees,
+            hub_edges,
+            listed,
+            by_sender: OnceLock::new(),
+        })
+    }
+
+    fn extract_hub_edges(&mut self, cuts: &Cuts) -> HubEdges {
+        let Chunk { sources, targets, weights, .. } = &mut self.edges;
+        let weighted = !weights.is_empty();
+        let mut extracted = Vec::new();
+        if !cuts.hubs().is_empty() {
+            // Backwards, so that each edge swapped in has been looked at already.
+            for edge in (0..sources.len()).rev() {
+                if let Some(hub) = cuts.hub_number(sources[edge]) {
+                    sources.swap_remove(edge);
+                    let weight_bits = if weighted { weights.swap_remove(edge).to_bits() } else { 0 };
+                    extracted.push((hub, targets.swap_remove(edge), weight_bits));
+                }
+            }
+        }
+        extracted.sort_unstable();
+        let by_hub = extracted.chunk_by(|a, b| a.0 == b.0);
+        let (hubs, degrees): (Vec<u32>, Vec<u32>) =
+            by_hub.map(|edges| (edges[0].0, edges.len() as u32)).unzip();
+        HubEdges {
+            hubs,
+            bounds: bounds_of(&degrees),
+            targets: Packed::new(&extracted.iter().map(|&(_, target, _)| target).collect::<Vec<_>>()),
+            weights: extracted
+                .iter()
+                .filter(|_| weighted)
+                .map(|&(_, _, bits)| f64::from_bits(bits))
+                .collect(),
+        }
+    }
+
+    /// A counting sort. Order within a sender matters only between duplicate edges of unlike weight.
+    fn group_by_sender(&mut self, bounds: &[u32]) {
+        self.cursors.clear();
+        self.cursors.extend_from_slice(bounds);
+        self.numbers.resize(self.sender_numbers.len(), 0);
+        self.weights.resize(self.edges.weights.len(), 0.0);
+        for (edge, (&sender, &number)) in self.sender_numbers.iter().zip(&self.numbering.numbers).enumerate()
+        {
+            let cursor = &mut self.cursors[sender as usize];
+            self.numbers[*cursor as usize] = number;
+            if let Some(&weight) = self.edges.weights.get(edge) {
+                self.weights[*cursor as usize] = weight;
+            }
+            *cursor += 1;
+        }
+        if self.weights.is_empty() {
+            return;
+        }
+        let mut pairs = Vec::new();
+        for edges in bounds.windows(2).map(|bounds| bounds[0] as usize..bounds[1] as usize) {
+            pairs.extend(edges.clone().map(|edge| (self.numbers[edge], self.weights[edge].to_bits())));
+            pairs.sort_unstable();
+            for (edge, (number, bits)) in edges.zip(pairs.drain(..)) {
+                (self.numbers[edge], self.weights[edge]) = (number, f64::from_bits(bits));
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+use lockstep_protocol::PartitionId;
+use proptest::prelude::*;
+
+use super::*;
+
+/// Dense, clustered or anywhere, the extremes included.
+fn id() -> impl Strategy<Value = u64> {
+    prop_oneof![4 => 0..40u64, 1 => (0..300u64).prop_map(|id| u64::MAX - id), 1 => any::<u64>()]
+}
+
+fn ids() -> impl Strategy<Value = Vec<u64>> {
+    (any::<u64>(), 0..64u32, prop::collection::vec(any::<u64>(), 0..300))
+        .prop_map(|(high, shift, ids)| ids.iter().map(|id| high ^ (id >> shift)).collect())
+}
+
+fn chunk_of(edges: &[(u64, u64, f64)]) -> Chunk {
+    let (sources, targets, weights) = edges.iter().copied().collect();
+    Chunk { sources, targets, weights, vertices: Vec::new() }
+}
+
+fn cut(chunk: &Chunk, stride: u64, partitions: u32) -> Cuts {
+    let mut sampler = Sampler::new(stride, 0);
+    sampler.observe(chunk);
+    Cuts::choose(&sampler.finish(), partitions, true)
+}
+
+fn build_all(cuts: &Cuts, chunk: &Chunk) -> Vec<Partition> {
+    let wanted = vec![true; cuts.partitions()];
+    let mut pages = vec![Vec::new(); cuts.partitions()];
+    let mut keep = |partition: PartitionId, chunk: &Chunk| {
+        chunk.put(&mut pages[partition.index()]);
+        Ok::<_, ()>(())
+    };
+    let mut router = Router::new(cuts, &wanted);
+    router.route(chunk, &mut keep).unwrap();
+    router.finish().for_each(|(partition, chunk)| keep(partition, &chunk).unwrap());
+    let mut builder = Builder::default();
+    pages.into_iter().map(|page| builder.build(cuts, vec![page]).unwrap()).collect()
+}
+
+fn sorted(mut edges: Vec<(u64, u64, f64)>) -> Vec<(u64, u64, f64)> {
+    edges.sort_by_key(|&(source, target, weight)| (source, target, weight.to_bits()));
+    edges
+}
+
+fn edges_of(cuts: &Cuts, partitions: &[Partition]) -> Vec<(u64, u64, f64)> {
+    let mut edges = Vec::new();
+    for partition in partitions {
+        for (sender, id) in partition.senders.iter().enumerate() {
+            edges.extend(partition.out_edges(sender).map(|(target, weight)| (id, target, weight)));
+        }
+        let from_hubs = &partition.hub_edges;
+        for (hub, &id) in (0..).zip(cuts.hubs()) {
+            edges.extend(
+                from_hubs.of(hub).map(|edge| (id, from_hubs.targets.get(edge), from_hubs.weights[edge])),
+            );
+        }
+    }
+    sorted(edges)
+}
+
+proptest! {
+    #[test]
+    fn packed_ids_read_back_by_every_route(ids in ids()) {
+        let mut bytes = Vec::new();
+        Packed::put_ids(&ids, &mut bytes);
+        prop_assert_eq!(Packed::take(&mut &bytes[..]).unwrap().iter().collect::<Vec<_>>(), &ids[..]);
+        bytes.clear();
+        Packed::new(&ids).put(&mut bytes);
+        let mut read = Vec::new();
+        Packed::take_ids(&mut &bytes[..], &mut read).unwrap();
+        prop_assert_eq!(read, ids);
+    }
+
+    #[test]
+    fn seeking_finds_the_first_id_that_is_not_less(mut ids in ids(), nth in 0..300usize, offset in 0..2u64) {
+        ids.sort_unstable();
+        let id = ids.get(nth).map_or(u64::MAX, |id| id.wrapping_add(offset));
+        prop_assert_eq!(Packed::new(&ids).seek(0..ids.len(), id), ids.partition_point(|&other| other < id));
+    }
+
+    #[test]
+    fn numbers_follow_the_order_of_ids(ids in ids()) {
+        let mut numbering = Numbering::default();
+        numbering.number(&ids);
+        prop_assert!(numbering.distinct.is_sorted_by(|a, b| a < b));
+        prop_assert!(numbering.distinct.iter().all(|id| ids.contains(id)));
+        prop_assert_eq!(numbering.numbers.iter().map(|&n| numbering.distinct[n as usize]).collect::<Vec<_>>(), ids);
+    }
+
+    #[test]
+    fn every_id_lies_in_the_range_of_its_partition(vertices in ids(), id in id(), partitions in 1..50u32) {
+        let cuts = cut(&Chunk { vertices: vertices.clone(), ..Chunk::default() }, 1, partitions);
+        for id in vertices.into_iter().chain([id]) {
+            let partition = cuts.partition_of(id);
+            prop_assert!(cuts.start_of(partition).unwrap() <= id);
+            prop_assert!(cuts.start_of(PartitionId(partition.0 + 1)).is_none_or(|next| id < next));
+        }
+    }
+
+    #[test]
+    fn partitions_keep_every_edge_and_forget_their_order(
+        mut edges in prop::collection::vec((prop_oneof![Just(7), id()], id(), (0..3u8).prop_map(f64::from)), 1..600),
+        partitions in 1..9u32,
+    ) {
+        let cuts = cut(&chunk_of(&edges), 1, partitions);
+        let built = build_all(&cuts, &chunk_of(&edges));
+        edges.reverse();
+        prop_assert_eq!(&built, &build_all(&cuts, &chunk_of(&edges)));
+        let saved_and_read: Vec<Partition> = built.iter().map(|partition| {
+            let mut bytes = Vec::new();
+            partition.put(&mut bytes);
+            Partition::take(&mut &bytes[..]).unwrap()
+        }).collect();
+        prop_assert_eq!(edges_of(&cuts, &saved_and_read), sorted(edges));
+    }
+}
+
+#[test]
+fn a_partition_may_have_more_senders_than_one_block() {
+    let edges: Vec<_> = (0..2 * BLOCK_SENDERS as u64 + 5).map(|id| (id * 3, id % 1000, id as f64)).collect();
+    let cuts = cut(&chunk_of(&edges), 16, 1);
+    let built = build_all(&cuts, &chunk_of(&edges));
+    assert_eq!(built[0].blocks.len(), 3);
+    assert_eq!(edges_of(&cuts, &built), edges);
+}
+
+#[test]
+fn neither_a_hub_nor_clustered_ids_unbalance_partitions() {
+    let id = |page: u64| ((page / 1000) << 50) | ((page % 1000) * 16);
+    let links = (0..400_000).map(|link| (id(link / 8), id(link * 7919 % 50_000), 1.0));
+    let edges: Vec<_> = links.chain((0..200_000).map(|link| (id(5), id(link / 4), 1.0))).collect();
+    let cuts = cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16);
+    assert_eq!(cuts.hubs(), [id(5)]);
+    let most = build_all(&cuts, &chunk_of(&edges)).iter().map(Partition::edges).max().unwrap();
+    assert!(most < edges.len() as u64 / 16 * 6 / 5, "the largest partition has {most} edges");
+}
