@@ -1,0 +1,54 @@
+//! What precedes each payload on a link.
+
+use lockstep_protocol::Attempt;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Data,
+    /// The sender's last frame of the round. Its payload is the sender's note.
+    End,
+    /// Only shows that the link is alive.
+    Ping,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Header {
+    pub kind: Kind,
+    pub attempt: Attempt,
+    /// Counts the attempt's rounds, wrapping around.
+    pub round: u32,
+    /// Counts this round's frames on this link, wrapping around.
+    pub sequence: u32,
+    /// How many messages the payload stands for, before combining. For [`Kind::End`], how many
+    /// the whole round's payloads on this link stood for.
+    pub messages: u64,
+}
+
+/// The header and the payload's length.
+pub(crate) const HEADER_BYTES: usize = 25;
+
+impl Header {
+    pub(crate) fn encode(self, payload_bytes: usize) -> [u8; HEADER_BYTES] {
+        let length = u32::try_from(payload_bytes).expect("a frame is shorter than 4 GiB");
+        let mut bytes = [self.kind as u8; HEADER_BYTES];
+        for (field, at) in
+            [self.attempt.0, self.round, self.sequence, length].into_iter().zip((1..).step_by(4))
+        {
+            bytes[at..at + 4].copy_from_slice(&field.to_le_bytes());
+        }
+        bytes[17..].copy_from_slice(&self.messages.to_le_bytes());
+        bytes
+    }
+
+    pub(crate) fn decode(bytes: &[u8; HEADER_BYTES]) -> Option<(Header, usize)> {
+        let field = |at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().expect("4 bytes"));
+        let header = Header {
+            kind: *[Kind::Data, Kind::End, Kind::Ping].get(usize::from(bytes[0]))?,
+            attempt: Attempt(field(1)),
+            round: field(5),
+            sequence: field(9),
+            messages: u64::from_le_bytes(bytes[17..].try_into().expect("8 bytes")),
+        };
+        Some((header, field(13) as usize))
+    }
+}
