@@ -22,8 +22,11 @@ pub(crate) fn check(store: &Store, create: impl Fn(&str, Bytes) -> Result<()> + 
     for round in 0..ROUNDS {
         let path = format!(".lockstep-race-{nonce:016x}-{round}");
         let outcomes = race(|racer| create(&path, racer.to_string().into()));
-        let verdict = judge(store, &path, outcomes);
-        verdict.and(store.delete(&path))?;
+        match judge(store, &path, outcomes) {
+            // Cleaning up would only wait for the same outage again.
+            Err(outage @ Error::Unavailable(_)) => return Err(outage),
+            verdict => verdict.and(store.delete(&path))?,
+        }
     }
     Ok(())
 }
@@ -64,5 +67,23 @@ fn judge(store: &Store, path: &str, outcomes: Vec<Result<()>>) -> Result<()> {
             refuse("a create that was turned down replaced the one that succeeded".to_owned())
         }
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_testkit::S3Server;
+
+    use super::*;
+
+    #[test]
+    fn a_store_that_looks_and_then_writes_is_refused() {
+        let server = S3Server::start();
+        let store = Store::open_with(&server.new_bucket_url(), &server.env()).unwrap();
+        let verdict = check(&store, |path, content| match store.head(path) {
+            Ok(_) => Err(Error::already_exists(path)),
+            Err(_) => store.put(path, content),
+        });
+        assert!(matches!(&verdict, Err(Error::Refused(why)) if why.contains("not atomic")), "{verdict:?}");
     }
 }
