@@ -18,8 +18,7 @@ pub(crate) use self::guard::guarded;
 use self::window::Window;
 use crate::batch::{BATCH_ROWS, Batch, Sink};
 use crate::columns::Request;
-use crate::encoding::Encoding;
-use crate::file::{InputFile, damaged};
+use crate::file::InputFile;
 use crate::{Error, Result, Split};
 
 /// A split ends at a row group's end instead of its exact share if that is within this part of a share.
@@ -28,22 +27,24 @@ const SNAP_FRACTION: u64 = 16;
 
 pub(crate) fn read(file: InputFile, split: &Split, request: &Request, sink: &mut Sink<'_>) -> Result<()> {
     let window = Window::new(file);
-    let metadata = guarded(|| ParquetMetaDataReader::new().parse_and_finish(&window))
-        .map_err(|detail| explain(&window, Fault::Damaged(detail), "", 0))?;
+    let metadata = window.guarded(|| ParquetMetaDataReader::new().parse_and_finish(&window))?;
     let chosen = choose_columns(metadata.file_metadata().schema_descr(), request)
         .map_err(|problem| Error::BadInput(format!("{}: {problem}", window.url())))?;
     let bounds = group_bounds(metadata.row_groups())
         .filter(|bounds| bounds.last().copied() == metadata.file_metadata().num_rows().try_into().ok())
-        .ok_or_else(|| damaged(window.url(), Encoding::Parquet, "its counts of rows disagree"))?;
+        .ok_or_else(|| window.blame("its counts of rows disagree"))?;
 
     let wanted = rows_of(split, &bounds);
-    for (group, bounds) in metadata.row_groups().iter().zip(bounds.windows(2)) {
-        let rows = wanted.start.max(bounds[0])..wanted.end.min(bounds[1]);
-        if !rows.is_empty() {
-            let group = Group { window: &window, metadata: group, first_row: bounds[0] };
-            if group.read(&chosen, rows, request, sink)?.is_break() {
-                break;
-            }
+    let groups = metadata.row_groups().iter().zip(bounds.windows(2));
+    let groups = groups
+        .map(|(group, bounds)| (group, bounds[0], wanted.start.max(bounds[0])..wanted.end.min(bounds[1])))
+        .filter(|(_, _, rows)| !rows.is_empty());
+    let end = window.guarded(|| Ok(groups.clone().map(|(group, ..)| chosen.bytes_in(group).end).max()))?;
+    let window = window.ending_at(end.unwrap_or(0));
+    for (metadata, first_row, rows) in groups {
+        let group = Group { window: &window, metadata, first_row };
+        if group.read(&chosen, rows, request, sink)?.is_break() {
+            break;
         }
     }
     Ok(())
@@ -60,6 +61,21 @@ struct Chosen<'a> {
     source: Leaf<'a>,
     target: Option<Leaf<'a>>,
     weight: Option<Leaf<'a>>,
+}
+
+impl Leaf<'_> {
+    fn bytes_in(&self, group: &RowGroupMetaData) -> Range<u64> {
+        let (start, bytes) = group.column(self.index).byte_range();
+        start..start.saturating_add(bytes)
+    }
+}
+
+impl Chosen<'_> {
+    /// The least range of the file that holds these columns of `group`.
+    fn bytes_in(&self, group: &RowGroupMetaData) -> Range<u64> {
+        let others = self.target.iter().chain(&self.weight).map(|leaf| leaf.bytes_in(group));
+        others.fold(self.source.bytes_in(group), |all, one| all.start.min(one.start)..all.end.max(one.end))
+    }
 }
 
 fn choose_columns<'a>(schema: &'a SchemaDescriptor, request: &Request) -> Result<Chosen<'a>, String> {
@@ -120,6 +136,7 @@ impl Group<'_> {
         request: &Request,
         sink: &mut Sink<'_>,
     ) -> Result<ControlFlow<()>> {
+        self.window.guarded(|| self.window.prefetch(chosen.bytes_in(self.metadata)))?;
         let mut sources = self.open(&chosen.source, rows.start)?;
         let mut targets = chosen.target.as_ref().map(|leaf| self.open(leaf, rows.start)).transpose()?;
         let mut weights = chosen.weight.as_ref().map(|leaf| self.open(leaf, rows.start)).transpose()?;
@@ -149,9 +166,8 @@ impl Group<'_> {
 
     /// The column's name, and its values from `row` on.
     fn open<'n>(&self, leaf: &Leaf<'n>, row: u64) -> Result<(&'n str, NumberColumn)> {
-        let column = guarded(|| {
-            let (start, bytes) = self.metadata.column(leaf.index).byte_range();
-            let window = Arc::new(self.window.ending_at(start.saturating_add(bytes)));
+        let column = self.window.guarded(|| {
+            let window = Arc::new(self.window.ending_at(leaf.bytes_in(self.metadata).end));
             NumberColumn::open(
                 window,
                 self.metadata,
@@ -160,19 +176,14 @@ impl Group<'_> {
                 (row - self.first_row) as usize,
             )
         });
-        Ok((
-            leaf.name,
-            column.map_err(|detail| explain(self.window, Fault::Damaged(detail), leaf.name, row))?,
-        ))
+        Ok((leaf.name, column?))
     }
 }
 
 /// `first_row` is that of the batch in which `fault` lies.
 fn explain(window: &Window, fault: Fault, column: &str, first_row: u64) -> Error {
     match fault {
-        Fault::Damaged(detail) => {
-            window.failure().unwrap_or_else(|| damaged(window.url(), Encoding::Parquet, detail))
-        }
+        Fault::Damaged(detail) => window.blame(detail),
         Fault::Value { index, problem } => {
             let row = first_row + index as u64 + 1;
             Error::BadInput(format!("{}, row {row}, column {column:?}: {problem}", window.url()))

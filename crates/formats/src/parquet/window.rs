@@ -1,6 +1,8 @@
 //! An input file as the Parquet library reads it, holding one bounded range in memory.
 
+use std::fmt::Display;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, Bytes};
@@ -8,8 +10,10 @@ use parking_lot::Mutex;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{ChunkReader, Length};
 
+use super::guarded;
 use crate::Error;
-use crate::file::{BUCKET_READ_BYTES, GLANCE_BYTES, InputFile};
+use crate::encoding::Encoding;
+use crate::file::{BUCKET_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
 
 #[derive(Clone)]
 pub(super) struct Window {
@@ -32,18 +36,33 @@ impl Window {
         Window { shared: Arc::new(Shared { file, failure: OnceLock::new() }), end, held: Arc::default() }
     }
 
-    /// Another window on the same file, for a column that stops at `end`.
+    /// Another window on the same file, which begins by holding what this one holds.
     pub(super) fn ending_at(&self, end: u64) -> Window {
-        Window { shared: self.shared.clone(), end: end.min(self.end), held: Arc::default() }
+        let held = Arc::new(Mutex::new(self.held.lock().clone()));
+        Window { shared: self.shared.clone(), end: end.min(self.end), held }
+    }
+
+    /// Reads `range` at once if it is small, for the windows that are made from this one to share. Small
+    /// row groups would otherwise cost a request for each column.
+    pub(super) fn prefetch(&self, range: Range<u64>) -> Result<()> {
+        match range.end.checked_sub(range.start) {
+            Some(bytes @ ..=BUCKET_READ_BYTES) => self.at_least(range.start, bytes).map(drop),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn url(&self) -> &str {
         &self.shared.file.url
     }
 
-    /// The first failure of the storage under any window on this file.
-    pub(super) fn failure(&self) -> Option<Error> {
-        self.shared.failure.get().cloned()
+    /// Runs a call into the library that reads through windows on this file.
+    pub(super) fn guarded<T>(&self, call: impl FnOnce() -> Result<T>) -> Result<T, Error> {
+        guarded(call).map_err(|detail| self.blame(detail))
+    }
+
+    /// Why decoding failed: the storage, if a read did, and otherwise the file.
+    pub(super) fn blame(&self, detail: impl Display) -> Error {
+        self.shared.failure.get().cloned().unwrap_or_else(|| damaged(self.url(), Encoding::Parquet, detail))
     }
 
     /// At least `bytes` bytes from `start` on.
@@ -55,10 +74,13 @@ impl Window {
         if start < *held_start || start + bytes > *held_start + held.len() as u64 {
             let file = &self.shared.file;
             // From a folder, a page is read when its header has told its size.
-            let ahead = if file.store.is_local() { GLANCE_BYTES } else { BUCKET_READ_BYTES };
-            *held = Bytes::new();
-            let mut buffer = Vec::new();
-            file.read(start..self.end.min(start + bytes + ahead), &mut buffer).map_err(|error| {
+            let least_bytes = if file.store.is_local() { 0 } else { BUCKET_READ_BYTES };
+            // Reusing the buffer, when no page still points into it, spares the page faults of a new one.
+            let mut buffer = std::mem::take(held).try_into_mut().map_or_else(|_| Vec::new(), Vec::from);
+            buffer.clear();
+            let end = self.end.min(start + (bytes + GLANCE_BYTES).max(least_bytes));
+            buffer.reserve_exact((end - start) as usize);
+            file.read(start..end, &mut buffer).map_err(|error| {
                 ParquetError::General(self.shared.failure.get_or_init(|| error).to_string())
             })?;
             (*held_start, *held) = (start, buffer.into());

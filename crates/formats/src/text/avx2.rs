@@ -3,6 +3,8 @@
 //!
 //! The newlines of a few KiB are found first. No line then waits for the one before it to reveal where
 //! it starts, and the processor works on several at once.
+//!
+//! Every function enables the same features, without which the compiler does not inline them all.
 
 use std::arch::x86_64::*;
 
@@ -42,19 +44,13 @@ static KEEP_DIGITS: [u8; 32] = {
     bytes
 };
 
-/// As [`Grammar::parse_lines`]; `None` if this processor or these columns rule the fast route out.
-pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Option<Result<usize, BadLine>> {
-    let applies = grammar.columns.are_leading()
-        && grammar.columns.target.is_some()
-        && is_x86_feature_detected!("avx2")
-        && is_x86_feature_detected!("bmi1")
-        && is_x86_feature_detected!("popcnt");
-    // SAFETY: the features were just detected.
-    applies.then(|| unsafe { parse_stretches(text, grammar, rows) })
+pub(super) fn is_supported() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi1") && is_x86_feature_detected!("popcnt")
 }
 
+/// As [`Grammar::parse_lines`], for edges in the leading columns.
 #[target_feature(enable = "avx2,bmi1,popcnt")]
-fn parse_stretches(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
+pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
     let mut newlines = [0; STRETCH_BYTES + 8];
     let mut start = 0;
     for (index, stretch) in text.chunks(STRETCH_BYTES).enumerate() {
@@ -62,11 +58,7 @@ fn parse_stretches(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<us
         let count = find_newlines(stretch, &mut newlines);
         let mut ends = &newlines[..count];
         while !ends.is_empty() {
-            let taken = if grammar.columns.weight.is_some() {
-                parse_common_lines::<true>(text, start, base, ends, grammar, rows)
-            } else {
-                parse_common_lines::<false>(text, start, base, ends, grammar, rows)
-            };
+            let taken = parse_common_lines(text, start, base, ends, grammar, rows);
             if taken > 0 {
                 start = base + usize::from(ends[taken - 1]) + 1;
                 ends = &ends[taken..];
@@ -115,8 +107,7 @@ fn find_newlines(stretch: &[u8], positions: &mut [u16; STRETCH_BYTES + 8]) -> us
 /// Parses the lines from `start` that end at `base + ends[..]`, until one is not common or `rows` is
 /// full. Returns how many it took.
 #[target_feature(enable = "avx2,bmi1,popcnt")]
-#[inline(never)]
-fn parse_common_lines<const WEIGHTED: bool>(
+fn parse_common_lines(
     text: &[u8],
     mut start: usize,
     base: usize,
@@ -130,7 +121,7 @@ fn parse_common_lines<const WEIGHTED: bool>(
     for (&end, (source, target)) in ends.iter().zip(slots) {
         let end = base + usize::from(end);
         let Some(window) = Window::around(text, start) else { break };
-        let Some((ids, weight)) = window.parse::<WEIGHTED>(end - start, grammar) else { break };
+        let Some((ids, weight)) = window.parse(end - start, grammar) else { break };
         [*source, *target] = ids;
         if let Some(weight) = weight {
             set_weight(&mut rows.weights, first_row + taken, weight);
@@ -147,24 +138,17 @@ fn parse_common_lines<const WEIGHTED: bool>(
 struct Window<'a>(&'a [u8; WINDOW_BYTES]);
 
 impl<'a> Window<'a> {
-    #[inline]
     fn around(text: &'a [u8], start: usize) -> Option<Window<'a>> {
         text.get(start.wrapping_sub(LEAD_BYTES)..)?.first_chunk().map(Window)
     }
 
-    #[inline]
     fn line(self) -> &'a [u8; LINE_BYTES] {
         self.0.last_chunk().expect("a window ends with its line")
     }
 
     /// `newline` is the position of the line's end.
-    #[target_feature(enable = "avx2,bmi1")]
-    #[inline]
-    fn parse<const WEIGHTED: bool>(
-        self,
-        newline: usize,
-        grammar: &Grammar,
-    ) -> Option<([u64; 2], Option<f64>)> {
+    #[target_feature(enable = "avx2,bmi1,popcnt")]
+    fn parse(self, newline: usize, grammar: &Grammar) -> Option<([u64; 2], Option<f64>)> {
         let line = self.line();
         let mut non_digits = bits_not_digits(line);
         let mut next_non_digit = || {
@@ -189,7 +173,7 @@ impl<'a> Window<'a> {
         if line[target_end] != separator {
             return None;
         }
-        if !WEIGHTED {
+        if grammar.columns.weight.is_none() {
             let first_carriage_return = bits_equal(line, b'\r').trailing_zeros() as usize;
             return (first_carriage_return >= end).then_some((ids, None));
         }
@@ -203,28 +187,27 @@ impl<'a> Window<'a> {
     }
 
     /// The numbers that end at the line's first two bytes that are not digits.
-    #[target_feature(enable = "avx2")]
-    #[inline]
+    #[target_feature(enable = "avx2,bmi1,popcnt")]
     fn ids(self, source_end: usize, target_end: usize) -> Option<[u64; 2]> {
         let ends = [source_end, target_end];
         let digits = [source_end, target_end.wrapping_sub(source_end + 1)];
-        if digits.iter().all(|digits| (1..=16).contains(digits)) {
+        if (1..=16).contains(&digits[0]) && (1..=16).contains(&digits[1]) {
             return Some(self.numbers(ends, digits));
         }
-        if !digits.iter().all(|digits| (1..=20).contains(digits)) {
+        if !(1..=20).contains(&digits[0]) || !(1..=20).contains(&digits[1]) {
             return None;
         }
-        let low = self.numbers(ends, digits.map(|digits| digits.min(16)));
-        let high =
-            two_numbers(ends.map(|end| self.bytes_before(end, 32)), digits.map(|n| n.saturating_sub(16)));
+        let low_digits = [digits[0].min(16), digits[1].min(16)];
+        let low = self.numbers(ends, low_digits);
+        let high_texts = [self.bytes_before(source_end, 32), self.bytes_before(target_end, 32)];
+        let high = two_numbers(high_texts, [digits[0] - low_digits[0], digits[1] - low_digits[1]]);
         let join = |side: usize| high[side].checked_mul(POWERS_OF_TEN[16])?.checked_add(low[side]);
         Some([join(0)?, join(1)?])
     }
 
     /// The field `start..end`, if it is a few digits with at most a point among them. `non_digits` are
     /// the positions of the first two other bytes from `start` on.
-    #[target_feature(enable = "avx2")]
-    #[inline]
+    #[target_feature(enable = "avx2,bmi1,popcnt")]
     fn short_decimal(self, start: usize, [point, after]: [usize; 2], end: usize) -> Option<f64> {
         let whole_digits = point - start;
         let fraction_digits = match *self.line().get(point)? {
@@ -241,21 +224,18 @@ impl<'a> Window<'a> {
     }
 
     /// The two numbers of up to 16 `digits` that stop short of `ends`.
-    #[target_feature(enable = "avx2")]
-    #[inline]
+    #[target_feature(enable = "avx2,bmi1,popcnt")]
     fn numbers(self, ends: [usize; 2], digits: [usize; 2]) -> [u64; 2] {
         two_numbers([self.bytes_before(ends[0], 16), self.bytes_before(ends[1], 16)], digits)
     }
 
-    #[inline]
     fn bytes_before(self, position: usize, distance: usize) -> &'a [u8] {
         &self.0[LEAD_BYTES + position - distance..][..16]
     }
 }
 
 /// The values of the last `digits` bytes of two texts of 16, by folding neighbours: 1, 2, 4, 8, 16 digits.
-#[target_feature(enable = "avx2")]
-#[inline]
+#[target_feature(enable = "avx2,bmi1,popcnt")]
 fn two_numbers(texts: [&[u8]; 2], digits: [usize; 2]) -> [u64; 2] {
     let halves = |low: &[u8], high: &[u8]| {
         _mm256_set_m128i(bytemuck::pod_read_unaligned(high), bytemuck::pod_read_unaligned(low))
@@ -271,8 +251,7 @@ fn two_numbers(texts: [&[u8]; 2], digits: [usize; 2]) -> [u64; 2] {
 }
 
 /// Bit `i` is set if byte `i` is `byte`.
-#[target_feature(enable = "avx2")]
-#[inline]
+#[target_feature(enable = "avx2,bmi1,popcnt")]
 fn bits_equal(bytes: &[u8; 64], byte: u8) -> u64 {
     let [low, high]: [__m256i; 2] = bytemuck::cast(*bytes);
     let byte = _mm256_set1_epi8(byte as i8);
@@ -280,8 +259,7 @@ fn bits_equal(bytes: &[u8; 64], byte: u8) -> u64 {
 }
 
 /// Bit `i` is set if byte `i` is not a digit.
-#[target_feature(enable = "avx2")]
-#[inline]
+#[target_feature(enable = "avx2,bmi1,popcnt")]
 fn bits_not_digits(bytes: &[u8; 64]) -> u64 {
     let [low, high]: [__m256i; 2] = bytemuck::cast(*bytes);
     // The digits alone become 0 to 9, and so stay below 128 when 118 is added.
@@ -290,8 +268,7 @@ fn bits_not_digits(bytes: &[u8; 64]) -> u64 {
     top_bits(flag(low), flag(high))
 }
 
-#[target_feature(enable = "avx2")]
-#[inline]
+#[target_feature(enable = "avx2,bmi1,popcnt")]
 fn top_bits(low: __m256i, high: __m256i) -> u64 {
     u64::from(_mm256_movemask_epi8(low) as u32) | u64::from(_mm256_movemask_epi8(high) as u32) << 32
 }

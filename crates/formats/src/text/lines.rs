@@ -68,8 +68,7 @@ impl<'a> Lines<'a> {
             self.refill()?;
         }
         let text = &self.buffer[self.consumed..self.complete];
-        let last_start = last_start.min(text.len() as u64) as usize;
-        Ok(memchr(b'\n', &text[last_start..]).map_or(text, |newline| &text[..=last_start + newline]))
+        Ok(starting_by(text, last_start.try_into().unwrap_or(usize::MAX)))
     }
 
     fn refill(&mut self) -> Result<(), Stop> {
@@ -93,4 +92,10 @@ impl<'a> Lines<'a> {
             }
         }
     }
+}
+
+/// The lines of `text` that start at or before `last_start`.
+pub(super) fn starting_by(text: &[u8], last_start: usize) -> &[u8] {
+    let newline = text.get(last_start..).and_then(|rest| memchr(b'\n', rest));
+    newline.map_or(text, |newline| &text[..=last_start + newline])
 }

@@ -5,6 +5,9 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod fastest;
 mod fields;
 mod grammar;
 mod lines;
@@ -100,22 +103,13 @@ fn read_rows(
             let _ = rows.flush(request.content, sink);
             return Ok(());
         }
-        let parsed = parse_lines(text, grammar, &mut rows)
+        let parsed = fastest::parse_some_lines(text, grammar, &mut rows)
             .map_err(|BadLine { start, problem }| Stop::Line { offset: offset + start as u64, problem })?;
         lines.consume(parsed);
         if rows.is_full() && rows.flush(request.content, sink).is_break() {
             return Ok(());
         }
     }
-}
-
-/// [`Grammar::parse_lines`], by the fastest route that this processor has.
-fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(parsed) = avx2::parse_lines(text, grammar, rows) {
-        return parsed;
-    }
-    grammar.parse_lines(text, rows)
 }
 
 /// Lines are counted only here, by reading the file again from its top: a split cannot know how many

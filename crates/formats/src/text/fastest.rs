@@ -1,0 +1,27 @@
+//! Gives each line to the fastest parser that this processor has for it. All give the same rows.
+
+use super::grammar::{BadLine, Grammar};
+#[cfg(target_arch = "x86_64")]
+use super::{avx2, avx512};
+use crate::batch::Rows;
+
+/// Parses one or more of the whole lines in `text`, while `rows` has room, and returns their bytes.
+pub(super) fn parse_some_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
+    #[cfg(target_arch = "x86_64")]
+    if grammar.columns.are_leading() && grammar.columns.target.is_some() && avx2::is_supported() {
+        /// How far the slower parser goes before the faster one is tried again.
+        const DETOUR_BYTES: usize = 32 << 10;
+
+        if avx512::is_supported() {
+            // SAFETY: the processor has the features.
+            let parsed = unsafe { avx512::parse_pairs(text, rows) };
+            if parsed > 0 {
+                return Ok(parsed);
+            }
+        }
+        let text = super::lines::starting_by(text, DETOUR_BYTES);
+        // SAFETY: the processor has the features.
+        return unsafe { avx2::parse_lines(text, grammar, rows) };
+    }
+    grammar.parse_lines(text, rows)
+}
