@@ -1,0 +1,150 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_protocol::OutputFormat;
+
+use super::*;
+
+const KINDS: [Kind; 3] = [Kind::PowerLaw, Kind::Web, Kind::Road];
+
+fn spec(kind: Kind, scale: u32) -> GraphSpec {
+    GraphSpec { kind, scale, seed: 1, ids: Ids::Natural, directory_links: None }
+}
+
+fn edges_of(graph: &Graph, positions: std::ops::Range<u64>) -> Vec<Edge> {
+    let mut edges = Vec::new();
+    graph.edges(positions, |edge| edges.push(edge));
+    edges
+}
+
+fn all_edges(spec: GraphSpec) -> Vec<Edge> {
+    edges_of(&Graph::new(&spec).unwrap(), 0..1 << spec.scale)
+}
+
+fn degrees(ends: impl Iterator<Item = u64>) -> BTreeMap<u64, usize> {
+    let mut degrees = BTreeMap::new();
+    ends.for_each(|id| *degrees.entry(id).or_default() += 1);
+    degrees
+}
+
+fn largest_share(edges: &[Edge], end: fn(&Edge) -> u64) -> f64 {
+    degrees(edges.iter().map(end)).into_values().max().unwrap() as f64 / edges.len() as f64
+}
+
+fn local_share(edges: &[Edge], distance: u64) -> f64 {
+    let local = edges.iter().filter(|edge| edge.source.abs_diff(edge.target) <= distance);
+    local.count() as f64 / edges.len() as f64
+}
+
+#[test]
+fn any_range_gives_the_edges_that_the_whole_graph_has_there() {
+    for kind in KINDS {
+        let graph = Graph::new(&spec(kind, 11)).unwrap();
+        let cuts = [0, 1, 1, 333, 1024, 1025, 2048];
+        let pieces: Vec<Edge> = cuts.windows(2).flat_map(|cut| edges_of(&graph, cut[0]..cut[1])).collect();
+        assert!(pieces == all_edges(spec(kind, 11)), "{kind:?}");
+    }
+}
+
+#[test]
+fn another_seed_gives_another_graph() {
+    for kind in KINDS {
+        assert!(all_edges(spec(kind, 8)) != all_edges(GraphSpec { seed: 2, ..spec(kind, 8) }), "{kind:?}");
+    }
+}
+
+#[test]
+fn the_smallest_and_largest_scales_stay_within_their_ids_and_have_a_source() {
+    for kind in KINDS {
+        for scale in [*SCALES.start(), 3, *SCALES.end()] {
+            let graph = Graph::new(&spec(kind, scale)).unwrap();
+            let last = edges_of(&graph, graph.positions().saturating_sub(100)..graph.positions());
+            assert!(!last.is_empty() && last.iter().all(|edge| edge.target < graph.positions()));
+            assert!(!edges_of(&graph, graph.source()..graph.source() + 1).is_empty());
+        }
+    }
+}
+
+#[test]
+fn other_ids_rename_vertices_one_to_one() {
+    let natural = all_edges(spec(Kind::Web, 11));
+    for (ids, widest_bits) in [(Ids::Scrambled, 11), (Ids::Random, 64)] {
+        let renamed = all_edges(GraphSpec { ids, ..spec(Kind::Web, 11) });
+        let ends =
+            |edges: &[Edge]| edges.iter().flat_map(|edge| [edge.source, edge.target]).collect::<Vec<_>>();
+        let pairs: BTreeSet<(u64, u64)> = ends(&natural).into_iter().zip(ends(&renamed)).collect();
+        assert_eq!(degrees(pairs.iter().map(|pair| pair.0)).len(), pairs.len());
+        assert_eq!(degrees(pairs.iter().map(|pair| pair.1)).len(), pairs.len());
+        assert_eq!(pairs.iter().map(|pair| pair.1).max().unwrap().ilog2() + 1, widest_bits);
+        assert!(local_share(&renamed, 16) < 0.05);
+    }
+}
+
+#[test]
+fn a_power_law_graph_has_hubs_both_ways_and_no_locality() {
+    let edges = all_edges(spec(Kind::PowerLaw, 16));
+    assert_eq!(edges.len(), 16 << 16);
+    assert_eq!(largest_share(&edges, |edge| edge.source), 1.0 / 16.0);
+    assert!((0.06..0.065).contains(&largest_share(&edges, |edge| edge.target)));
+    assert!(local_share(&edges, 256) < 0.02);
+}
+
+#[test]
+fn a_web_graph_has_local_links_dangling_pages_and_hubs() {
+    let edges = all_edges(spec(Kind::Web, 17));
+    let per_page = |count: usize| count as f64 / f64::from(1 << 17);
+    assert!((15.0..17.0).contains(&per_page(edges.len())));
+    assert!((0.74..0.76).contains(&per_page(degrees(edges.iter().map(|edge| edge.source)).len())));
+    assert!((0.05..0.07).contains(&largest_share(&edges, |edge| edge.target)));
+    assert!((0.4..0.72).contains(&local_share(&edges, 1024)));
+}
+
+#[test]
+fn the_directory_page_has_the_links_asked_for() {
+    let spec = GraphSpec { directory_links: Some(100_000), ..spec(Kind::Web, 10) };
+    let directory = Graph::new(&spec).unwrap().source();
+    assert_eq!(all_edges(spec).iter().filter(|edge| edge.source == directory).count(), 100_000);
+}
+
+#[test]
+fn streets_join_neighbours_both_ways_and_some_are_missing() {
+    let edges = all_edges(spec(Kind::Road, 14));
+    let streets: BTreeMap<_, _> =
+        edges.iter().map(|edge| ((edge.source, edge.target), edge.weight)).collect();
+    for (&(source, target), weight) in &streets {
+        assert_eq!((source / 128).abs_diff(target / 128) + (source % 128).abs_diff(target % 128), 1);
+        assert_eq!(streets[&(target, source)], *weight);
+    }
+    assert!((2.7..2.9).contains(&(edges.len() as f64 / f64::from(1 << 14))));
+    assert!((64 * 128..64 * 128 + 127).all(|junction| streets[&(junction, junction + 1)] < 10.0));
+}
+
+#[test]
+fn the_files_hold_the_same_edges_whatever_their_number() {
+    let spec = spec(Kind::Road, 10);
+    for files in [1, 7] {
+        let folder = tempfile::tempdir().unwrap();
+        let generated = generate(&spec, folder.path().to_str().unwrap(), files, OutputFormat::Tsv).unwrap();
+        let paths: BTreeSet<_> = folder.path().read_dir().unwrap().map(|file| file.unwrap().path()).collect();
+        assert_eq!(paths.len(), files as usize);
+        let text: String = paths.iter().map(|path| std::fs::read_to_string(path).unwrap()).collect();
+        let parse = |line: &str| {
+            let [source, target, weight] = line.split('\t').collect::<Vec<_>>()[..] else { panic!("{line}") };
+            Edge {
+                source: source.parse().unwrap(),
+                target: target.parse().unwrap(),
+                weight: weight.parse().unwrap(),
+            }
+        };
+        let written: Vec<Edge> = text.lines().map(parse).collect();
+        assert_eq!(generated.edges, written.len() as u64);
+        assert!(written == all_edges(spec));
+    }
+}
+
+#[test]
+fn a_folder_with_files_in_it_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("older.tsv"), "1\t2\n").unwrap();
+    let result = generate(&spec(Kind::Web, 4), folder.path().to_str().unwrap(), 1, OutputFormat::Tsv);
+    assert!(matches!(result, Err(Error::OutputInUse(_))));
+}
