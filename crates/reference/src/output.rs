@@ -1,0 +1,75 @@
+//! Reads a job's output folder, and refuses one that is incomplete or has anything else in it.
+
+use lockstep_formats as formats;
+use lockstep_store::Store;
+use rayon::prelude::*;
+
+use crate::Error;
+
+/// The rows of all parts, in the order of the parts' names.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Output {
+    pub ids: Vec<u64>,
+    pub values: Values,
+}
+
+/// Text has no types, so its values are integers when they all look like integers.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Values {
+    F64(Vec<f64>),
+    U64(Vec<u64>),
+}
+
+impl Values {
+    pub fn into_floats(self) -> Vec<f64> {
+        match self {
+            Values::F64(floats) => floats,
+            Values::U64(integers) => integers.into_iter().map(|integer| integer as f64).collect(),
+        }
+    }
+
+    fn followed_by(self, more: Values) -> Values {
+        match (self, more) {
+            (Values::U64(mut integers), Values::U64(more)) => {
+                integers.extend(more);
+                Values::U64(integers)
+            }
+            (values, more) => {
+                let mut floats = values.into_floats();
+                floats.extend(more.into_floats());
+                Values::F64(floats)
+            }
+        }
+    }
+}
+
+pub fn read_output(output_url: &str) -> Result<Output, Error> {
+    let folder = Store::open(output_url)?;
+    let (markers, parts): (Vec<_>, Vec<_>) =
+        folder.list("")?.into_iter().partition(|object| object.path == "_SUCCESS");
+    match markers.first() {
+        None => return Err(Error::Wrong(format!("{output_url} has no _SUCCESS"))),
+        Some(marker) if marker.bytes > 0 => return Err(Error::Wrong("_SUCCESS is not empty".into())),
+        Some(_) => {}
+    }
+    let parts: Vec<_> =
+        parts.par_iter().map(|part| read_part(&folder, &part.path)).collect::<Result<_, _>>()?;
+
+    let ids = parts.iter().flat_map(|part| &part.ids).copied().collect();
+    let values = parts.into_iter().map(|part| part.values).fold(Values::U64(Vec::new()), Values::followed_by);
+    Ok(Output { ids, values })
+}
+
+fn read_part(folder: &Store, path: &str) -> Result<Output, Error> {
+    if !path.starts_with("part-") || path.contains('/') {
+        return Err(Error::Wrong(format!("{path} does not belong in an output folder")));
+    }
+    let part =
+        formats::read_part(path, folder.get(path)?).map_err(|error| Error::Wrong(error.to_string()))?;
+    let values = match part.values {
+        formats::Values::F64(floats) => Values::F64(floats),
+        formats::Values::U64(integers) => Values::U64(integers),
+        _ => return Err(Error::Wrong(format!("{path} has values that no built-in program gives"))),
+    };
+    Ok(Output { ids: part.ids, values })
+}
