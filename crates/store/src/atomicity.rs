@@ -3,6 +3,9 @@
 //! Some S3 servers ignore `If-None-Match`, and others look for the object and then write it without a
 //! lock. On either, two coordinators could both write the same log entry. A race can only ever prove
 //! a store wrong, but the second kind has a window as long as a write, which a race hits easily.
+//!
+//! Many races of two run side by side, in place of a few crowded ones, because a sound server may
+//! answer the losers of one object at only about one a second.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Barrier;
@@ -12,62 +15,65 @@ use bytes::Bytes;
 
 use crate::{Error, Result, Store};
 
-const RACERS: usize = 16;
-/// The first round also opens the connections, which spreads its requests out; later ones are tight.
-const ROUNDS: usize = 4;
+const RACES: usize = 16;
+const RACERS: usize = 2;
 
 /// Checks `create`, which writes to `store`.
 pub(crate) fn check(store: &Store, create: impl Fn(&str, Bytes) -> Result<()> + Sync) -> Result<()> {
     let nonce = RandomState::new().hash_one(std::process::id());
-    for round in 0..ROUNDS {
-        let path = format!(".lockstep-race-{nonce:016x}-{round}");
-        let outcomes = race(|racer| create(&path, racer.to_string().into()));
-        match judge(store, &path, outcomes) {
+    let verdicts = side_by_side(RACES, |index| {
+        let path = format!(".lockstep-race-{nonce:016x}-{index}");
+        match race(store, &path, &create) {
             // Cleaning up would only wait for the same outage again.
-            Err(outage @ Error::Unavailable(_)) => return Err(outage),
-            verdict => verdict.and(store.delete(&path))?,
+            Err(outage @ Error::Unavailable(_)) => Err(outage),
+            verdict => verdict.and(store.delete(&path)),
         }
-    }
-    Ok(())
+    });
+    // One refusal is proof, whatever else went wrong.
+    let errors = verdicts.into_iter().filter_map(Result::err);
+    errors.max_by_key(|error| matches!(error, Error::Refused(_))).map_or(Ok(()), Err)
 }
 
-fn race(run: impl Fn(usize) -> Result<()> + Sync) -> Vec<Result<()>> {
+fn race(store: &Store, path: &str, create: &(impl Fn(&str, Bytes) -> Result<()> + Sync)) -> Result<()> {
     let start = Barrier::new(RACERS);
-    let run_with_the_others = &|racer| {
+    let outcomes = side_by_side(RACERS, |racer| {
+        // Opening a connection now keeps its handshake from spreading the racers out.
+        let reached = store.head(path);
         start.wait();
-        run(racer)
+        match reached {
+            Ok(_) | Err(Error::NotFound(_)) => create(path, racer.to_string().into()),
+            Err(error) => Err(error),
+        }
+    });
+    let mut winners = Vec::new();
+    for (racer, outcome) in outcomes.into_iter().enumerate() {
+        match outcome {
+            Ok(()) => winners.push(racer.to_string()),
+            Err(Error::AlreadyExists(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    let content = store.get(path)?;
+    let evidence = match winners.as_slice() {
+        // The first writer's reply was lost, and its retry met its own object.
+        [] => return Ok(()),
+        [winner] if content == *winner => return Ok(()),
+        [_] => "a create that was turned down replaced the one that succeeded",
+        _ => "two racing creates of one object both succeeded",
     };
-    thread::scope(|scope| {
-        let racers: Vec<_> = (0..RACERS).map(|i| scope.spawn(move || run_with_the_others(i))).collect();
-        racers.into_iter().map(|racer| racer.join().expect("a create does not panic")).collect()
-    })
+    Err(Error::Refused(format!(
+        "the conditional put of {} is not atomic: {evidence}. Two coordinators could both commit on such \
+         a store; use one that enforces If-None-Match, or a folder",
+        store.url()
+    )))
 }
 
-fn judge(store: &Store, path: &str, outcomes: Vec<Result<()>>) -> Result<()> {
-    let refuse = |evidence: String| {
-        Err(Error::Refused(format!(
-            "the conditional put of {} is not atomic: {evidence}. Two coordinators could both commit on \
-             such a store; use one that enforces If-None-Match, or a folder",
-            store.url()
-        )))
-    };
-    let winners: Vec<usize> = (0..RACERS).filter(|&racer| outcomes[racer].is_ok()).collect();
-    if winners.len() > 1 {
-        return refuse(format!("{} of {RACERS} racing creates of one object succeeded", winners.len()));
-    }
-    for outcome in outcomes {
-        if !matches!(outcome, Err(Error::AlreadyExists(_))) {
-            outcome?;
-        }
-    }
-    // There is no winner if the first writer's reply was lost and its retry met its own object.
-    let content = store.get(path)?;
-    match winners.first() {
-        Some(winner) if content != winner.to_string() => {
-            refuse("a create that was turned down replaced the one that succeeded".to_owned())
-        }
-        _ => Ok(()),
-    }
+fn side_by_side(count: usize, run: impl Fn(usize) -> Result<()> + Sync) -> Vec<Result<()>> {
+    let run = &run;
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..count).map(|index| scope.spawn(move || run(index))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a store does not panic")).collect()
+    })
 }
 
 #[cfg(test)]

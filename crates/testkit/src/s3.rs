@@ -18,9 +18,16 @@ use tempfile::TempDir;
 
 use crate::tools::tool;
 
-/// Arguments: the folder, then the server's command. The server takes the shell's process id.
-const WATCHED: &str = r#"folder=$1; shift; exec 3<&0
-(read -r _ <&3; kill -9 $$; sleep 1; rm -rf "$folder") &
+/// Runs its arguments as the server, which takes over the shell's process id. SeaweedFS names a socket in
+/// `/tmp` after each gRPC port, and cannot be told not to.
+const WATCHED: &str = r#"exec 3<&0
+(
+    read -r _ <&3
+    kill -9 $$
+    for port in $PORTS; do rm -f /tmp/seaweedfs-*-grpc-"$port".sock; done
+    sleep 1
+    rm -rf "$FOLDER"
+) &
 exec "$@""#;
 
 /// Signed requests are verified. Unsigned ones are let in too, so that a proxy can edit a request.
@@ -29,11 +36,10 @@ const IDENTITIES: &str = r#"{"identities": [
     {"name": "anonymous", "actions": ["Admin"]}
 ]}"#;
 
-const FLAGS: [&str; 14] = [
+const FLAGS: [&str; 13] = [
     "-ip=127.0.0.1",
     "-dir=.",
     "-master.telemetry=false",
-    "-master.electionTimeout=100ms",
     "-master.volumeSizeLimitMB=1024",
     "-volume.max=10000",
     "-volume.minFreeSpace=0",
@@ -111,15 +117,17 @@ impl S3Server {
         fs::write(folder.path().join("identities.json"), IDENTITIES)?;
         let log = File::create(folder.path().join("log"))?;
         let mut command = Command::new("sh");
-        command.args(["-c", WATCHED, "sh"]).arg(folder.path()).arg(std::path::absolute(tool("weed"))?);
+        command.args(["-c", WATCHED, "sh"]).arg(std::path::absolute(tool("weed"))?);
         command.args(["-logtostderr", "server"]).args(FLAGS);
         let ports = free_ports(2 * SERVICES.len());
         for (service, ports) in SERVICES.iter().zip(ports.chunks(2)) {
             command.arg(format!("-{service}.port={}", ports[0]));
             command.arg(format!("-{service}.port.grpc={}", ports[1]));
         }
+        let port_list: Vec<String> = ports.iter().map(u16::to_string).collect();
+        command.env("PORTS", port_list.join(" ")).env("FOLDER", folder.path());
         // One volume file for each new bucket, in place of seven.
-        command.env("WEED_MASTER_VOLUME_GROWTH_COPY_1", "1").env("TMPDIR", folder.path());
+        command.env("WEED_MASTER_VOLUME_GROWTH_COPY_1", "1");
         // In a group of its own, the watcher survives the Ctrl-C that ends the tests.
         command.current_dir(folder.path()).process_group(0);
         let process = command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).spawn()?;

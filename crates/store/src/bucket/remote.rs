@@ -1,8 +1,8 @@
 //! Requests about one key, and how long to wait for them.
 //!
 //! A dead server must be noticed soon, yet a slow one must work. So most requests may be silent for
-//! [`SILENCE_LIMIT`]. An upload or a copy shows no progress until it ends; it gets more time in
-//! proportion to its size, but only while the server keeps answering small questions on the side.
+//! [`SILENCE_LIMIT`]. An upload or a copy shows no progress until it ends, and may queue for a lock; it
+//! gets more time, growing with its size, but only while the server answers small questions on the side.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use crate::backend::Existing;
 use crate::{Error, Result};
 
 pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(20);
+const SMALL_WRITE_LIMIT: Duration = Duration::from_secs(45);
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const SLOWEST_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
@@ -72,7 +73,7 @@ impl Remote {
         });
         tokio::select! {
             biased;
-            outcome = self.wait(SILENCE_LIMIT + allowance, action, reply) => outcome,
+            outcome = self.wait(SMALL_WRITE_LIMIT + allowance, action, reply) => outcome,
             () = self.until_server_is_silent() => Err(self.no_answer(action, SILENCE_LIMIT)),
         }
     }
