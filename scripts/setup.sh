@@ -1,0 +1,61 @@
+# shellcheck shell=sh
+# What scripts/test and scripts/demo install. They source this from the repository's root.
+# Each function does nothing when the machine already has what it provides.
+
+have() { command -v "$1" >/dev/null 2>&1; }
+
+fail() {
+    echo "error: $*" >&2
+    exit 1
+}
+
+install_system_packages() {
+    have apt-get || fail "install this system's equivalent of the Debian packages '$*', and try again"
+    echo "Installing $*" >&2
+    as_root=
+    [ "$(id -u)" = 0 ] || as_root=sudo
+    $as_root apt-get update -qq
+    $as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y "$@"
+}
+
+# Rust no older than the workspace's rust-version, and the C compiler that some dependencies need.
+need_rust() {
+    have cc || install_system_packages build-essential
+    wanted=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+    PATH="$PATH:${CARGO_HOME:-$HOME/.cargo}/bin"
+    if ! have cargo; then
+        have curl || install_system_packages curl ca-certificates
+        echo "Installing Rust $wanted" >&2
+        installer=$(curl --proto '=https' -sSf https://sh.rustup.rs)
+        sh -c "$installer" rustup-init -y --no-modify-path --profile minimal --default-toolchain "$wanted"
+    fi
+    found=$(cargo --version | cut -d' ' -f2)
+    if [ "$(printf '%s\n' "$wanted" "$found" | sort -V | head -n 1)" != "$wanted" ]; then
+        have rustup || fail "Lockstep needs Rust $wanted and found $found; see https://rustup.rs"
+        rustup toolchain install --profile minimal "$wanted"
+        export RUSTUP_TOOLCHAIN="$wanted"
+    fi
+}
+
+need_linters() {
+    if ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
+        have rustup || fail "install rustfmt and clippy the way that cargo was installed, and try again"
+        rustup component add rustfmt clippy
+    fi
+}
+
+# The S3 server and the Parquet readers of crates/testkit, unless LOCKSTEP_TEST_VENV already has them.
+need_test_venv() {
+    [ -z "${LOCKSTEP_TEST_VENV:-}" ] || return 0
+    requirements=crates/testkit/requirements.txt
+    # The copy is made last, so an installation that was interrupted or is out of date is done again.
+    if cmp -s "$requirements" target/venv/requirements.txt; then return 0; fi
+    python=${PYTHON:-python3}
+    "$python" -c 'import ensurepip' 2>/dev/null || install_system_packages python3 python3-venv
+    "$python" -c 'import sys; sys.exit(sys.version_info < (3, 11))' ||
+        fail "the tests need Python 3.11 or later; set PYTHON to one"
+    echo "Installing $requirements into target/venv" >&2
+    "$python" -m venv --clear target/venv
+    target/venv/bin/python -m pip install --quiet --disable-pip-version-check --no-compile -r "$requirements"
+    cp "$requirements" target/venv/requirements.txt
+}
