@@ -25,3 +25,7 @@ pub(super) fn parse_some_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) 
     }
     grammar.parse_lines(text, rows)
 }
+
+#[cfg(test)]
+#[path = "fastest_tests.rs"]
+mod tests;

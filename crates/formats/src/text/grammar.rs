@@ -67,7 +67,11 @@ impl Grammar {
     pub(super) fn from_header(line: &[u8], request: &Request) -> Result<Grammar, Problem> {
         let delimiter = Delimiter::of_header(line);
         let names: Vec<_> = delimiter.fields(line).map(String::from_utf8_lossy).collect();
-        let names: Vec<&str> = names.iter().map(AsRef::as_ref).collect();
+        let mut names: Vec<&str> = names.iter().map(AsRef::as_ref).collect();
+        if names.len() == 2 && request.names.is_empty() {
+            // A third field is a weight even if the header does not name it.
+            names.push("");
+        }
         let columns = request.by_name(&names).map_err(Problem::Columns)?;
         let delimiter = (!columns.are_leading()).then_some(delimiter);
         Ok(Grammar { columns, weights: request.weights, delimiter })

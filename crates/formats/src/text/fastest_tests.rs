@@ -1,0 +1,146 @@
+//! The vector parsers against the general one, on common lines with a few bytes disturbed.
+
+use std::ops::ControlFlow;
+
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+
+use super::*;
+use crate::batch::{BATCH_ROWS, Batch, Content, Weights};
+use crate::columns::Request;
+
+type Parser = fn(&[u8], &Grammar, &mut Rows) -> Result<usize, BadLine>;
+/// Sources, targets and the bits of weights.
+type Parsed = Vec<[Vec<u64>; 3]>;
+
+/// The batches, or the error. The first batch has `room` rows to spare, so that its end falls in `text`.
+fn parse_all(parser: Parser, text: &[u8], weights: Weights, room: usize) -> Result<Parsed, BadLine> {
+    let request = Request { content: Content::Edges, weights, names: Vec::new(), header: None };
+    let grammar = Grammar::without_header(&request).unwrap();
+    let mut rows = Rows { count: BATCH_ROWS - room, ..Rows::new() };
+    let (mut batches, mut start) = (Vec::new(), 0);
+    while start < text.len() {
+        start += parser(&text[start..], &grammar, &mut rows)
+            .map_err(|bad| BadLine { start: start + bad.start, ..bad })?;
+        if rows.is_full() || start == text.len() {
+            let _ = rows.flush(Content::Edges, &mut |batch| {
+                let Batch::Edges { sources, targets, weights } = batch else { unreachable!() };
+                batches.push([sources.to_vec(), targets.to_vec(), bytemuck::cast_slice(weights).to_vec()]);
+                ControlFlow::Continue(())
+            });
+        }
+    }
+    Ok(batches)
+}
+
+fn assert_parsers_agree(text: &[u8], room: usize) {
+    let mut parsers: Vec<Parser> = vec![parse_some_lines];
+    #[cfg(target_arch = "x86_64")]
+    if avx2::is_supported() {
+        // SAFETY: the processor has the features.
+        parsers.push(|text, grammar, rows| unsafe { avx2::parse_lines(text, grammar, rows) });
+    }
+    for weights in [Weights::Ignore, Weights::Any, Weights::NonNegative] {
+        let expected = parse_all(|text, grammar, rows| grammar.parse_lines(text, rows), text, weights, room);
+        for &parser in &parsers {
+            assert!(
+                parse_all(parser, text, weights, room) == expected,
+                "{weights:?}: {}",
+                text.escape_ascii()
+            );
+        }
+    }
+}
+
+/// Surrounds `line` with enough plain lines that no parser declines it for being near an end.
+fn among_plain_lines(line: &[u8], before: usize) -> Vec<u8> {
+    let plain = |count| b"1234567\t7654321\n".repeat(count);
+    [&plain(before), line, b"\n", &plain(20)].concat()
+}
+
+fn id() -> impl Strategy<Value = u64> + Clone {
+    (any::<u64>(), 0..64).prop_map(|(id, shift)| id >> shift)
+}
+
+fn weight() -> impl Strategy<Value = String> {
+    prop_oneof![
+        (id(), 0..20usize).prop_map(|(digits, point)| {
+            let mut text = digits.to_string();
+            text.insert(point.min(text.len()), '.');
+            text
+        }),
+        id().prop_map(|weight| weight.to_string()),
+        (0.0..1e9).prop_map(|weight: f64| format!("{weight:e}")),
+    ]
+}
+
+fn common_lines() -> impl Strategy<Value = Vec<u8>> {
+    let rows = prop::collection::vec((id(), id(), weight()), 1..400);
+    let weighted_one_in = select(vec![1, 7, u64::MAX, u64::MAX]);
+    (rows, select(vec!['\t', ' ', ',']), select(vec!["\n", "\n", "\r\n"]), weighted_one_in, 0..64u32)
+        .prop_map(|(rows, separator, newline, weighted_one_in, shift)| {
+            let lines = rows.into_iter().map(|(source, target, weight)| {
+                let weight = if source % weighted_one_in == 0 {
+                    format!("{separator}{weight}")
+                } else {
+                    String::new()
+                };
+                format!("{}{separator}{}{weight}{newline}", source >> (shift / 8), target >> shift)
+            });
+            lines.collect::<String>().into_bytes()
+        })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1500))]
+
+    #[test]
+    fn vector_parsers_agree_with_the_general_one(
+        mut text in common_lines(),
+        edits in prop::collection::vec((any::<Index>(), select(b"09 \t,\r\n.-e#\"/:\0\xb1".to_vec()), any::<bool>()), 0..3),
+        room in 1..500usize,
+    ) {
+        for (index, byte, inserted) in edits {
+            let at = index.index(text.len() - 1);
+            if inserted { text.insert(at, byte) } else { text[at] = byte }
+        }
+        assert_parsers_agree(&text, room);
+    }
+}
+
+#[test]
+fn ids_of_every_length_and_around_the_limit_agree_in_every_lane() {
+    let around_limit =
+        [u128::from(u64::MAX), u128::from(u64::MAX) + 1, 18_449_999_999_999_999_999, 1845 * 10u128.pow(16)];
+    let lengths = (0..24).chain([63, 64, 127, 128, 257, 261]);
+    let ids = lengths.flat_map(|length| ["9".repeat(length), "1".repeat(length), "0".repeat(length) + "7"]);
+    for id in ids.chain(around_limit.map(|id| id.to_string())) {
+        for line in
+            [format!("{id}\t5"), format!("5\t{id}"), format!("{id}\t{id}\t{id}"), format!("1\t2\t{id}\r3")]
+        {
+            for before in 4..8 {
+                assert_parsers_agree(&among_plain_lines(line.as_bytes(), before), 100);
+            }
+        }
+    }
+}
+
+#[test]
+fn every_byte_in_every_place_of_a_line_agrees() {
+    for line in [&b"12\t34"[..], b"12,34,5.6\r"] {
+        for place in 0..line.len() {
+            for byte in 0..=u8::MAX {
+                let mut line = line.to_vec();
+                line[place] = byte;
+                assert_parsers_agree(&among_plain_lines(&line, 5), 100);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_densest_text_fits_the_tables_of_positions() {
+    assert_parsers_agree(&b"\n".repeat(10_000), 100);
+    assert_parsers_agree(&b"1 2\n".repeat(10_000), 100);
+    assert_parsers_agree(&[b"1 2\n".repeat(8), b"\n".repeat(10_000)].concat(), 100);
+}

@@ -1,0 +1,59 @@
+//! Input in a real S3 server. This is the only test in its process, because it sets the environment.
+
+#[expect(dead_code, reason = "shared with the tests on folders")]
+#[path = "formats/support.rs"]
+mod support;
+
+use std::ops::ControlFlow;
+
+use lockstep_formats::{Error, Listing, Reader, Weights};
+use lockstep_protocol::{InputSpec, OutputFormat};
+use lockstep_store::Store;
+use lockstep_testkit::{Proxy, S3Server};
+use support::{assert_bad_input, edges, encode, gzip, read_splits, sample_edges};
+
+#[test]
+fn a_bucket_is_read_like_a_folder_and_an_outage_is_not_bad_input() {
+    let server = S3Server::start();
+    let proxy = Proxy::to(server.address());
+    for (name, value) in server.env_through(proxy.address()) {
+        // SAFETY: the only other threads, the server's and the proxy's, do not read the environment.
+        unsafe { std::env::set_var(name, value) };
+    }
+    let bucket = server.new_bucket_url();
+    let store = Store::open(&bucket).unwrap();
+    let input = |path: &str| InputSpec { edges: format!("{bucket}/{path}"), ..InputSpec::default() };
+
+    // Each file takes more than one request.
+    let written = sample_edges(800_000);
+    let text = encode(OutputFormat::Tsv, &written);
+    let files = [
+        ("g/a.gz", gzip(&text)),
+        ("g/b.tsv", text),
+        ("g/c.parquet", encode(OutputFormat::Parquet, &written)),
+    ];
+    for (path, content) in files.clone() {
+        store.put(path, content.into()).unwrap();
+    }
+    store.put("g/_SUCCESS", "not an edge".into()).unwrap();
+    assert!(edges(&input("g")) == written.repeat(3));
+    assert!(edges(&input("g/*.tsv")) == written);
+    assert_eq!(Listing::list(&input("")).unwrap().splits(1).len(), 3);
+    assert_bad_input(Listing::list(&input("missing")), &["no files found"]);
+
+    for (path, _) in files {
+        let listing = Listing::list(&input(path)).unwrap();
+        let reader = Reader::new(&listing, &input(path), Weights::Any).unwrap();
+        let outcome = reader.read(&listing.splits(1)[0], &mut |_| {
+            proxy.refuse();
+            ControlFlow::Continue(())
+        });
+        assert!(matches!(outcome, Err(Error::Unavailable(_))), "{path}: {outcome:?}");
+        proxy.heal();
+
+        assert_eq!(listing.check_unchanged(), Ok(()));
+        store.put(path, "1 2\n".into()).unwrap();
+        assert_bad_input(listing.check_unchanged(), &[path, "has changed"]);
+        assert_bad_input(read_splits(&reader, &listing.splits(1)), &[path, "has changed"]);
+    }
+}

@@ -1,0 +1,98 @@
+//! Which files make up an input, and what happens when they change.
+
+use std::fs;
+use std::ops::ControlFlow;
+
+use lockstep_formats::{Listing, Reader, Weights};
+use lockstep_protocol::{InputSpec, OutputFormat};
+
+use crate::support::{Folder, assert_bad_input, edges, encode, gzip, read_splits, sample_edges};
+
+#[test]
+fn files_folders_and_globs_select_visible_files_in_order() {
+    let folder = Folder::new();
+    let names = [
+        "a.tsv",
+        "b.csv",
+        "day=1/c.tsv",
+        "day=2/deep/d.tsv",
+        "odd[1]/e.tsv",
+        "_f.tsv",
+        "_temporary/g.tsv",
+        "day=1/.h.tsv",
+    ];
+    for (index, name) in names.iter().enumerate() {
+        folder.write(name, format!("{index} 0\n"));
+    }
+    for (url, expected) in [
+        ("", &[0, 1, 2, 3, 4][..]),
+        ("day=2/", &[3]),
+        ("b.csv", &[1]),
+        ("*.tsv", &[0]),
+        ("?.{tsv,csv}", &[0, 1]),
+        ("**/*.tsv", &[0, 2, 3, 4]),
+        ("day=[12]", &[2, 3]),
+        ("day=*/*.tsv", &[2]),
+        ("odd[1]", &[4]),
+        ("odd[1]/e.tsv", &[4]),
+        ("_f.tsv", &[5]),
+        ("_*.tsv", &[5]),
+        ("_temporary", &[6]),
+    ] {
+        let found: Vec<u64> = edges(&folder.input(url)).iter().map(|edge| edge.0).collect();
+        assert_eq!(found, expected, "{url:?}");
+    }
+}
+
+#[test]
+fn a_missing_or_empty_input_is_refused() {
+    let folder = Folder::new();
+    folder.write("marker/_SUCCESS", "");
+    for url in ["missing", "missing/*.tsv", "*.tsv", "marker"] {
+        assert_bad_input(Listing::list(&folder.input(url)), &["no files found", url]);
+    }
+    assert_bad_input(Listing::list(&folder.input("[")), &["not a valid glob"]);
+    assert_bad_input(Listing::list(&folder.write("empty", "")), &["is empty"]);
+
+    let input = folder.write("parts/a.tsv", "1 2\n");
+    let missing_vertices = InputSpec { vertices: Some(folder.input("missing").edges), ..input };
+    assert_bad_input(Listing::list(&missing_vertices), &["no files found", "missing"]);
+    folder.write("parts/b.tsv.gz", "");
+    assert_bad_input(Listing::list(&folder.input("parts")), &["b.tsv.gz", "truncated"]);
+}
+
+#[test]
+fn a_changed_file_fails_the_check_and_a_vanished_one_only_a_read() {
+    let folder = Folder::new();
+    let file = folder.write("a", "1 2\n");
+    let input = folder.input("");
+    let listing = Listing::list(&input).unwrap();
+    let reader = Reader::new(&listing, &input, Weights::Any).unwrap();
+    folder.write("newer", "3 4\n");
+    assert_eq!(listing.check_unchanged(), Ok(()));
+
+    folder.write("a", "1 22\n");
+    assert_bad_input(listing.check_unchanged(), &["/a has changed"]);
+    assert_bad_input(read_splits(&reader, &listing.splits(1)), &["/a has changed"]);
+
+    fs::remove_file(file.edges).unwrap();
+    assert_eq!(listing.check_unchanged(), Ok(()));
+    assert_bad_input(read_splits(&reader, &listing.splits(1)), &["/a has vanished"]);
+}
+
+#[test]
+fn a_change_in_the_middle_of_a_read_is_not_mistaken_for_damage() {
+    let folder = Folder::new();
+    let written = sample_edges(200_000);
+    let text = encode(OutputFormat::Tsv, &written);
+    for content in [gzip(&text), text, encode(OutputFormat::Parquet, &written)] {
+        let input = folder.write("edges", content);
+        let listing = Listing::list(&input).unwrap();
+        let reader = Reader::new(&listing, &input, Weights::Any).unwrap();
+        let outcome = reader.read(&listing.splits(1)[0], &mut |_| {
+            folder.write("edges", "1 2\n");
+            ControlFlow::Continue(())
+        });
+        assert_bad_input(outcome, &["has changed"]);
+    }
+}

@@ -1,0 +1,9 @@
+//! The crate through its public interface, on real files.
+
+mod compressed;
+mod listing;
+mod output;
+mod parquet;
+mod splits;
+mod support;
+mod text;

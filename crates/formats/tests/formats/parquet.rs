@@ -1,0 +1,160 @@
+//! Parquet as pyarrow, DuckDB and Polars write it.
+
+use std::fs;
+
+use lockstep_formats::{Error, Listing, Reader, Weights};
+use lockstep_protocol::InputSpec;
+
+use crate::support::{Edge, Folder, assert_bad_input, edges, read, read_splits, with_columns};
+
+/// Makes `table`, which holds [`table_edges`].
+const TABLE: &str = "
+rows = range(60_000)
+table = pa.table({
+    'src': [row // 10 for row in rows],
+    'dst': pa.array([row * 0x9e3779b97f4a7c15 % 2**64 for row in rows], pa.uint64()),
+    'weight': [None if row % 5 == 0 else row / 4 for row in rows],
+})";
+
+fn table_edges() -> Vec<Edge> {
+    let weight = |row| if row % 5 == 0 { 1.0 } else { row as f64 / 4.0 };
+    (0..60_000u64).map(|row| (row / 10, row.wrapping_mul(0x9e37_79b9_7f4a_7c15), weight(row))).collect()
+}
+
+#[test]
+fn every_writer_codec_and_encoding_gives_the_same_edges() {
+    let folder = Folder::new();
+    folder.python(&format!(
+        "{TABLE}
+for codec in ['none', 'snappy', 'zstd', 'gzip', 'lz4', 'brotli']:
+    pq.write_table(table, codec, compression=codec)
+pq.write_table(table, 'small-groups', row_group_size=777)
+pq.write_table(table, 'small-pages', data_page_size=1000, data_page_version='2.0', write_page_checksum=True)
+pq.write_table(table, 'delta', use_dictionary=False,
+               column_encoding=dict(src='DELTA_BINARY_PACKED', dst='DELTA_BINARY_PACKED', weight='BYTE_STREAM_SPLIT'))
+pl.from_arrow(table).write_parquet('polars')
+duckdb.from_arrow(table).write_parquet('duckdb')"
+    ));
+    for name in "none snappy zstd gzip lz4 brotli small-groups small-pages delta polars duckdb".split(' ') {
+        assert!(edges(&folder.input(name)) == table_edges(), "{name}");
+    }
+}
+
+#[test]
+fn splits_share_the_rows_evenly_however_they_are_grouped() {
+    let folder = Folder::new();
+    folder.python(&format!(
+        "{TABLE}
+for rows in [100, 7_001, 60_000]:
+    pq.write_table(table, f'{{rows}}.parquet', row_group_size=rows, data_page_size=10_000)"
+    ));
+    for name in ["100.parquet", "7001.parquet", "60000.parquet"] {
+        let input = folder.input(name);
+        let listing = Listing::list(&input).unwrap();
+        let reader = Reader::new(&listing, &input, Weights::Any).unwrap();
+        for count in [2, 3, 8, 9, 61] {
+            let shares: Vec<_> = listing
+                .splits(count)
+                .chunks(1)
+                .map(|split| read_splits(&reader, split).unwrap().edges)
+                .collect();
+            assert!(shares.concat() == table_edges(), "{name} in {count}");
+            assert!(shares.iter().all(|share| share.len() * count < 60_000 * 6 / 5), "{name} in {count}");
+        }
+    }
+}
+
+#[test]
+fn every_integer_type_holds_ids_and_weights_up_to_its_limit() {
+    let folder = Folder::new();
+    folder.python(
+        "for bits in [8, 16, 32, 64]:
+    for kind, limit in [(f'uint{bits}', 2**bits - 1), (f'int{bits}', 2**(bits - 1) - 1)]:
+        pq.write_table(pa.table({name: pa.array([limit], kind) for name in 'abc'}), kind)
+pq.write_table(pa.table({'a': [1], 'b': [2], 'c': pa.array([0.1], 'float32')}), 'float32')",
+    );
+    for bits in [8, 16, 32, 64] {
+        let unsigned = u64::MAX >> (64 - bits);
+        for (name, limit) in [(format!("uint{bits}"), unsigned), (format!("int{bits}"), unsigned / 2)] {
+            assert_eq!(edges(&folder.input(&name)), [(limit, limit, limit as f64)], "{name}");
+        }
+    }
+    assert_eq!(edges(&folder.input("float32")), [(1, 2, f64::from(0.1f32))]);
+}
+
+#[test]
+fn columns_are_chosen_by_option_then_by_name_then_by_position() {
+    let folder = Folder::new();
+    folder.python(
+        "write = lambda name, **columns: pq.write_table(pa.table(columns), name)
+write('named', tags=[{'x': 7, 'y': 8}], weight=[0.5], Target=[2], other=[9], Source=[1])
+write('pandas', a=[1], b=[2], __index_level_0__=[9])
+write('labelled', a=[1], b=[2], label=['x'])
+write('ids', id=[4, 5])
+write('no-rows', a=pa.array([], 'int64'), b=pa.array([], 'int64'))",
+    );
+    assert_eq!(edges(&folder.input("named")), [(1, 2, 0.5)]);
+    assert_eq!(edges(&with_columns(folder.input("named"), &["other", "Source"])), [(9, 1, 1.0)]);
+    assert_eq!(edges(&folder.input("pandas")), [(1, 2, 1.0)]);
+    assert_eq!(edges(&folder.input("no-rows")), []);
+
+    let input = InputSpec { vertices: Some(folder.input("ids").edges), ..folder.input("labelled") };
+    let graph = read(&input, Weights::Ignore, 3).unwrap();
+    assert_eq!((graph.edges, graph.vertices), (vec![(1, 2, 1.0)], vec![4, 5]));
+    assert_bad_input(read(&input, Weights::Any, 1), &["\"label\" does not hold", "--columns"]);
+}
+
+#[test]
+fn bad_columns_and_values_are_named() {
+    let folder = Folder::new();
+    folder.python(
+        "import datetime, decimal
+def write(name, good, bad, column):
+    columns = {'a': [1] * 20_001, 'b': [2] * 20_001, column: [good] * 20_000 + [bad]}
+    pq.write_table(pa.table(columns), name, row_group_size=9_000, store_decimal_as_integer=True)
+write('null', 1, None, 'b')
+write('negative', 1, -5, 'a')
+write('nan', 1.0, float('nan'), 'c')
+write('downhill', 1, -1, 'c')
+for name, value in dict(float=1.0, text='1', list=[1], date=datetime.date(2020, 1, 1), decimal=decimal.Decimal('1.5')).items():
+    write(name, value, value, 'a')
+pq.write_table(pa.table({'a': [1]}), 'one-column')",
+    );
+    let refuses = |name, phrases: &[&str]| {
+        assert_bad_input(read(&folder.input(name), Weights::NonNegative, 2), phrases)
+    };
+    refuses("null", &["null, row 20001, column \"b\"", "is null"]);
+    refuses("negative", &["row 20001, column \"a\"", "-5 is out of range"]);
+    refuses("nan", &["row 20001, column \"c\"", "not a number"]);
+    refuses("downhill", &["row 20001, column \"c\"", "is negative"]);
+    refuses("one-column", &["a source and a target", "[\"a\"]"]);
+    for name in ["float", "text", "list", "date", "decimal"] {
+        refuses(name, &[name, "\"a\" does not hold integers", "[\"a\", \"b\"]"]);
+    }
+}
+
+/// Without page checksums a damaged value can go unnoticed, but a row must never go missing.
+#[test]
+fn damage_to_any_byte_gives_an_error_or_every_row() {
+    let folder = Folder::new();
+    folder.python(&format!(
+        "{TABLE}
+options = dict(row_group_size=20, store_schema=False)
+pq.write_table(table[:40], 'dictionary', **options)
+pq.write_table(table[:40], 'delta', compression='none', data_page_version='2.0', use_dictionary=False,
+               column_encoding=dict(src='DELTA_BINARY_PACKED', weight='BYTE_STREAM_SPLIT'), **options)"
+    ));
+    for name in ["dictionary", "delta"] {
+        let intact = fs::read(folder.input(name).edges).unwrap();
+        for place in 0..intact.len() {
+            for flipped in [0x01, 0x02, 0x80, 0xff] {
+                let mut damaged = intact.clone();
+                damaged[place] ^= flipped;
+                match read(&folder.write("damaged.parquet", damaged), Weights::Any, 3) {
+                    Ok(graph) => assert_eq!(graph.edges.len(), 40, "{name}, byte {place} ^ {flipped}"),
+                    Err(error) => assert!(matches!(error, Error::BadInput(_)), "{error:?}"),
+                }
+            }
+        }
+    }
+}

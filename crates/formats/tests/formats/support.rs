@@ -1,0 +1,124 @@
+//! Files in a temporary folder, and reading all of them.
+
+use std::fs;
+use std::io::Write;
+use std::ops::ControlFlow;
+use std::process::Command;
+
+use lockstep_formats::{Batch, EdgeWriter, Error, Listing, Reader, Result, Split, Weights};
+use lockstep_protocol::{InputSpec, OutputFormat};
+use tempfile::TempDir;
+
+pub type Edge = (u64, u64, f64);
+
+pub struct Folder(TempDir);
+
+impl Folder {
+    pub fn new() -> Folder {
+        Folder(tempfile::tempdir().unwrap())
+    }
+
+    pub fn input(&self, name: &str) -> InputSpec {
+        InputSpec { edges: self.0.path().join(name).to_str().unwrap().to_owned(), ..InputSpec::default() }
+    }
+
+    pub fn write(&self, name: &str, content: impl AsRef<[u8]>) -> InputSpec {
+        let path = self.0.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
+        self.input(name)
+    }
+
+    /// Runs `script` in this folder, with `duckdb`, `pl`, `pa` and `pq` imported.
+    pub fn python(&self, script: &str) {
+        let script = format!("import duckdb, polars as pl, pyarrow as pa, pyarrow.parquet as pq\n{script}");
+        let run = Command::new(lockstep_testkit::python())
+            .args(["-c", &script])
+            .current_dir(&self.0)
+            .output()
+            .unwrap();
+        assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
+    }
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Graph {
+    pub edges: Vec<Edge>,
+    pub vertices: Vec<u64>,
+}
+
+pub fn read_splits(reader: &Reader, splits: &[Split]) -> Result<Graph> {
+    let mut graph = Graph::default();
+    for split in splits {
+        reader.read(split, &mut |batch| {
+            match batch {
+                Batch::Vertices(ids) => graph.vertices.extend(ids),
+                Batch::Edges { sources, targets, weights } => {
+                    assert!((1..=16_384).contains(&sources.len()) && targets.len() == sources.len());
+                    assert!(weights.is_empty() || weights.len() == sources.len());
+                    let weight = |row| weights.get(row).copied().unwrap_or(1.0);
+                    graph
+                        .edges
+                        .extend((0..sources.len()).map(|row| (sources[row], targets[row], weight(row))));
+                }
+            }
+            ControlFlow::Continue(())
+        })?;
+    }
+    Ok(graph)
+}
+
+pub fn read(input: &InputSpec, weights: Weights, splits: usize) -> Result<Graph> {
+    let listing = Listing::list(input)?;
+    read_splits(&Reader::new(&listing, input, weights)?, &listing.splits(splits))
+}
+
+/// The edges, which must be the same from one split as from several.
+#[track_caller]
+pub fn edges(input: &InputSpec) -> Vec<Edge> {
+    let whole = read(input, Weights::Any, 1).unwrap();
+    assert!(read(input, Weights::Any, 7).unwrap() == whole, "{} differs when split", input.edges);
+    whole.edges
+}
+
+pub fn with_columns(input: InputSpec, names: &[&str]) -> InputSpec {
+    InputSpec { columns: names.iter().map(|&name| name.to_owned()).collect(), ..input }
+}
+
+#[track_caller]
+pub fn assert_bad_input<T>(outcome: Result<T>, phrases: &[&str]) {
+    match outcome {
+        Err(Error::BadInput(message)) => {
+            assert!(
+                phrases.iter().all(|phrase| message.contains(phrase)),
+                "{message:?} lacks one of {phrases:?}"
+            )
+        }
+        Err(error) => panic!("{error:?} is not bad input"),
+        Ok(_) => panic!("no error, though one with {phrases:?} was due"),
+    }
+}
+
+/// Edges with ids of every length.
+pub fn sample_edges(count: u64) -> Vec<Edge> {
+    (0..count)
+        .map(|row| (row, row.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (row % 64), row as f64 / 7.0))
+        .collect()
+}
+
+pub fn encode(format: OutputFormat, edges: &[Edge]) -> Vec<u8> {
+    let (sources, targets, weights): (Vec<_>, Vec<_>, Vec<_>) = edges.iter().copied().collect();
+    let mut writer = EdgeWriter::new(format, true, Vec::new()).unwrap();
+    writer.write(&sources, &targets, &weights).unwrap();
+    writer.finish().unwrap()
+}
+
+pub fn gzip(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+pub fn zstd(bytes: &[u8]) -> Vec<u8> {
+    zstd::encode_all(bytes, 1).unwrap()
+}
