@@ -1,0 +1,173 @@
+//! A bucket behind a bad network, and servers that must be refused.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lockstep_store::{Error, Store};
+use lockstep_testkit::{Direction, S3Server};
+
+use crate::fixtures::{MIB, Proxied, assert_fails, paths, pattern, proxied_bucket};
+
+fn is_put(request_line: &str) -> bool {
+    request_line.starts_with("PUT")
+}
+
+#[test]
+fn a_server_that_ignores_the_condition_is_refused() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    proxy.strip_if_none_match();
+    assert_fails!(store.check_atomic_create(), Refused, "is not atomic: two racing creates");
+    assert!(paths(&direct, "").is_empty());
+}
+
+#[test]
+fn publishing_does_not_replace_even_if_the_condition_is_ignored() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    direct.put("staged", "new".into()).unwrap();
+    direct.put("out", "old".into()).unwrap();
+    proxy.strip_if_none_match();
+    assert_fails!(store.publish("staged", "out"), AlreadyExists);
+    assert_eq!(direct.get("out").unwrap(), "old");
+}
+
+/// Publishes `staged` as `out`, with `meanwhile` between its last look and its copy.
+fn publish_with_a_pause(content: &'static str, meanwhile: impl FnOnce(&Store)) -> (Error, Store) {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    direct.put("staged", content.into()).unwrap();
+    proxy.hold_requests(is_put);
+    let sleeper = thread::spawn(move || store.publish("staged", "out"));
+    while !proxy.requests().iter().any(|line| is_put(line)) {
+        assert!(!sleeper.is_finished(), "the copy was never sent");
+        thread::sleep(Duration::from_millis(1));
+    }
+    meanwhile(&direct);
+    proxy.heal();
+    (sleeper.join().unwrap().unwrap_err(), direct)
+}
+
+#[test]
+fn a_copy_that_arrives_after_its_source_was_deleted_publishes_nothing() {
+    for content in ["part", ""] {
+        let (error, store) = publish_with_a_pause(content, |store| store.delete("staged").unwrap());
+        assert_fails!(Err::<(), _>(error), NotFound, "staged");
+        assert!(paths(&store, "").is_empty());
+    }
+}
+
+#[test]
+fn a_copy_that_arrives_after_its_target_was_written_replaces_nothing() {
+    for (content, rival) in [("part", "rival"), ("", "rival"), ("part", "")] {
+        let (error, store) = publish_with_a_pause(content, |store| store.put("out", rival.into()).unwrap());
+        assert_fails!(Err::<(), _>(error), AlreadyExists);
+        assert_eq!(store.get("out").unwrap(), rival);
+    }
+}
+
+#[test]
+fn publishing_writes_with_one_request() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    direct.put("staged", pattern(9 * MIB)).unwrap();
+    store.publish("staged", "out").unwrap();
+    let writes: Vec<_> = proxy.requests().into_iter().filter(|line| !line.starts_with("HEAD")).collect();
+    assert!(matches!(&writes[..], [copy] if is_put(copy) && copy.ends_with("/out HTTP/1.1")), "{writes:?}");
+}
+
+#[test]
+fn a_create_whose_reply_is_lost_can_be_read_back() {
+    let Proxied { proxy, store, .. } = proxied_bucket();
+    proxy.swallow_replies(1, is_put);
+    let outcome = store.create("log/1", "nonce".into());
+    assert!(matches!(outcome, Err(Error::Unavailable(_) | Error::AlreadyExists(_))), "{outcome:?}");
+    assert_eq!(proxy.replies_left_to_swallow(), 0);
+    assert_eq!(store.get("log/1").unwrap(), "nonce");
+}
+
+#[test]
+fn lost_replies_do_not_get_a_good_server_refused() {
+    let Proxied { proxy, store, .. } = proxied_bucket();
+    proxy.swallow_replies(16, is_put);
+    let outcome = store.check_atomic_create();
+    assert!(matches!(outcome, Ok(()) | Err(Error::Unavailable(_))), "{outcome:?}");
+}
+
+/// Makes every kind of call at once during an outage, and one after it.
+fn assert_outage_is_reported(begin_outage: impl FnOnce(&Proxied)) {
+    let bucket = proxied_bucket();
+    let store = &bucket.store;
+    store.put("object", "content".into()).unwrap();
+    let object = store.head("object").unwrap();
+    let mut writer = store.writer("streamed").unwrap();
+    writer.write(&pattern(9 * MIB)).unwrap();
+
+    begin_outage(&bucket);
+    let start = Instant::now();
+    thread::scope(|scope| {
+        scope.spawn(|| assert_fails!(store.get("object"), Unavailable, "object"));
+        scope.spawn(|| assert_fails!(store.read_range(&object, 0..1, &mut Vec::new()), Unavailable));
+        scope.spawn(|| assert_fails!(store.list(""), Unavailable));
+        scope.spawn(|| assert_fails!(store.create("new", "x".into()), Unavailable));
+        scope.spawn(|| assert_fails!(store.put("large", pattern(8 * MIB)), Unavailable));
+        scope.spawn(|| assert_fails!(store.publish("object", "out"), Unavailable));
+        scope.spawn(|| assert_fails!(store.delete("other"), Unavailable));
+        scope.spawn(|| assert_fails!(store.check_atomic_create(), Unavailable));
+        scope.spawn(|| assert_fails!(writer.finish(), Unavailable));
+    });
+    assert!(start.elapsed() < Duration::from_secs(40), "callers were kept for {:?}", start.elapsed());
+
+    bucket.proxy.heal();
+    assert_eq!(store.get("object").unwrap(), "content");
+    assert_fails!(store.head("streamed"), NotFound);
+}
+
+#[test]
+fn a_dead_server_is_unavailable() {
+    assert_outage_is_reported(|bucket| bucket.proxy.refuse());
+}
+
+#[test]
+fn a_silent_server_is_unavailable() {
+    assert_outage_is_reported(|bucket| bucket.proxy.black_hole(Direction::Both));
+}
+
+#[test]
+fn a_transfer_may_take_longer_than_a_silent_server_is_given() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    let content = pattern(27 * (128 << 10));
+    direct.put("down", content.clone()).unwrap();
+    proxy.throttle(128 << 10);
+    thread::scope(|scope| {
+        scope.spawn(|| store.put("up", content.clone()).unwrap());
+        scope.spawn(|| assert!(store.get("down").unwrap() == content));
+    });
+    assert!(direct.get("up").unwrap() == content);
+}
+
+#[test]
+fn a_writer_that_lost_a_part_cannot_finish() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    let mut writer = store.writer("object").unwrap();
+    writer.write(&pattern(9 * MIB)).unwrap();
+    proxy.refuse();
+    assert_fails!(writer.write(&pattern(32 * MIB)), Unavailable);
+    proxy.heal();
+    assert_fails!(writer.finish(), Unavailable);
+    assert!(paths(&direct, "").is_empty());
+}
+
+#[test]
+fn a_missing_bucket_is_refused() {
+    let store = Store::open_with("s3://never-made/store", &S3Server::shared().env()).unwrap();
+    assert_fails!(store.check_atomic_create(), Refused, "bucket does not exist");
+    assert_fails!(store.get("object"), Refused, "bucket does not exist");
+    assert_fails!(store.list(""), Refused, "bucket does not exist");
+}
+
+#[test]
+fn wrong_credentials_are_refused() {
+    let server = S3Server::shared();
+    let settings = [server.env(), vec![("AWS_SECRET_ACCESS_KEY".into(), "wrong".into())]].concat();
+    let store = Store::open_with(&server.new_bucket_url(), &settings).unwrap();
+    assert_fails!(store.put("object", "x".into()), Refused, "credentials");
+    assert_fails!(store.head("object"), Refused, "credentials");
+    assert_fails!(store.list(""), Refused, "credentials");
+}

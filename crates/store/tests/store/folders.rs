@@ -1,0 +1,116 @@
+//! What only a folder has: directories, links, hidden files and disks that fill.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::process::Command;
+
+use lockstep_store::Store;
+use tempfile::TempDir;
+
+use crate::fixtures::{MIB, assert_fails, folder, names_in, paths, pattern};
+
+#[test]
+fn nothing_is_created_before_the_first_write() {
+    let (folder, parent) = folder();
+    let store = Store::open(&format!("{}/new/store", parent.url())).unwrap();
+    assert!(paths(&store, "").is_empty());
+    assert_fails!(store.publish("staging/gone", "out/part"), NotFound);
+    store.delete_folder("staging").unwrap();
+    assert!(names_in(folder.path()).is_empty());
+    store.put("a/b", "x".into()).unwrap();
+    assert_eq!(paths(&parent, ""), ["new/store/a/b"]);
+}
+
+#[test]
+fn a_write_that_does_not_finish_leaves_no_file() {
+    let (folder, store) = folder();
+    store.create("taken/object", "x".into()).unwrap();
+    assert_fails!(store.create("taken/object", "y".into()), AlreadyExists);
+    assert_fails!(store.put("taken", "a folder is in the way".into()), Refused);
+    assert_fails!(store.put("taken/object/under", "a file is in the way".into()), Refused);
+    store.writer("dropped").unwrap().write(b"x").unwrap();
+    assert_eq!(names_in(folder.path()), ["taken"]);
+    assert_eq!(names_in(&folder.path().join("taken")), ["object"]);
+}
+
+/// A limit on file size fails a write part-way as a full disk does, and needs no privileges. It binds a
+/// whole process, so this test runs itself again in a child.
+#[test]
+fn a_write_that_runs_out_of_room_is_unavailable_and_leaves_no_file() {
+    if std::env::var_os("LOCKSTEP_FILE_SIZE_IS_LIMITED").is_none() {
+        let limited = r#"trap '' XFSZ; ulimit -f 100; LOCKSTEP_FILE_SIZE_IS_LIMITED=1 exec "$0" "$1""#;
+        let mut child = Command::new("sh");
+        child.args(["-c", limited]).arg(std::env::current_exe().unwrap()).arg("runs_out_of_room");
+        let report = String::from_utf8(child.output().unwrap().stdout).unwrap();
+        return assert!(report.contains("ok. 1 passed"), "{report}");
+    }
+    let (folder, store) = folder();
+    assert_fails!(store.put("object", pattern(MIB)), Unavailable, "object");
+    let mut writer = store.writer("object").unwrap();
+    assert_fails!(writer.write(&pattern(MIB)), Unavailable);
+    assert!(names_in(folder.path()).is_empty());
+    assert_fails!(writer.finish(), Unavailable);
+}
+
+#[test]
+fn deleting_a_folder_takes_unfinished_files_and_directories_too() {
+    let (folder, store) = folder();
+    let sleeper = store.writer("staging/attempt-1/part").unwrap();
+    store.delete_folder("staging/attempt-1").unwrap();
+    assert_fails!(sleeper.finish(), Unavailable);
+    store.remove_folder_if_empty("staging").unwrap();
+    assert!(names_in(folder.path()).is_empty());
+}
+
+#[test]
+fn links_are_followed_but_not_round_a_loop() {
+    let (folder, store) = folder();
+    store.put("elsewhere/edges", "1 2".into()).unwrap();
+    let input = folder.path().join("input");
+    fs::create_dir(&input).unwrap();
+    for (name, target) in [("file", "../elsewhere/edges"), ("folder", "../elsewhere"), ("loop", ".")] {
+        symlink(target, input.join(name)).unwrap();
+    }
+    assert_eq!(paths(&store, "input"), ["input/file", "input/folder/edges"]);
+    for object in store.list("input").unwrap() {
+        let mut bytes = Vec::new();
+        store.read_range(&object, 0..object.bytes, &mut bytes).unwrap();
+        assert_eq!(bytes, b"1 2");
+    }
+}
+
+#[test]
+fn a_broken_link_is_not_silently_skipped() {
+    let (folder, store) = folder();
+    symlink("unmounted/edges", folder.path().join("part-7")).unwrap();
+    assert_fails!(store.list(""), Refused, "part-7");
+}
+
+#[test]
+fn a_copy_with_the_same_time_is_the_same_version() {
+    let (folder, store) = folder();
+    store.put("original", "1 2".into()).unwrap();
+    let (original, copy) = (folder.path().join("original"), folder.path().join("copy"));
+    fs::copy(&original, &copy).unwrap();
+    File::open(copy).unwrap().set_modified(original.metadata().unwrap().modified().unwrap()).unwrap();
+    assert_eq!(store.head("copy").unwrap().version, store.head("original").unwrap().version);
+}
+
+#[test]
+fn files_have_the_permissions_of_any_other() {
+    let (folder, store) = folder();
+    store.put("ours", "x".into()).unwrap();
+    fs::write(folder.path().join("plain"), "x").unwrap();
+    let mode = |name| folder.path().join(name).metadata().unwrap().mode();
+    assert_eq!(mode("ours"), mode("plain"));
+}
+
+#[test]
+fn publishing_to_another_disk_is_refused_and_leaves_no_folder() {
+    let (folder, store) = folder();
+    let other_disk = TempDir::new_in("/dev/shm").unwrap();
+    symlink(other_disk.path(), folder.path().join("out")).unwrap();
+    store.put("staged", "x".into()).unwrap();
+    assert_fails!(store.publish("staged", "out/new/part"), Refused, "another disk");
+    assert!(names_in(other_disk.path()).is_empty());
+}

@@ -1,0 +1,38 @@
+//! URLs are made absolute and taken apart without being reinterpreted.
+
+use lockstep_store::{Store, absolute_url, split_url};
+
+use crate::fixtures::assert_fails;
+
+#[test]
+fn urls_become_absolute_and_keep_their_odd_characters() {
+    let here = std::env::current_dir().unwrap();
+    for (url, absolute) in [
+        ("./a//b/../*.tsv", here.join("a/*.tsv").to_str().unwrap()),
+        ("/a b/%41#?[x]/", "/a b/%41#?[x]"),
+        ("/..", "/"),
+        ("file:///a/b", "/a/b"),
+        ("s3://bucket/", "s3://bucket"),
+        ("gs://bucket//a/part-?.csv/", "gs://bucket/a/part-?.csv"),
+    ] {
+        assert_eq!(absolute_url(url).unwrap(), absolute);
+    }
+}
+
+#[test]
+fn bad_urls_are_refused() {
+    for url in ["", "ftp://host/a", "s3://", "s3:///a", "s3://a b/c", "file://host/a"] {
+        assert_fails!(Store::open(url), Refused, "give a folder");
+    }
+}
+
+#[test]
+fn only_a_root_has_no_parent() {
+    let parts = |parent: &str, name: &str| Some((parent.to_owned(), name.to_owned()));
+    assert_eq!(split_url("/a/b/"), parts("/a", "b"));
+    assert_eq!(split_url("/a"), parts("/", "a"));
+    assert_eq!(split_url("s3://bucket/a"), parts("s3://bucket", "a"));
+    for root in ["/", "s3://bucket", "az://bucket/"] {
+        assert_eq!(split_url(root), None);
+    }
+}
