@@ -45,6 +45,17 @@ fn any_range_gives_the_edges_that_the_whole_graph_has_there() {
     }
 }
 
+/// Benchmarks of different commits are comparable only while this holds.
+#[test]
+fn a_seed_gives_the_graph_that_it_always_gave() {
+    let fingerprint = |kind| {
+        let edges = all_edges(GraphSpec { ids: Ids::Scrambled, ..spec(kind, 12) });
+        let words = edges.iter().flat_map(|edge| [edge.source, edge.target, edge.weight.to_bits()]);
+        words.fold(0u64, |sum, word| sum.rotate_left(5).wrapping_mul(31).wrapping_add(word))
+    };
+    assert_eq!(KINDS.map(fingerprint), [12452868269501150291, 10939766027397852302, 18099924278638430732]);
+}
+
 #[test]
 fn another_seed_gives_another_graph() {
     for kind in KINDS {

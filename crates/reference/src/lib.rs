@@ -1,7 +1,7 @@
 //! The four built-in programs, computed the plain way on one machine, to check the engine's output.
 //!
 //! Nothing here knows of supersteps, messages or partitions. All that is shared with the engine is the
-//! reading of files. The whole graph is held in memory, at about 32 bytes an edge.
+//! reading of files. The whole graph is held in memory, at about 40 bytes an edge.
 
 mod algorithms;
 mod compare;
