@@ -123,7 +123,7 @@ impl Store {
     /// most 5 GiB on S3). No other name ever appears beside `to`.
     ///
     /// Once `from` is deleted, the answer is [`Error::NotFound`] and nothing is created, however long
-    /// the caller slept within this call.
+    /// the caller slept within this call. Only a copy that a server has already begun may still complete.
     pub fn publish(&self, from: &str, to: &str) -> Result<()> {
         self.backend.publish(self.checked(from)?, self.checked(to)?)
     }

@@ -36,3 +36,12 @@ fn only_a_root_has_no_parent() {
         assert_eq!(split_url(root), None);
     }
 }
+
+#[test]
+fn each_provider_opens_with_its_own_settings_and_without_a_server() {
+    let settings = [("AZURE_STORAGE_ACCOUNT_NAME".to_owned(), "account".to_owned())];
+    for url in ["s3://bucket/a", "gs://bucket/a", "az://container/a"] {
+        let store = Store::open_with(url, &settings).unwrap();
+        assert_eq!((store.url(), store.is_local()), (url, false));
+    }
+}
