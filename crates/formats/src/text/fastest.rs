@@ -1,14 +1,18 @@
 //! Gives each line to the fastest parser that this processor has for it. All give the same rows.
 
 use super::grammar::{BadLine, Grammar};
+use super::portable;
 #[cfg(target_arch = "x86_64")]
 use super::{avx2, avx512};
 use crate::batch::Rows;
 
 /// Parses one or more of the whole lines in `text`, while `rows` has room, and returns their bytes.
 pub(super) fn parse_some_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
+    if !grammar.columns.are_leading() {
+        return grammar.parse_lines(text, rows);
+    }
     #[cfg(target_arch = "x86_64")]
-    if grammar.columns.are_leading() && grammar.columns.target.is_some() && avx2::is_supported() {
+    if grammar.columns.target.is_some() && avx2::is_supported() {
         /// How far the slower parser goes before the faster one is tried again.
         const DETOUR_BYTES: usize = 32 << 10;
 
@@ -23,7 +27,7 @@ pub(super) fn parse_some_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) 
         // SAFETY: the processor has the features.
         return unsafe { avx2::parse_lines(text, grammar, rows) };
     }
-    grammar.parse_lines(text, rows)
+    portable::parse_lines(text, grammar, rows)
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! The vector parsers against the general one, on common lines with a few bytes disturbed.
+//! The fast parsers against the general one, on common lines with a few bytes disturbed.
 
 use std::ops::ControlFlow;
 
@@ -8,6 +8,9 @@ use proptest::sample::{Index, select};
 use super::*;
 use crate::batch::{BATCH_ROWS, Batch, Content, Weights};
 use crate::columns::Request;
+
+/// Bytes that mean something in a line, the digits' neighbours, and a digit with its top bit set.
+const DISTURBANCES: &[u8] = b"09 \t,\r\n.-e#\"/:\0\xb1";
 
 type Parser = fn(&[u8], &Grammar, &mut Rows) -> Result<usize, BadLine>;
 /// Sources, targets and the bits of weights.
@@ -34,7 +37,7 @@ fn parse_all(parser: Parser, text: &[u8], weights: Weights, room: usize) -> Resu
 }
 
 fn assert_parsers_agree(text: &[u8], room: usize) {
-    let mut parsers: Vec<Parser> = vec![parse_some_lines];
+    let mut parsers: Vec<Parser> = vec![parse_some_lines, portable::parse_lines];
     #[cfg(target_arch = "x86_64")]
     if avx2::is_supported() {
         // SAFETY: the processor has the features.
@@ -95,9 +98,9 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(1500))]
 
     #[test]
-    fn vector_parsers_agree_with_the_general_one(
+    fn fast_parsers_agree_with_the_general_one(
         mut text in common_lines(),
-        edits in prop::collection::vec((any::<Index>(), select(b"09 \t,\r\n.-e#\"/:\0\xb1".to_vec()), any::<bool>()), 0..3),
+        edits in prop::collection::vec((any::<Index>(), select(DISTURBANCES), any::<bool>()), 0..3),
         room in 1..500usize,
     ) {
         for (index, byte, inserted) in edits {

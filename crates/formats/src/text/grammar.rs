@@ -14,7 +14,7 @@ pub(super) enum Problem {
          If this line is a header, pass --header; if it is a comment, start it with #"
     )]
     NotAnId(String),
-    #[error("the id {0} is out of range; ids are whole numbers from 0 to {max}, so renumber the vertices", max = u64::MAX)]
+    #[error("the id {0} is out of range; ids run from 0 to 2^64 - 1, so renumber the vertices")]
     IdOutOfRange(String),
     #[error("{0:?} is not a vertex id; write ids as whole numbers, without a sign, a point or an exponent")]
     FractionalId(String),
@@ -26,9 +26,7 @@ pub(super) enum Problem {
     Weight(String, &'static str),
     #[error("{0}")]
     Columns(String),
-    #[error(
-        "--columns needs a header that names the columns, and this first line is none; add one or pass --header"
-    )]
+    #[error("--columns needs a header that names the columns, and this is none; add one, or pass --header")]
     NoHeader,
     #[error(
         "the line is longer than {MAX_LINE_BYTES} bytes; check that this is a list with one row on each line"
@@ -36,9 +34,7 @@ pub(super) enum Problem {
     TooLong,
     #[error("there is a carriage return inside the line; end lines with LF or CRLF")]
     CarriageReturn,
-    #[error(
-        "this is not text; the input must be UTF-8 text, which may be compressed with gzip or zstd, or Parquet"
-    )]
+    #[error("this is not text; the input must be Parquet, or UTF-8 text that is plain, gzip or zstd")]
     NotText,
 }
 

@@ -11,6 +11,7 @@ mod fastest;
 mod fields;
 mod grammar;
 mod lines;
+mod portable;
 mod stream;
 
 use std::ops::Range;

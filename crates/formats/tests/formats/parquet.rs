@@ -30,8 +30,8 @@ for codec in ['none', 'snappy', 'zstd', 'gzip', 'lz4', 'brotli']:
     pq.write_table(table, codec, compression=codec)
 pq.write_table(table, 'small-groups', row_group_size=777)
 pq.write_table(table, 'small-pages', data_page_size=1000, data_page_version='2.0', write_page_checksum=True)
-pq.write_table(table, 'delta', use_dictionary=False,
-               column_encoding=dict(src='DELTA_BINARY_PACKED', dst='DELTA_BINARY_PACKED', weight='BYTE_STREAM_SPLIT'))
+encodings = dict(src='DELTA_BINARY_PACKED', dst='DELTA_BINARY_PACKED', weight='BYTE_STREAM_SPLIT')
+pq.write_table(table, 'delta', use_dictionary=False, column_encoding=encodings)
 pl.from_arrow(table).write_parquet('polars')
 duckdb.from_arrow(table).write_parquet('duckdb')"
     ));
@@ -116,7 +116,8 @@ write('null', 1, None, 'b')
 write('negative', 1, -5, 'a')
 write('nan', 1.0, float('nan'), 'c')
 write('downhill', 1, -1, 'c')
-for name, value in dict(float=1.0, text='1', list=[1], date=datetime.date(2020, 1, 1), decimal=decimal.Decimal('1.5')).items():
+not_ids = dict(float=1.0, text='1', list=[1], date=datetime.date(2020, 1, 1), decimal=decimal.Decimal('1.5'))
+for name, value in not_ids.items():
     write(name, value, value, 'a')
 pq.write_table(pa.table({'a': [1]}), 'one-column')",
     );

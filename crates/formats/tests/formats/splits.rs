@@ -23,12 +23,15 @@ proptest! {
 
     #[test]
     fn every_count_of_splits_reads_each_line_once(
-        text in "\u{feff}?(# 1 2\n){0,2}(src dst cost\r?\n)?(([0-9]{1,6}[ \t][0-9]{1,19}( [0-9])?|# 3 4| |)\r?\n){0,12}5 6\n?"
+        top in "\u{feff}?(# 1 2\n){0,2}(src dst cost\r?\n)?",
+        rows in "(([0-9]{1,6}[ \t][0-9]{1,19}( [0-9])?|# 3 4| |)\r?\n){0,12}5 6\n?",
     ) {
+        let text = top + &rows;
         let folder = Folder::new();
         let input = folder.write("edges", &text);
         for count in 0..=text.len() + 1 {
-            prop_assert_eq!(read(&input, Weights::Any, count).unwrap().edges, naive_edges(&text), "{} splits", count);
+            let found = read(&input, Weights::Any, count).unwrap().edges;
+            prop_assert_eq!(found, naive_edges(&text), "{} splits", count);
         }
     }
 }
