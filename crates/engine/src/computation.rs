@@ -1,0 +1,98 @@
+//! The engine with the program's types erased, so that nothing above it is compiled once a program.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_net::Mesh;
+use lockstep_program::{Column, Combiner, Edges, Program, VertexId, Weights};
+use lockstep_protocol::Totals;
+use serde::{Deserialize, Serialize};
+
+use crate::superstep::Engine;
+use crate::{Plan, ReadPieces, Result, Snapshot, Spill};
+
+pub trait AnyProgram: Send + Sync {
+    fn traits(&self) -> Traits;
+
+    /// A computation at the start of superstep 0.
+    fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Box<dyn Computation>;
+}
+
+/// What a program declares.
+pub struct Traits {
+    pub edges: Edges,
+    pub weights: Weights,
+    pub has_combiner: bool,
+    pub required_vertices: Vec<VertexId>,
+    pub supersteps: Option<u64>,
+    /// Without what they own on the heap.
+    pub value_bytes: u64,
+    pub message_bytes: u64,
+}
+
+pub struct Settings {
+    /// Only for a program with a combiner, on a plan that has slots.
+    pub combine: bool,
+    pub spill: Arc<Spill>,
+}
+
+/// One member's part in running a program. All members make the same calls with a mesh, in the same
+/// order. After an error a computation is good for nothing.
+pub trait Computation: Sync {
+    fn position(&self) -> Position;
+
+    /// Runs one superstep. `vote` is asked just before the barrier.
+    fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step>;
+
+    /// Copies the state at the start of the next superstep.
+    fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot>;
+
+    /// Takes up the state of snapshots that any members took of the same superstep.
+    fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
+
+    /// The results of some vertices of one of the plan's shards.
+    fn results(&self, shard: usize, vertices: Range<usize>) -> Column;
+}
+
+/// How far a job is. All members agree on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    /// The next to run, which is how many have run.
+    pub superstep: u64,
+    /// Every vertex has halted, and every message sent has been read.
+    pub finished: bool,
+    pub totals: Totals,
+}
+
+/// This member's view of one superstep.
+pub struct Step {
+    /// Whether all members voted yes.
+    pub unanimous: bool,
+    pub network_bytes: u64,
+    pub waited: Duration,
+    /// In units of about one edge.
+    pub work: u64,
+}
+
+pub fn erase<P: Program>(program: P) -> Arc<dyn AnyProgram> {
+    Arc::new(program)
+}
+
+impl<P: Program> AnyProgram for P {
+    fn traits(&self) -> Traits {
+        Traits {
+            edges: P::EDGES,
+            weights: P::WEIGHTS,
+            has_combiner: <P::Combiner as Combiner<P::Message>>::COMBINES,
+            required_vertices: self.required_vertices(),
+            supersteps: self.supersteps(),
+            value_bytes: size_of::<P::Value>() as u64,
+            message_bytes: size_of::<P::Message>() as u64,
+        }
+    }
+
+    fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Box<dyn Computation> {
+        Box::new(Engine::new(self, plan, settings))
+    }
+}

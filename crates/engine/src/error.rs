@@ -1,0 +1,45 @@
+use std::any::Any;
+
+use lockstep_protocol::Trouble;
+
+/// Sorted by what the caller does next.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Error {
+    /// A newer attempt has begun. Turn to it.
+    Interrupted,
+    /// The store did not answer. Try the same again.
+    Unavailable(String),
+    /// Give the attempt up, and tell the coordinator.
+    Trouble(Trouble),
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl Error {
+    pub fn fatal(reason: impl ToString) -> Error {
+        Error::Trouble(Trouble::Fatal(reason.to_string()))
+    }
+
+    pub fn broken(reason: impl ToString) -> Error {
+        Error::Trouble(Trouble::Broken(reason.to_string()))
+    }
+
+    pub fn malformed_frame() -> Error {
+        Error::broken("a peer sent a frame that does not decode")
+    }
+}
+
+impl From<lockstep_net::Error> for Error {
+    fn from(error: lockstep_net::Error) -> Error {
+        match error {
+            lockstep_net::Error::Interrupted => Error::Interrupted,
+            lockstep_net::Error::Unreachable(peer) => Error::Trouble(Trouble::Unreachable(peer)),
+            lockstep_net::Error::Mismatch(..) => Error::broken(error),
+        }
+    }
+}
+
+pub fn panic_message(payload: &(dyn Any + Send)) -> &str {
+    let text = payload.downcast_ref::<String>().map(String::as_str);
+    text.or(payload.downcast_ref::<&str>().copied()).unwrap_or("no message")
+}

@@ -1,0 +1,77 @@
+//! The payloads of a superstep's frames.
+//!
+//! ```text
+//! BY_SLOT    { partition  messages  entries  length:u32  [slot:u32 ...]  message ... } ...
+//! ADDRESSED  partition  ids  message ...
+//! ```
+//! A *parcel* in a `BY_SLOT` frame lists its slots only if it has fewer entries than the plan has slots.
+
+use std::ops::Range;
+
+use lockstep_graph::Packed;
+use lockstep_graph::bytes::{put_count, take_bytes, take_count};
+use lockstep_program::Datum;
+use lockstep_protocol::PartitionId;
+
+pub const BY_SLOT: u8 = 0;
+pub const ADDRESSED: u8 = 1;
+
+/// One member's combined messages for one partition.
+pub struct Parcel {
+    pub partition: PartitionId,
+    /// Before combining.
+    pub messages: u64,
+    pub entries: usize,
+    /// Where the slots and messages are in the frame.
+    pub body: Range<usize>,
+}
+
+pub fn put_parcel<M: Datum>(
+    frame: &mut Vec<u8>,
+    partition: PartitionId,
+    messages: u64,
+    slots: &[u32],
+    entries: &[M],
+) {
+    for count in [partition.0.into(), messages, entries.len() as u64] {
+        put_count(frame, count);
+    }
+    let length_at = frame.len();
+    0u32.encode(frame);
+    u32::encode_all(slots, frame);
+    M::encode_all(entries, frame);
+    let length = u32::try_from(frame.len() - length_at - 4).expect("a parcel is shorter than 4 GiB");
+    frame[length_at..][..4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// The parcels of a whole `BY_SLOT` frame.
+pub fn parcels(frame: &[u8]) -> Option<Vec<Parcel>> {
+    let (mut input, mut parcels) = (&frame[1..], Vec::new());
+    while !input.is_empty() {
+        let partition = PartitionId(take_count(&mut input)?.try_into().ok()?);
+        let (messages, entries) = (take_count(&mut input)?, take_count(&mut input)? as usize);
+        let length = u32::decode(&mut input)? as usize;
+        let start = frame.len() - input.len();
+        take_bytes(&mut input, length)?;
+        parcels.push(Parcel { partition, messages, entries, body: start..start + length });
+    }
+    Some(parcels)
+}
+
+/// `ids` ascend.
+pub fn addressed<M: Datum>(partition: PartitionId, ids: &[u64], messages: &[M]) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(32 + size_of_val(ids) + size_of_val(messages));
+    frame.push(ADDRESSED);
+    put_count(&mut frame, partition.0.into());
+    Packed::put_ids(ids, &mut frame);
+    M::encode_all(messages, &mut frame);
+    frame
+}
+
+/// The partition and ids of a whole `ADDRESSED` frame, and its encoded messages.
+pub fn open_addressed(frame: &[u8]) -> Option<(PartitionId, Vec<u64>, &[u8])> {
+    let (mut input, mut ids) = (frame.strip_prefix(&[ADDRESSED])?, Vec::new());
+    let partition = PartitionId(take_count(&mut input)?.try_into().ok()?);
+    Packed::take_ids(&mut input, &mut ids)?;
+    Some((partition, ids, input))
+}

@@ -1,0 +1,185 @@
+//! Messages on their way in, and waiting for the next superstep.
+//!
+//! Invariant: what is sent in superstep `s` is read in `s + 1` and in no other. Frames gather in the
+//! superstep's [`Arrivals`], and reach an [`Inbox`] only after the barrier, when it has been emptied.
+
+use std::sync::Arc;
+
+use lockstep_program::{Combiner, Datum, Program, combine_all};
+use lockstep_protocol::Rank;
+use parking_lot::Mutex;
+
+use crate::frames::{self, BY_SLOT, Parcel};
+use crate::shard::Shard;
+use crate::sorter::{Merge, Run, Sorter};
+use crate::stripe::along;
+use crate::{Error, Plan, Result, Spill, bits};
+
+pub(crate) struct Inbox<M> {
+    /// The vertices that have any message.
+    pub mail: Vec<u64>,
+    pub messages: Waiting<M>,
+}
+
+pub(crate) enum Waiting<M> {
+    /// One for each vertex: the combiner's identity where there is no mail.
+    Combined(Vec<M>),
+    Singly(Vec<Arc<Run>>),
+}
+
+/// What has arrived for each shard in this superstep.
+pub(crate) struct Arrivals<'a, M> {
+    plan: &'a Plan,
+    by_shard: Vec<Mutex<Arrived<M>>>,
+}
+
+pub(crate) struct Arrived<M> {
+    parcels: Vec<(Rank, Parcel, Arc<Vec<u8>>)>,
+    sorter: Sorter<M>,
+    /// The vertices of the sorter's messages; empty until there is one.
+    addressees: Vec<u64>,
+    /// Before combining.
+    addressed: u64,
+}
+
+impl<'a, M: Datum> Arrivals<'a, M> {
+    pub fn new(plan: &'a Plan, spill: &Arc<Spill>) -> Self {
+        let nothing = |_| {
+            let sorter = Sorter::new(spill, plan.shards.len());
+            Mutex::new(Arrived { parcels: Vec::new(), sorter, addressees: Vec::new(), addressed: 0 })
+        };
+        Arrivals { plan, by_shard: plan.shards.iter().map(nothing).collect() }
+    }
+
+    pub fn receive(&self, from: Rank, messages: u64, frame: Vec<u8>) -> Result<()> {
+        let shard_of = |partition| self.plan.shard_index(partition).ok_or_else(Error::malformed_frame);
+        if frame.first() == Some(&BY_SLOT) {
+            let frame = Arc::new(frame);
+            for parcel in frames::parcels(&frame).ok_or_else(Error::malformed_frame)? {
+                self.by_shard[shard_of(parcel.partition)?].lock().parcels.push((from, parcel, frame.clone()));
+            }
+            return Ok(());
+        }
+        let (partition, ids, mut input) =
+            frames::open_addressed(&frame).ok_or_else(Error::malformed_frame)?;
+        let index = shard_of(partition)?;
+        let (shard, mut arrived) = (&self.plan.shards[index], self.by_shard[index].lock());
+        arrived.addressed += messages;
+        let mut vertex = 0;
+        for id in ids {
+            let no_vertex =
+                || Error::fatal(format!("the program sent a message to {id}, which is not a vertex"));
+            vertex = shard.ids.find(vertex, id).ok_or_else(no_vertex)?;
+            arrived.push(shard, vertex as u32, M::decode(&mut input).ok_or_else(Error::malformed_frame)?)?;
+        }
+        Ok(())
+    }
+
+    pub fn into_shards(self) -> impl Iterator<Item = Arrived<M>> {
+        self.by_shard.into_iter().map(Mutex::into_inner)
+    }
+}
+
+impl<M: Datum> Arrived<M> {
+    #[inline]
+    fn push(&mut self, shard: &Shard, vertex: u32, message: M) -> Result<()> {
+        if self.addressees.is_empty() {
+            self.addressees = bits::none(shard.ids.len());
+        }
+        bits::insert(&mut self.addressees, vertex as usize);
+        self.sorter.push(vertex, message)
+    }
+
+    /// Fills the shard's empty `inbox`, and counts the messages as they were before combining.
+    /// The order of folding is: parcels by rank, hubs as given, addressed messages as sorted.
+    pub fn deliver<P: Program<Message = M>>(
+        mut self,
+        program: &P,
+        shard: &Shard,
+        from_hubs: &[(u32, M)],
+        inbox: &mut Inbox<M>,
+    ) -> Result<u64> {
+        let mut received = self.addressed;
+        if let Waiting::Combined(combined) = &mut inbox.messages {
+            received += self
+                .fold_parcels::<P>(shard, combined, &mut inbox.mail)
+                .ok_or_else(Error::malformed_frame)?;
+        }
+
+        let hub_edges = &shard.partition.hub_edges;
+        for (hub, message) in from_hubs {
+            let mut edges = hub_edges.of(*hub);
+            received += edges.len() as u64;
+            for duplicates in shard.hub_targets[edges.clone()].chunk_by(u32::eq) {
+                let vertex = duplicates[0];
+                let mut messages = edges
+                    .by_ref()
+                    .take(duplicates.len())
+                    .map(|edge| along(program, message, &hub_edges.weights, edge));
+                match &mut inbox.messages {
+                    Waiting::Combined(combined) => {
+                        P::Combiner::combine(
+                            &mut combined[vertex as usize],
+                            combine_all::<_, P::Combiner>(messages),
+                        );
+                        bits::insert(&mut inbox.mail, vertex as usize);
+                    }
+                    Waiting::Singly(_) => {
+                        messages.try_for_each(|message| self.push(shard, vertex, message))?
+                    }
+                }
+            }
+        }
+
+        inbox.mail.iter_mut().zip(&self.addressees).for_each(|(mail, more)| *mail |= more);
+        let runs = self.sorter.finish()?;
+        match &mut inbox.messages {
+            Waiting::Singly(waiting) => *waiting = runs,
+            Waiting::Combined(combined) => {
+                let mut merge = Merge::new(runs);
+                while let Some(vertex) = merge.next_vertex() {
+                    let total = combine_all::<_, P::Combiner>(merge.messages_for(vertex));
+                    P::Combiner::combine(&mut combined[vertex as usize], total);
+                }
+                merge.finish()?;
+            }
+        }
+        Ok(received)
+    }
+
+    fn fold_parcels<P: Program<Message = M>>(
+        &mut self,
+        shard: &Shard,
+        combined: &mut [M],
+        mail: &mut [u64],
+    ) -> Option<u64> {
+        self.parcels.sort_by_key(|&(from, ..)| from);
+        let mut parcels = Vec::with_capacity(self.parcels.len());
+        for (from, parcel, frame) in &self.parcels {
+            let inflow = shard.inflows.binary_search_by_key(from, |inflow| inflow.from).ok()?;
+            parcels.push((&shard.inflows[inflow].vertices[..], parcel.entries, &frame[parcel.body.clone()]));
+        }
+        let all_full = parcels.len() == shard.inflows.len()
+            && parcels.iter().all(|(vertices, entries, _)| vertices.len() == *entries);
+        for (vertices, entries, mut input) in parcels {
+            if entries == vertices.len() {
+                for &vertex in vertices {
+                    P::Combiner::combine(&mut combined[vertex as usize], M::decode(&mut input)?);
+                }
+                if !all_full {
+                    vertices.iter().for_each(|&vertex| bits::insert(mail, vertex as usize));
+                }
+            } else {
+                for slot in input.split_off(..entries.checked_mul(4)?)?.as_chunks().0 {
+                    let vertex = *vertices.get(u32::from_le_bytes(*slot) as usize)? as usize;
+                    P::Combiner::combine(&mut combined[vertex], M::decode(&mut input)?);
+                    bits::insert(mail, vertex);
+                }
+            }
+        }
+        if all_full {
+            mail.copy_from_slice(&shard.reached);
+        }
+        Some(self.parcels.drain(..).map(|(_, parcel, _)| parcel.messages).sum())
+    }
+}

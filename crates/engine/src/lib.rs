@@ -1,0 +1,42 @@
+//! Runs a vertex program's supersteps on one worker.
+//!
+//! Members first agree on a [`Plan`]: which vertices there are, and which of them each member's edges
+//! reach. A [`Computation`] then runs supersteps on that plan; `superstep.rs` has the whole of one.
+//!
+//! A message takes one of three ways:
+//! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`stripe.rs`),
+//!   and travel as arrays whose meaning the plan fixed.
+//! - *From a hub.* The one message goes to everyone at the barrier, and is spread where it lands.
+//! - *Addressed.* All others travel with their target's id (`outbox.rs`), and are sorted on arrival
+//!   (`sorter.rs`), on disk if need be.
+//!
+//! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
+//! same partitions at the same ranks, a superstep gives the same bits.
+
+mod bits;
+mod computation;
+mod error;
+mod frames;
+mod inbox;
+mod outbox;
+mod parallel;
+mod plan;
+mod scratch;
+mod shard;
+mod snapshot;
+mod sorter;
+mod state;
+mod stripe;
+mod superstep;
+
+pub use computation::{AnyProgram, Computation, Position, Settings, Step, Traits, erase};
+pub use error::{Error, Result, panic_message};
+pub use parallel::parallel_map;
+pub use plan::Plan;
+pub use scratch::{Extent, Scratch};
+pub use shard::Shard;
+pub use snapshot::{ReadPieces, Snapshot};
+pub use sorter::Spill;
+
+#[cfg(test)]
+mod tests;

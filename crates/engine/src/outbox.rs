@@ -1,0 +1,133 @@
+//! What one shard sends in a superstep, other than by slot.
+
+use lockstep_net::Round;
+use lockstep_program::host::Host;
+use lockstep_program::{Edge, Program, VertexId, combine_all};
+
+use crate::shard::{HUB, Shard};
+use crate::stripe::along;
+use crate::{Error, Plan, Result, frames};
+
+/// Addressed messages leave in batches of this size. It is a constant because messages are combined
+/// within a batch, so the batches' borders show in the rounding.
+const BATCH_BYTES: usize = 512 << 10;
+
+pub(crate) struct Outbox<'a, P: Program> {
+    program: &'a P,
+    plan: &'a Plan,
+    shard: &'a Shard,
+    round: &'a Round<'a, Error>,
+    combine: bool,
+    batch: Vec<(VertexId, P::Message)>,
+    batch_bytes: usize,
+    sent: Sent<P::Message>,
+    /// The program cannot be handed an error, so the first waits here, and later messages are dropped.
+    failure: Option<Error>,
+}
+
+#[derive(Default)]
+pub(crate) struct Sent<M> {
+    /// How many messages were addressed, before combining.
+    pub addressed: u64,
+    /// With the hubs' numbers.
+    pub from_hubs: Vec<(u32, M)>,
+    /// How many messages those will be.
+    pub along_hub_edges: u64,
+}
+
+impl<'a, P: Program> Outbox<'a, P> {
+    pub fn new(
+        program: &'a P,
+        plan: &'a Plan,
+        shard: &'a Shard,
+        round: &'a Round<'a, Error>,
+        combine: bool,
+    ) -> Self {
+        Outbox {
+            program,
+            plan,
+            shard,
+            round,
+            combine,
+            batch: Vec::new(),
+            batch_bytes: 0,
+            sent: Sent::default(),
+            failure: None,
+        }
+    }
+
+    pub fn finish(mut self) -> Result<Sent<P::Message>> {
+        self.flush();
+        self.failure.map_or(Ok(self.sent), Err)
+    }
+
+    fn flush(&mut self) {
+        if self.failure.is_none() {
+            self.failure = self.send_batch().err();
+        }
+        self.batch.clear();
+        self.batch_bytes = 0;
+    }
+
+    fn send_batch(&mut self) -> Result<()> {
+        self.batch.sort_by_key(|&(id, _)| id);
+        let cuts = &self.plan.cuts;
+        let (mut ids, mut messages) = (Vec::new(), Vec::new());
+        let mut rest = &mut self.batch[..];
+        while let Some(&(first, _)) = rest.first() {
+            let partition = cuts.partition_of(first);
+            let count = rest.partition_point(|&(id, _)| cuts.partition_of(id) == partition);
+            let group = rest.split_off_mut(..count).expect("a part of the rest");
+            for same in group.chunk_by_mut(|a, b| self.combine && a.0 == b.0) {
+                ids.push(same[0].0);
+                messages.push(match same {
+                    [(_, only)] => std::mem::take(only),
+                    _ => combine_all::<_, P::Combiner>(
+                        same.iter_mut().map(|(_, message)| std::mem::take(message)),
+                    ),
+                });
+            }
+            let frame = frames::addressed(partition, &ids, &messages);
+            self.round.send(self.plan.owners[partition.index()], count as u64, frame)?;
+            ids.clear();
+            messages.clear();
+        }
+        Ok(())
+    }
+}
+
+impl<P: Program> Host<P::Message> for Outbox<'_, P> {
+    fn id(&self, vertex: usize) -> VertexId {
+        self.shard.ids.get(vertex)
+    }
+
+    fn edge(&self, vertex: usize, nth: u64) -> Edge {
+        let (target, weight) =
+            self.shard.partition.out_edge(self.shard.outlets[vertex].place as usize, nth as usize);
+        Edge { target, weight }
+    }
+
+    #[inline]
+    fn send(&mut self, to: VertexId, message: P::Message) {
+        self.sent.addressed += 1;
+        self.batch_bytes +=
+            size_of::<(VertexId, P::Message)>() + lockstep_program::Datum::heap_bytes(&message);
+        self.batch.push((to, message));
+        if self.batch_bytes >= BATCH_BYTES {
+            self.flush();
+        }
+    }
+
+    fn send_to_neighbours(&mut self, vertex: usize, message: P::Message) {
+        let (shard, outlet) = (self.shard, self.shard.outlets[vertex]);
+        if outlet.degree == HUB {
+            let hub = shard.hub_at(outlet);
+            self.sent.from_hubs.push((hub.number, message));
+            self.sent.along_hub_edges += hub.degree;
+        } else if outlet.degree > 0 && self.failure.is_none() {
+            for (target, weight) in shard.partition.out_edges(outlet.place as usize) {
+                self.send(target, along(self.program, &message, &[weight], 0));
+            }
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What members agree on before an attempt's first superstep, so that supersteps need no ids.
+//!
+//! Each member gives every distinct target of its edges a slot, and sends the targets' ids to their
+//! owners. From those lists an owner learns which vertices it has, and what each peer's slots mean.
+//! A plan is cheap next to loading, so a new attempt makes a new one rather than patching the old.
+
+use std::sync::Arc;
+
+use lockstep_graph::bytes::{put_count, take_count};
+use lockstep_graph::{Cuts, Packed, Partition};
+use lockstep_net::Mesh;
+use lockstep_protocol::{PartitionId, Rank};
+use parking_lot::Mutex;
+
+use crate::stripe::{self, Stripe};
+use crate::{Error, Result, Shard, parallel_map};
+
+pub struct Plan {
+    pub(crate) cuts: Arc<Cuts>,
+    /// By partition.
+    pub(crate) owners: Vec<Rank>,
+    /// This member's, ascending.
+    pub shards: Vec<Shard>,
+    pub(crate) stripes: Vec<Stripe>,
+    /// Of the whole graph.
+    pub vertices: u64,
+    pub edges: u64,
+}
+
+impl Plan {
+    /// All members call this together, each with the partitions that `owners` gives it, ascending.
+    /// Unless `by_slot`, no slots are kept: every message will be addressed.
+    pub fn agree(
+        mesh: &Mesh,
+        cuts: Arc<Cuts>,
+        owners: Vec<Rank>,
+        partitions: Vec<(PartitionId, Arc<Partition>)>,
+        by_slot: bool,
+    ) -> Result<Plan> {
+        let slots: Vec<Mutex<Vec<(Rank, Packed)>>> = partitions.iter().map(|_| Mutex::default()).collect();
+        let take_slots = |from, input: &mut &[u8]| {
+            let partition = take_count(input)?;
+            let shard = partitions.binary_search_by_key(&partition, |(id, _)| id.0.into()).ok()?;
+            let ids = Packed::take(input)?;
+            slots[shard].lock().push((from, ids));
+            Some(())
+        };
+        let receive = |from, _, frame: Vec<u8>| -> Result<()> {
+            let mut input = &frame[..];
+            while !input.is_empty() {
+                take_slots(from, &mut input).ok_or_else(Error::malformed_frame)?;
+            }
+            Ok(())
+        };
+        let round = mesh.round(&receive);
+        let own: Vec<&Partition> = partitions.iter().map(|(_, partition)| &**partition).collect();
+        let mut outlines = stripe::outline(&own, &cuts, &owners);
+        // Peers first, from the next rank on, so that the network works while this member does its own.
+        outlines.sort_by_key(|outline| outline.owner.0.wrapping_sub(mesh.rank().0 + 1));
+        let stripes = parallel_map(outlines, |(ids, numbering), outline| {
+            let stripe = Stripe::new(outline, &own, &cuts, ids, numbering);
+            let mut frame = Vec::new();
+            for outflow in &stripe.outflows {
+                put_count(&mut frame, outflow.partition.0.into());
+                Packed::put_ids(&numbering.distinct[outflow.slots.clone()], &mut frame);
+            }
+            round.send(stripe.owner, numbering.distinct.len() as u64, frame)?;
+            Ok(by_slot.then_some(stripe))
+        })?;
+
+        let own_hub_edges: Vec<(u32, u64)> =
+            own.iter().flat_map(|partition| partition.hub_edges.degrees()).collect();
+        let mut hub_degrees = vec![0; cuts.hubs().len()];
+        for (hub, edges) in round.finish(&own_hub_edges)?.by_rank.into_iter().flatten() {
+            hub_degrees[hub as usize] += edges;
+        }
+
+        let shards = parallel_map(partitions.into_iter().zip(slots), |memory, ((id, partition), slots)| {
+            let mut shard = Shard::new(id, partition, slots.into_inner(), (&cuts, &hub_degrees), memory);
+            shard.inflows.retain(|_| by_slot);
+            Ok(shard)
+        })?;
+        let mut plan = Plan {
+            cuts,
+            owners,
+            shards,
+            stripes: stripes.into_iter().flatten().collect(),
+            vertices: 0,
+            edges: 0,
+        };
+        for (vertices, edges) in mesh.all_gather(&(plan.own_vertices(), plan.own_edges()))? {
+            plan.vertices += vertices;
+            plan.edges += edges;
+        }
+        Ok(plan)
+    }
+
+    pub fn own_vertices(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.ids.len() as u64).sum()
+    }
+
+    pub fn own_edges(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.partition.edges()).sum()
+    }
+
+    /// How many values this member receives in a busy superstep.
+    pub fn inflow_slots(&self) -> u64 {
+        self.shards.iter().flat_map(|shard| &shard.inflows).map(|inflow| inflow.vertices.len() as u64).sum()
+    }
+
+    /// Whether `id` would be this member's, but is no vertex.
+    pub fn lacks(&self, id: u64) -> bool {
+        self.shard_index(self.cuts.partition_of(id))
+            .is_some_and(|shard| self.shards[shard].ids.find(0, id).is_none())
+    }
+
+    pub(crate) fn shard_index(&self, partition: PartitionId) -> Option<usize> {
+        self.shards.binary_search_by_key(&partition, |shard| shard.id).ok()
+    }
+}

@@ -1,0 +1,119 @@
+//! A partition in its place: with its vertices, and with the slots that lead to them.
+
+use std::sync::Arc;
+
+use lockstep_graph::{Cuts, Numbering, Packed, Partition};
+use lockstep_protocol::{PartitionId, Rank};
+
+use crate::bits;
+
+pub struct Shard {
+    pub id: PartitionId,
+    pub partition: Arc<Partition>,
+    /// The vertices, ascending. Within the shard a vertex is known by its index here.
+    pub ids: Packed,
+    /// For each vertex.
+    pub(crate) outlets: Vec<Outlet>,
+    /// Those among the vertices, ascending.
+    pub(crate) hubs: Vec<Hub>,
+    /// By rank, from the members that have edges to this shard.
+    pub(crate) inflows: Vec<Inflow>,
+    /// The vertices of all inflows together.
+    pub(crate) reached: Vec<u64>,
+    /// The vertex that each hub edge leads to.
+    pub(crate) hub_targets: Vec<u32>,
+}
+
+/// Where a vertex leaves its message to all neighbours. Senders have their own numbers, hubs follow,
+/// and all vertices without edges share one last place that nobody reads, which saves a branch.
+#[derive(Clone, Copy)]
+pub(crate) struct Outlet {
+    pub place: u32,
+    /// [`HUB`] for a hub, whose degree may not fit.
+    pub degree: u32,
+}
+
+pub(crate) const HUB: u32 = u32::MAX;
+
+pub(crate) struct Hub {
+    pub number: u32,
+    pub vertex: u32,
+    pub degree: u64,
+}
+
+pub(crate) struct Inflow {
+    pub from: Rank,
+    /// The vertex that each of the member's slots stands for, ascending.
+    pub vertices: Vec<u32>,
+}
+
+impl Shard {
+    /// The vertices are all the ids in this range that anything names: the partition itself, or the
+    /// `slots` of any member. `ids` and `numbering` are working memory.
+    pub(crate) fn new(
+        id: PartitionId,
+        partition: Arc<Partition>,
+        mut slots: Vec<(Rank, Packed)>,
+        (cuts, hub_degrees): (&Cuts, &[u64]),
+        (ids, numbering): &mut (Vec<u64>, Numbering),
+    ) -> Shard {
+        slots.sort_by_key(|&(from, _)| from);
+        let hub_numbers = cuts.hubs_in(id);
+        ids.clear();
+        ids.extend(partition.senders.iter());
+        ids.extend(&cuts.hubs()[hub_numbers.clone()]);
+        ids.extend(partition.hub_edges.targets.iter());
+        slots.iter().for_each(|(_, targets)| ids.extend(targets.iter()));
+        ids.extend(partition.listed.iter());
+        numbering.number(ids);
+
+        let mut numbers = &numbering.numbers[..];
+        let mut next = |count: usize| numbers.split_off(..count).expect("a number for each id");
+        let (senders, hub_vertices) = (next(partition.senders.len()), next(hub_numbers.len()));
+        let hub_targets = next(partition.hub_edges.targets.len()).to_vec();
+        let inflows: Vec<Inflow> = slots
+            .into_iter()
+            .map(|(from, targets)| Inflow { from, vertices: next(targets.len()).to_vec() })
+            .collect();
+
+        let nowhere = Outlet { place: (senders.len() + hub_vertices.len()) as u32, degree: 0 };
+        let mut outlets = vec![nowhere; numbering.distinct.len()];
+        let with_degrees =
+            senders.iter().zip(&partition.degrees).chain(hub_vertices.iter().zip(std::iter::repeat(&HUB)));
+        for (place, (&vertex, &degree)) in (0..).zip(with_degrees) {
+            outlets[vertex as usize] = Outlet { place, degree };
+        }
+        let hub = |(number, &vertex): (usize, &u32)| Hub {
+            number: number as u32,
+            vertex,
+            degree: hub_degrees[number],
+        };
+        let hubs = hub_numbers.zip(hub_vertices).map(hub).collect();
+
+        let mut reached = bits::none(outlets.len());
+        inflows
+            .iter()
+            .flat_map(|inflow| &inflow.vertices)
+            .for_each(|&vertex| bits::insert(&mut reached, vertex as usize));
+        Shard {
+            id,
+            partition,
+            ids: Packed::new(&numbering.distinct),
+            outlets,
+            hubs,
+            inflows,
+            reached,
+            hub_targets,
+        }
+    }
+
+    pub(crate) fn outlet_places(&self) -> usize {
+        self.partition.senders.len() + self.hubs.len() + 1
+    }
+
+    /// For an outlet whose degree is [`HUB`].
+    #[cold]
+    pub(crate) fn hub_at(&self, outlet: Outlet) -> &Hub {
+        &self.hubs[outlet.place as usize - self.partition.senders.len()]
+    }
+}

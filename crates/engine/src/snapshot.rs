@@ -1,0 +1,141 @@
+//! A member's state at the start of a superstep, as bytes.
+//!
+//! It is keyed by partition and says nothing of slots or ranks, so any member of any later attempt
+//! can take any part of it up. A rollback from memory and one from the store read the same *pieces*:
+//! first the partition's vertices, then the pages of its uncombined messages, if any.
+
+use std::sync::Arc;
+
+use lockstep_graph::bytes::{put_array, take_array};
+use lockstep_program::{Aggregate, Datum, Program};
+use lockstep_protocol::{PartitionId, Trouble};
+
+use crate::inbox::Waiting;
+use crate::sorter::{Run, Sorter};
+use crate::state::State;
+use crate::{Error, Plan, Position, Result, Shard, Spill, parallel_map};
+
+/// Hands each piece of a partition, in order, to the function given.
+pub type ReadPieces<'a> = dyn Fn(PartitionId, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> + Sync + 'a;
+
+pub struct Snapshot {
+    /// The same on all members: the position and the aggregate.
+    pub header: Vec<u8>,
+    parts: Vec<Part>,
+}
+
+struct Part {
+    partition: PartitionId,
+    vertices: Vec<u8>,
+    /// Runs never change, so they are shared rather than copied.
+    runs: Vec<Arc<Run>>,
+}
+
+impl Snapshot {
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.parts.iter().map(|part| part.partition)
+    }
+
+    /// `partition` must be one of [`Self::partitions`].
+    pub fn read(&self, partition: PartitionId, take: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let part =
+            self.parts.iter().find(|part| part.partition == partition).expect("a partition of this snapshot");
+        take(&part.vertices)?;
+        let mut bytes = Vec::new();
+        for run in &part.runs {
+            let mut page = 0;
+            while run.read_page(page, &mut bytes)? {
+                take(&bytes)?;
+                page += 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn take<P: Program>(
+    position: Position,
+    aggregated: &Aggregate<P>,
+    plan: &Plan,
+    states: &[State<P>],
+) -> Result<Snapshot> {
+    let mut header = postcard::to_stdvec(&position).expect("a position is plain data");
+    aggregated.encode(&mut header);
+    let parts =
+        parallel_map(plan.shards.iter().zip(states), |(), (shard, State { values, awake, inbox })| {
+            let (combined, runs) = match &inbox.messages {
+                Waiting::Combined(combined) if inbox.mail.iter().any(|&word| word != 0) => {
+                    (&combined[..], Vec::new())
+                }
+                Waiting::Combined(_) => (&[][..], Vec::new()),
+                Waiting::Singly(runs) => (&[][..], runs.clone()),
+            };
+            let mut bytes = Vec::with_capacity(
+                64 + 2 * size_of_val(&**awake) + size_of_val(&**values) + size_of_val(combined),
+            );
+            fingerprint(shard).encode(&mut bytes);
+            put_array(&mut bytes, awake);
+            put_array(&mut bytes, &inbox.mail);
+            P::Value::encode_all(values, &mut bytes);
+            P::Message::encode_all(combined, &mut bytes);
+            Ok(Part { partition: shard.id, vertices: bytes, runs })
+        })?;
+    Ok(Snapshot { header, parts })
+}
+
+/// `states` must not have run a superstep. After an error this may be called on them again.
+pub(crate) fn restore<P: Program>(
+    header: &[u8],
+    read: &ReadPieces,
+    plan: &Plan,
+    spill: &Arc<Spill>,
+    states: &mut [State<P>],
+) -> Result<(Position, Aggregate<P>)> {
+    let damaged = |what: String| {
+        Error::Trouble(Trouble::CheckpointDamaged(format!("{what} does not fit this job's graph")))
+    };
+    parallel_map(plan.shards.iter().zip(states), |(), (shard, state)| {
+        let misfit = || damaged(format!("the saved state of partition {}", shard.id));
+        let (mut sorter, mut has_vertices) = (Sorter::new(spill, plan.shards.len()), false);
+        read(shard.id, &mut |mut piece| {
+            if !std::mem::replace(&mut has_vertices, true) {
+                return restore_vertices(piece, shard, state).ok_or_else(misfit);
+            }
+            while !piece.is_empty() {
+                let (vertex, message) = <(u32, P::Message)>::decode(&mut piece).ok_or_else(misfit)?;
+                sorter.push(vertex, message)?;
+            }
+            Ok(())
+        })?;
+        if let Waiting::Singly(runs) = &mut state.inbox.messages {
+            *runs = sorter.finish()?;
+        }
+        has_vertices.then_some(()).ok_or_else(misfit)
+    })?;
+    let decoded = postcard::take_from_bytes(header)
+        .ok()
+        .and_then(|(position, mut rest)| Some((position, Datum::decode(&mut rest)?)));
+    decoded.ok_or_else(|| damaged("a checkpoint's header".into()))
+}
+
+fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut State<P>) -> Option<()> {
+    fn decode_into<T: Datum>(data: &mut [T], input: &mut &[u8]) -> Option<()> {
+        data.iter_mut().try_for_each(|datum| T::decode(input).map(|decoded| *datum = decoded))
+    }
+    (Datum::decode(&mut input) == Some(fingerprint(shard))).then_some(())?;
+    state.awake = take_array(&mut input)?;
+    state.inbox.mail = take_array(&mut input)?;
+    decode_into(&mut state.values, &mut input)?;
+    if let Waiting::Combined(combined) = &mut state.inbox.messages
+        && !input.is_empty()
+    {
+        decode_into(combined, &mut input)?;
+    }
+    input.is_empty().then_some(())
+}
+
+/// Guards against state that was saved for other vertices than a rebuilt partition has.
+fn fingerprint(shard: &Shard) -> (u64, u64, u64) {
+    let ids = &shard.ids;
+    ids.len().checked_sub(1).map_or((0, 0, 0), |last| (ids.len() as u64, ids.get(0), ids.get(last)))
+}

@@ -1,0 +1,269 @@
+//! Addressed messages for one shard, sorted in bounded memory.
+//!
+//! Messages are ordered by vertex and then by their own content, so the order in which they arrived
+//! leaves no trace. They gather in a buffer, which is sealed into a sorted *run* when full; runs stay
+//! in memory while the worker's allowance lasts, go to scratch after, and are merged as they are read.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use lockstep_program::Datum;
+use lockstep_protocol::Trouble;
+
+use crate::{Error, Extent, Result, Scratch};
+
+/// A run is read and written a page at a time: vertex, message, vertex, message, ...
+const PAGE_BYTES: usize = 32 << 10;
+/// This many runs of one generation are merged into one, which bounds the pages open at once.
+const FAN_IN: usize = 64;
+
+/// A worker's room for messages that wait for their superstep, shared by all its sorters and snapshots.
+pub struct Spill {
+    folder: PathBuf,
+    allowance_bytes: AtomicUsize,
+    held_bytes: AtomicUsize,
+    spilled_bytes: AtomicU64,
+}
+
+impl Spill {
+    pub fn new(folder: PathBuf) -> Spill {
+        Spill { folder, allowance_bytes: 0.into(), held_bytes: 0.into(), spilled_bytes: 0.into() }
+    }
+
+    /// Half is for runs, and half for the buffers that they are made from.
+    pub fn allow(&self, bytes: usize) {
+        self.allowance_bytes.store(bytes, Relaxed);
+    }
+
+    /// The bytes written to scratch since this was last called.
+    pub(crate) fn take_spilled_bytes(&self) -> u64 {
+        self.spilled_bytes.swap(0, Relaxed)
+    }
+
+    fn unfit(&self, error: std::io::Error) -> Error {
+        Error::Trouble(Trouble::Unfit(format!("cannot spill messages to {}: {error}", self.folder.display())))
+    }
+}
+
+pub(crate) struct Run {
+    pages: Vec<Page>,
+    /// How many merges its messages have been through.
+    generation: u32,
+    spill: Arc<Spill>,
+}
+
+enum Page {
+    Held(Vec<u8>),
+    Spilled(Extent),
+}
+
+impl Run {
+    /// Replaces the contents of `into`. False past the last page.
+    pub fn read_page(&self, page: usize, into: &mut Vec<u8>) -> Result<bool> {
+        match self.pages.get(page) {
+            Some(Page::Held(bytes)) => bytes.clone_into(into),
+            Some(Page::Spilled(extent)) => extent.read(into).map_err(|error| self.spill.unfit(error))?,
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        for page in &self.pages {
+            if let Page::Held(bytes) = page {
+                self.spill.held_bytes.fetch_sub(bytes.len(), Relaxed);
+            }
+        }
+    }
+}
+
+pub(crate) struct Sorter<M> {
+    spill: Arc<Spill>,
+    buffer: Vec<(u32, M)>,
+    buffer_bytes: usize,
+    limit_bytes: usize,
+    runs: Vec<Arc<Run>>,
+    scratch: Option<Scratch>,
+}
+
+impl<M: Datum> Sorter<M> {
+    /// One of `sorters` that share the allowance.
+    pub fn new(spill: &Arc<Spill>, sorters: usize) -> Sorter<M> {
+        // A growing vector may take twice what it holds.
+        let limit_bytes = (spill.allowance_bytes.load(Relaxed) / 4 / sorters).clamp(PAGE_BYTES, 16 << 20);
+        Sorter {
+            spill: spill.clone(),
+            buffer: Vec::new(),
+            buffer_bytes: 0,
+            limit_bytes,
+            runs: Vec::new(),
+            scratch: None,
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, vertex: u32, message: M) -> Result<()> {
+        self.buffer_bytes += size_of::<(u32, M)>() + message.heap_bytes();
+        self.buffer.push((vertex, message));
+        if self.buffer_bytes >= self.limit_bytes { self.seal() } else { Ok(()) }
+    }
+
+    pub fn finish(mut self) -> Result<Vec<Arc<Run>>> {
+        if !self.buffer.is_empty() {
+            self.seal()?;
+        }
+        Ok(self.runs)
+    }
+
+    fn seal(&mut self) -> Result<()> {
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.sort_unstable_by(order);
+        self.write_run(0, buffer.drain(..))?;
+        (self.buffer, self.buffer_bytes) = (buffer, 0);
+        while let Some(first) = self.runs.len().checked_sub(FAN_IN)
+            && self.runs[first].generation == self.runs[self.runs.len() - 1].generation
+        {
+            let generation = self.runs[first].generation + 1;
+            let mut merge = Merge::new(self.runs.split_off(first));
+            self.write_run(generation, merge.by_ref())?;
+            merge.finish()?;
+        }
+        Ok(())
+    }
+
+    fn write_run(&mut self, generation: u32, messages: impl Iterator<Item = (u32, M)>) -> Result<()> {
+        let mut run = Run { pages: Vec::new(), generation, spill: self.spill.clone() };
+        let (mut messages, mut page) = (messages.peekable(), Vec::new());
+        while let Some(entry) = messages.next() {
+            entry.encode(&mut page);
+            if page.len() >= PAGE_BYTES || messages.peek().is_none() {
+                run.pages.push(self.keep(&page).map_err(|error| self.spill.unfit(error))?);
+                page.clear();
+            }
+        }
+        self.runs.push(Arc::new(run));
+        Ok(())
+    }
+
+    fn keep(&mut self, page: &[u8]) -> std::io::Result<Page> {
+        let spill = &*self.spill;
+        let fits = |held: usize| {
+            Some(held + page.len()).filter(|&held| held <= spill.allowance_bytes.load(Relaxed) / 2)
+        };
+        if spill.held_bytes.fetch_update(Relaxed, Relaxed, fits).is_ok() {
+            return Ok(Page::Held(page.to_vec()));
+        }
+        let scratch = match &mut self.scratch {
+            Some(scratch) => scratch,
+            none => none.insert(Scratch::create(&spill.folder)?),
+        };
+        spill.spilled_bytes.fetch_add(page.len() as u64, Relaxed);
+        Ok(Page::Spilled(scratch.append(page)?))
+    }
+}
+
+#[inline]
+fn order<M: Datum>(a: &(u32, M), b: &(u32, M)) -> Ordering {
+    a.0.cmp(&b.0).then_with(|| a.1.order(&b.1))
+}
+
+/// Reads runs as one sorted stream. It ends early on an error, which [`Self::finish`] gives.
+pub(crate) struct Merge<M> {
+    cursors: Vec<Cursor>,
+    heads: BinaryHeap<Head<M>>,
+    failure: Option<Error>,
+}
+
+struct Cursor {
+    run: Arc<Run>,
+    next_page: usize,
+    page: Vec<u8>,
+    offset: usize,
+}
+
+struct Head<M> {
+    entry: (u32, M),
+    cursor: usize,
+}
+
+impl Cursor {
+    #[inline]
+    fn next<M: Datum>(&mut self, failure: &mut Option<Error>) -> Option<(u32, M)> {
+        if self.offset == self.page.len() {
+            let more = self.run.read_page(self.next_page, &mut self.page);
+            more.map_err(|error| *failure = Some(error)).ok()?.then_some(())?;
+            (self.next_page, self.offset) = (self.next_page + 1, 0);
+        }
+        let mut input = &self.page[self.offset..];
+        let entry = Datum::decode(&mut input).expect("a message decodes as it was encoded");
+        self.offset = self.page.len() - input.len();
+        Some(entry)
+    }
+}
+
+impl<M: Datum> Merge<M> {
+    pub fn new(runs: Vec<Arc<Run>>) -> Merge<M> {
+        let mut cursors: Vec<Cursor> =
+            runs.into_iter().map(|run| Cursor { run, next_page: 0, page: Vec::new(), offset: 0 }).collect();
+        let mut failure = None;
+        let head = |(index, cursor): (usize, &mut Cursor)| {
+            Some(Head { entry: cursor.next(&mut failure)?, cursor: index })
+        };
+        let heads = cursors.iter_mut().enumerate().filter_map(head).collect();
+        Merge { cursors, heads, failure }
+    }
+
+    pub fn next_vertex(&self) -> Option<u32> {
+        self.heads.peek().map(|head| head.entry.0)
+    }
+
+    /// The messages for `vertex`, if it is next.
+    pub fn messages_for(&mut self, vertex: u32) -> impl Iterator<Item = M> {
+        std::iter::from_fn(move || if self.next_vertex()? == vertex { Some(self.next()?.1) } else { None })
+    }
+
+    pub fn finish(self) -> Result<()> {
+        self.failure.map_or(Ok(()), Err)
+    }
+}
+
+impl<M: Datum> Iterator for Merge<M> {
+    type Item = (u32, M);
+
+    #[inline]
+    fn next(&mut self) -> Option<(u32, M)> {
+        let mut head = self.heads.peek_mut()?;
+        Some(match self.cursors[head.cursor].next(&mut self.failure) {
+            Some(entry) => std::mem::replace(&mut head.entry, entry),
+            None => PeekMut::pop(head).entry,
+        })
+    }
+}
+
+/// Reversed, so that the heap's greatest is the first message.
+impl<M: Datum> Ord for Head<M> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        order(&other.entry, &self.entry)
+    }
+}
+
+impl<M: Datum> PartialOrd for Head<M> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<M: Datum> PartialEq for Head<M> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl<M: Datum> Eq for Head<M> {}

@@ -1,0 +1,231 @@
+//! One superstep: compute, send, meet at the barrier, deliver.
+//!
+//! Messages are counted three times over: by the vertices that send them, by the frames that carry
+//! them, and by the shards that take them in. The barrier checks each link's frames at once. The first
+//! and last counts meet at the next barrier, or before a snapshot, so no state that has lost or gained
+//! a message is ever saved or finished.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use lockstep_net::{Mesh, Round};
+use lockstep_program::host::Superstep;
+use lockstep_program::{Aggregate, Column, Datum, Fold, Output, Program};
+use lockstep_protocol::Totals;
+use serde::{Deserialize, Serialize};
+
+use crate::inbox::Arrivals;
+use crate::outbox::{Outbox, Sent};
+use crate::state::{Broadcast, Computed, State};
+use crate::{
+    Computation, Error, Plan, Position, ReadPieces, Result, Settings, Snapshot, Step, parallel_map, snapshot,
+};
+
+/// What a call of the program, and an addressed message, cost in edges.
+const CALL_WORK: u64 = 4;
+const ADDRESSED_WORK: u64 = 64;
+
+pub(crate) struct Engine<P: Program> {
+    program: Arc<P>,
+    plan: Arc<Plan>,
+    settings: Settings,
+    position: Position,
+    aggregated: Aggregate<P>,
+    /// For each shard.
+    states: Vec<State<P>>,
+    broadcasts: Vec<Broadcast<P::Message>>,
+    /// Messages delivered here that the other members have not yet been told of.
+    received: u64,
+}
+
+/// What each member tells all at the barrier.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    any_awake: bool,
+    sent: u64,
+    received_before: u64,
+    network_bytes: u64,
+    spilled_bytes: u64,
+    vote: bool,
+    /// An encoded [`Contribution`].
+    contribution: Vec<u8>,
+}
+
+/// A member's aggregate, and the messages of its hubs.
+type Contribution<P> = (Aggregate<P>, Vec<(u32, <P as Program>::Message)>);
+
+/// Of computing one shard.
+type Outcome<P> = (Computed<P>, Sent<<P as Program>::Message>);
+
+impl<P: Program> Computation for Engine<P> {
+    fn position(&self) -> Position {
+        self.position
+    }
+
+    fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step> {
+        let plan = self.plan.clone();
+        let arrivals = Arrivals::new(&plan, &self.settings.spill);
+        let receive = |from, messages, frame| arrivals.receive(from, messages, frame);
+        let round = mesh.round(&receive);
+
+        let shards = self.compute(mesh, &round)?;
+        self.send_by_slot(&shards, &round)?;
+        let work = shards
+            .iter()
+            .map(|(computed, sent)| {
+                computed.calls * CALL_WORK + computed.by_slot + sent.addressed * ADDRESSED_WORK
+            })
+            .sum();
+        let note = self.note(shards, round.sent_bytes(), vote());
+        let notes = round.finish(&note)?;
+        let from_hubs = self.advance(&notes.by_rank)?;
+
+        let shards = arrivals.into_shards().zip(&plan.shards).zip(&mut self.states);
+        let received = parallel_map(shards, |(), ((arrived, shard), state)| {
+            arrived.deliver(&*self.program, shard, &from_hubs, &mut state.inbox)
+        })?;
+        self.received = received.iter().sum();
+        if self.position.finished && self.received > 0 {
+            return Err(Error::broken(format!("{} messages arrived that nobody sent", self.received)));
+        }
+        let unanimous = notes.by_rank.iter().all(|note| note.vote);
+        Ok(Step { unanimous, network_bytes: note.network_bytes, waited: notes.waited, work })
+    }
+
+    fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
+        let received = mesh.all_gather(&std::mem::take(&mut self.received))?;
+        self.reconcile(received.iter().sum())?;
+        snapshot::take(self.position, &self.aggregated, &self.plan, &self.states)
+    }
+
+    fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
+        (self.position, self.aggregated) =
+            snapshot::restore(header, read, &self.plan, &self.settings.spill, &mut self.states)?;
+        Ok(())
+    }
+
+    fn results(&self, shard: usize, vertices: Range<usize>) -> Column {
+        P::Value::column(&self.states[shard].values[vertices])
+    }
+}
+
+impl<P: Program> Engine<P> {
+    pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Self {
+        let fresh = parallel_map(&plan.shards, |(), shard| {
+            Ok((State::new(shard, settings.combine), Broadcast::new(shard)))
+        });
+        let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
+        let totals = Totals { vertices: plan.vertices, edges: plan.edges, ..Totals::default() };
+        let position = Position { totals, ..Position::default() };
+        Engine {
+            program,
+            plan,
+            settings,
+            position,
+            aggregated: P::Aggregator::identity(),
+            states,
+            broadcasts,
+            received: 0,
+        }
+    }
+
+    fn compute(&mut self, mesh: &Mesh, round: &Round<Error>) -> Result<Vec<Outcome<P>>> {
+        let (program, plan, combine) = (&*self.program, &*self.plan, self.settings.combine);
+        let superstep = Superstep {
+            number: self.position.superstep,
+            vertex_count: plan.vertices,
+            aggregated: self.aggregated.clone(),
+        };
+        let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
+        parallel_map(shards, |(), ((shard, state), broadcast)| {
+            mesh.interrupt().check()?;
+            let mut outbox = Outbox::new(program, plan, shard, round, combine);
+            let computed = state.compute(program, &superstep, shard, broadcast, &mut outbox)?;
+            Ok((computed, outbox.finish()?))
+        })
+    }
+
+    fn send_by_slot(&mut self, shards: &[Outcome<P>], round: &Round<Error>) -> Result<()> {
+        let (program, plan) = (&*self.program, &*self.plan);
+        let by_slot: u64 = shards.iter().map(|(computed, _)| computed.by_slot).sum();
+        if by_slot == 0 {
+            return Ok(());
+        }
+        let send =
+            |owner, (frame, messages)| if messages > 0 { round.send(owner, messages, frame) } else { Ok(()) };
+        if by_slot == plan.shards.iter().map(|shard| shard.partition.block_edges()).sum::<u64>() {
+            let broadcasts = &self.broadcasts;
+            parallel_map(&plan.stripes, |totals, stripe| {
+                send(stripe.owner, stripe.fold_all(program, &plan.shards, broadcasts, totals))
+            })?;
+            return Ok(());
+        }
+        parallel_map(
+            self.broadcasts.iter_mut().zip(shards).zip(&plan.shards),
+            |(), ((broadcast, (computed, _)), shard)| {
+                broadcast.mask = computed.mask(shard);
+                Ok(())
+            },
+        )?;
+        let broadcasts = &self.broadcasts;
+        parallel_map(&plan.stripes, |totals, stripe| {
+            send(stripe.owner, stripe.fold_masked(program, &plan.shards, broadcasts, totals))
+        })?;
+        Ok(())
+    }
+
+    fn note(&self, shards: Vec<Outcome<P>>, network_bytes: u64, vote: bool) -> Note {
+        let spilled_bytes = self.settings.spill.take_spilled_bytes();
+        let mut note = Note {
+            any_awake: false,
+            sent: 0,
+            received_before: self.received,
+            network_bytes,
+            spilled_bytes,
+            vote,
+            contribution: Vec::new(),
+        };
+        let mut contribution: Contribution<P> = (P::Aggregator::identity(), Vec::new());
+        for (computed, sent) in shards {
+            note.any_awake |= computed.any_awake;
+            note.sent += computed.by_slot + sent.addressed + sent.along_hub_edges;
+            P::Aggregator::fold(&mut contribution.0, computed.aggregate);
+            contribution.1.extend(sent.from_hubs);
+        }
+        contribution.encode(&mut note.contribution);
+        note
+    }
+
+    /// Moves on to the next superstep by all members' notes. Gives the messages of all hubs.
+    fn advance(&mut self, notes: &[Note]) -> Result<Vec<(u32, P::Message)>> {
+        self.reconcile(notes.iter().map(|note| note.received_before).sum())?;
+        let mut from_hubs = Vec::new();
+        self.aggregated = P::Aggregator::identity();
+        for note in notes {
+            let (aggregate, messages) =
+                Contribution::<P>::decode(&mut &note.contribution[..]).ok_or_else(Error::malformed_frame)?;
+            P::Aggregator::fold(&mut self.aggregated, aggregate);
+            from_hubs.extend(messages);
+            let totals = &mut self.position.totals;
+            totals.messages_sent += note.sent;
+            totals.network_bytes += note.network_bytes;
+            totals.spilled_bytes += note.spilled_bytes;
+        }
+        self.position.superstep += 1;
+        self.position.finished = notes.iter().all(|note| !note.any_awake && note.sent == 0);
+        Ok(from_hubs)
+    }
+
+    /// Adds what all members have taken in since they last said, which must close the gap exactly.
+    fn reconcile(&mut self, received: u64) -> Result<()> {
+        let Position { superstep, totals, .. } = &mut self.position;
+        totals.messages_received += received;
+        let Totals { messages_sent: sent, messages_received: received, .. } = *totals;
+        if sent != received {
+            return Err(Error::broken(format!(
+                "before superstep {superstep}, {sent} messages were sent but {received} received"
+            )));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,136 @@
+//! Several members in one process, on real sockets.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use lockstep_graph::{Builder, Chunk, Cuts, Partition, Router, Sampler};
+use lockstep_net::Mesh;
+use lockstep_program::{Column, Edges, Program, Weights};
+use lockstep_protocol::{PartitionId, Rank, Totals};
+
+use crate::{Plan, Result, Settings, Snapshot, Spill, erase};
+
+const PARTITIONS: u32 = 12;
+
+pub type Edge = (u64, u64, f64);
+
+#[derive(Clone, Copy)]
+pub struct Cluster<'a> {
+    pub members: usize,
+    pub threads: usize,
+    pub combine: bool,
+    pub allowance_bytes: usize,
+    pub stop_at: Option<u64>,
+    pub resume_from: &'a [Snapshot],
+}
+
+pub const THREE: Cluster = Cluster {
+    members: 3,
+    threads: 1,
+    combine: true,
+    allowance_bytes: 1 << 30,
+    stop_at: None,
+    resume_from: &[],
+};
+
+#[derive(Default)]
+pub struct Outcome {
+    /// Floats as their bits.
+    pub values: BTreeMap<u64, u64>,
+    pub totals: Totals,
+    pub snapshots: Vec<Snapshot>,
+}
+
+impl Cluster<'_> {
+    /// The error, if any, is one that did not merely follow from another member's.
+    pub fn run<P: Program>(self, program: P, edges: &[Edge]) -> Result<Outcome> {
+        let (cuts, partitions) = partition::<P>(edges);
+        let program = erase(program);
+        let combine = self.combine && program.traits().has_combiner;
+        let owners: Vec<Rank> =
+            (0..PARTITIONS).map(|partition| Rank(partition * self.members as u32 / PARTITIONS)).collect();
+        let scratch = tempfile::tempdir().unwrap();
+        let member = |mesh: &Mesh| {
+            let own =
+                partitions.iter().filter(|(id, _)| owners[id.index()] == mesh.rank()).cloned().collect();
+            let plan = Arc::new(Plan::agree(mesh, cuts.clone(), owners.clone(), own, combine)?);
+            let spill = Arc::new(Spill::new(scratch.path().into()));
+            spill.allow(self.allowance_bytes);
+            let mut computation = program.clone().start(plan.clone(), Settings { combine, spill });
+            if let Some(any) = self.resume_from.first() {
+                let holder = |partition| {
+                    self.resume_from.iter().find(|snapshot| snapshot.partitions().any(|id| id == partition))
+                };
+                computation.restore(&any.header, &|partition, take| {
+                    holder(partition).unwrap().read(partition, take)
+                })?;
+            }
+            while !computation.position().finished && Some(computation.position().superstep) != self.stop_at {
+                computation.step(mesh, &|| false)?;
+            }
+            let snapshot = computation.snapshot(mesh)?;
+            let shards = plan.shards.iter().enumerate();
+            let values = shards.flat_map(|(index, shard)| {
+                shard.ids.iter().zip(bits(computation.results(index, 0..shard.ids.len())))
+            });
+            Ok(Outcome {
+                values: values.collect(),
+                totals: computation.position().totals,
+                snapshots: vec![snapshot],
+            })
+        };
+
+        let meshes = Mesh::on_loopback(self.members, Duration::from_secs(60)).unwrap();
+        let results: Vec<Result<Outcome>> = thread::scope(|scope| {
+            let run = |mesh| {
+                let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads).build().unwrap();
+                pool.install(|| member(mesh)).inspect_err(|_| meshes.iter().for_each(Mesh::abandon))
+            };
+            let threads: Vec<_> = meshes.iter().map(|mesh| scope.spawn(move || run(mesh))).collect();
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        });
+        let mut all = Outcome::default();
+        for result in results.into_iter().filter(|result| !matches!(result, Err(crate::Error::Interrupted))) {
+            let outcome = result?;
+            all.values.extend(outcome.values);
+            all.snapshots.extend(outcome.snapshots);
+            all.totals = outcome.totals;
+        }
+        Ok(all)
+    }
+}
+
+fn bits(column: Column) -> Vec<u64> {
+    match column {
+        Column::U64(values) => values,
+        Column::F64(values) => values.into_iter().map(f64::to_bits).collect(),
+        other => panic!("no test writes {other:?}"),
+    }
+}
+
+fn partition<P: Program>(edges: &[Edge]) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Partition>)>) {
+    let (sources, targets, weights) = edges.iter().copied().collect();
+    let mut chunk = Chunk { sources, targets, weights, vertices: Vec::new() };
+    chunk.weights.retain(|_| P::WEIGHTS != Weights::Ignored);
+    if P::EDGES == Edges::Both {
+        chunk.add_reversed();
+    }
+    let mut sampler = Sampler::new(1, 0);
+    sampler.observe(&chunk);
+    let cuts = Cuts::choose(&sampler.finish(), PARTITIONS, P::EDGES != Edges::Own);
+
+    let (wanted, mut pages) = ([true; PARTITIONS as usize], vec![Vec::new(); PARTITIONS as usize]);
+    let mut keep = |partition: PartitionId, chunk: &Chunk| -> Result<()> {
+        chunk.put(&mut pages[partition.index()]);
+        Ok(())
+    };
+    let mut router = Router::new(&cuts, &wanted);
+    router.route(&chunk, &mut keep).unwrap();
+    router.finish().for_each(|(partition, chunk)| keep(partition, &chunk).unwrap());
+    let build =
+        |(id, page)| (PartitionId(id), Arc::new(Builder::default().build(&cuts, vec![page]).unwrap()));
+    let partitions = (0..).zip(pages).map(build).collect();
+    (Arc::new(cuts), partitions)
+}

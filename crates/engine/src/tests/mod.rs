@@ -1,0 +1,229 @@
+mod cluster;
+mod serial;
+
+use lockstep_program::{
+    Column, Edges, Max, Messages, NoCombiner, Output, Parameters, Program, Sum, Vertex, Weights,
+};
+use lockstep_programs::{Checksum, Components, PageRank, ShortestPaths};
+use lockstep_protocol::Trouble;
+
+use self::cluster::{Cluster, Edge, THREE};
+use crate::Error;
+
+const VERTICES: u64 = 3000;
+
+fn scramble(bits: u64) -> u64 {
+    let product = bits.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (product ^ (product >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 8
+}
+
+/// Ids `0..VERTICES`: a long chain, random edges in its first half, and a hub each way, with duplicates.
+fn graph() -> Vec<Edge> {
+    let chain = (1..VERTICES).map(|id| (id - 1, id));
+    let random = (0..9000).map(|edge| (scramble(edge) % 1500, scramble(!edge) % 1500));
+    let hubs = (0..2000).flat_map(|edge| [(7, scramble(edge) % 2900), (scramble(edge) % 2900, 1400)]);
+    chain
+        .chain(random)
+        .chain(hubs)
+        .zip(0..)
+        .map(|((source, target), nth)| (source, target, (scramble(nth) % 50) as f64 / 7.0))
+        .collect()
+}
+
+fn program<P: Program>(options: &[(&str, &str)]) -> P {
+    Parameters::build(options.iter().map(|&(name, value)| (name.into(), value.into())).collect()).unwrap()
+}
+
+/// With and without the combiner, spilling or not, and resumed on other members from a snapshot.
+fn assert_matches_serial_run<P: Program>(options: &[(&str, &str)]) {
+    let (edges, new) = (graph(), || program::<P>(options));
+    let (values, messages) = serial::run(new(), &edges);
+    for (members, threads, combine, allowance_bytes) in
+        [(1, 1, true, 0), (3, 2, true, 1 << 30), (5, 1, false, 1 << 30), (2, 3, false, 0)]
+    {
+        let cluster = Cluster { members, threads, combine, allowance_bytes, ..THREE };
+        let stopped = Cluster { stop_at: Some(3), members: 4, ..cluster }.run(new(), &edges).unwrap();
+        for resume_from in [&[][..], &stopped.snapshots] {
+            let outcome = Cluster { resume_from, ..cluster }.run(new(), &edges).unwrap();
+            assert!(
+                outcome.values == values,
+                "{members} members, combine {combine}, resumed {}",
+                !resume_from.is_empty()
+            );
+            assert_eq!(
+                (outcome.totals.messages_sent, outcome.totals.messages_received),
+                (messages, messages)
+            );
+            assert!(combine || (outcome.totals.spilled_bytes > 0) == (allowance_bytes == 0));
+        }
+    }
+}
+
+#[test]
+fn busy_supersteps_match_a_serial_run() {
+    assert_matches_serial_run::<Checksum>(&[("iterations", "6")]);
+}
+
+#[test]
+fn weighted_supersteps_that_grow_busy_and_quiet_again_match_a_serial_run() {
+    assert_matches_serial_run::<ShortestPaths>(&[("source", "2")]);
+}
+
+#[test]
+fn edges_in_both_directions_match_a_serial_run() {
+    assert_matches_serial_run::<Components>(&[]);
+}
+
+/// Sends in every way, halts at random, and hashes all that it sees, a wake-up by a zero included.
+struct Erratic;
+
+impl Program for Erratic {
+    type Value = u64;
+    type Message = u64;
+    type Combiner = Sum<u64>;
+    type Aggregator = (Sum<u64>, Max<u64>);
+
+    const WEIGHTS: Weights = Weights::Any;
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(Erratic)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let (sum, most) = *vertex.aggregated();
+        let seen = [vertex.id(), vertex.out_degree(), sum, most, messages.combined()];
+        let dice = seen.into_iter().fold(*vertex.value, |hash, item| scramble(hash ^ item));
+        *vertex.value = dice;
+        vertex.aggregate((dice, dice));
+        if vertex.superstep() < 9 && (vertex.id() == 7 || dice.is_multiple_of(1 << vertex.superstep())) {
+            (0..=(dice >> 20) % 2).for_each(|nth| vertex.send_to_neighbours(dice + nth));
+            vertex.send((dice >> 24) % VERTICES, (dice >> 22) % 2);
+        }
+        if vertex.superstep() >= 9 || (dice >> 40) % 4 > 0 {
+            vertex.vote_to_halt();
+        }
+    }
+
+    fn along_edge(&self, message: u64, weight: f64) -> u64 {
+        message ^ weight.to_bits()
+    }
+}
+
+#[test]
+fn every_way_of_sending_at_once_matches_a_serial_run() {
+    assert_matches_serial_run::<Erratic>(&[]);
+}
+
+/// Passes ever longer trails along its own edges, one by one, and keeps the least few that it hears.
+struct Trails;
+
+#[derive(Clone, Default)]
+struct Heard(Vec<Vec<u64>>);
+
+impl lockstep_program::Datum for Heard {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.encode(out);
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        Vec::decode(input).map(Heard)
+    }
+
+    fn order(&self, other: &Self) -> std::cmp::Ordering {
+        self.0.order(&other.0)
+    }
+}
+
+impl Output for Heard {
+    fn column(values: &[Self]) -> Column {
+        Column::U64(
+            values
+                .iter()
+                .map(|heard| heard.0.concat().into_iter().fold(0, |hash, id| scramble(hash ^ id)))
+                .collect(),
+        )
+    }
+}
+
+impl Program for Trails {
+    type Value = Heard;
+    type Message = Vec<u64>;
+    type Combiner = NoCombiner;
+    type Aggregator = ();
+
+    const EDGES: Edges = Edges::Own;
+    const WEIGHTS: Weights = Weights::Any;
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(Trails)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let mut trails: Vec<Vec<u64>> = messages.collect();
+        trails.sort();
+        let trail = trails.first().cloned().unwrap_or_default();
+        vertex.value.0.extend(trails.into_iter().take(3));
+        for edge in vertex.edges().filter(|_| vertex.superstep() < 5).collect::<Vec<_>>() {
+            vertex.send(edge.target, [&trail[..], &[vertex.id(), edge.weight.to_bits()]].concat());
+        }
+        vertex.vote_to_halt();
+    }
+}
+
+#[test]
+fn own_edges_and_data_of_varying_size_match_a_serial_run() {
+    assert_matches_serial_run::<Trails>(&[]);
+}
+
+#[test]
+fn rounding_depends_on_neither_threads_nor_spilling_nor_a_rollback() {
+    let ranks = |cluster: Cluster| cluster.run(program::<PageRank>(&[]), &graph()).unwrap();
+    for combine in [true, false] {
+        let plain = Cluster { combine, ..THREE };
+        let stopped = ranks(Cluster { stop_at: Some(5), ..plain });
+        let varied = Cluster { threads: 4, allowance_bytes: 0, resume_from: &stopped.snapshots, ..plain };
+        assert!(ranks(plain).values == ranks(varied).values);
+    }
+}
+
+#[test]
+fn an_inbox_of_many_times_the_allowance_is_read_whole() {
+    let star: Vec<Edge> = (1..400_000).map(|leaf| (leaf, 0, 1.0)).collect();
+    let new = || program::<Checksum>(&[("iterations", "1")]);
+    let outcome = Cluster { combine: false, allowance_bytes: 64 << 10, ..THREE }.run(new(), &star).unwrap();
+    assert!(outcome.totals.spilled_bytes > 2 * 12 * 400_000 / 4 * 3, "runs were merged on disk too");
+    assert!(outcome.values == serial::run(new(), &star).0);
+}
+
+struct Misbehaving<const PANICS: bool>;
+
+impl<const PANICS: bool> Program for Misbehaving<PANICS> {
+    type Value = u64;
+    type Message = u64;
+    type Combiner = Sum<u64>;
+    type Aggregator = ();
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(Self)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
+        if (vertex.id(), vertex.superstep()) == (1234, 2) {
+            assert!(!PANICS, "on purpose");
+            vertex.send(VERTICES, 1);
+        }
+    }
+}
+
+#[test]
+fn a_program_that_misbehaves_fails_its_job_and_is_told_where() {
+    let fatal = |why: &str| Some(Error::Trouble(Trouble::Fatal(why.into())));
+    assert_eq!(
+        THREE.run(Misbehaving::<true>, &graph()).err(),
+        fatal("the program panicked at vertex 1234 in superstep 2: on purpose")
+    );
+    assert_eq!(
+        THREE.run(Misbehaving::<false>, &graph()).err(),
+        fatal("the program sent a message to 3000, which is not a vertex")
+    );
+}
