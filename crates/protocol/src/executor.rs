@@ -126,7 +126,7 @@ pub struct Progress {
     /// 0 before the first [`ToExecutor::Begin`].
     pub attempt: Attempt,
     pub phase: Phase,
-    /// The superstep being computed or, from [`Phase::Writing`] on, the last one.
+    /// The superstep being computed, which is also how many are behind.
     pub superstep: u64,
     pub last_superstep: Option<u64>,
     /// Of this member's loading, from 0 to 1.

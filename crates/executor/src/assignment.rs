@@ -1,0 +1,125 @@
+//! This executor's place in one attempt.
+//!
+//! Invariant: once a newer attempt has begun, nothing done through an older assignment reaches the
+//! coordinator, and all its waits end in [`Error::Interrupted`].
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lockstep_engine::{Error, Result};
+use lockstep_net::Mesh;
+use lockstep_protocol::{AttemptPlan, Orders, PartitionId, Permit, Progress};
+
+use crate::line::Line;
+
+/// An outage shorter than this is not worth showing as a pause.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Assignment {
+    pub plan: Arc<AttemptPlan>,
+    pub mesh: Mesh,
+    line: Arc<Line>,
+}
+
+/// Whether the job can go on while something is retried.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Need {
+    Essential,
+    Background,
+}
+
+impl Assignment {
+    pub fn new(plan: Arc<AttemptPlan>, mesh: Mesh, line: Arc<Line>) -> Assignment {
+        Assignment { plan, mesh, line }
+    }
+
+    /// This member's, ascending.
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        let owned = (0..).zip(&self.plan.owners).filter(|&(_, &owner)| owner == self.mesh.rank());
+        owned.map(|(partition, _)| PartitionId(partition))
+    }
+
+    pub fn check(&self) -> Result<()> {
+        Ok(self.mesh.interrupt().check()?)
+    }
+
+    /// Changes what the next regular report will say.
+    pub fn report(&self, change: impl FnOnce(&mut Progress)) {
+        let progress = &mut self.line.state.lock().progress;
+        if progress.attempt == self.plan.attempt {
+            change(progress);
+        }
+    }
+
+    /// As [`Self::report`], but at once.
+    pub fn announce(&self, change: impl FnOnce(&mut Progress)) {
+        self.report(change);
+        self.line.state.lock().urgent = true;
+        self.line.to_tell.notify_one();
+    }
+
+    /// For the fields of the progress that outlive an attempt: the saved graph and the input read.
+    pub fn record(&self, change: impl FnOnce(&mut Progress)) {
+        change(&mut self.line.state.lock().progress);
+    }
+
+    pub fn orders(&self) -> Orders {
+        self.own(self.line.state.lock().orders)
+    }
+
+    fn own(&self, orders: Orders) -> Orders {
+        if orders.attempt == self.plan.attempt { orders } else { Orders::default() }
+    }
+
+    fn wait_for<T>(&self, ready: impl Fn(Orders) -> Option<T>) -> Result<T> {
+        let mut state = self.line.state.lock();
+        loop {
+            self.check()?;
+            match ready(self.own(state.orders)) {
+                Some(result) => return Ok(result),
+                None => self.line.heard.wait(&mut state),
+            }
+        }
+    }
+
+    /// Runs `transfer` as one of the cluster's bounded number. One thread at a time may call this.
+    pub fn with_permit<T>(&self, transfer: impl FnOnce(Permit) -> Result<T>) -> Result<T> {
+        // A permit that still shows is the last one, which may have gone to another member already.
+        self.wait_for(|orders| orders.permit.is_none().then_some(()))?;
+        self.announce(|progress| progress.wants_permit = true);
+        let result = self.wait_for(|orders| orders.permit).and_then(transfer);
+        self.announce(|progress| progress.wants_permit = false);
+        result
+    }
+
+    /// Tries `work` until it gives anything but [`Error::Unavailable`].
+    pub fn retry<T>(&self, need: Need, mut work: impl FnMut() -> Result<T>) -> Result<T> {
+        let (began, mut pause, mut told) = (Instant::now(), Duration::from_millis(20), false);
+        let show = |why: Option<String>| {
+            if need == Need::Essential {
+                self.announce(|progress| progress.waiting_for = why);
+            }
+        };
+        loop {
+            match work() {
+                Err(Error::Unavailable(why)) if began.elapsed() > PATIENCE => {
+                    if !std::mem::replace(&mut told, true) {
+                        tracing::warn!("will keep trying: {why}");
+                    }
+                    show(Some(why));
+                }
+                Err(Error::Unavailable(_)) => {}
+                result => {
+                    if told {
+                        show(None);
+                    }
+                    return result;
+                }
+            }
+            if self.mesh.interrupt().wait(pause) {
+                return Err(Error::Interrupted);
+            }
+            pause = (pause * 2).min(Duration::from_secs(1));
+        }
+    }
+}

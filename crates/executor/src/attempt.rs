@@ -1,0 +1,160 @@
+//! One attempt, from links to parts of the output.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use lockstep_engine::{AnyProgram, Computation, Error, Plan, Result, Settings, Snapshot, Spill, Traits};
+use lockstep_protocol::{CheckpointId, JobSetup, Phase, Resources};
+use lockstep_store::Store;
+
+use crate::assignment::Assignment;
+use crate::load::Loader;
+use crate::memory::{self, Budget};
+use crate::save::{self, Saver};
+use crate::{Cadence, failure, output};
+
+/// What lasts from one attempt to the next.
+pub struct Executor {
+    job: Arc<JobSetup>,
+    store: Store,
+    program: Arc<dyn AnyProgram>,
+    traits: Traits,
+    combine: bool,
+    budget: Budget,
+    spill: Arc<Spill>,
+    loader: Loader,
+    snapshots: Cadence<Arc<Snapshot>>,
+}
+
+impl Executor {
+    pub fn new(job: Arc<JobSetup>, resources: Resources, program: Arc<dyn AnyProgram>) -> Result<Executor> {
+        let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
+        let traits = program.traits();
+        let combine = job.spec.combine && traits.has_combiner;
+        let budget = Budget::new(&resources, &job.spec, &traits, combine);
+        Ok(Executor {
+            loader: Loader::new(job.clone(), store.clone(), resources.scratch.clone(), &traits, budget),
+            spill: Arc::new(Spill::new(resources.scratch)),
+            snapshots: Cadence::new(job.spec.checkpoint_every),
+            job,
+            store,
+            program,
+            traits,
+            combine,
+            budget,
+        })
+    }
+
+    pub fn run(&mut self, assignment: &Arc<Assignment>) -> Result<()> {
+        let began = Instant::now();
+        memory::free_eagerly();
+        assignment.mesh.wait_until_linked()?;
+        tracing::debug!(elapsed = ?began.elapsed(), "linked");
+        let plan = self.plan(assignment)?;
+        tracing::debug!(elapsed = ?began.elapsed(), "planned");
+        memory::keep_freed_memory();
+        let mut computation = self.restore(assignment, &plan)?;
+        tracing::debug!(elapsed = ?began.elapsed(), "restored");
+
+        let saver = self.snapshots.saves_anything().then(|| {
+            Saver::start(
+                assignment.clone(),
+                self.store.clone(),
+                self.job.folder.clone(),
+                self.loader.unsaved(),
+            )
+        });
+        self.compute(assignment, &mut *computation, saver.transpose()?)?;
+        tracing::debug!(elapsed = ?began.elapsed(), "computed");
+
+        let parts = output::write(assignment, &self.job, &plan, &*computation)?;
+        tracing::debug!(elapsed = ?began.elapsed(), "written");
+        assignment.announce(|progress| (progress.phase, progress.parts) = (Phase::Finished, parts));
+        Ok(())
+    }
+
+    fn plan(&mut self, assignment: &Assignment) -> Result<Arc<Plan>> {
+        let (cuts, partitions) = self.loader.acquire(assignment)?;
+        let plan =
+            Plan::agree(&assignment.mesh, cuts, assignment.plan.owners.clone(), partitions, self.combine)?;
+        if let Some(id) = self.traits.required_vertices.iter().find(|&&id| plan.lacks(id)) {
+            let program = &self.job.spec.program.name;
+            return Err(Error::fatal(format!(
+                "{program} was given {id}, which is not a vertex; choose an id that occurs in an edge or in --vertices"
+            )));
+        }
+        self.spill.allow(self.budget.admit_planned(assignment, &plan)?);
+        assignment.report(|progress| {
+            (progress.own.vertices, progress.own.edges) = (plan.own_vertices(), plan.own_edges());
+            (progress.loaded_fraction, progress.last_superstep) = (1.0, self.traits.supersteps);
+        });
+        Ok(Arc::new(plan))
+    }
+
+    fn restore(&mut self, assignment: &Assignment, plan: &Arc<Plan>) -> Result<Box<dyn Computation>> {
+        let checkpoint = assignment.plan.restore.as_ref();
+        let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id));
+        let settings = Settings { combine: self.combine, spill: self.spill.clone() };
+        let mut computation = self.program.clone().start(plan.clone(), settings);
+        if let Some(checkpoint) = checkpoint {
+            save::restore(
+                assignment,
+                &self.store,
+                checkpoint,
+                in_memory.map(Arc::as_ref),
+                &mut *computation,
+            )?;
+        }
+        // Nobody is running until everybody is.
+        assignment.mesh.all_gather(&())?;
+        Ok(computation)
+    }
+
+    fn compute(
+        &mut self,
+        assignment: &Assignment,
+        computation: &mut dyn Computation,
+        saver: Option<Saver>,
+    ) -> Result<()> {
+        let show_position = |computation: &dyn Computation| {
+            let position = computation.position();
+            let phase = if position.finished { Phase::Writing } else { Phase::Running };
+            let mut changed = false;
+            assignment.report(|progress| {
+                (progress.superstep, progress.totals) = (position.superstep, position.totals);
+                changed = std::mem::replace(&mut progress.phase, phase) != phase;
+            });
+            if changed {
+                assignment.announce(|_| {});
+            }
+        };
+        show_position(computation);
+        while !computation.position().finished {
+            let (began, next) = (Instant::now(), computation.position().superstep + 1);
+            let step =
+                computation.step(&assignment.mesh, &|| self.snapshots.vote(next, &assignment.orders()))?;
+            assignment.report(|progress| {
+                progress.own.busy += began.elapsed().saturating_sub(step.waited);
+                progress.own.work += step.work;
+                progress.own.network_bytes += step.network_bytes;
+            });
+            show_position(computation);
+
+            let orders = assignment.orders();
+            self.snapshots.prune(&orders);
+            if orders.complete.is_some() {
+                self.loader.drop_spools();
+            }
+            if let Some(saver) = &saver
+                && (step.unanimous || computation.position().finished)
+            {
+                let (began, id) =
+                    (Instant::now(), CheckpointId { attempt: assignment.plan.attempt, superstep: next });
+                let snapshot = Arc::new(computation.snapshot(&assignment.mesh)?);
+                self.snapshots.keep(id, snapshot.clone());
+                saver.save(id, snapshot, began.elapsed());
+            }
+        }
+        Ok(())
+    }
+}

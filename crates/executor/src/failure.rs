@@ -1,0 +1,30 @@
+//! What the errors of the store and of the input mean for an attempt.
+
+use lockstep_engine::Error;
+use lockstep_protocol::Trouble;
+
+pub fn of_store(error: lockstep_store::Error) -> Error {
+    match error {
+        lockstep_store::Error::Refused(_) => Error::fatal(error),
+        _ => Error::Unavailable(error.to_string()),
+    }
+}
+
+/// For reading what was saved: if it is gone or spoilt, asking again will not help.
+pub fn of_saved(error: lockstep_store::Error) -> Error {
+    match error {
+        lockstep_store::Error::Refused(_) | lockstep_store::Error::Unavailable(_) => of_store(error),
+        _ => damaged(error),
+    }
+}
+
+pub fn damaged(what: impl ToString) -> Error {
+    Error::Trouble(Trouble::CheckpointDamaged(what.to_string()))
+}
+
+pub fn of_input(error: lockstep_formats::Error) -> Error {
+    match error {
+        lockstep_formats::Error::BadInput(why) => Error::fatal(why),
+        lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why),
+    }
+}

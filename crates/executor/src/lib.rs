@@ -1,0 +1,67 @@
+//! The process that runs one job on one worker.
+//!
+//! It runs whichever attempt its worker last began: get the partitions, agree on a plan, restore,
+//! run supersteps, write. `attempt.rs` has that story in one place. Whatever goes wrong, it reports,
+//! keeps what it has, and waits for the next attempt; only the coordinator decides what happens next.
+
+mod assignment;
+mod attempt;
+mod cadence;
+mod failure;
+mod line;
+mod load;
+mod memory;
+mod output;
+mod save;
+
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+pub use cadence::Cadence;
+pub use lockstep_engine::AnyProgram;
+use lockstep_engine::{Error, erase, panic_message};
+use lockstep_program::{Parameters, Program};
+use lockstep_protocol::{ProgramSpec, ToExecutor, Trouble, channel};
+
+use crate::attempt::Executor;
+use crate::line::Line;
+
+/// Builds program `P` from a job's options.
+pub fn build<P: Program>(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
+    Parameters::build::<P>(spec.parameters.clone()).map(erase).map_err(|why| format!("{}: {why}", spec.name))
+}
+
+/// Serves the worker at the other end of standard input, and exits the process when that closes.
+/// Returns only if there is no worker there.
+pub fn serve(
+    find_program: impl Fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>, String>,
+) -> io::Result<std::convert::Infallible> {
+    let worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let (ToExecutor::Setup(job, resources), _) = channel::receive_with_socket(&worker)? else {
+        return Err(io::Error::other("the worker did not begin with the job's setup"));
+    };
+    let line = Line::open(worker, job.clone())?;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(resources.threads as usize).use_current_thread();
+    pool.build_global().map_err(io::Error::other)?;
+    let program = find_program(&job.spec.program).map_err(Error::fatal);
+    let mut executor = program.and_then(|program| Executor::new(job.clone(), resources, program));
+
+    loop {
+        let assignment = line.next_assignment();
+        let _span =
+            tracing::info_span!("executor", job = %job.id, attempt = %assignment.plan.attempt).entered();
+        let run = || executor.as_mut().map_err(|error| error.clone())?.run(&assignment);
+        let panicked =
+            |panic: Box<_>| Err(Error::fatal(format!("an executor panicked: {}", panic_message(&*panic))));
+        let trouble = match catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(panicked) {
+            Ok(()) | Err(Error::Interrupted) => continue,
+            Err(Error::Trouble(trouble)) => trouble,
+            Err(Error::Unavailable(why)) => Trouble::Broken(why),
+        };
+        tracing::debug!(?trouble, "gave the attempt up");
+        assignment.announce(|progress| progress.trouble = Some(trouble));
+    }
+}

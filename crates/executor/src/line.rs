@@ -1,0 +1,138 @@
+//! The executor's end of the channel to its worker.
+//!
+//! Two threads serve it, so that orders are heeded and signs of life go out whatever the computation
+//! is doing. In particular a new attempt's links are made at once, while the old attempt winds down.
+
+use std::io;
+use std::net::TcpStream;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use lockstep_net::{Mesh, MeshOptions};
+use lockstep_protocol::{
+    AttemptPlan, JobSetup, Orders, PeerHello, Progress, Rank, Share, ToExecutor, Trouble, channel,
+};
+use parking_lot::{Condvar, Mutex};
+
+use crate::assignment::Assignment;
+use crate::memory;
+
+const REPORT_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Line {
+    pub state: Mutex<State>,
+    /// Signalled when orders or an attempt come down.
+    pub heard: Condvar,
+    /// Signalled when `urgent` is set.
+    pub to_tell: Condvar,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub progress: Progress,
+    /// The progress has changed in a way that should not wait for the next regular report.
+    pub urgent: bool,
+    pub orders: Orders,
+    current: Option<Arc<Assignment>>,
+    /// Whether the computation has turned to `current`.
+    taken: bool,
+    /// Calls from peers that have heard of an attempt before this executor has.
+    early_calls: Vec<(PeerHello, TcpStream)>,
+}
+
+impl Line {
+    pub fn open(worker: UnixStream, job: Arc<JobSetup>) -> io::Result<Arc<Line>> {
+        let line = Arc::new(Line::default());
+        let (listener, reporter, down) = (line.clone(), line.clone(), worker.try_clone()?);
+        thread::Builder::new()
+            .name("orders".into())
+            .spawn(move || exit_after(listener.listen(&down, &job)))?;
+        thread::Builder::new().name("progress".into()).spawn(move || exit_after(reporter.report(&worker)))?;
+        Ok(line)
+    }
+
+    /// Waits for an attempt that has not been run yet, passing over any that a newer has replaced.
+    pub fn next_assignment(&self) -> Arc<Assignment> {
+        let mut state = self.state.lock();
+        self.heard.wait_while(&mut state, |state| state.taken || state.current.is_none());
+        state.taken = true;
+        state.current.clone().expect("just waited for")
+    }
+
+    fn listen(self: &Arc<Self>, worker: &UnixStream, job: &JobSetup) -> io::Result<()> {
+        loop {
+            let (message, socket) = channel::receive_with_socket(worker)?;
+            let mut state = self.state.lock();
+            match (message, socket) {
+                (ToExecutor::Begin(plan, rank), _) if plan.attempt > state.progress.attempt => {
+                    self.begin(&mut state, job, plan, rank)
+                }
+                (ToExecutor::Orders(orders), _) if orders.attempt >= state.orders.attempt => {
+                    state.orders = orders
+                }
+                (ToExecutor::Peer(hello), Some(socket)) => state.early_calls.push((hello, socket.into())),
+                _ => {}
+            }
+            let State { current, orders, early_calls, .. } = &mut *state;
+            if let Some(current) = current {
+                for (hello, socket) in
+                    early_calls.extract_if(.., |(hello, _)| hello.attempt <= current.plan.attempt)
+                {
+                    current.mesh.accept(hello, socket);
+                }
+                if orders.halt && orders.attempt == current.plan.attempt {
+                    current.mesh.abandon();
+                }
+            }
+            self.heard.notify_all();
+        }
+    }
+
+    fn begin(self: &Arc<Self>, state: &mut State, job: &JobSetup, plan: Arc<AttemptPlan>, rank: Rank) {
+        if let Some(older) = state.current.take() {
+            older.mesh.abandon();
+        }
+        let Progress { graph, own: Share { input_bytes_read, footprint, .. }, .. } =
+            std::mem::take(&mut state.progress);
+        let own = Share { input_bytes_read, footprint, ..Share::default() };
+        state.progress = Progress { attempt: plan.attempt, graph, own, ..Progress::default() };
+        let addresses = plan.members.iter().map(|member| member.address.clone()).collect();
+        let options = MeshOptions {
+            job: job.key,
+            attempt: plan.attempt,
+            rank,
+            addresses,
+            failure_timeout: job.failure_timeout,
+        };
+        match Mesh::start(options) {
+            Ok(mesh) => state.current = Some(Arc::new(Assignment::new(plan, mesh, self.clone()))),
+            Err(error) => {
+                state.progress.trouble = Some(Trouble::Unfit(format!("cannot make links: {error}")))
+            }
+        }
+        (state.taken, state.urgent) = (false, true);
+        self.to_tell.notify_one();
+    }
+
+    fn report(&self, worker: &UnixStream) -> io::Result<()> {
+        loop {
+            let mut state = self.state.lock();
+            self.to_tell.wait_while_for(&mut state, |state| !state.urgent, REPORT_EVERY);
+            state.urgent = false;
+            let mut progress = state.progress.clone();
+            drop(state);
+            progress.own.peak_memory_bytes = memory::peak_resident_bytes();
+            channel::send(worker, &progress)?;
+        }
+    }
+}
+
+/// Without its worker an executor has no business. Nothing needs tidying: scratch files have no
+/// names, and what it was writing to the store is in no log.
+fn exit_after(_closed: io::Result<()>) {
+    // SAFETY: `_exit` has no preconditions. Unlike `exit` it runs no destructors under other threads' feet.
+    unsafe { libc::_exit(0) }
+}

@@ -1,0 +1,115 @@
+//! Sends each spooled edge of a wanted partition to that partition's owner.
+//!
+//! A frame is a series of `partition, length, chunk`. The receiver keeps the chunks packed as they come.
+
+use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_graph::bytes::{put_count, take_bytes, take_count};
+use lockstep_graph::{Chunk, Cuts, Router};
+use lockstep_net::Round;
+use lockstep_protocol::{PartitionId, Rank};
+use parking_lot::Mutex;
+
+use super::spool::Spools;
+use super::{SHUFFLING, Stage};
+use crate::assignment::Assignment;
+
+/// Large enough to go straight back to the system when the builder frees it.
+const PAGE_BYTES: usize = 256 << 10;
+/// Of all the frames that one thread is filling.
+const FILLING_BYTES: usize = 1 << 20;
+
+type Pages = Vec<Vec<u8>>;
+
+/// Gives the pages of each of this member's `missing` partitions.
+pub fn run(
+    assignment: &Assignment,
+    spools: &Spools,
+    splits: &[usize],
+    cuts: &Cuts,
+    wanted: &[bool],
+    missing: &[PartitionId],
+) -> Result<Vec<Pages>> {
+    let received: Vec<Mutex<Pages>> = missing.iter().map(|_| Mutex::default()).collect();
+    let take_chunk = |input: &mut &[u8]| {
+        let (partition, length) = (take_count(input)?, take_count(input)? as usize);
+        let index = missing.binary_search_by_key(&partition, |id| id.0.into()).ok()?;
+        append(&mut received[index].lock(), take_bytes(input, length)?);
+        Some(())
+    };
+    let receive = |_, _, frame: Vec<u8>| -> Result<()> {
+        let mut input = &frame[..];
+        while !input.is_empty() {
+            take_chunk(&mut input).ok_or_else(Error::malformed_frame)?;
+        }
+        Ok(())
+    };
+    let round = assignment.mesh.round(&receive);
+
+    let (queue, stage) = (Mutex::new(splits.iter()), Stage::new(assignment, SHUFFLING, splits.len()));
+    let next_split = || queue.lock().next().copied();
+    parallel_map(0..rayon::current_num_threads(), |(), _| {
+        let mut router = Router::new(cuts, wanted);
+        let mut sender = Sender::new(assignment, &round);
+        while let Some(split) = next_split() {
+            assignment.check()?;
+            spools.replay(assignment, split, &mut |chunk| {
+                router.route(chunk, |partition, chunk| sender.add(partition, chunk))
+            })?;
+            stage.step();
+        }
+        router.finish().try_for_each(|(partition, chunk)| sender.add(partition, &chunk))?;
+        (0..assignment.mesh.members() as u32).try_for_each(|member| sender.flush(Rank(member)))
+    })?;
+    round.finish(&())?;
+    Ok(received.into_iter().map(Mutex::into_inner).collect())
+}
+
+fn append(pages: &mut Pages, chunk: &[u8]) {
+    if pages.last().is_none_or(|page| page.capacity() - page.len() < chunk.len()) {
+        pages.push(Vec::with_capacity(PAGE_BYTES.max(chunk.len())));
+    }
+    pages.last_mut().expect("just made sure").extend_from_slice(chunk);
+}
+
+struct Sender<'a> {
+    owners: &'a [Rank],
+    round: &'a Round<'a, Error>,
+    /// By rank: the frame being filled, and the edges and ids in it.
+    filling: Vec<(Vec<u8>, u64)>,
+    frame_bytes: usize,
+    encoded: Vec<u8>,
+}
+
+impl<'a> Sender<'a> {
+    fn new(assignment: &'a Assignment, round: &'a Round<'a, Error>) -> Self {
+        let members = assignment.mesh.members();
+        let frame_bytes = (FILLING_BYTES / members).clamp(4 << 10, 48 << 10);
+        Sender {
+            owners: &assignment.plan.owners,
+            round,
+            filling: vec![Default::default(); members],
+            frame_bytes,
+            encoded: Vec::new(),
+        }
+    }
+
+    fn add(&mut self, partition: PartitionId, chunk: &Chunk) -> Result<()> {
+        self.encoded.clear();
+        chunk.put(&mut self.encoded);
+        let owner = self.owners[partition.index()];
+        let (frame, items) = &mut self.filling[owner.index()];
+        if frame.is_empty() {
+            frame.reserve(self.frame_bytes + self.encoded.len() + 64);
+        }
+        put_count(frame, partition.0.into());
+        put_count(frame, self.encoded.len() as u64);
+        frame.extend_from_slice(&self.encoded);
+        *items += chunk.len() as u64;
+        if frame.len() >= self.frame_bytes { self.flush(owner) } else { Ok(()) }
+    }
+
+    fn flush(&mut self, to: Rank) -> Result<()> {
+        let (frame, items) = std::mem::take(&mut self.filling[to.index()]);
+        if items > 0 { self.round.send(to, items, frame) } else { Ok(()) }
+    }
+}

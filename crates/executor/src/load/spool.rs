@@ -1,0 +1,215 @@
+//! The splits that this member has read, kept packed on scratch.
+//!
+//! A spool lets the cuts be chosen before any edge is sent, without parsing twice or holding the edges
+//! twice. After a loss it also lets a survivor send its edges again without going back to the input.
+//! It is only a cache: if scratch is full or spoilt, the split is read from the input again.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use lockstep_engine::{Error, Extent, Result, Scratch, Traits, parallel_map};
+use lockstep_formats::{Batch, Listing, Reader, Split};
+use lockstep_graph::{Chunk, Sample, Sampler};
+use lockstep_program::{Edges, Weights};
+use lockstep_protocol::JobSetup;
+use lockstep_store::Store;
+use parking_lot::Mutex;
+
+use super::survey::Findings;
+use super::{READING, Stage};
+use crate::assignment::{Assignment, Need};
+use crate::failure;
+
+pub struct Spools {
+    job: Arc<JobSetup>,
+    store: Store,
+    scratch: PathBuf,
+    weights: Weights,
+    both_ways: bool,
+    /// Opened when first needed, which a member that finds its partitions saved never does.
+    input: Option<Input>,
+    by_split: Mutex<BTreeMap<usize, Arc<Spool>>>,
+}
+
+struct Input {
+    reader: Reader,
+    splits: Vec<Split>,
+    stride: u64,
+}
+
+struct Spool {
+    findings: Findings,
+    /// The first chunks of the split: all of them, unless scratch ran out.
+    extents: Vec<Extent>,
+    chunks: usize,
+}
+
+impl Spools {
+    pub fn new(job: Arc<JobSetup>, store: Store, scratch: PathBuf, traits: &Traits) -> Spools {
+        let both_ways = job.spec.input.undirected || traits.edges == Edges::Both;
+        Spools {
+            job,
+            store,
+            scratch,
+            weights: traits.weights,
+            both_ways,
+            input: None,
+            by_split: Mutex::default(),
+        }
+    }
+
+    pub fn splits(&self) -> Vec<usize> {
+        self.by_split.lock().keys().copied().collect()
+    }
+
+    pub fn clear(&mut self) {
+        let spools = std::mem::take(self.by_split.get_mut());
+        if !spools.is_empty() {
+            // Freeing a large file's pages takes longer than a superstep.
+            let _dropped_here_instead = std::thread::Builder::new().spawn(move || drop(spools));
+        }
+    }
+
+    /// Of every split of the input.
+    pub fn split_costs(&mut self, assignment: &Assignment) -> Result<Vec<u64>> {
+        if self.input.is_none() {
+            self.input = Some(assignment.retry(Need::Essential, || self.open_input())?);
+        }
+        Ok(self.input().splits.iter().map(Split::cost).collect())
+    }
+
+    fn open_input(&self) -> Result<Input> {
+        let bytes = self.store.get(&self.job.listing).map_err(failure::of_store)?;
+        let unreadable = |error| {
+            Error::fatal(format!("the job's list of input files, {}, is damaged: {error}", self.job.listing))
+        };
+        let listing: Listing = postcard::from_bytes(&bytes).map_err(unreadable)?;
+        let weights = match self.weights {
+            Weights::Ignored => lockstep_formats::Weights::Ignore,
+            Weights::Any => lockstep_formats::Weights::Any,
+            Weights::NonNegative => lockstep_formats::Weights::NonNegative,
+        };
+        Ok(Input {
+            reader: Reader::new(&listing, &self.job.spec.input, weights).map_err(failure::of_input)?,
+            splits: listing.splits(self.job.partitions as usize),
+            stride: Sample::stride(
+                listing.estimated_edges() << u32::from(self.both_ways),
+                self.job.partitions,
+            ),
+        })
+    }
+
+    fn input(&self) -> &Input {
+        self.input.as_ref().expect("opened for the splits' costs")
+    }
+
+    /// Reads those of `splits` that are not spooled yet. A split once begun is finished even if the
+    /// attempt is not, so that a loss elsewhere makes this member read nothing twice.
+    pub fn fill(&self, assignment: &Assignment, splits: &[usize]) -> Result<()> {
+        let unread: Vec<usize> =
+            splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
+        let stage = Stage::new(assignment, READING, unread.len());
+        parallel_map(unread, |(scratch, bytes): &mut (Option<Scratch>, Vec<u8>), split| {
+            assignment.check()?;
+            if scratch.is_none() {
+                *scratch = Scratch::create(&self.scratch).ok();
+            }
+            let mut sampler = Sampler::new(self.input().stride, split);
+            let findings = Findings { stride: self.input().stride, ..Findings::default() };
+            let mut spool = Spool { findings, extents: Vec::new(), chunks: 0 };
+            self.read_input(assignment, split, 0, &mut |chunk| {
+                sampler.observe(chunk);
+                bytes.clear();
+                chunk.put(bytes);
+                spool.findings.edges += chunk.sources.len() as u64;
+                spool.findings.listed += chunk.vertices.len() as u64;
+                spool.findings.chunk_bytes += bytes.len() as u64;
+                if spool.extents.len() == spool.chunks {
+                    spool.extents.extend(scratch.as_mut().and_then(|scratch| scratch.append(bytes).ok()));
+                }
+                spool.chunks += 1;
+                Ok(())
+            })?;
+            if spool.extents.len() < spool.chunks {
+                tracing::warn!("no room in {}, so some input will be read twice", self.scratch.display());
+            }
+            spool.findings.sample = sampler.finish();
+            self.by_split.lock().insert(split, Arc::new(spool));
+            stage.step();
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    /// Of some spooled `splits` together.
+    pub fn findings(&self, splits: &[usize]) -> Findings {
+        let by_split = self.by_split.lock();
+        Findings::merge(&splits.iter().map(|split| &by_split[split].findings).collect::<Vec<_>>())
+    }
+
+    /// Hands each chunk of a spooled split to `take`.
+    pub fn replay(
+        &self,
+        assignment: &Assignment,
+        split: usize,
+        take: &mut dyn FnMut(&Chunk) -> Result<()>,
+    ) -> Result<()> {
+        let spool = self.by_split.lock()[&split].clone();
+        let (mut bytes, mut chunk, mut replayed) = (Vec::new(), Chunk::default(), 0);
+        for extent in &spool.extents {
+            chunk.clear();
+            if extent.read(&mut bytes).is_err() || chunk.take_more(&mut &bytes[..]).is_none() {
+                break;
+            }
+            take(&chunk)?;
+            replayed += 1;
+        }
+        if replayed < spool.chunks { self.read_input(assignment, split, replayed, take) } else { Ok(()) }
+    }
+
+    /// Hands each chunk of a split from number `first` on to `take`, once, even through outages.
+    fn read_input(
+        &self,
+        assignment: &Assignment,
+        split: usize,
+        mut first: usize,
+        take: &mut dyn FnMut(&Chunk) -> Result<()>,
+    ) -> Result<()> {
+        let (Input { reader, splits, .. }, mut chunk) = (self.input(), Chunk::default());
+        assignment.retry(Need::Essential, || {
+            let (mut seen, mut taken) = (0, Ok(()));
+            let read = reader.read(&splits[split], &mut |batch| {
+                seen += 1;
+                if seen > first {
+                    first = seen;
+                    self.convert(batch, &mut chunk);
+                    taken = take(&chunk);
+                }
+                if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
+            taken.and(read.map_err(failure::of_input))
+        })?;
+        assignment.record(|progress| progress.own.input_bytes_read += splits[split].bytes());
+        Ok(())
+    }
+
+    fn convert(&self, batch: Batch, chunk: &mut Chunk) {
+        chunk.clear();
+        match batch {
+            Batch::Vertices(ids) => chunk.vertices.extend_from_slice(ids),
+            Batch::Edges { sources, targets, weights } => {
+                chunk.sources.extend_from_slice(sources);
+                chunk.targets.extend_from_slice(targets);
+                if self.weights != Weights::Ignored {
+                    chunk.weights.extend_from_slice(weights);
+                    chunk.weights.resize(sources.len(), 1.0);
+                }
+                if self.both_ways {
+                    chunk.add_reversed();
+                }
+            }
+        }
+    }
+}

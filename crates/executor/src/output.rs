@@ -1,0 +1,104 @@
+//! Writes this member's results to staging. Only the coordinator ever touches the output folder.
+
+use std::io;
+use std::ops::Range;
+
+use lockstep_engine::{Computation, Error, Plan, Result, parallel_map};
+use lockstep_formats::{ColumnKind, PartWriter};
+use lockstep_program::Column;
+use lockstep_protocol::{JobSetup, OutputFormat};
+use lockstep_store::{Store, Writer};
+
+use crate::assignment::{Assignment, Need};
+use crate::failure;
+
+/// Keeps a part far below the 5 GiB that a bucket copies in one request.
+const PART_VERTICES: u64 = 1 << 23;
+const BATCH_VERTICES: usize = 1 << 14;
+
+/// Gives the names of the parts in the staging folder, once all are durable.
+pub fn write(
+    assignment: &Assignment,
+    job: &JobSetup,
+    plan: &Plan,
+    computation: &dyn Computation,
+) -> Result<Vec<String>> {
+    let staging = Store::open(&job.staging_url).map_err(failure::of_store)?;
+    let format = job.spec.output_format;
+    let shards = plan.shards.len();
+    let parts =
+        (plan.own_vertices().div_ceil(PART_VERTICES) as usize).max(rayon::current_num_threads()).min(shards);
+    let groups = (0..parts).map(|part| part * shards / parts..(part + 1) * shards / parts);
+    let groups = groups.filter(|group| plan.shards[group.clone()].iter().any(|shard| !shard.ids.is_empty()));
+    parallel_map(groups, |(), group| {
+        let name = format!(
+            "{}/part-{:05}.{}",
+            assignment.plan.attempt,
+            plan.shards[group.start].id.0,
+            format.extension()
+        );
+        assignment.retry(Need::Essential, || {
+            let mut sink =
+                Sink { writer: staging.writer(&name).map_err(failure::of_store)?, assignment, failure: None };
+            let encoded = encode(format, plan, computation, group.clone(), &mut sink);
+            encoded.map_err(|error| {
+                sink.failure.take().unwrap_or_else(|| Error::fatal(format!("cannot encode {name}: {error}")))
+            })?;
+            sink.writer.finish().map_err(failure::of_store)
+        })?;
+        Ok(name)
+    })
+}
+
+fn encode(
+    format: OutputFormat,
+    plan: &Plan,
+    computation: &dyn Computation,
+    shards: Range<usize>,
+    sink: &mut Sink,
+) -> io::Result<()> {
+    let (kind, _) = view(&computation.results(shards.start, 0..0));
+    let mut writer = PartWriter::new(format, kind, sink)?;
+    for shard in shards {
+        let ids = &plan.shards[shard].ids;
+        for first in (0..ids.len()).step_by(BATCH_VERTICES) {
+            let vertices = first..ids.len().min(first + BATCH_VERTICES);
+            let results = computation.results(shard, vertices.clone());
+            writer.write(&ids.slice(vertices).collect::<Vec<_>>(), view(&results).1)?;
+        }
+    }
+    writer.finish().map(drop)
+}
+
+fn view(column: &Column) -> (ColumnKind, lockstep_formats::Column<'_>) {
+    match column {
+        Column::F64(values) => (ColumnKind::F64, lockstep_formats::Column::F64(values)),
+        Column::U64(values) => (ColumnKind::U64, lockstep_formats::Column::U64(values)),
+        Column::I64(values) => (ColumnKind::I64, lockstep_formats::Column::I64(values)),
+        Column::Text(values) => (ColumnKind::Text, lockstep_formats::Column::Text(values)),
+    }
+}
+
+/// Keeps the real error, which would lose its kind on its way through the encoder.
+struct Sink<'a> {
+    writer: Writer,
+    assignment: &'a Assignment,
+    failure: Option<Error>,
+}
+
+impl io::Write for Sink<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.failure.is_none() {
+            self.failure = self
+                .assignment
+                .check()
+                .and_then(|()| self.writer.write(bytes).map_err(failure::of_store))
+                .err();
+        }
+        if self.failure.is_none() { Ok(bytes.len()) } else { Err(io::ErrorKind::Other.into()) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

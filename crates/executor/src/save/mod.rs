@@ -1,0 +1,13 @@
+//! The graph and checkpoints in the store.
+//!
+//! Both are bundles, with a key for each partition and one for a header that all files share: the
+//! survey in the graph's files, and the snapshot's header in a checkpoint's. So any one file is enough
+//! to take up the partitions in it.
+
+mod read;
+mod write;
+
+pub use read::{read_graph, restore};
+pub use write::{Saver, Unsaved};
+
+const HEADER_KEY: u64 = u64::MAX;
