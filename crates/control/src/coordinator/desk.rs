@@ -1,0 +1,234 @@
+//! Answers to clients.
+//!
+//! What the ledger holds stays true, so "submitted" and a job's end are told at once. What it lacks may
+//! be in a successor's, so "no such job" and "the queue is full" wait until the log has confirmed that
+//! we still lead. A running job's status is told even when the store is down, marked as in doubt.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{
+    Attempt, ClusterStatus, JobId, JobKey, JobSpec, JobState, JobStatus, Reply, Request, WorkerInfo,
+    WorkerStatus,
+};
+use lockstep_store::Error;
+
+use super::membership::Membership;
+use super::{Config, Outbox, reply};
+use crate::io::{Io, Task};
+use crate::job::Job;
+use crate::ledger::{Entry, JobRecord, Ledger, Stage};
+use crate::log::{Log, Ticket};
+use crate::output::{Output, claim};
+use crate::{ConnectionId, Tick};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// If the output's store is too slow to vet, the job is accepted, and its claim has the last word.
+const VETTING_PATIENCE: Duration = Duration::from_secs(2);
+
+const LONGEST_JOB_ID_BYTES: usize = 128;
+
+/// What the leader knows beyond the ledger.
+pub(super) struct View<'a> {
+    pub config: &'a Config,
+    pub membership: &'a Membership,
+    pub jobs: &'a [Job],
+    pub in_doubt: bool,
+    pub peak_store_transfers: u32,
+}
+
+pub(super) struct Desk {
+    io: Io,
+    callers: BTreeMap<ConnectionId, Caller>,
+}
+
+struct Caller {
+    request: Request,
+    since: Tick,
+    vetting: Option<Task<Result<(), Error>>>,
+    ticket: Option<Ticket>,
+}
+
+enum Ruling {
+    Wait,
+    Tell(Reply),
+    TellIfStillLeading(Reply),
+    Log(Entry),
+}
+
+impl Desk {
+    pub fn new(io: &Io) -> Desk {
+        Desk { io: io.clone(), callers: BTreeMap::new() }
+    }
+
+    pub fn receive(&mut self, connection: ConnectionId, request: Request) {
+        self.callers
+            .insert(connection, Caller { request, since: self.io.now(), vetting: None, ticket: None });
+        self.io.step_soon();
+    }
+
+    pub fn forget(&mut self, connection: ConnectionId) {
+        self.callers.remove(&connection);
+    }
+
+    pub fn close(self, outbox: &mut Outbox) {
+        outbox.extend(self.callers.into_keys().map(|connection| reply(connection, Reply::NotLeader)));
+    }
+
+    pub fn cancellations(&self) -> impl Iterator<Item = &JobId> {
+        self.callers.values().filter_map(|caller| match &caller.request {
+            Request::Cancel(id) => Some(id),
+            _ => None,
+        })
+    }
+
+    /// Gives one submission at most, so that each is judged with all before it in the ledger.
+    pub fn step(&mut self, view: &View, log: &mut Log, outbox: &mut Outbox) -> Option<Entry> {
+        let mut submission = None;
+        self.callers.retain(|connection, caller| {
+            let answer = match caller.rule(&self.io, view, log.ledger()) {
+                Ruling::Wait => None,
+                Ruling::Tell(answer) => Some(answer),
+                Ruling::TellIfStillLeading(answer) => {
+                    let ticket = *caller.ticket.get_or_insert_with(|| log.ticket());
+                    log.has_confirmed(ticket).then_some(answer)
+                }
+                Ruling::Log(entry) => {
+                    submission.get_or_insert(entry);
+                    None
+                }
+            };
+            answer.map(|answer| outbox.push_back(reply(*connection, answer))).is_none()
+        });
+        submission
+    }
+}
+
+impl Caller {
+    fn rule(&mut self, io: &Io, view: &View, ledger: &Ledger) -> Ruling {
+        let id = match &self.request {
+            Request::Submit(id, spec) => {
+                return rule_submission(io, view, ledger, id, spec, self.since, &mut self.vetting);
+            }
+            Request::Cluster => {
+                return Ruling::Tell(Reply::Cluster {
+                    status: view.cluster(ledger),
+                    in_doubt: view.in_doubt,
+                });
+            }
+            Request::Status(id) | Request::Watch(id) | Request::Cancel(id) => id,
+        };
+        let Some(record) = ledger.jobs.get(id) else { return Ruling::TellIfStillLeading(Reply::NoSuchJob) };
+        let is_open = record.stage != Stage::Ended;
+        match self.request {
+            Request::Cancel(_) if record.commit.is_some() || record.tally.status.state == JobState::Done => {
+                Ruling::Tell(Reply::Refused(format!("job {id} cannot be cancelled: its output is committed")))
+            }
+            Request::Cancel(_) if is_open => Ruling::Wait,
+            Request::Watch(_) if is_open && !io.has_reached(self.since + WATCH_INTERVAL) => Ruling::Wait,
+            _ => Ruling::Tell(Reply::Job {
+                status: Box::new(view.job(record)),
+                in_doubt: view.in_doubt && is_open,
+            }),
+        }
+    }
+}
+
+fn rule_submission(
+    io: &Io,
+    view: &View,
+    ledger: &Ledger,
+    id: &JobId,
+    spec: &JobSpec,
+    since: Tick,
+    vetting: &mut Option<Task<Result<(), Error>>>,
+) -> Ruling {
+    if let Some(record) = ledger.jobs.get(id) {
+        let other = || Reply::Refused(format!("job {id} exists, with other options; choose another id"));
+        return Ruling::Tell(if record.spec == *spec { Reply::Submitted } else { other() });
+    }
+    let output = match check_id(id).and(check_worker_counts(spec)).and(Output::at(&spec.output)) {
+        Ok(output) => output,
+        Err(reason) => return Ruling::Tell(Reply::Refused(reason)),
+    };
+    if let Err(reason) = check_room(view.config, ledger, spec) {
+        return Ruling::TellIfStillLeading(Reply::Refused(reason));
+    }
+    match vetting.get_or_insert_with(|| Task::start(io, |io| claim::vet(io, output))).poll() {
+        Some(Err(error)) => Ruling::TellIfStillLeading(Reply::Refused(error.to_string())),
+        None if !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
+        _ => Ruling::Log(Entry::Submitted {
+            id: id.clone(),
+            key: JobKey(io.nonce()),
+            spec: Box::new(spec.clone()),
+        }),
+    }
+}
+
+/// An id names a folder in the store.
+fn check_id(JobId(id): &JobId) -> Result<(), String> {
+    let is_plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    if is_plain && !id.starts_with('.') && (1..=LONGEST_JOB_ID_BYTES).contains(&id.len()) {
+        return Ok(());
+    }
+    Err(format!(
+        "{id:?} is not a job id; use 1 to {LONGEST_JOB_ID_BYTES} letters, digits, '.', '_' or '-', \
+         and do not start with '.'"
+    ))
+}
+
+fn check_worker_counts(spec: &JobSpec) -> Result<(), String> {
+    match (spec.workers, spec.min_workers) {
+        (Some(0), _) | (_, Some(0)) => Err("--workers and --min-workers must be at least 1".to_owned()),
+        (Some(workers), Some(least)) if least > workers => {
+            Err(format!("--min-workers {least} is more than --workers {workers}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), String> {
+    if let Some(holder) = ledger.open_records().find(|job| job.spec.output == spec.output) {
+        return Err(format!(
+            "the output {} is in use: it is claimed by job {}; wait for that job, cancel it, or choose \
+             another folder",
+            spec.output, holder.id
+        ));
+    }
+    let queued =
+        ledger.open_records().filter(|job| job.stage == Stage::Active && job.start.is_none()).count();
+    if queued >= config.max_queued_jobs as usize && !ledger.open_jobs.is_empty() {
+        return Err(format!("the cluster is full, and so is its queue of {queued} jobs; try again later"));
+    }
+    Ok(())
+}
+
+impl View<'_> {
+    fn job(&self, record: &JobRecord) -> JobStatus {
+        let open = self.jobs.iter().find(|job| *job.id() == record.id);
+        let status = open.map_or_else(|| record.tally.status.clone(), |job| job.status(self.membership));
+        JobStatus { attempt: status.attempt.max(Attempt(1)), ..status }
+    }
+
+    fn cluster(&self, ledger: &Ledger) -> ClusterStatus {
+        let job_of: BTreeMap<_, _> = ledger
+            .open_records()
+            .flat_map(|job| job.seats().iter().map(|seat| (seat.worker.incarnation, &job.id)))
+            .collect();
+        let worker_status = |worker: &WorkerInfo| WorkerStatus {
+            name: worker.name.clone(),
+            address: worker.address.clone(),
+            threads: worker.threads,
+            memory_bytes: worker.memory_bytes,
+            job: job_of.get(&worker.incarnation).map(|id| (*id).clone()),
+        };
+        let mut records: Vec<&JobRecord> = ledger.jobs.values().collect();
+        records.sort_by_key(|record| record.number);
+        ClusterStatus {
+            workers: self.membership.joined().map(worker_status).collect(),
+            jobs: records.into_iter().map(|record| self.job(record)).collect(),
+            peak_store_transfers: self.peak_store_transfers,
+        }
+    }
+}

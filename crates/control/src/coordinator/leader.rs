@@ -1,0 +1,144 @@
+//! What a coordinator does for as long as it leads: step each job, log what they decide, direct workers.
+//!
+//! Invariant: one append is in flight at most, and decisions reached meanwhile are dropped and reached
+//! again afterwards. So no two decisions can conflict, and each is acted on only once it is in the ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_protocol::{Incarnation, JobId, Request, Work};
+
+use super::desk::{Desk, View};
+use super::membership::{Membership, Standing};
+use super::permits::Permits;
+use super::{Config, Outbox};
+use crate::ConnectionId;
+use crate::io::{Io, Task};
+use crate::job::{Context, Job};
+use crate::ledger::{Entry, JobRecord, Ledger, Stage};
+use crate::log::Log;
+
+pub(super) struct Leader {
+    io: Io,
+    /// The ledger's open jobs, in its order.
+    jobs: Vec<Job>,
+    permits: Permits,
+    desk: Desk,
+    /// Deletions of what ended jobs leave in the store.
+    cleanups: Vec<Task<()>>,
+}
+
+impl Leader {
+    pub fn new(io: &Io, config: &Config, ledger: &Ledger) -> Leader {
+        let ended = ledger.jobs.values().filter(|job| job.stage == Stage::Ended);
+        let ended: BTreeSet<String> = ended.map(JobRecord::folder).collect();
+        Leader {
+            io: io.clone(),
+            jobs: ledger.open_records().map(|record| Job::new(io, record)).collect(),
+            permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
+            desk: Desk::new(io),
+            cleanups: vec![Task::start(io, |io| delete_leftovers(io, config.store_url.clone(), ended))],
+        }
+    }
+
+    pub fn resign(self, outbox: &mut Outbox) {
+        tracing::warn!("another coordinator has taken over");
+        self.desk.close(outbox);
+    }
+
+    pub fn handle_work(&mut self, worker: Incarnation, work: Work) {
+        if let Some(job) = self.jobs.iter_mut().find(|job| job.key() == work.job) {
+            job.handle_work(worker, work);
+        }
+    }
+
+    pub fn handle_request(&mut self, connection: ConnectionId, request: Request) {
+        self.desk.receive(connection, request);
+    }
+
+    pub fn handle_closed(&mut self, connection: ConnectionId) {
+        self.desk.forget(connection);
+    }
+
+    pub fn step(&mut self, config: &Config, log: &mut Log, membership: &mut Membership, outbox: &mut Outbox) {
+        self.follow_ledger(config, log.ledger());
+        let mut entries = self.step_jobs(config, log, membership);
+        let in_doubt = log.unconfirmed_for() > config.failure_timeout / 2;
+        self.direct_workers(in_doubt, membership, outbox);
+        let peak_store_transfers = self.permits.peak_holders();
+        let view = View { config, membership, jobs: &self.jobs, in_doubt, peak_store_transfers };
+        entries.extend(self.desk.step(&view, log, outbox));
+        if log.is_ready() && !entries.is_empty() {
+            log.append(entries);
+        }
+    }
+
+    fn follow_ledger(&mut self, config: &Config, ledger: &Ledger) {
+        for job in self.jobs.extract_if(.., |job| ledger.jobs[job.id()].stage == Stage::Ended) {
+            let record = &ledger.jobs[job.id()];
+            tracing::info!("job {} has ended: {:?}", record.id, record.tally.status.state);
+            let (url, folder) = (config.store_url.clone(), record.folder());
+            self.cleanups
+                .push(Task::start(&self.io, |io| async move { delete_folder(&io, &url, &folder).await }));
+        }
+        let submitted = ledger.open_records().skip(self.jobs.len());
+        self.jobs.extend(submitted.map(|record| Job::new(&self.io, record)));
+        self.cleanups.retain_mut(|cleanup| cleanup.poll().is_none());
+    }
+
+    /// Oldest first, so that older jobs have first call on free workers.
+    fn step_jobs(&mut self, config: &Config, log: &Log, membership: &Membership) -> Vec<Entry> {
+        let ledger = log.ledger();
+        let seats = ledger.open_records().flat_map(JobRecord::seats);
+        let seated: BTreeSet<Incarnation> = seats.map(|seat| seat.worker.incarnation).collect();
+        let free = membership.joined().filter(|worker| {
+            !seated.contains(&worker.incarnation) && membership.standing(worker) == Standing::Present
+        });
+        let mut context =
+            Context { config, membership, free: free.collect(), ahead: None, log_obstacle: log.obstacle() };
+        let cancelled: BTreeSet<&JobId> = self.desk.cancellations().collect();
+        let mut entries = Vec::new();
+        for job in &mut self.jobs {
+            if cancelled.contains(job.id()) {
+                job.cancel();
+            }
+            entries.extend(job.step(&ledger.jobs[job.id()], &mut context));
+        }
+        entries
+    }
+
+    fn direct_workers(&mut self, in_doubt: bool, membership: &mut Membership, outbox: &mut Outbox) {
+        let attempts = || self.jobs.iter().filter_map(Job::live_attempt);
+        let wishes: BTreeMap<_, _> = attempts().flat_map(|attempt| attempt.transfers(membership)).collect();
+        self.permits.update(&wishes);
+        // A worker that is on its way back may hold a permit that we have not heard of.
+        if !membership.expects_anyone() {
+            self.permits.grant(attempts().map(|attempt| attempt.seats().len()).sum());
+        }
+        membership.direct(
+            in_doubt,
+            |worker| attempts().find_map(|attempt| attempt.duty(worker, |wish| self.permits.held_for(wish))),
+            |worker| attempts().find_map(|attempt| attempt.assignment(worker)),
+            outbox,
+        );
+    }
+}
+
+/// Finishes the deletions of earlier leaders. A job's id is never used again, so this is always safe.
+async fn delete_leftovers(io: Io, store_url: String, ended_folders: BTreeSet<String>) {
+    let store = io.store(&store_url);
+    let objects = io.persist(|| store.list(JobRecord::FOLDER)).await.unwrap_or_default();
+    for folder in ended_folders {
+        let prefix = format!("{folder}/");
+        if objects.iter().any(|object| object.path.starts_with(&prefix)) {
+            delete_folder(&io, &store_url, &folder).await;
+        }
+    }
+}
+
+async fn delete_folder(io: &Io, store_url: &str, folder: &str) {
+    let store = io.store(store_url);
+    io.await_puts(store_url).await;
+    if let Err(error) = io.persist(|| store.delete_folder(folder)).await {
+        tracing::warn!("cannot delete an ended job's files: {error}");
+    }
+}

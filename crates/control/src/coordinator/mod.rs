@@ -1,0 +1,196 @@
+//! A coordinator: a standby until the log says that it leads, and again as soon as it says otherwise.
+//!
+//! Each step looks at the ledger and at what workers last reported, and works out afresh what to log,
+//! send and answer. So a new leader needs no procedure for taking over: it runs the same step.
+
+mod desk;
+mod leader;
+mod leadership;
+pub(crate) mod membership;
+pub(crate) mod permits;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lockstep_protocol::{CoordinatorId, FromCoordinator, Reply, Term, ToCoordinator};
+
+use self::leader::Leader;
+use self::leadership::Presence;
+use self::membership::Membership;
+use crate::io::{Io, Operation, OperationId, Outcome, ProcessName};
+use crate::ledger::{Entry, Leadership, Ledger};
+use crate::log::Log;
+use crate::time::beat_interval;
+use crate::{ConnectionId, Machine, Tick};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub store_url: String,
+    /// Where workers and clients reach this coordinator.
+    pub address: String,
+    pub failure_timeout: Duration,
+    pub max_queued_jobs: u32,
+    pub max_store_transfers: u32,
+    pub store_bytes_per_second: Option<u64>,
+    /// This process, if the cluster ends with it. Its claims on outputs may then be broken once it is gone.
+    pub ephemeral: Option<ProcessName>,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    Received(ConnectionId, ToCoordinator),
+    Closed(ConnectionId),
+    Answered(OperationId, Outcome),
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Send(ConnectionId, FromCoordinator),
+    /// Close the connection after what was sent on it.
+    Close(ConnectionId),
+    Perform(OperationId, Operation),
+    /// The log cannot be read, for this reason. End the process.
+    Exit(String),
+}
+
+type Outbox = VecDeque<Action>;
+
+pub struct Coordinator {
+    config: Config,
+    id: CoordinatorId,
+    io: Io,
+    log: Log,
+    membership: Membership,
+    /// The term that `presence` and `leader` are for; `None` until the log has been read.
+    term: Option<Term>,
+    presence: Option<Presence>,
+    leader: Option<Leader>,
+    outbox: Outbox,
+}
+
+impl Coordinator {
+    /// No two processes may be given the same seed.
+    pub fn new(config: Config, seed: u64, now: Tick) -> Coordinator {
+        let io = Io::new(now, seed);
+        Coordinator {
+            id: CoordinatorId(io.nonce()),
+            log: Log::new(&io, &config.store_url, beat_interval(config.failure_timeout)),
+            membership: Membership::new(&io, config.failure_timeout),
+            term: None,
+            presence: None,
+            leader: None,
+            outbox: Outbox::new(),
+            config,
+            io,
+        }
+    }
+
+    pub fn id(&self) -> CoordinatorId {
+        self.id
+    }
+
+    /// The log as far as this coordinator has read it.
+    pub fn ledger(&self) -> &Ledger {
+        self.log.ledger()
+    }
+
+    fn receive(&mut self, connection: ConnectionId, message: ToCoordinator) {
+        match message {
+            ToCoordinator::Hello(id, worker) if id == self.id => {
+                self.membership.greet(connection, worker, &mut self.outbox);
+            }
+            ToCoordinator::Report(report) => {
+                if let Some(worker) = self.membership.hear(connection, &report)
+                    && let (Some(leader), Some(work)) = (&mut self.leader, report.work)
+                {
+                    leader.handle_work(worker, *work);
+                }
+            }
+            ToCoordinator::Request(id, request) if id == self.id => match &mut self.leader {
+                Some(leader) => leader.handle_request(connection, *request),
+                None => self.outbox.push_back(reply(connection, Reply::NotLeader)),
+            },
+            ToCoordinator::Hello(..) | ToCoordinator::Request(..) => {
+                self.outbox.push_back(Action::Close(connection));
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        if let Err(error) = self.log.poll() {
+            return self.outbox.push_back(Action::Exit(error.to_string()));
+        }
+        if self.log.is_ready() && self.term != Some(self.ledger().term()) {
+            self.enter_term();
+        }
+        self.membership.drop_silent(&mut self.outbox);
+        let workers = self.membership.beacon_count();
+        let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(workers));
+        match &mut self.leader {
+            Some(leader) => leader.step(&self.config, &mut self.log, &mut self.membership, &mut self.outbox),
+            None => self.membership.reassure_knockers(&mut self.outbox),
+        }
+        if let Some(vacancy) = vacancy.filter(|_| self.log.is_ready()) {
+            let term = Term(self.ledger().term().0 + 1);
+            tracing::debug!("bidding for term {term}: {vacancy}");
+            let leadership = Leadership { term, coordinator: self.id, address: self.config.address.clone() };
+            self.log.append(vec![Entry::Leader(leadership)]);
+        }
+        self.log.check();
+    }
+
+    fn enter_term(&mut self) {
+        let ledger = self.log.ledger();
+        let term = ledger.term();
+        let is_starting = self.term.replace(term).is_none();
+        if let Some(deposed) = self.leader.take() {
+            deposed.resign(&mut self.outbox);
+        }
+        let leader = ledger.leader.clone();
+        if leader.as_ref().is_some_and(|leader| leader.coordinator == self.id) {
+            tracing::info!("leading in term {term}, at {}", self.config.address);
+            self.membership.lead(ledger);
+            self.presence = Some(Presence::leading(&self.io, &self.config, self.id, term));
+            self.leader = Some(Leader::new(&self.io, &self.config, ledger));
+        } else {
+            self.membership.stand_by();
+            self.presence = Some(Presence::standing_by(&self.io, &self.config, self.id, leader, is_starting));
+        }
+    }
+}
+
+impl Machine for Coordinator {
+    type Event = Event;
+    type Action = Action;
+
+    fn handle(&mut self, now: Tick, event: Event) {
+        self.io.advance(now);
+        match event {
+            Event::Received(connection, message) => self.receive(connection, message),
+            Event::Closed(connection) => {
+                self.membership.closed(connection);
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_closed(connection);
+                }
+            }
+            Event::Answered(id, outcome) => self.io.answer(id, outcome),
+        }
+    }
+
+    fn poll_action(&mut self, now: Tick) -> Option<Action> {
+        self.io.advance(now);
+        if self.outbox.is_empty() && self.io.begin_step() {
+            self.step();
+        }
+        let operation = self.io.next_operation().map(|(id, operation)| Action::Perform(id, operation));
+        operation.or_else(|| self.outbox.pop_front())
+    }
+
+    fn wake_at(&self) -> Tick {
+        self.io.wake_at()
+    }
+}
+
+fn reply(connection: ConnectionId, reply: Reply) -> Action {
+    Action::Send(connection, FromCoordinator::Reply(Box::new(reply)))
+}

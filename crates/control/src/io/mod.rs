@@ -1,0 +1,225 @@
+//! A machine's only view of the world: the time it was handed, a seeded generator, and operations.
+//!
+//! A procedure of several operations, such as a claim or a commit, is an `async fn` run as a `Task`.
+//! There is no runtime: the task's owner polls it in the machine's step, and each `await` is a point
+//! at which a driver can delay an answer, fail it, or freeze the whole process.
+
+mod operation;
+mod remote;
+mod task;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use lockstep_store::Error;
+pub use operation::*;
+pub(crate) use remote::Remote;
+pub(crate) use task::Task;
+
+use crate::time::{Clock, Tick, WAKE_INTERVAL};
+
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(20);
+const LONGEST_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Clones belong to the same machine.
+#[derive(Clone)]
+pub(crate) struct Io {
+    shared: Rc<RefCell<Shared>>,
+    /// The error that the task which holds this handle is now retrying past.
+    obstacle: Rc<RefCell<Option<String>>>,
+}
+
+struct Shared {
+    clock: Clock,
+    /// When the next step is due, in awake time.
+    alarm: Tick,
+    random: fastrand::Rng,
+    operations_started: u64,
+    unsent: VecDeque<(OperationId, Operation)>,
+    awaited: BTreeMap<OperationId, Option<Outcome>>,
+    /// The store of each unanswered put, even of one that nobody awaits any more.
+    puts_in_flight: BTreeMap<OperationId, String>,
+}
+
+/// For the machine that owns the handle.
+impl Io {
+    pub fn new(now: Tick, seed: u64) -> Io {
+        let shared = Shared {
+            clock: Clock::new(now),
+            alarm: now,
+            random: fastrand::Rng::with_seed(seed),
+            operations_started: 0,
+            unsent: VecDeque::new(),
+            awaited: BTreeMap::new(),
+            puts_in_flight: BTreeMap::new(),
+        };
+        Io { shared: Rc::new(RefCell::new(shared)), obstacle: Rc::default() }
+    }
+
+    pub fn advance(&self, now: Tick) {
+        self.shared.borrow_mut().clock.advance(now);
+    }
+
+    pub fn answer(&self, id: OperationId, outcome: Outcome) {
+        let mut shared = self.shared.borrow_mut();
+        shared.puts_in_flight.remove(&id);
+        if let Some(slot) = shared.awaited.get_mut(&id) {
+            *slot = Some(outcome);
+        }
+        shared.alarm = shared.clock.awake;
+    }
+
+    /// Whether a step is due. If so, the step sets anew every alarm that it still needs.
+    pub fn begin_step(&self) -> bool {
+        let mut shared = self.shared.borrow_mut();
+        let is_due = shared.alarm <= shared.clock.awake;
+        if is_due {
+            shared.alarm = shared.clock.awake + WAKE_INTERVAL;
+        }
+        is_due
+    }
+
+    pub fn next_operation(&self) -> Option<(OperationId, Operation)> {
+        self.shared.borrow_mut().unsent.pop_front()
+    }
+
+    pub fn wake_at(&self) -> Tick {
+        let shared = self.shared.borrow();
+        shared.clock.real + (shared.alarm - shared.clock.awake)
+    }
+}
+
+/// For the machine's parts and tasks.
+impl Io {
+    pub fn clock(&self) -> Clock {
+        self.shared.borrow().clock
+    }
+
+    /// The time, less this process's own pauses.
+    pub fn now(&self) -> Tick {
+        self.clock().awake
+    }
+
+    /// Asks for a step as soon as the driver has handed over its events.
+    pub fn step_soon(&self) {
+        let mut shared = self.shared.borrow_mut();
+        shared.alarm = shared.clock.awake;
+    }
+
+    /// Whether the deadline has come. If not, there will be a step when it does.
+    pub fn has_reached(&self, deadline: Tick) -> bool {
+        let mut shared = self.shared.borrow_mut();
+        let reached = deadline <= shared.clock.awake;
+        if !reached {
+            shared.alarm = shared.alarm.min(deadline);
+        }
+        reached
+    }
+
+    pub fn nonce(&self) -> u64 {
+        self.shared.borrow_mut().random.u64(..)
+    }
+
+    /// The operation goes out at once, awaited or not: to overlap several, start all and then await each.
+    pub fn start(&self, operation: Operation) -> Pending {
+        let mut shared = self.shared.borrow_mut();
+        shared.operations_started += 1;
+        let id = OperationId(shared.operations_started);
+        if let Operation::Store { url, call: StoreCall::Put(_), .. } = &operation {
+            shared.puts_in_flight.insert(id, url.clone());
+        }
+        shared.unsent.push_back((id, operation));
+        shared.awaited.insert(id, None);
+        Pending { shared: self.shared.clone(), id }
+    }
+
+    pub fn store(&self, url: &str) -> Remote {
+        Remote::new(self.clone(), url)
+    }
+
+    /// Runs a probe. One that fails proves nothing.
+    pub async fn is_gone(&self, probe: Operation) -> bool {
+        self.start(probe).await == Ok(Answer::Gone(true))
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        let deadline = self.now() + duration;
+        until(|| self.has_reached(deadline)).await;
+    }
+
+    /// Waits for the puts begun so far in one store, so that a delete does not overtake them.
+    pub async fn await_puts(&self, url: &str) {
+        let newest = OperationId(self.shared.borrow().operations_started);
+        until(|| self.shared.borrow().puts_in_flight.range(..=newest).all(|(_, store)| store != url)).await;
+    }
+
+    /// Tries again for as long as the error is one that may pass.
+    pub async fn persist<T, F>(&self, mut try_once: impl FnMut() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut retries = self.retries();
+        loop {
+            match try_once().await {
+                Err(error @ Error::Unavailable(_)) => retries.after(&error).await,
+                result => return result,
+            }
+        }
+    }
+
+    pub fn retries(&self) -> Retries<'_> {
+        Retries { io: self, delay: FIRST_RETRY_DELAY }
+    }
+}
+
+async fn until(mut condition: impl FnMut() -> bool) {
+    poll_fn(|_| if condition() { Poll::Ready(()) } else { Poll::Pending }).await;
+}
+
+/// Growing delays between tries. While it lasts, the last error shows as its task's obstacle.
+pub(crate) struct Retries<'a> {
+    io: &'a Io,
+    delay: Duration,
+}
+
+impl Retries<'_> {
+    pub async fn after(&mut self, error: &Error) {
+        if self.io.obstacle.replace(Some(error.to_string())).is_none() {
+            tracing::warn!("{error}; trying again");
+        }
+        self.io.sleep(self.delay).await;
+        self.delay = LONGEST_RETRY_DELAY.min(2 * self.delay);
+    }
+}
+
+impl Drop for Retries<'_> {
+    fn drop(&mut self) {
+        self.io.obstacle.take();
+    }
+}
+
+/// The outcome of an operation. Dropping it does not stop the operation.
+pub(crate) struct Pending {
+    shared: Rc<RefCell<Shared>>,
+    id: OperationId,
+}
+
+impl Future for Pending {
+    type Output = Outcome;
+
+    fn poll(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Outcome> {
+        let outcome = self.shared.borrow_mut().awaited.get_mut(&self.id).and_then(Option::take);
+        outcome.map_or(Poll::Pending, Poll::Ready)
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        self.shared.borrow_mut().awaited.remove(&self.id);
+    }
+}

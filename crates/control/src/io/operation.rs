@@ -1,0 +1,62 @@
+//! What a machine asks of stores and of its host, one step at a time.
+//!
+//! Several operations may be in flight, and they may take effect in any order. A driver answers each
+//! exactly once, however late.
+
+use lockstep_protocol::InputSpec;
+use lockstep_store::{Bytes, Error, Object};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OperationId(pub u64);
+
+/// [`Error::Unavailable`] is retried. Bad input and an unusable folder are [`Error::Refused`].
+pub type Outcome = Result<Answer, Error>;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Operation {
+    /// One call to the store at `url`.
+    Store { url: String, path: String, call: StoreCall },
+    /// Lists a job's input files. Gives [`Answer::Input`].
+    ListInput(InputSpec),
+    /// Refuses if a file in this encoded listing has changed.
+    CheckInput(Bytes),
+    /// Refuses an output URL that is local, and is a file, a mount point, or holds a directory.
+    CheckOutputFolder(String),
+    /// Gives [`Answer::Gone`]: whether this address refuses connections.
+    ProbeAddress(String),
+    /// Gives [`Answer::Gone`]: whether this process was on this host and has certainly ended.
+    ProbeProcess(ProcessName),
+}
+
+/// The calls of [`lockstep_store::Store`] that have the same names.
+#[derive(Clone, Debug, PartialEq)]
+pub enum StoreCall {
+    Get,
+    List,
+    Put(Bytes),
+    Create(Bytes),
+    Publish { to: String },
+    Delete,
+    DeleteFolder,
+    RemoveFolderIfEmpty,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Answer {
+    Done,
+    Bytes(Bytes),
+    Objects(Vec<Object>),
+    Input { listing: Bytes, estimated_edges: u64 },
+    Gone(bool),
+}
+
+/// Tells one process from all others, past and future.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProcessName {
+    /// Equal for processes that share a table of process ids.
+    pub host: String,
+    pub pid: u32,
+    /// Tells this process from a later one with its id.
+    pub started: String,
+}

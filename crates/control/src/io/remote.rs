@@ -1,0 +1,64 @@
+//! A store as a task sees it. Each call starts one operation at once.
+
+use lockstep_store::{Bytes, Error, Object};
+
+use super::{Answer, Io, Operation, Pending, StoreCall};
+
+pub(crate) struct Remote {
+    io: Io,
+    url: String,
+}
+
+impl Remote {
+    pub(super) fn new(io: Io, url: &str) -> Remote {
+        Remote { io, url: url.to_owned() }
+    }
+
+    pub fn get(&self, path: &str) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+        let pending = self.start(path, StoreCall::Get);
+        async {
+            match pending.await? {
+                Answer::Bytes(bytes) => Ok(bytes),
+                other => panic!("the driver answered a get with {other:?}"),
+            }
+        }
+    }
+
+    pub fn list(&self, folder: &str) -> impl Future<Output = Result<Vec<Object>, Error>> + use<> {
+        let pending = self.start(folder, StoreCall::List);
+        async {
+            match pending.await? {
+                Answer::Objects(objects) => Ok(objects),
+                other => panic!("the driver answered a list with {other:?}"),
+            }
+        }
+    }
+
+    pub fn put(&self, path: &str, content: impl Into<Bytes>) -> Pending {
+        self.start(path, StoreCall::Put(content.into()))
+    }
+
+    pub fn create(&self, path: &str, content: Bytes) -> Pending {
+        self.start(path, StoreCall::Create(content))
+    }
+
+    pub fn publish(&self, from: &str, to: String) -> Pending {
+        self.start(from, StoreCall::Publish { to })
+    }
+
+    pub fn delete(&self, path: &str) -> Pending {
+        self.start(path, StoreCall::Delete)
+    }
+
+    pub fn delete_folder(&self, folder: &str) -> Pending {
+        self.start(folder, StoreCall::DeleteFolder)
+    }
+
+    pub fn remove_folder_if_empty(&self, folder: &str) -> Pending {
+        self.start(folder, StoreCall::RemoveFolderIfEmpty)
+    }
+
+    fn start(&self, path: &str, call: StoreCall) -> Pending {
+        self.io.start(Operation::Store { url: self.url.clone(), path: path.to_owned(), call })
+    }
+}

@@ -1,0 +1,142 @@
+//! When a queued job starts, and on how many workers.
+//!
+//! Jobs start in the order of submission. A job waits for as long as waiting could give it all the
+//! workers that it asked for: while others hold them, or while more are arriving.
+
+use std::time::Duration;
+
+use lockstep_protocol::JobSpec;
+use lockstep_store::Error;
+
+use super::input::{self, Listed};
+use super::{Context, staffing};
+use crate::Tick;
+use crate::coordinator::Config;
+use crate::io::{Io, Task};
+use crate::ledger::{JobRecord, Roster, Start};
+use crate::output::Output;
+use crate::output::claim::{self, Claim};
+
+/// How long after the last arrival a job that takes every worker believes that it has them all.
+const ARRIVAL_GAP: Duration = Duration::from_millis(500);
+
+/// How long after the last arrival a job gives up on workers that the cluster does not have.
+const SHORTFALL_GRACE: Duration = Duration::from_secs(5);
+
+pub(super) enum Admission {
+    Start(Start, Roster),
+    Wait { reason: String, keeps_its_turn: bool },
+    Fail(String),
+}
+
+/// Claims the output and lists the input, side by side, as soon as the job is in the log.
+pub(super) struct Preparation {
+    io: Io,
+    since: Tick,
+    claim: Task<Result<(), Error>>,
+    listing: Task<Result<Listed, Error>>,
+}
+
+impl Preparation {
+    pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Preparation {
+        let store = config.store_url.clone();
+        let claim = Claim {
+            job: record.id.clone(),
+            store: store.clone(),
+            lasts_as_long_as: config.ephemeral.clone(),
+        };
+        Preparation {
+            io: io.clone(),
+            since: io.now(),
+            claim: Task::start(io, |io| claim::acquire(io, output.clone(), record.key, claim)),
+            listing: Task::start(io, |io| input::list(io, store, record.folder(), record.spec.input.clone())),
+        }
+    }
+
+    pub fn admit(&mut self, record: &JobRecord, context: &Context) -> Admission {
+        let listed = match (self.claim.poll(), self.listing.poll()) {
+            (Some(Err(error)), _) | (_, Some(Err(error))) => return Admission::Fail(error.to_string()),
+            (Some(Ok(())), Some(Ok(listed))) => listed.clone(),
+            _ => {
+                let obstacle = self.claim.obstacle().or(self.listing.obstacle());
+                let keeps_its_turn = obstacle.is_none();
+                let reason =
+                    obstacle.unwrap_or_else(|| "claiming the output and listing the input".to_owned());
+                return Admission::Wait { reason, keeps_its_turn };
+            }
+        };
+        let membership = context.membership;
+        let stopped_for =
+            |gap| !membership.expects_anyone() && membership.arrivals_have_stopped(gap, self.since);
+        let cluster = Cluster {
+            free: context.free.len() as u32,
+            present: membership.joined().count() as u32,
+            most: membership.most_workers(),
+            is_steady: stopped_for(ARRIVAL_GAP),
+            is_complete: stopped_for(SHORTFALL_GRACE) && self.io.has_reached(self.since + SHORTFALL_GRACE),
+        };
+        let wait = |reason| Admission::Wait { reason, keeps_its_turn: true };
+        match (size(&record.spec, &cluster), &context.ahead) {
+            (Size::Never(reason), _) => Admission::Fail(reason),
+            (_, Some(ahead)) => wait(format!("waiting behind job {ahead}")),
+            (Size::NotYet(reason), None) => wait(reason),
+            (Size::Now { workers, min_workers }, None) => {
+                let partitions = listed.partitions(workers);
+                let start = Start {
+                    listing: listed.path,
+                    partitions,
+                    workers,
+                    min_workers,
+                    cluster_workers: cluster.most,
+                };
+                let roster = staffing::first_roster(&start, &context.free);
+                Admission::Start(start, roster)
+            }
+        }
+    }
+}
+
+/// Numbers of workers.
+struct Cluster {
+    free: u32,
+    present: u32,
+    most: u32,
+    /// None has arrived just now.
+    is_steady: bool,
+    /// None has arrived for so long that no more are likely to.
+    is_complete: bool,
+}
+
+enum Size {
+    /// Start on the free workers, up to `workers` of them.
+    Now {
+        workers: u32,
+        min_workers: u32,
+    },
+    NotYet(String),
+    Never(String),
+}
+
+fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
+    let Cluster { free, present, most, is_steady, is_complete } = *cluster;
+    if present == 0 {
+        return Size::NotYet("the cluster has no workers; start some with `lockstep worker`".to_owned());
+    }
+    if spec.workers.is_none() && !is_steady {
+        return Size::NotYet(format!("workers are still arriving; there are {present}"));
+    }
+    let workers = spec.workers.unwrap_or(present.max(spec.min_workers.unwrap_or(1)));
+    let min_workers = spec.min_workers.unwrap_or(workers.div_ceil(2));
+    if free >= workers {
+        Size::Now { workers, min_workers }
+    } else if is_complete && workers > most {
+        Size::Never(format!(
+            "the job needs {workers} workers, and this cluster has never had more than {most}; \
+             start more workers, or ask for fewer"
+        ))
+    } else if is_complete && free == present && free >= min_workers {
+        Size::Now { workers, min_workers }
+    } else {
+        Size::NotYet(format!("waiting for {workers} workers; {free} of the cluster's {present} are free"))
+    }
+}

@@ -1,0 +1,236 @@
+//! The attempt that is in the log: what its members last reported, and what they are to be told.
+//!
+//! Invariant: a report counts only if it names this attempt and comes from the very process that the
+//! log gave the rank to.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_protocol::{
+    Assignment, AttemptPlan, CheckpointId, Duty, Incarnation, JobSetup, Orders, Permit, Phase, Progress,
+    Rank, Trouble, Work,
+};
+
+use crate::Tick;
+use crate::coordinator::Config;
+use crate::coordinator::membership::{Membership, Standing};
+use crate::coordinator::permits::Transfer;
+use crate::io::Io;
+use crate::ledger::{JobRecord, Seat};
+use crate::output::Output;
+
+pub(crate) struct LiveAttempt {
+    io: Io,
+    setup: Arc<JobSetup>,
+    plan: Arc<AttemptPlan>,
+    seats: Vec<Seat>,
+    ranks: BTreeMap<Incarnation, Rank>,
+    /// Indexed by rank. A lost member's last report stays: what it made durable still counts.
+    heard: Vec<Option<Heard>>,
+    orders: Orders,
+    known_since: Tick,
+    is_inherited: bool,
+}
+
+struct Heard {
+    work: Work,
+    moved_at: Tick,
+    /// For how long it had not moved when it last reported as sound, or first reported trouble.
+    stalled_for: Duration,
+}
+
+impl LiveAttempt {
+    /// An attempt is inherited if another leader began it.
+    pub(super) fn new(
+        io: &Io,
+        config: &Config,
+        record: &JobRecord,
+        output: &Output,
+        is_inherited: bool,
+    ) -> Self {
+        let (Some(start), Some(logged)) = (&record.start, &record.attempt) else {
+            panic!("job {} has no attempt", record.id)
+        };
+        let setup = JobSetup {
+            id: record.id.clone(),
+            key: record.key,
+            spec: record.spec.clone(),
+            folder: record.folder(),
+            listing: start.listing.clone(),
+            staging_url: output.staging_url(record.key),
+            partitions: start.partitions,
+            failure_timeout: config.failure_timeout,
+        };
+        LiveAttempt {
+            io: io.clone(),
+            setup: Arc::new(setup),
+            plan: logged.plan.clone(),
+            seats: logged.seats.clone(),
+            ranks: logged.seats.iter().map(|seat| seat.worker.incarnation).zip((0..).map(Rank)).collect(),
+            heard: logged.seats.iter().map(|_| None).collect(),
+            orders: Orders { attempt: logged.plan.attempt, ..Orders::default() },
+            known_since: io.now(),
+            is_inherited,
+        }
+    }
+
+    pub(super) fn handle_work(&mut self, worker: Incarnation, work: Work) {
+        let Some(rank) = self.ranks.get(&worker).filter(|_| work.progress.attempt == self.plan.attempt)
+        else {
+            return;
+        };
+        let now = self.io.now();
+        let Some(heard) = &mut self.heard[rank.index()] else {
+            self.heard[rank.index()] = Some(Heard { work, moved_at: now, stalled_for: Duration::ZERO });
+            return self.io.step_soon();
+        };
+        let position = |progress: &Progress| (progress.phase, progress.superstep, progress.loaded_fraction);
+        if heard.work.progress.trouble.is_none() {
+            if work.progress.trouble.is_none() && position(&work.progress) != position(&heard.work.progress) {
+                heard.moved_at = now;
+            }
+            heard.stalled_for = now - heard.moved_at;
+        }
+        if calls_for_a_decision(&heard.work, &work) {
+            self.io.step_soon();
+        }
+        heard.work = work;
+    }
+
+    pub fn seats(&self) -> &[Seat] {
+        &self.seats
+    }
+
+    pub fn assignment(&self, worker: Incarnation) -> Option<Assignment> {
+        let rank = *self.ranks.get(&worker)?;
+        let member_since = self.seats[rank.index()].since;
+        Some(Assignment { setup: self.setup.clone(), plan: self.plan.clone(), rank, member_since })
+    }
+
+    pub fn duty(&self, worker: Incarnation, permit_for: impl Fn(Transfer) -> Option<Permit>) -> Option<Duty> {
+        let rank = *self.ranks.get(&worker)?;
+        let transfer = self.work(rank).map_or(0, |work| work.transfer);
+        let permit = permit_for(self.transfer(rank, transfer));
+        Some(Duty { job: self.setup.key, orders: Orders { permit, ..self.orders }, transfer })
+    }
+
+    /// The members' wishes for permits, each with the one that it says it has.
+    pub fn transfers(&self, membership: &Membership) -> impl Iterator<Item = (Transfer, Option<Permit>)> {
+        let wishes = self.reports().filter(|(_, work)| work.progress.wants_permit);
+        wishes
+            .filter(|(rank, _)| !self.is_lost(*rank, membership))
+            .map(|(rank, work)| (self.transfer(rank, work.transfer), work.permit))
+    }
+
+    fn transfer(&self, rank: Rank, number: u32) -> Transfer {
+        let worker = self.seats[rank.index()].worker.incarnation;
+        Transfer { worker, job: self.setup.key, attempt: self.plan.attempt, number }
+    }
+
+    pub(super) fn order(&mut self, complete: Option<CheckpointId>, checkpoint_due: bool) {
+        self.orders = Orders { complete, checkpoint_due, ..self.orders };
+    }
+
+    /// Says whether this is news.
+    pub(super) fn halt(&mut self) -> bool {
+        !std::mem::replace(&mut self.orders.halt, true)
+    }
+}
+
+/// Questions that the job's other parts ask.
+impl LiveAttempt {
+    pub(super) fn plan(&self) -> &AttemptPlan {
+        &self.plan
+    }
+
+    pub(super) fn known_since(&self) -> Tick {
+        self.known_since
+    }
+
+    pub(super) fn ranks(&self) -> impl Iterator<Item = Rank> + use<> {
+        (0..self.seats.len() as u32).map(Rank)
+    }
+
+    pub(super) fn rank_of(&self, worker: Incarnation) -> Option<Rank> {
+        self.ranks.get(&worker).copied()
+    }
+
+    pub(super) fn name(&self, rank: Rank) -> &str {
+        &self.seats[rank.index()].worker.name
+    }
+
+    pub(super) fn is_lost(&self, rank: Rank, membership: &Membership) -> bool {
+        membership.standing(&self.seats[rank.index()].worker) == Standing::Lost
+    }
+
+    pub(super) fn work(&self, rank: Rank) -> Option<&Work> {
+        self.heard[rank.index()].as_ref().map(|heard| &heard.work)
+    }
+
+    pub(super) fn progress(&self, rank: Rank) -> Option<&Progress> {
+        self.work(rank).map(|work| &work.progress)
+    }
+
+    pub(super) fn stalled_for(&self, rank: Rank) -> Duration {
+        self.heard[rank.index()].as_ref().map_or(Duration::ZERO, |heard| heard.stalled_for)
+    }
+
+    pub(super) fn reports(&self) -> impl Iterator<Item = (Rank, &Work)> {
+        self.ranks().filter_map(|rank| Some((rank, self.work(rank)?)))
+    }
+
+    pub(super) fn troubles(&self) -> impl Iterator<Item = (Rank, &Trouble)> {
+        self.reports().filter_map(|(rank, work)| Some((rank, work.progress.trouble.as_ref()?)))
+    }
+
+    /// Whether another leader began this attempt, and some member has yet to report to us.
+    pub(super) fn is_being_taken_over(&self) -> bool {
+        self.is_inherited && self.heard.iter().any(Option::is_none)
+    }
+
+    pub(super) fn is_inherited(&self) -> bool {
+        self.is_inherited
+    }
+
+    /// The phase that every member has reached.
+    pub(super) fn common_phase(&self) -> Phase {
+        let phase = |rank| self.progress(rank).map_or(Phase::Loading, |progress| progress.phase);
+        self.ranks().map(phase).min().unwrap_or_default()
+    }
+
+    pub(super) fn furthest_phase(&self) -> Phase {
+        self.furthest().map_or(Phase::Loading, |progress| progress.phase)
+    }
+
+    /// The progress of the member that is furthest ahead, once any has begun to compute.
+    pub(super) fn furthest(&self) -> Option<&Progress> {
+        let computing =
+            self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase >= Phase::Running);
+        computing.max_by_key(|progress| (progress.phase, progress.superstep))
+    }
+
+    /// A member that has finished, by its own account with more or fewer messages read than sent.
+    pub(super) fn unreconciled(&self) -> Option<(Rank, &Progress)> {
+        self.reports().map(|(rank, work)| (rank, &work.progress)).find(|(_, progress)| {
+            progress.phase == Phase::Finished
+                && progress.totals.messages_sent != progress.totals.messages_received
+        })
+    }
+
+    /// All parts of the output, if every member has written its own and no message went astray.
+    pub(super) fn finished_parts(&self) -> Option<Vec<String>> {
+        let is_finished = self.common_phase() == Phase::Finished && self.unreconciled().is_none();
+        is_finished
+            .then(|| self.reports().flat_map(|(_, work)| work.progress.parts.iter().cloned()).collect())
+    }
+}
+
+/// Anything else can wait for the next regular step.
+fn calls_for_a_decision(before: &Work, after: &Work) -> bool {
+    let (old, new) = (&before.progress, &after.progress);
+    (before.transfer, before.halted) != (after.transfer, after.halted)
+        || (old.phase, old.wants_permit, old.graph.len()) != (new.phase, new.wants_permit, new.graph.len())
+        || old.checkpoint != new.checkpoint
+        || old.trouble != new.trouble
+}

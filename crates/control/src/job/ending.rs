@@ -1,0 +1,115 @@
+//! From the last superstep, a failure or a cancellation to the job's end.
+//!
+//! ```text
+//! stage the marker, check the input ─▶ Committed ─▶ publish ─▶ Published ─┐
+//!                                      Stopping ─▶ executors stop ────────┴▶ delete staging, release ─▶ Ended
+//! ```
+//!
+//! Invariant: a job that was ever committed ends only after its staging is gone. Each procedure may be
+//! repeated from its start, which is how a new leader finishes what it finds begun.
+
+use std::time::Duration;
+
+use lockstep_protocol::{JobKey, JobState};
+use lockstep_store::Error;
+
+use super::status::Meter;
+use super::{Context, failure, input};
+use crate::Tick;
+use crate::io::{Io, Task};
+use crate::ledger::{Commit, JobEvent, JobRecord, Stage};
+use crate::output::{Output, claim, commit};
+
+/// How long a job that has nothing to publish waits for its output's store. Its claim then stays behind,
+/// for the next job to find stale.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(75);
+
+/// What must hold before the commit is logged. It runs while members write their parts.
+pub(super) struct Precommit {
+    marker: Task<Result<String, Error>>,
+    input: Task<Result<(), Error>>,
+}
+
+impl Precommit {
+    pub fn start(io: &Io, store_url: &str, record: &JobRecord, output: &Output) -> Precommit {
+        let listing = record.start.as_ref().expect("a job with an attempt has started").listing.clone();
+        Precommit {
+            marker: Task::start(io, |io| commit::stage_marker(io, output.clone(), record.key)),
+            input: Task::start(io, |io| input::check_unchanged(io, store_url.to_owned(), listing)),
+        }
+    }
+
+    /// Gives the staged marker's name, or why the job must fail.
+    pub fn poll(&mut self) -> Option<Result<String, String>> {
+        match (self.marker.poll(), self.input.poll()) {
+            (Some(Err(error)), _) | (_, Some(Err(error))) => Some(Err(error.to_string())),
+            (Some(Ok(marker)), Some(Ok(()))) => Some(Ok(marker.clone())),
+            _ => None,
+        }
+    }
+
+    pub fn obstacle(&self) -> Option<String> {
+        self.marker.obstacle().or(self.input.obstacle())
+    }
+}
+
+pub(super) fn commit(parts: Vec<String>, marker: String) -> JobEvent {
+    JobEvent::Committed(Commit { parts, marker })
+}
+
+#[derive(Default)]
+pub(super) struct Ending {
+    publication: Option<Task<Result<(), Error>>>,
+    release: Option<Task<()>>,
+    stopping_since: Option<Tick>,
+}
+
+impl Ending {
+    pub fn step(
+        &mut self,
+        io: &Io,
+        output: &Output,
+        record: &JobRecord,
+        context: &Context,
+        meter: &mut Meter,
+    ) -> Option<JobEvent> {
+        meter.show_ending(record);
+        if let Some(commit) = record.commit.as_ref().filter(|_| record.stage == Stage::Committed) {
+            let start =
+                || Task::start(io, |io| commit::publish(io, output.clone(), record.key, commit.clone()));
+            let publication = self.publication.get_or_insert_with(start);
+            let result = publication.poll().cloned();
+            meter.show(JobState::Writing, None);
+            meter.obstruct(publication.obstacle());
+            let event = result?.map_or_else(|error| failure(error.to_string()), |()| JobEvent::Published);
+            meter.stop();
+            return Some(event);
+        }
+        meter.stop();
+
+        let was_committed = record.commit.is_some();
+        let since = *self.stopping_since.get_or_insert(io.now());
+        // An executor that is still writing would bring the staging folder back.
+        let may_be_writing = !was_committed && context.membership.anyone_works_on(record.key);
+        if self.release.is_none() && may_be_writing && !io.has_reached(since + context.config.failure_timeout)
+        {
+            return None;
+        }
+        let start = || Task::start(io, |io| release(io, output.clone(), record.key, was_committed));
+        let release = self.release.get_or_insert_with(start);
+        let is_over =
+            release.poll().is_some() || (!was_committed && io.has_reached(since + RELEASE_PATIENCE));
+        meter.obstruct(release.obstacle());
+        is_over.then_some(JobEvent::Ended)
+    }
+}
+
+/// An output that refuses us may be the very reason why an uncommitted job fails.
+async fn release(io: Io, output: Output, key: JobKey, must_succeed: bool) {
+    let mut retries = io.retries();
+    while let Err(error) = claim::release(&io, &output, key).await
+        && must_succeed
+    {
+        retries.after(&error).await;
+    }
+}

@@ -1,0 +1,45 @@
+//! A job's input is listed once, so that all members and attempts read the same versions of its files.
+
+use lockstep_protocol::InputSpec;
+use lockstep_store::Error;
+
+use crate::io::{Answer, Io, Operation};
+
+const EDGES_PER_PARTITION: u64 = 1 << 20;
+
+#[derive(Clone)]
+pub(super) struct Listed {
+    /// In the store.
+    pub path: String,
+    estimated_edges: u64,
+}
+
+impl Listed {
+    /// Enough that a lost worker's share can be spread evenly, and few enough to keep plans small.
+    pub fn partitions(&self, workers: u32) -> u32 {
+        workers
+            * (self.estimated_edges / u64::from(workers)).div_ceil(EDGES_PER_PARTITION).clamp(16, 256) as u32
+    }
+}
+
+/// The listing gets a name of its own, so that a deposed coordinator cannot overwrite the one in the log.
+pub(super) async fn list(
+    io: Io,
+    store_url: String,
+    job_folder: String,
+    input: InputSpec,
+) -> Result<Listed, Error> {
+    let answer = io.persist(|| io.start(Operation::ListInput(input.clone()))).await?;
+    let Answer::Input { listing, estimated_edges } = answer else {
+        panic!("the driver answered a listing with {answer:?}")
+    };
+    let (store, path) = (io.store(&store_url), format!("{job_folder}/input-{:016x}", io.nonce()));
+    io.persist(|| store.put(&path, listing.clone())).await?;
+    Ok(Listed { path, estimated_edges: estimated_edges.saturating_mul(if input.undirected { 2 } else { 1 }) })
+}
+
+pub(super) async fn check_unchanged(io: Io, store_url: String, listing_path: String) -> Result<(), Error> {
+    let store = io.store(&store_url);
+    let listing = io.persist(|| store.get(&listing_path)).await?;
+    io.persist(|| io.start(Operation::CheckInput(listing.clone()))).await.map(drop)
+}

@@ -1,0 +1,122 @@
+//! When the next checkpoint is due.
+//!
+//! By default the interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown,
+//! so the mean time between failures is the job's age so far, over three or over the failures that it has
+//! had, whichever is more. Any job whose attempts keep dying before their first checkpoint is hurried.
+
+use std::time::Duration;
+
+use lockstep_protocol::{CheckpointId, Phase};
+
+use super::LiveAttempt;
+use crate::Tick;
+use crate::io::Io;
+use crate::ledger::JobRecord;
+
+const ASSUMED_FAILURES: u32 = 3;
+
+/// The share of its time that a job without failures may spend on checkpoints.
+const BUDGET: f64 = 0.03;
+
+/// Measured cost leaves out the log entry, the deletions and the syncs, which would swamp a tiny job.
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(500);
+
+/// One attempt that dies before its first checkpoint is bad luck. This many in a row are a pattern.
+const FRUITLESS_ATTEMPTS_BEFORE_HURRY: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Pacer {
+    /// The newest complete checkpoint, as of the last step.
+    newest: Option<CheckpointId>,
+    /// The computing time that the last checkpoint took from its slowest member.
+    cost: Duration,
+    /// From ordering the last checkpoint to its being in the log.
+    latency: Duration,
+    /// `None` until all members of this attempt compute.
+    run: Option<Run>,
+    fruitless_attempts: u32,
+    hurry: Option<Hurry>,
+}
+
+struct Run {
+    began: Tick,
+    /// The furthest superstep, and when it was first seen.
+    reached: (u64, Tick),
+    unsaved_since: Tick,
+    /// Only counts from when the graph is saved, since that is done once and is no part of the rhythm.
+    due_since: Option<Tick>,
+    has_checkpointed: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Hurry {
+    interval: Duration,
+    /// How long the last fruitless attempt computed for.
+    life: Duration,
+}
+
+impl Pacer {
+    pub fn begin_attempt(&mut self) {
+        let Some(run) = self.run.take().filter(|run| !run.has_checkpointed) else { return };
+        self.fruitless_attempts += 1;
+        if self.fruitless_attempts >= FRUITLESS_ATTEMPTS_BEFORE_HURRY {
+            let life = run.reached.1 - run.began;
+            self.hurry = Some(Hurry { interval: life / (1 << self.fruitless_attempts.min(16)), life });
+        }
+    }
+
+    pub fn is_due(&mut self, io: &Io, record: &JobRecord, attempt: &LiveAttempt, job_age: Duration) -> bool {
+        self.observe(io.now(), record, attempt);
+        let hurried = self.hurry.map(|hurry| hurry.interval);
+        let interval = match record.spec.checkpoint_every {
+            Some(0) => None,
+            Some(_) => hurried,
+            None if self.newest.is_none() => Some(Duration::ZERO),
+            None => {
+                let usual = default_interval(self.cost, self.latency, job_age, attempt.plan().attempt.0 - 1);
+                Some(hurried.map_or(usual, |hurried| hurried.min(usual)))
+            }
+        };
+        let Some(interval) = interval else { return false };
+        let Some(run) = &mut self.run else { return interval.is_zero() };
+        let is_due = run.due_since.is_some() || io.has_reached(run.unsaved_since + interval);
+        if is_due && !record.graph.is_empty() {
+            run.due_since.get_or_insert(io.now());
+        }
+        is_due
+    }
+
+    fn observe(&mut self, now: Tick, record: &JobRecord, attempt: &LiveAttempt) {
+        let newest = record.newest_checkpoint();
+        let is_news = std::mem::replace(&mut self.newest, newest) != newest;
+        let Some(furthest) = attempt.furthest().filter(|_| attempt.common_phase() >= Phase::Running) else {
+            return;
+        };
+        let run = self.run.get_or_insert(Run {
+            began: now,
+            reached: (furthest.superstep, now),
+            unsaved_since: now,
+            due_since: None,
+            has_checkpointed: false,
+        });
+        if furthest.superstep > run.reached.0 {
+            run.reached = (furthest.superstep, now);
+        }
+        if is_news && newest.is_some_and(|id| id.attempt == attempt.plan().attempt) {
+            let parts = attempt.reports().filter_map(|(_, work)| work.progress.checkpoint.as_ref());
+            self.cost = parts.map(|part| part.cost).max().unwrap_or(self.cost);
+            self.latency = run.due_since.take().map_or(self.latency, |since| now - since);
+            (run.unsaved_since, run.has_checkpointed) = (now, true);
+            self.fruitless_attempts = 0;
+            self.hurry.take_if(|hurry| now - run.began > SHORTEST_INTERVAL.max(4 * hurry.life));
+        }
+    }
+}
+
+/// From one checkpoint's completion to the order for the next.
+fn default_interval(cost: Duration, latency: Duration, job_age: Duration, failures: u32) -> Duration {
+    let between_failures = job_age / failures.max(ASSUMED_FAILURES);
+    let young = Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
+    let affordable = if failures == 0 { cost.div_f64(BUDGET) } else { Duration::ZERO };
+    young.max(affordable).max(latency).max(SHORTEST_INTERVAL)
+}

@@ -1,0 +1,254 @@
+//! One job, from the queue to its end, as its leader runs it.
+//!
+//! A step compares the job's record in the ledger with what members report, and gives the entry that
+//! should be logged next. It assumes nothing about that entry: if the log is busy the same is worked out
+//! again, and the job moves on only when the record has.
+
+mod admission;
+mod attempt;
+mod checkpoints;
+mod diagnosis;
+mod ending;
+mod input;
+mod interval;
+mod placement;
+mod staffing;
+mod status;
+mod vertex_cover;
+
+use std::collections::BTreeSet;
+
+use lockstep_protocol::{Incarnation, JobId, JobKey, JobState, JobStatus, Phase, Work, WorkerInfo};
+
+use self::admission::{Admission, Preparation};
+pub(crate) use self::attempt::LiveAttempt;
+use self::checkpoints::Sweeper;
+use self::diagnosis::{Diagnosis, Health};
+use self::ending::{Ending, Precommit};
+use self::interval::Pacer;
+use self::staffing::{Staffing, Vacancies};
+use self::status::Meter;
+use crate::coordinator::Config;
+use crate::coordinator::membership::Membership;
+use crate::io::Io;
+use crate::ledger::{Entry, JobEvent, JobRecord, Roster, Stage};
+use crate::output::Output;
+
+/// What jobs share in one step. Each job in turn takes from it.
+pub(crate) struct Context<'a> {
+    pub config: &'a Config,
+    pub membership: &'a Membership,
+    /// Present, and in no job's attempt.
+    pub free: Vec<&'a WorkerInfo>,
+    /// An older job that may want the free workers, so that no queued job may have them.
+    pub ahead: Option<JobId>,
+    pub log_obstacle: Option<String>,
+}
+
+impl Context<'_> {
+    fn take_workers(&mut self, roster: &Roster) {
+        let taken: BTreeSet<_> = roster.seats.iter().map(|seat| seat.worker.incarnation).collect();
+        self.free.retain(|worker| !taken.contains(&worker.incarnation));
+    }
+}
+
+pub(crate) struct Job {
+    io: Io,
+    id: JobId,
+    key: JobKey,
+    output: Output,
+    meter: Meter,
+    is_cancelled: bool,
+    preparation: Option<Preparation>,
+    attempt: Option<LiveAttempt>,
+    diagnosis: Diagnosis,
+    vacancies: Vacancies,
+    pacer: Pacer,
+    sweeper: Sweeper,
+    precommit: Option<Precommit>,
+    ending: Ending,
+}
+
+impl Job {
+    pub fn new(io: &Io, record: &JobRecord) -> Job {
+        Job {
+            io: io.clone(),
+            id: record.id.clone(),
+            key: record.key,
+            output: Output::at(&record.spec.output).expect("a submission's output has been checked"),
+            meter: Meter::new(io, record),
+            is_cancelled: false,
+            preparation: None,
+            attempt: None,
+            diagnosis: Diagnosis::default(),
+            vacancies: Vacancies::default(),
+            pacer: Pacer::default(),
+            sweeper: Sweeper::default(),
+            precommit: None,
+            ending: Ending::default(),
+        }
+    }
+
+    pub fn id(&self) -> &JobId {
+        &self.id
+    }
+
+    pub fn key(&self) -> JobKey {
+        self.key
+    }
+
+    /// `None` while the job wants no executors.
+    pub fn live_attempt(&self) -> Option<&LiveAttempt> {
+        self.attempt.as_ref()
+    }
+
+    pub fn status(&self, membership: &Membership) -> JobStatus {
+        self.meter.status(self.attempt.as_ref(), membership)
+    }
+
+    /// Has no effect once the commit is on its way to the log.
+    pub fn cancel(&mut self) {
+        self.is_cancelled = true;
+    }
+
+    pub fn handle_work(&mut self, worker: Incarnation, work: Work) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.handle_work(worker, work);
+        }
+    }
+
+    pub fn step(&mut self, record: &JobRecord, context: &mut Context) -> Option<Entry> {
+        self.meter.advance();
+        self.follow(record, context.config);
+        let events = if record.stage != Stage::Active {
+            Vec::from_iter(self.ending.step(&self.io, &self.output, record, context, &mut self.meter))
+        } else if self.is_cancelled {
+            vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }]
+        } else if self.attempt.is_none() {
+            self.step_queued(record, context)
+        } else {
+            self.step_attempt(record, context)
+        };
+        // Members compute on while a checkpoint waits for the log. Everything else holds the job up.
+        if !events
+            .iter()
+            .all(|event| matches!(event, JobEvent::GraphSaved(_) | JobEvent::CheckpointComplete(_)))
+        {
+            self.meter.obstruct(context.log_obstacle.clone());
+        }
+        let tally =
+            Box::new(self.meter.tally_for(events.last()?, record, self.attempt.as_ref(), context.membership));
+        Some(Entry::Job { id: self.id.clone(), events, tally })
+    }
+
+    /// Acts on whatever the log has decided since the last step, or before this leader's time.
+    fn follow(&mut self, record: &JobRecord, config: &Config) {
+        if record.stage != Stage::Active {
+            (self.preparation, self.attempt, self.precommit) = (None, None, None);
+            self.sweeper = Sweeper::default();
+            return;
+        }
+        let Some(logged) = &record.attempt else { return };
+        if self.attempt.as_ref().is_some_and(|attempt| attempt.plan().attempt == logged.plan.attempt) {
+            return;
+        }
+        let (number, workers) = (logged.plan.attempt, logged.seats.len());
+        let reason = logged.reason.as_ref().map_or(String::new(), |reason| format!(", because {reason}"));
+        tracing::info!("job {}: attempt {number} on {workers} workers{reason}", self.id);
+        let is_inherited = self.preparation.take().is_none() && self.attempt.is_none();
+        self.attempt = Some(LiveAttempt::new(&self.io, config, record, &self.output, is_inherited));
+        self.meter.begin_attempt(&logged.plan);
+        self.diagnosis.begin_attempt(&logged.seats);
+        self.pacer.begin_attempt();
+        self.vacancies = Vacancies::default();
+        self.precommit = None;
+    }
+
+    fn step_queued(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
+        let start = || Preparation::start(&self.io, context.config, record, &self.output);
+        match self.preparation.get_or_insert_with(start).admit(record, context) {
+            Admission::Start(start, roster) => {
+                context.take_workers(&roster);
+                self.meter.show(JobState::Queued, Some("about to start".to_owned()));
+                vec![JobEvent::Started(start), JobEvent::Attempt { roster, reason: None }]
+            }
+            Admission::Wait { reason, keeps_its_turn } => {
+                if keeps_its_turn {
+                    context.ahead.get_or_insert_with(|| self.id.clone());
+                }
+                self.meter.show(JobState::Queued, Some(reason));
+                Vec::new()
+            }
+            Admission::Fail(reason) => vec![failure(reason)],
+        }
+    }
+
+    fn step_attempt(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
+        let attempt = self.attempt.as_mut().expect("the caller has checked");
+        self.meter.observe(record, attempt);
+        self.sweeper.step(&self.io, &context.config.store_url, record);
+        let health = self.diagnosis.examine(&self.io, record, attempt, context);
+        attempt.order(
+            record.newest_checkpoint(),
+            self.pacer.is_due(&self.io, record, attempt, self.meter.age()),
+        );
+        if let Health::Hopeless(reason) = health {
+            return vec![failure(reason)];
+        }
+
+        if attempt.furthest_phase() >= Phase::Writing {
+            let start = || Precommit::start(&self.io, &context.config.store_url, record, &self.output);
+            let precommit = self.precommit.get_or_insert_with(start);
+            let marker = match precommit.poll() {
+                Some(Err(reason)) => return vec![failure(reason)],
+                marker => marker.and_then(Result::ok),
+            };
+            // Durable parts need no worker, so no loss matters any more.
+            if let Some(parts) = attempt.finished_parts() {
+                self.meter.show(JobState::Writing, None);
+                self.meter.obstruct(precommit.obstacle());
+                return Vec::from_iter(marker.map(|marker| ending::commit(parts, marker)));
+            }
+        }
+
+        let mut events = checkpoints::news(record, attempt, matches!(health, Health::Over(_)));
+        match health {
+            Health::Failing(reason) => {
+                context.ahead.get_or_insert_with(|| self.id.clone());
+                self.meter.show_recovery(attempt, reason);
+            }
+            Health::Over(reason) => events.extend(self.replace_attempt(record, reason, context)),
+            _ => self.meter.show_progress(record, attempt),
+        }
+        events
+    }
+
+    fn replace_attempt(
+        &mut self,
+        record: &JobRecord,
+        reason: String,
+        context: &mut Context,
+    ) -> Option<JobEvent> {
+        let attempt = self.attempt.as_mut().expect("the caller has checked");
+        let (bars, footprint) = (self.diagnosis.bars(), self.meter.footprint());
+        match self.vacancies.fill(&self.io, record, attempt, bars, footprint, context) {
+            Staffing::Ready(roster) => {
+                context.take_workers(&roster);
+                self.meter.show_recovery(attempt, reason.clone());
+                Some(JobEvent::Attempt { roster, reason: Some(reason) })
+            }
+            Staffing::Pause(need) => {
+                if attempt.halt() {
+                    tracing::warn!("job {} is paused: {reason}; {need}", self.id);
+                }
+                self.meter.show(JobState::Paused, Some(format!("{reason}; {need}")));
+                None
+            }
+            Staffing::Impossible(reason) => Some(failure(reason)),
+        }
+    }
+}
+
+fn failure(reason: String) -> JobEvent {
+    JobEvent::Stopping { state: JobState::Failed, reason: Some(reason) }
+}

@@ -1,0 +1,66 @@
+//! Which member owns which partition.
+//!
+//! Partitions cost about the same, so members are level when their counts are. Moving one costs a read
+//! from the store, so members keep what they hold wherever that is possible.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use lockstep_protocol::{Footprint, PartitionId, Rank};
+
+/// A member of the attempt that is being planned.
+#[derive(Clone, Debug)]
+pub(super) struct Holder {
+    /// In order. A replacement holds what the worker that it replaces held; a newcomer holds nothing.
+    pub held: Vec<PartitionId>,
+    /// The most partitions that fit its memory; at least 1.
+    pub capacity: u32,
+}
+
+pub(super) fn needed_bytes(footprint: Footprint, partitions: u32) -> u64 {
+    footprint.fixed_bytes.saturating_add(footprint.partition_bytes.saturating_mul(partitions.into()))
+}
+
+pub(super) fn capacity(footprint: Option<Footprint>, memory_bytes: u64) -> u32 {
+    let Some(footprint) = footprint else { return u32::MAX };
+    let room_bytes = memory_bytes.saturating_sub(footprint.fixed_bytes);
+    u32::try_from(room_bytes / footprint.partition_bytes.max(1)).unwrap_or(u32::MAX)
+}
+
+pub(super) fn have_room(partitions: u32, capacities: impl IntoIterator<Item = u32>) -> bool {
+    capacities.into_iter().map(u64::from).sum::<u64>() >= partitions.into()
+}
+
+/// Gives each partition's owner. The holders must have room, and be no more than the partitions.
+///
+/// Those that nobody keeps are dealt in contiguous runs to the least loaded. Holders give partitions up
+/// only for want of memory, or to newcomers.
+pub(super) fn deal(partitions: u32, holders: &[Holder]) -> Vec<Rank> {
+    let quotas = quotas(partitions, holders);
+    let mut owners = vec![None; partitions as usize];
+    let mut openings = Vec::new();
+    for ((holder, quota), rank) in holders.iter().zip(quotas).zip((0..).map(Rank)) {
+        let kept = holder.held.len().min(quota as usize);
+        holder.held[..kept].iter().for_each(|partition| owners[partition.index()] = Some(rank));
+        openings.extend(std::iter::repeat_n(rank, quota as usize - kept));
+    }
+    let mut openings = openings.into_iter();
+    owners.into_iter().map(|owner| owner.or_else(|| openings.next()).expect("quotas add up")).collect()
+}
+
+fn quotas(partitions: u32, holders: &[Holder]) -> Vec<u32> {
+    let has_newcomers = holders.iter().any(|holder| holder.held.is_empty());
+    let floor =
+        |holder: &Holder| if has_newcomers { 0 } else { holder.capacity.min(holder.held.len() as u32) };
+    let mut quotas: Vec<u32> = holders.iter().map(floor).collect();
+    let with_room = (0..holders.len()).filter(|&index| quotas[index] < holders[index].capacity);
+    let mut least_loaded: BinaryHeap<_> = with_room.map(|index| Reverse((quotas[index], index))).collect();
+    for _ in quotas.iter().sum::<u32>()..partitions {
+        let Reverse((_, index)) = least_loaded.pop().expect("the holders have room");
+        quotas[index] += 1;
+        if quotas[index] < holders[index].capacity {
+            least_loaded.push(Reverse((quotas[index], index)));
+        }
+    }
+    quotas
+}

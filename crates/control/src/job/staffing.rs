@@ -1,0 +1,248 @@
+//! Who the members of the next attempt are, or what the job lacks.
+//!
+//! Invariant: when there is a spare with the memory for each vacant rank, every rank has the same
+//! partitions as before. Sums are then taken in the same order, and results keep their bits.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use lockstep_protocol::{Attempt, Footprint, Incarnation, PartitionId, Trouble, WorkerInfo};
+
+use super::diagnosis::Bar;
+use super::placement::{self, Holder, capacity, have_room, needed_bytes};
+use super::{Context, LiveAttempt};
+use crate::Tick;
+use crate::coordinator::membership::Standing;
+use crate::io::Io;
+use crate::ledger::{JobRecord, Roster, Seat, Start};
+
+/// When workers trickle back, a job that could go on short-handed waits until none has come for this long.
+const TRICKLE_GAP: Duration = Duration::from_secs(2);
+
+pub(super) enum Staffing {
+    Ready(Roster),
+    /// With what the job needs.
+    Pause(String),
+    Impossible(String),
+}
+
+pub(super) fn first_roster(start: &Start, free: &[&WorkerInfo]) -> Roster {
+    let Ok(team) = assemble(start, None, &[], free.to_vec(), |_| true) else {
+        unreachable!("admission has counted the workers, and nothing is known of the job's memory")
+    };
+    roster(start, &team, |worker| Seat { worker: worker.clone(), since: Attempt(1), input_bytes_before: 0 })
+}
+
+/// The search for the members that will replace one attempt's.
+#[derive(Default)]
+pub(super) struct Vacancies {
+    has_paused: bool,
+    viable_since: Option<Tick>,
+}
+
+impl Vacancies {
+    pub fn fill(
+        &mut self,
+        io: &Io,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        bars: &BTreeMap<Incarnation, Bar>,
+        footprint: Option<Footprint>,
+        context: &Context,
+    ) -> Staffing {
+        let start = record.start.as_ref().expect("a job with an attempt has started");
+        let posts = posts(attempt, context);
+        let assemble = |with_parole: bool| {
+            let is_eligible = |worker: &WorkerInfo| {
+                bars.get(&worker.incarnation).is_none_or(|bar| with_parole && io.has_reached(bar.until))
+            };
+            assemble(start, footprint, &posts, context.free.clone(), is_eligible)
+        };
+        let team = match assemble(false).or_else(|_| assemble(true)) {
+            Ok(team) => team,
+            Err(shortage) => {
+                (self.has_paused, self.viable_since) = (true, None);
+                return explain(shortage, start, attempt, bars, context);
+            }
+        };
+        let since = *self.viable_since.get_or_insert(io.now());
+        let is_trickling = (self.has_paused || attempt.is_being_taken_over())
+            && !context.membership.arrivals_have_stopped(TRICKLE_GAP, since);
+        if team.len() < start.workers as usize && is_trickling {
+            let (have, want) = (team.len(), start.workers);
+            return Staffing::Pause(format!(
+                "{have} of {want} workers are back; waiting a moment for the rest"
+            ));
+        }
+        Staffing::Ready(roster(start, &team, |worker| next_seat(attempt, record.next_attempt(), worker)))
+    }
+}
+
+/// A rank of the attempt that is over.
+struct Post<'a> {
+    worker: &'a WorkerInfo,
+    is_alive: bool,
+    partitions: Vec<PartitionId>,
+    /// Whether these partitions fitted this worker, whatever the job's largest footprint says.
+    did_fit: bool,
+}
+
+fn posts<'a>(attempt: &'a LiveAttempt, context: &Context) -> Vec<Post<'a>> {
+    let all_did_fit = !ran_out_of_memory(attempt);
+    let post = |(rank, seat): (_, &'a Seat)| Post {
+        worker: &seat.worker,
+        is_alive: matches!(context.membership.standing(&seat.worker), Standing::Present | Standing::Quiet),
+        partitions: Vec::new(),
+        did_fit: all_did_fit
+            || attempt
+                .progress(rank)
+                .is_some_and(|progress| progress.own.footprint.is_some() && progress.trouble.is_none()),
+    };
+    let mut posts: Vec<Post> = attempt.ranks().zip(attempt.seats()).map(post).collect();
+    for (owner, partition) in attempt.plan().owners.iter().zip((0..).map(PartitionId)) {
+        posts[owner.index()].partitions.push(partition);
+    }
+    posts
+}
+
+fn ran_out_of_memory(attempt: &LiveAttempt) -> bool {
+    attempt.troubles().any(|(_, trouble)| matches!(trouble, Trouble::OutOfMemory(_)))
+}
+
+/// In the order of the new ranks.
+type Team<'a> = Vec<(&'a WorkerInfo, Holder)>;
+
+enum Shortage {
+    Workers { have: usize },
+    Memory { footprint: Footprint, room: u64 },
+}
+
+fn assemble<'a>(
+    start: &Start,
+    footprint: Option<Footprint>,
+    posts: &[Post<'a>],
+    mut spares: Vec<&'a WorkerInfo>,
+    is_eligible: impl Fn(&WorkerInfo) -> bool,
+) -> Result<Team<'a>, Shortage> {
+    let holder = |worker: &WorkerInfo, post: Option<&Post>| {
+        let held = post.map_or(Vec::new(), |post| post.partitions.clone());
+        let is_proven =
+            post.is_some_and(|post| post.did_fit && worker.memory_bytes >= post.worker.memory_bytes);
+        let proven = if is_proven { held.len() as u32 } else { 0 };
+        Holder { held, capacity: capacity(footprint, worker.memory_bytes).max(proven) }
+    };
+    spares.retain(|spare| is_eligible(spare));
+    let mut namesakes: BTreeMap<&str, &WorkerInfo> =
+        spares.iter().map(|spare| (&*spare.name, *spare)).collect();
+    let keeper = |post: &Post<'a>| {
+        (post.is_alive && is_eligible(post.worker))
+            .then_some(post.worker)
+            .or(namesakes.remove(&*post.worker.name))
+    };
+    let keepers: Vec<Option<&WorkerInfo>> = posts.iter().map(keeper).collect();
+    spares.retain(|spare| namesakes.contains_key(&*spare.name));
+    spares.sort_by_key(|spare| Reverse(spare.memory_bytes));
+    let mut spares = VecDeque::from(spares);
+
+    let mut team = Team::new();
+    for (post, keeper) in posts.iter().zip(keepers) {
+        team.extend(keeper.or_else(|| spares.pop_front()).map(|worker| (worker, holder(worker, Some(post)))));
+    }
+    let newcomers = spares.len().min(start.workers as usize - team.len());
+    team.extend(spares.drain(..newcomers).map(|worker| (worker, holder(worker, None))));
+    if team.len() < start.min_workers as usize {
+        return Err(Shortage::Workers { have: team.len() });
+    }
+
+    let is_enough = |team: &Team| {
+        let capacities = || team.iter().map(|(_, holder)| holder.capacity);
+        have_room(start.partitions, capacities())
+            && capacities().filter(|capacity| *capacity > 0).count() >= start.min_workers as usize
+    };
+    while !is_enough(&team) {
+        let (worker, smallest) =
+            team.iter_mut().min_by_key(|(_, holder)| holder.capacity).expect("not empty");
+        match spares.pop_front().map(|spare| (spare, capacity(footprint, spare.memory_bytes))) {
+            Some((spare, capacity)) if capacity > smallest.capacity => {
+                (*worker, smallest.capacity) = (spare, capacity)
+            }
+            _ => {
+                let room = team.iter().map(|(_, holder)| u64::from(holder.capacity)).sum();
+                return Err(Shortage::Memory { footprint: footprint.unwrap_or_default(), room });
+            }
+        }
+    }
+    team.retain(|(_, holder)| holder.capacity > 0);
+    Ok(team)
+}
+
+fn roster(start: &Start, team: &Team, seat: impl Fn(&WorkerInfo) -> Seat) -> Roster {
+    let (seats, holders): (_, Vec<_>) =
+        team.iter().map(|(worker, holder)| (seat(worker), holder.clone())).unzip();
+    Roster { seats, owners: placement::deal(start.partitions, &holders) }
+}
+
+fn next_seat(attempt: &LiveAttempt, next: Attempt, worker: &WorkerInfo) -> Seat {
+    let Some(rank) = attempt.rank_of(worker.incarnation) else {
+        return Seat { worker: worker.clone(), since: next, input_bytes_before: 0 };
+    };
+    let seat = attempt.seats()[rank.index()].clone();
+    let read = attempt.progress(rank).map_or(0, |progress| progress.own.input_bytes_read);
+    Seat { input_bytes_before: read.max(seat.input_bytes_before), ..seat }
+}
+
+fn explain(
+    shortage: Shortage,
+    start: &Start,
+    attempt: &LiveAttempt,
+    bars: &BTreeMap<Incarnation, Bar>,
+    context: &Context,
+) -> Staffing {
+    let need = match shortage {
+        Shortage::Workers { have } => {
+            format!("the job needs at least {} workers, and has {have}", start.min_workers)
+        }
+        Shortage::Memory { footprint, room } => {
+            let memories = largest_memories(start, attempt, context);
+            let need = memory_need(start, footprint, memories[0]);
+            let capacities = memories.iter().map(|bytes| capacity(Some(footprint), *bytes));
+            if ran_out_of_memory(attempt) && !have_room(start.partitions, capacities) {
+                return Staffing::Impossible(format!("the graph does not fit in memory: it needs {need}"));
+            }
+            format!(
+                "the workers left have memory for {room} of {} partitions; the job needs {need}",
+                start.partitions
+            )
+        }
+    };
+    let barred = context.membership.joined().find_map(|worker| bars.get(&worker.incarnation));
+    Staffing::Pause(match barred {
+        Some(bar) => format!("{need} ({}, and will be tried again)", bar.reason),
+        None => need,
+    })
+}
+
+/// Of the best full team that the job could hope for, largest first: busy and lost workers count, and any
+/// that are missing altogether are taken to be as large as the largest.
+fn largest_memories(start: &Start, attempt: &LiveAttempt, context: &Context) -> Vec<u64> {
+    let known = attempt.seats().iter().map(|seat| &seat.worker).chain(context.membership.joined());
+    let by_name: BTreeMap<_, _> = known.map(|worker| (&worker.name, worker.memory_bytes)).collect();
+    let mut memories: Vec<u64> = by_name.into_values().collect();
+    memories.sort_by_key(|bytes| Reverse(*bytes));
+    memories.resize(start.workers as usize, memories[0]);
+    memories
+}
+
+fn memory_need(start: &Start, footprint: Footprint, memory_bytes: u64) -> String {
+    let mebibytes = |bytes: u64| bytes.div_ceil(1 << 20);
+    let each = mebibytes(needed_bytes(footprint, start.partitions.div_ceil(start.workers)));
+    let more_memory = format!("{} workers with --memory {each}MiB", start.workers);
+    match capacity(Some(footprint), memory_bytes) {
+        capacity if capacity == 0 || start.partitions.div_ceil(capacity) == start.workers => more_memory,
+        capacity => {
+            let (workers, each) = (start.partitions.div_ceil(capacity), mebibytes(memory_bytes));
+            format!("{more_memory}, or about {workers} with {each}MiB")
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! What users see of a job: its state, its counters, and where its time went.
+//!
+//! Nothing here decides anything. Each moment of the job's age goes to exactly one of load, compute,
+//! recovery and write.
+
+use std::time::Duration;
+
+use lockstep_protocol::{AttemptPlan, Footprint, JobState, JobStatus, MemberStatus, Phase, Trouble};
+
+use super::LiveAttempt;
+use crate::Tick;
+use crate::coordinator::membership::Membership;
+use crate::io::Io;
+use crate::ledger::{JobEvent, JobRecord, Stage, Tally};
+
+pub(super) struct Meter {
+    io: Io,
+    tally: Tally,
+    /// The real time up to which the job's age is counted; `None` once it has stopped.
+    counted_to: Option<Tick>,
+    /// What holds the job up for now. It shows as a pause, whatever the job is doing.
+    obstacle: Option<String>,
+}
+
+impl Meter {
+    pub fn new(io: &Io, record: &JobRecord) -> Meter {
+        Meter {
+            io: io.clone(),
+            tally: record.tally.clone(),
+            counted_to: Some(io.clock().real),
+            obstacle: None,
+        }
+    }
+
+    pub fn age(&self) -> Duration {
+        Duration::from_secs_f64(self.tally.status.seconds.total)
+    }
+
+    pub fn footprint(&self) -> Option<Footprint> {
+        self.tally.footprint
+    }
+
+    /// Begins a step: the time since the last goes to the state that it left the job in.
+    pub fn advance(&mut self) {
+        let now = self.io.clock().real;
+        if let Some(before) = self.counted_to.as_mut().map(|counted_to| std::mem::replace(counted_to, now)) {
+            self.spend(now - before);
+        }
+        self.obstacle = None;
+    }
+
+    pub fn stop(&mut self) {
+        self.counted_to = None;
+    }
+
+    /// Rolls the counters back, unless the leader that began the attempt has done so in the log.
+    pub fn begin_attempt(&mut self, plan: &AttemptPlan) {
+        let status = &mut self.tally.status;
+        if status.attempt < plan.attempt {
+            let restored = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
+            status.attempt = plan.attempt;
+            status.supersteps_redone += status.superstep.saturating_sub(restored);
+            // The snapshot after the last superstep is the start of one that never runs.
+            status.superstep = restored.min(status.last_superstep.unwrap_or(u64::MAX));
+        }
+    }
+
+    pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+        let status = &mut self.tally.status;
+        status.checkpoint_superstep = record.newest_checkpoint().map(|id| id.superstep);
+        if let Some(progress) = attempt.furthest() {
+            let totals = progress.totals;
+            (status.superstep, status.last_superstep) = (progress.superstep, progress.last_superstep);
+            (status.vertices, status.edges) = (totals.vertices, totals.edges);
+            (status.messages_sent, status.messages_received) =
+                (totals.messages_sent, totals.messages_received);
+            (status.network_bytes, status.spilled_bytes) = (totals.network_bytes, totals.spilled_bytes);
+        }
+        let mut input_bytes = record.attempt.as_ref().map_or(0, |logged| logged.input_bytes_before);
+        let mut loaded = 0.0;
+        for (rank, work) in attempt.reports() {
+            let progress = &work.progress;
+            input_bytes += progress
+                .own
+                .input_bytes_read
+                .saturating_sub(attempt.seats()[rank.index()].input_bytes_before);
+            loaded += progress.loaded_fraction;
+            let footprint = match progress.trouble {
+                Some(Trouble::OutOfMemory(footprint)) => Some(footprint),
+                _ => progress.own.footprint,
+            };
+            self.tally.footprint = self.tally.footprint.into_iter().chain(footprint).reduce(larger);
+        }
+        status.input_bytes_read = status.input_bytes_read.max(input_bytes);
+        self.tally.loaded |= attempt.common_phase() >= Phase::Running;
+        status.loaded_fraction = if self.tally.loaded { 1.0 } else { loaded / attempt.seats().len() as f64 };
+    }
+
+    pub fn show(&mut self, state: JobState, reason: Option<String>) {
+        (self.tally.status.state, self.tally.status.reason) = (state, reason);
+    }
+
+    /// For an attempt that is sound.
+    pub fn show_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+        let logged = record.attempt.as_ref().expect("a live attempt is in the log");
+        if attempt.is_being_taken_over() {
+            return self.show_waiting("a new coordinator is waiting to hear from the workers".to_owned());
+        }
+        match (attempt.common_phase(), attempt.furthest_phase()) {
+            (Phase::Loading, _) => self.show_waiting(logged.reason.clone().unwrap_or_default()),
+            (_, Phase::Running) => self.show(JobState::Running, None),
+            _ => self.show(JobState::Writing, None),
+        }
+        if attempt.is_inherited() {
+            // No clock spans two leaders, but the members know how long the attempt has lasted.
+            let attempt_age = attempt.reports().map(|(_, work)| work.attempt_age).max().unwrap_or_default();
+            self.spend((logged.began_after + attempt_age).saturating_sub(self.age()));
+        }
+        self.obstruct(attempt.reports().find_map(|(rank, work)| {
+            Some(format!("worker {} is waiting: {}", attempt.name(rank), work.progress.waiting_for.as_ref()?))
+        }));
+    }
+
+    /// For an attempt that is not.
+    pub fn show_recovery(&mut self, attempt: &LiveAttempt, reason: String) {
+        self.tally.loaded |= attempt.furthest().is_some();
+        self.show_waiting(reason);
+    }
+
+    /// For a job that needs its workers no more.
+    pub fn show_ending(&mut self, record: &JobRecord) {
+        let logged = &record.tally.status;
+        if self.tally.status.workers.len() != logged.workers.len() {
+            self.tally.status.workers.clone_from(&logged.workers);
+        }
+    }
+
+    /// Lasts for this step.
+    pub fn obstruct(&mut self, obstacle: Option<String>) {
+        self.obstacle = obstacle.or(self.obstacle.take());
+    }
+
+    pub fn status(&self, attempt: Option<&LiveAttempt>, membership: &Membership) -> JobStatus {
+        let mut status = self.tally.status.clone();
+        if let Some(attempt) = attempt {
+            status.workers = members(attempt, membership);
+        }
+        if self.obstacle.is_some() {
+            status.reason.clone_from(&self.obstacle);
+            status.state = if status.state == JobState::Queued { JobState::Queued } else { JobState::Paused };
+        }
+        status
+    }
+
+    /// The tally to log with an entry that ends in this event.
+    pub fn tally_for(
+        &self,
+        event: &JobEvent,
+        record: &JobRecord,
+        attempt: Option<&LiveAttempt>,
+        membership: &Membership,
+    ) -> Tally {
+        let mut tally = self.tally.clone();
+        let status = &mut tally.status;
+        match (event, &record.stage, attempt) {
+            (JobEvent::Committed(_) | JobEvent::Stopping { .. }, _, Some(attempt)) => {
+                status.workers = members(attempt, membership);
+            }
+            (JobEvent::Ended, Stage::Stopping { state, reason }, _) => {
+                (status.state, status.reason) = (*state, reason.clone());
+            }
+            (JobEvent::Ended, ..) => (status.state, status.reason) = (JobState::Done, None),
+            _ => {}
+        }
+        tally
+    }
+
+    fn show_waiting(&mut self, reason: String) {
+        match self.tally.loaded {
+            true => self.show(JobState::Recovering, Some(reason)),
+            false => self.show(JobState::Loading, None),
+        }
+    }
+
+    fn spend(&mut self, time: Duration) {
+        let seconds = &mut self.tally.status.seconds;
+        seconds.total += time.as_secs_f64();
+        *match self.tally.status.state {
+            _ if !self.tally.loaded => &mut seconds.load,
+            JobState::Running => &mut seconds.compute,
+            JobState::Writing => &mut seconds.write,
+            _ => &mut seconds.recovery,
+        } += time.as_secs_f64();
+    }
+}
+
+fn larger(a: Footprint, b: Footprint) -> Footprint {
+    Footprint {
+        fixed_bytes: a.fixed_bytes.max(b.fixed_bytes),
+        partition_bytes: a.partition_bytes.max(b.partition_bytes),
+    }
+}
+
+/// Those that hold part of the job: the living, and any that wrote their part of the output first.
+fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> {
+    let has_finished =
+        |rank| attempt.progress(rank).is_some_and(|progress| progress.phase == Phase::Finished);
+    let member = |rank| {
+        let own = attempt.progress(rank).map(|progress| progress.own).unwrap_or_default();
+        MemberStatus {
+            name: attempt.name(rank).to_owned(),
+            vertices: own.vertices,
+            edges: own.edges,
+            network_bytes: own.network_bytes,
+            peak_memory_bytes: own.peak_memory_bytes,
+        }
+    };
+    attempt
+        .ranks()
+        .filter(|&rank| has_finished(rank) || !attempt.is_lost(rank, membership))
+        .map(member)
+        .collect()
+}

@@ -1,0 +1,275 @@
+//! The log's entries, and what they add up to.
+//!
+//! The ledger is a function of the log alone, so every coordinator that has read to the same position
+//! holds the same one. It is all that a leader may act on, and all that its successor starts from.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_protocol::{
+    Attempt, AttemptPlan, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec,
+    JobState, JobStatus, Member, Rank, SavedFile, Term, WorkerInfo,
+};
+use serde::{Deserialize, Serialize};
+
+const CHECKPOINTS_KEPT: usize = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Entry {
+    /// All entries up to the next of this kind are this coordinator's.
+    Leader(Leadership),
+    Submitted {
+        id: JobId,
+        key: JobKey,
+        spec: Box<JobSpec>,
+    },
+    Job {
+        id: JobId,
+        events: Vec<JobEvent>,
+        tally: Box<Tally>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Leadership {
+    pub term: Term,
+    pub coordinator: CoordinatorId,
+    pub address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobEvent {
+    /// The output is claimed, the input is listed, and the job has its workers.
+    Started(Start),
+    /// The next attempt, from the newest checkpoint. It fences all before it.
+    Attempt {
+        roster: Roster,
+        reason: Option<String>,
+    },
+    GraphSaved(Vec<SavedFile>),
+    CheckpointComplete(Checkpoint),
+    CheckpointDamaged(CheckpointId),
+    /// From here on the job cannot be cancelled, and any leader publishes exactly these files.
+    Committed(Commit),
+    /// `_SUCCESS` is in the output folder.
+    Published,
+    /// The job will end in this state, once its staging and its claim are gone.
+    Stopping {
+        state: JobState,
+        reason: Option<String>,
+    },
+    Ended,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Start {
+    /// The path in the store of the input's listing.
+    pub listing: String,
+    pub partitions: u32,
+    pub workers: u32,
+    pub min_workers: u32,
+    /// The most workers that the cluster had had at once.
+    pub cluster_workers: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roster {
+    /// Indexed by rank.
+    pub seats: Vec<Seat>,
+    /// Indexed by partition.
+    pub owners: Vec<Rank>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seat {
+    pub worker: WorkerInfo,
+    /// The first of the unbroken run of attempts that this worker has been a member of.
+    pub since: Attempt,
+    /// The input that it had read in that run before this attempt.
+    pub input_bytes_before: u64,
+}
+
+/// Paths in the job's staging folder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub parts: Vec<String>,
+    /// The empty file that becomes `_SUCCESS`.
+    pub marker: String,
+}
+
+/// What a leader has measured of a job. It rides along with each decision, for the next leader.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Its attempt is 0 before the first, and it lists workers only once the job is done with them.
+    pub status: JobStatus,
+    /// Whether the job has reached its first superstep.
+    pub loaded: bool,
+    /// The largest that any member has reported.
+    pub footprint: Option<Footprint>,
+}
+
+#[derive(Debug, Default)]
+pub struct Ledger {
+    pub leader: Option<Leadership>,
+    pub jobs: BTreeMap<JobId, JobRecord>,
+    /// The jobs that have not ended, oldest first.
+    pub open_jobs: Vec<JobId>,
+    /// The most workers that the cluster is on record as having had at once.
+    pub most_workers: u32,
+}
+
+#[derive(Debug)]
+pub struct JobRecord {
+    pub id: JobId,
+    pub key: JobKey,
+    pub spec: JobSpec,
+    /// How many jobs were submitted before this one.
+    pub number: usize,
+    pub stage: Stage,
+    pub start: Option<Start>,
+    pub attempt: Option<AttemptRecord>,
+    pub graph: Vec<SavedFile>,
+    /// The last two, oldest first.
+    pub checkpoints: Vec<Checkpoint>,
+    pub commit: Option<Commit>,
+    pub tally: Tally,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Stage {
+    /// Queued, or with an attempt that may yet be replaced.
+    Active,
+    Committed,
+    Published,
+    Stopping {
+        state: JobState,
+        reason: Option<String>,
+    },
+    Ended,
+}
+
+#[derive(Debug)]
+pub struct AttemptRecord {
+    pub plan: Arc<AttemptPlan>,
+    pub seats: Vec<Seat>,
+    /// Why the attempt before this one ended.
+    pub reason: Option<String>,
+    /// The job's age when this attempt began.
+    pub began_after: Duration,
+    /// By all workers, in all attempts before this one.
+    pub input_bytes_before: u64,
+}
+
+impl Ledger {
+    /// 0 before the first leader.
+    pub fn term(&self) -> Term {
+        self.leader.as_ref().map_or(Term(0), |leader| leader.term)
+    }
+
+    pub fn open_records(&self) -> impl Iterator<Item = &JobRecord> {
+        self.open_jobs.iter().map(|id| &self.jobs[id])
+    }
+
+    pub fn apply(&mut self, entry: Entry) {
+        match entry {
+            Entry::Leader(leadership) => self.leader = Some(leadership),
+            Entry::Submitted { id, key, spec } => {
+                let record = JobRecord::new(id.clone(), key, *spec, self.jobs.len());
+                assert!(self.jobs.insert(id.clone(), record).is_none(), "job {id} was submitted twice");
+                self.open_jobs.push(id);
+            }
+            Entry::Job { id, events, tally } => {
+                let record = self.jobs.get_mut(&id).expect("a job is submitted before anything else");
+                record.tally = *tally;
+                events.into_iter().for_each(|event| record.apply(event));
+                if let Some(start) = &record.start {
+                    self.most_workers = self.most_workers.max(start.cluster_workers);
+                }
+                if record.stage == Stage::Ended {
+                    self.open_jobs.retain(|open| *open != id);
+                }
+            }
+        }
+    }
+}
+
+impl JobRecord {
+    /// The folder in the store that holds the folders of all jobs.
+    pub const FOLDER: &str = "jobs";
+
+    fn new(id: JobId, key: JobKey, spec: JobSpec, number: usize) -> JobRecord {
+        let status =
+            JobStatus { job: id.clone(), program: spec.program.name.clone(), ..JobStatus::default() };
+        JobRecord {
+            id,
+            key,
+            spec,
+            number,
+            stage: Stage::Active,
+            start: None,
+            attempt: None,
+            graph: Vec::new(),
+            checkpoints: Vec::new(),
+            commit: None,
+            tally: Tally { status, ..Tally::default() },
+        }
+    }
+
+    pub fn folder(&self) -> String {
+        format!("{}/{}", Self::FOLDER, self.id)
+    }
+
+    pub fn next_attempt(&self) -> Attempt {
+        Attempt(self.attempt.as_ref().map_or(1, |attempt| attempt.plan.attempt.0 + 1))
+    }
+
+    pub fn newest_checkpoint(&self) -> Option<CheckpointId> {
+        self.checkpoints.last().map(|checkpoint| checkpoint.id)
+    }
+
+    /// The workers that this job keeps from others, whether or not they are alive.
+    pub fn seats(&self) -> &[Seat] {
+        self.attempt.as_ref().filter(|_| self.stage == Stage::Active).map_or(&[], |attempt| &attempt.seats)
+    }
+
+    fn apply(&mut self, event: JobEvent) {
+        match event {
+            JobEvent::Started(start) => self.start = Some(start),
+            JobEvent::Attempt { roster, reason } => self.begin_attempt(roster, reason),
+            JobEvent::GraphSaved(files) => self.graph.extend(files),
+            JobEvent::CheckpointComplete(checkpoint) => {
+                self.checkpoints.push(checkpoint);
+                self.checkpoints.drain(..self.checkpoints.len().saturating_sub(CHECKPOINTS_KEPT));
+            }
+            JobEvent::CheckpointDamaged(id) => self.checkpoints.retain(|checkpoint| checkpoint.id != id),
+            JobEvent::Committed(commit) => (self.stage, self.commit) = (Stage::Committed, Some(commit)),
+            JobEvent::Published => self.stage = Stage::Published,
+            JobEvent::Stopping { state, reason } => self.stage = Stage::Stopping { state, reason },
+            JobEvent::Ended => {
+                self.stage = Stage::Ended;
+                (self.attempt, self.commit) = (None, None);
+                (self.graph, self.checkpoints) = (Vec::new(), Vec::new());
+            }
+        }
+    }
+
+    fn begin_attempt(&mut self, roster: Roster, reason: Option<String>) {
+        let member =
+            |seat: &Seat| Member { name: seat.worker.name.clone(), address: seat.worker.address.clone() };
+        let plan = AttemptPlan {
+            attempt: self.next_attempt(),
+            members: roster.seats.iter().map(member).collect(),
+            owners: roster.owners,
+            graph: self.graph.clone(),
+            restore: self.checkpoints.last().cloned(),
+        };
+        self.attempt = Some(AttemptRecord {
+            plan: Arc::new(plan),
+            seats: roster.seats,
+            reason,
+            began_after: Duration::from_secs_f64(self.tally.status.seconds.total),
+            input_bytes_before: self.tally.status.input_bytes_read,
+        });
+    }
+}

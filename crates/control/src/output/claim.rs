@@ -1,0 +1,111 @@
+//! At most one job at a time, of any cluster, holds an output folder.
+//!
+//! A job writes its claim and then lists the claims, and wins only if it finds no other. Of two that
+//! race, the one that writes last is sure to see the other's, so both cannot win.
+
+use std::time::Duration;
+
+use lockstep_protocol::{JobId, JobKey};
+use lockstep_store::Error;
+use serde::{Deserialize, Serialize};
+
+use super::Output;
+use crate::io::{Io, Operation, ProcessName};
+use crate::ledger::Stage;
+use crate::log::read_ledger;
+
+/// When racers see each other, the one with the lowest key waits this long for the others to give up.
+const RACE_PATIENCE: Duration = Duration::from_secs(2);
+const RACE_RECHECK: Duration = Duration::from_millis(100);
+
+/// Stored as JSON, for whoever finds one and wonders.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub job: JobId,
+    pub store: String,
+    /// The only coordinator of a cluster that does not outlive it.
+    pub lasts_as_long_as: Option<ProcessName>,
+}
+
+struct Rival {
+    key: JobKey,
+    refusal: Error,
+}
+
+/// Says whether the folder could be claimed now, so that a doomed submission can be refused.
+pub(crate) async fn vet(io: Io, output: Output) -> Result<(), Error> {
+    io.persist(|| io.start(Operation::CheckOutputFolder(output.url.clone()))).await?;
+    match first_rival(&io, &output, None).await? {
+        Some(rival) => Err(rival.refusal),
+        None => output.check_empty(&io).await,
+    }
+}
+
+/// A loser leaves its claim in place until its failure is in the log. It may be a deposed coordinator,
+/// whose successor has won with the same claim.
+pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -> Result<(), Error> {
+    let (store, path) = (io.store(&output.parent_url), output.claim(key));
+    let content = serde_json::to_vec(&claim).expect("a claim is plain data");
+    io.persist(|| store.put(&path, content.clone())).await?;
+    let deadline = io.now() + RACE_PATIENCE;
+    while let Some(rival) = first_rival(&io, &output, Some(key)).await? {
+        if rival.key < key || io.now() >= deadline {
+            return Err(rival.refusal);
+        }
+        io.sleep(RACE_RECHECK).await;
+    }
+    // Only now is it certain that no earlier holder is still publishing.
+    output.check_empty(&io).await
+}
+
+/// Staging goes first, so that whoever gets the folder next finds no sleeper with anything to publish.
+pub(crate) async fn release(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+    let store = io.store(&output.parent_url);
+    io.await_puts(&output.parent_url).await;
+    io.persist(|| store.delete_folder(&output.staging(key))).await?;
+    io.persist(|| store.delete(&output.claim(key))).await?;
+    // An empty directory that stays behind is untidy but harmless.
+    store.remove_folder_if_empty(&output.claims()).await.ok();
+    Ok(())
+}
+
+/// The live claim with the lowest key, other than our own. Stale ones on the way are broken.
+async fn first_rival(io: &Io, output: &Output, own: Option<JobKey>) -> Result<Option<Rival>, Error> {
+    let store = io.store(&output.parent_url);
+    for object in io.persist(|| store.list(&output.claims())).await? {
+        let Some(key) = output.claimant(&object.path).filter(|key| Some(*key) != own) else { continue };
+        let claim = match io.persist(|| store.get(&object.path)).await {
+            Err(Error::NotFound(_)) => continue,
+            content => serde_json::from_slice::<Claim>(&content?).ok(),
+        };
+        let holder = match claim {
+            Some(claim) if is_stale(io, key, &claim).await => {
+                tracing::info!("breaking the stale claim of job {} on {}", claim.job, output.url);
+                release(io, output, key).await?;
+                continue;
+            }
+            Some(claim) => format!("job {} of the cluster at {}", claim.job, claim.store),
+            None => "an unknown job".to_owned(),
+        };
+        let refusal = Error::Refused(format!(
+            "the output {} is in use: it is claimed by {holder}; wait for that job, cancel it, or choose \
+             another folder. If its cluster is gone for good, remove {}",
+            output.url,
+            output.url_of(&output.claims())
+        ));
+        return Ok(Some(Rival { key, refusal }));
+    }
+    Ok(None)
+}
+
+/// Both grounds are for ever, so it does no harm to act on the answer much later.
+async fn is_stale(io: &Io, key: JobKey, claim: &Claim) -> bool {
+    if let Some(process) = &claim.lasts_as_long_as
+        && io.is_gone(Operation::ProbeProcess(process.clone())).await
+    {
+        return true;
+    }
+    read_ledger(io, &claim.store).await.is_ok_and(|ledger| {
+        ledger.jobs.get(&claim.job).is_some_and(|job| job.key == key && job.stage == Stage::Ended)
+    })
+}

@@ -1,0 +1,209 @@
+//! A worker's connections to coordinators.
+//!
+//! A worker that lacks a sure leader dials every coordinator that has a beacon, and stays connected to
+//! the standbys, so whichever takes over has it at once. It is slow to hang up on a silent leader,
+//! because a closed connection tells the leader that this worker is dead.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{
+    Beacon, CoordinatorId, Directive, FromCoordinator, Report, Term, ToCoordinator, Work, WorkerInfo,
+};
+use lockstep_store::Error;
+
+use super::{Action, Outbox};
+use crate::io::{Io, Task};
+use crate::time::{beat_interval, heartbeat_interval};
+use crate::{ConnectionId, Tick};
+
+/// Holds until a coordinator says what the cluster's is.
+const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A worker that starts together with its coordinator looks for it this often at first.
+const FIRST_SEARCH_DELAY: Duration = Duration::from_millis(4);
+
+/// By their paths in the store. A beacon's coordinator and address never change, so each is read once.
+type Beacons = BTreeMap<String, Beacon>;
+
+pub(super) struct Coordinators {
+    io: Io,
+    store_url: String,
+    info: WorkerInfo,
+    failure_timeout: Duration,
+    beacons: Beacons,
+    lookup: Option<Task<Result<Beacons, Error>>>,
+    started_at: Tick,
+    next_search: Tick,
+    links: BTreeMap<ConnectionId, Link>,
+    links_dialled: u64,
+    highest_term: Term,
+    leader: Option<Leader>,
+    /// When the last report went out, and whom it claimed to follow. `None` calls for one now.
+    reported: Option<(Tick, Option<Term>)>,
+    last_complaint: Option<String>,
+}
+
+struct Link {
+    coordinator: CoordinatorId,
+    heard_at: Tick,
+}
+
+#[derive(Clone, Copy)]
+struct Leader {
+    connection: ConnectionId,
+    in_doubt: bool,
+}
+
+impl Coordinators {
+    pub fn new(io: &Io, store_url: &str, info: WorkerInfo) -> Coordinators {
+        Coordinators {
+            io: io.clone(),
+            store_url: store_url.to_owned(),
+            info,
+            failure_timeout: DEFAULT_FAILURE_TIMEOUT,
+            beacons: Beacons::new(),
+            lookup: None,
+            started_at: io.now(),
+            next_search: io.now(),
+            links: BTreeMap::new(),
+            links_dialled: 0,
+            highest_term: Term(0),
+            leader: None,
+            reported: None,
+            last_complaint: None,
+        }
+    }
+
+    pub fn failure_timeout(&self) -> Duration {
+        self.failure_timeout
+    }
+
+    pub fn report_soon(&mut self) {
+        self.reported = None;
+    }
+
+    /// Gives a directive only if it is to be obeyed.
+    pub fn receive(&mut self, connection: ConnectionId, message: FromCoordinator) -> Option<Directive> {
+        self.links.get_mut(&connection)?.heard_at = self.io.now();
+        match message {
+            FromCoordinator::Directive(directive) if directive.term >= self.highest_term => {
+                let leader = Leader { connection, in_doubt: directive.in_doubt };
+                if self.leader.replace(leader).is_none_or(|before| before.connection != connection) {
+                    tracing::debug!("following the leader of term {}", directive.term);
+                    self.report_soon();
+                }
+                (self.highest_term, self.failure_timeout) = (directive.term, directive.failure_timeout);
+                return Some(directive);
+            }
+            FromCoordinator::Standby { .. } => {
+                self.leader.take_if(|leader| leader.connection == connection);
+            }
+            FromCoordinator::NameTaken => {
+                self.complain(format!("another worker is named {}; waiting for it to leave", self.info.name));
+            }
+            FromCoordinator::Directive(_) | FromCoordinator::Reply(_) => {}
+        }
+        None
+    }
+
+    pub fn closed(&mut self, connection: ConnectionId) {
+        self.links.remove(&connection);
+        self.leader.take_if(|leader| leader.connection == connection);
+    }
+
+    pub fn step(&mut self, work: impl FnOnce() -> Option<Work>, outbox: &mut Outbox) {
+        let deadline = |link: &Link| link.heard_at + 2 * self.failure_timeout;
+        let dead = self.links.iter().filter(|(_, link)| self.io.has_reached(deadline(link)));
+        for connection in dead.map(|(connection, _)| *connection).collect::<Vec<_>>() {
+            self.closed(connection);
+            outbox.push_back(Action::Close(connection));
+        }
+        let is_lately_heard = |leader: &Leader| {
+            !self.io.has_reached(self.links[&leader.connection].heard_at + self.failure_timeout / 2)
+        };
+        let leader = self.leader.filter(is_lately_heard);
+        self.search(leader.is_none_or(|leader| leader.in_doubt), outbox);
+        self.report(leader.map(|_| self.highest_term), work, outbox);
+    }
+
+    fn search(&mut self, is_wanted: bool, outbox: &mut Outbox) {
+        match Task::take_result(&mut self.lookup) {
+            Some(Ok(beacons)) => {
+                let before = std::mem::replace(&mut self.beacons, beacons);
+                self.dial(|path| !before.contains_key(path), outbox);
+            }
+            Some(Err(error)) => self.complain(format!("cannot look for a coordinator: {error}")),
+            None => {}
+        }
+        if is_wanted && self.io.has_reached(self.next_search) {
+            // The coordinators that we know of do not wait for the store, which may be down.
+            self.dial(|_| true, outbox);
+            let start =
+                || Task::start(&self.io, |io| look_up(io, self.store_url.clone(), self.beacons.clone()));
+            self.lookup.get_or_insert_with(start);
+            self.next_search = self.io.now() + self.search_delay();
+            self.io.has_reached(self.next_search);
+        }
+    }
+
+    /// Grows with the worker's age, and is spread at random so that a cluster's workers do not list in step.
+    fn search_delay(&self) -> Duration {
+        let delay = FIRST_SEARCH_DELAY.max((self.io.now() - self.started_at) / 4);
+        let delay = delay.min(beat_interval(self.failure_timeout));
+        delay / 2 + delay / 2 * (self.io.nonce() % 64) as u32 / 64
+    }
+
+    fn dial(&mut self, is_wanted: impl Fn(&str) -> bool, outbox: &mut Outbox) {
+        for (path, Beacon { coordinator, address, .. }) in &self.beacons {
+            if !is_wanted(path) || self.links.values().any(|link| link.coordinator == *coordinator) {
+                continue;
+            }
+            self.links_dialled += 1;
+            let connection = ConnectionId(self.links_dialled);
+            self.links.insert(connection, Link { coordinator: *coordinator, heard_at: self.io.now() });
+            outbox.push_back(Action::Dial(connection, address.clone()));
+            outbox.push_back(Action::Send(connection, ToCoordinator::Hello(*coordinator, self.info.clone())));
+        }
+    }
+
+    fn report(&mut self, following: Option<Term>, work: impl FnOnce() -> Option<Work>, outbox: &mut Outbox) {
+        let interval = heartbeat_interval(self.failure_timeout);
+        if self
+            .reported
+            .is_some_and(|(at, claimed)| claimed == following && !self.io.has_reached(at + interval))
+        {
+            return;
+        }
+        self.reported = Some((self.io.now(), following));
+        let leader = following.and(self.leader).map(|leader| leader.connection);
+        let mut work = leader.and_then(|_| work()).map(Box::new);
+        for &connection in self.links.keys() {
+            let work = work.take_if(|_| Some(connection) == leader);
+            outbox.push_back(Action::Send(connection, ToCoordinator::Report(Report { following, work })));
+        }
+    }
+
+    fn complain(&mut self, complaint: String) {
+        if self.last_complaint.as_ref() != Some(&complaint) {
+            tracing::warn!("{complaint}");
+            self.last_complaint = Some(complaint);
+        }
+    }
+}
+
+async fn look_up(io: Io, store_url: String, mut known: Beacons) -> Result<Beacons, Error> {
+    let store = io.store(&store_url);
+    let mut beacons = Beacons::new();
+    let mut gets = Vec::new();
+    for object in store.list(Beacon::FOLDER).await? {
+        match known.remove_entry(&object.path) {
+            Some(entry) => beacons.extend([entry]),
+            None => gets.push((store.get(&object.path), object.path)),
+        }
+    }
+    for (get, path) in gets {
+        beacons.extend(get.await.ok().and_then(|bytes| Beacon::decode(&bytes)).map(|beacon| (path, beacon)));
+    }
+    Ok(beacons)
+}

@@ -1,0 +1,167 @@
+//! A worker: it obeys the leader of the highest term that it has seen, and minds one executor.
+//!
+//! A worker decides nothing about a job. Without a leader it lets its executor carry on, so that losing
+//! a coordinator costs no work; the attempt's number keeps that harmless if the job has moved on.
+
+mod coordinators;
+mod post;
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+
+use lockstep_protocol::{
+    Directive, FromCoordinator, Incarnation, JobKey, Progress, Resources, ToCoordinator, ToExecutor, Trouble,
+    WorkerInfo,
+};
+
+use self::coordinators::Coordinators;
+use self::post::Post;
+use crate::io::{Io, Operation, OperationId, Outcome};
+use crate::{ConnectionId, Machine, Tick};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub store_url: String,
+    pub name: String,
+    /// Where peers reach this worker.
+    pub address: String,
+    pub threads: u32,
+    pub memory_bytes: u64,
+    pub scratch: PathBuf,
+}
+
+/// Names one of a worker's executors. At most one is alive, but a dead one's last words may come late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ExecutorId(pub u64);
+
+#[derive(Debug)]
+pub enum Event {
+    Received(ConnectionId, FromCoordinator),
+    /// The connection has ended, or could not be made.
+    Closed(ConnectionId),
+    Answered(OperationId, Outcome),
+    /// With the worker's own peak memory added to the executor's.
+    Progress(ExecutorId, Box<Progress>),
+    /// The executor has ended in this way, such as "was killed by signal 9".
+    ExecutorExited(ExecutorId, String),
+    /// No executor could be started, for this reason.
+    ExecutorUnavailable(ExecutorId, String),
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Connect to this address. What is sent meanwhile waits for the connection.
+    Dial(ConnectionId, String),
+    Send(ConnectionId, ToCoordinator),
+    Close(ConnectionId),
+    Perform(OperationId, Operation),
+    StartExecutor(ExecutorId),
+    Instruct(ExecutorId, ToExecutor),
+    KillExecutor(ExecutorId),
+}
+
+type Outbox = VecDeque<Action>;
+
+pub struct Worker {
+    io: Io,
+    resources: Resources,
+    coordinators: Coordinators,
+    post: Option<Post>,
+    outbox: Outbox,
+}
+
+impl Worker {
+    /// No two processes may be given the same seed.
+    pub fn new(config: Config, seed: u64, now: Tick) -> Worker {
+        let io = Io::new(now, seed);
+        let Config { store_url, name, address, threads, memory_bytes, scratch } = config;
+        let info = WorkerInfo { incarnation: Incarnation(io.nonce()), name, address, threads, memory_bytes };
+        Worker {
+            coordinators: Coordinators::new(&io, &store_url, info),
+            resources: Resources { store_url, threads, memory_bytes, scratch },
+            post: None,
+            outbox: Outbox::new(),
+            io,
+        }
+    }
+
+    /// The executor that should get the socket of a peer that asks for this job.
+    pub fn executor_for(&self, job: JobKey) -> Option<ExecutorId> {
+        self.post.as_ref().filter(|post| post.job() == job)?.executor()
+    }
+
+    fn obey(&mut self, directive: Directive) {
+        let job = directive.duty.map(|duty| duty.job);
+        let is_kept = |post: &mut Post| {
+            Some(post.job()) == job && directive.assignment.as_ref().is_none_or(|next| post.leads_up_to(next))
+        };
+        if let Some(post) = self.post.take_if(|post| !is_kept(post)) {
+            post.leave(&mut self.outbox);
+            self.coordinators.report_soon();
+        }
+        if let Some(assignment) = directive.assignment {
+            let post = self.post.get_or_insert_with(|| Post::new(&self.io, assignment.setup.key));
+            post.begin(assignment, &self.resources, &mut self.outbox);
+            self.coordinators.report_soon();
+        }
+        if let (Some(post), Some(duty)) = (&mut self.post, directive.duty) {
+            post.obey(duty, &mut self.outbox);
+        }
+    }
+
+    fn step(&mut self) {
+        if let Some(post) = &mut self.post {
+            post.check_executor(self.coordinators.failure_timeout(), &mut self.outbox);
+            if post.take_news() {
+                self.coordinators.report_soon();
+            }
+        }
+        self.coordinators.step(|| self.post.as_ref().map(Post::work), &mut self.outbox);
+    }
+}
+
+impl Machine for Worker {
+    type Event = Event;
+    type Action = Action;
+
+    fn handle(&mut self, now: Tick, event: Event) {
+        self.io.advance(now);
+        self.io.step_soon();
+        match (event, &mut self.post) {
+            (Event::Received(connection, message), _) => {
+                if let Some(directive) = self.coordinators.receive(connection, message) {
+                    self.obey(directive);
+                }
+            }
+            (Event::Closed(connection), _) => self.coordinators.closed(connection),
+            (Event::Answered(id, outcome), _) => self.io.answer(id, outcome),
+            (Event::Progress(executor, progress), Some(post)) => {
+                post.handle_progress(executor, *progress, &mut self.outbox)
+            }
+            (Event::ExecutorExited(executor, how), Some(post)) => {
+                post.lose(executor, Trouble::Broken(format!("its executor {how}")), &mut self.outbox);
+            }
+            (Event::ExecutorUnavailable(executor, why), Some(post)) => {
+                post.lose(
+                    executor,
+                    Trouble::Unfit(format!("cannot start an executor: {why}")),
+                    &mut self.outbox,
+                );
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn poll_action(&mut self, now: Tick) -> Option<Action> {
+        self.io.advance(now);
+        if self.outbox.is_empty() && self.io.begin_step() {
+            self.step();
+        }
+        let operation = self.io.next_operation().map(|(id, operation)| Action::Perform(id, operation));
+        operation.or_else(|| self.outbox.pop_front())
+    }
+
+    fn wake_at(&self) -> Tick {
+        self.io.wake_at()
+    }
+}

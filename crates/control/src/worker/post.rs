@@ -1,0 +1,157 @@
+//! A worker's place in one job, over an unbroken run of attempts.
+//!
+//! Invariant: each attempt is begun once, by one executor. If that executor is lost the attempt is in
+//! trouble, and the next attempt gets a fresh one.
+
+use std::time::Duration;
+
+use lockstep_protocol::{
+    Assignment, Duty, JobKey, Orders, Progress, Resources, Share, ToExecutor, Trouble, Work,
+};
+
+use super::{Action, ExecutorId, Outbox};
+use crate::Tick;
+use crate::io::Io;
+
+pub(super) struct Post {
+    io: Io,
+    work: Work,
+    /// Whether `work` has changed since it was last reported.
+    has_news: bool,
+    /// In real time.
+    attempt_began: Tick,
+    /// What the executor was last told.
+    orders: Option<Orders>,
+    executor: Option<Executor>,
+}
+
+struct Executor {
+    id: ExecutorId,
+    heard_at: Tick,
+    /// By the executors before it.
+    input_bytes_before: u64,
+}
+
+impl Post {
+    pub fn new(io: &Io, job: JobKey) -> Post {
+        let work = Work { job, ..Work::default() };
+        Post {
+            io: io.clone(),
+            work,
+            has_news: false,
+            attempt_began: io.clock().real,
+            orders: None,
+            executor: None,
+        }
+    }
+
+    pub fn job(&self) -> JobKey {
+        self.work.job
+    }
+
+    pub fn executor(&self) -> Option<ExecutorId> {
+        self.executor.as_ref().map(|executor| executor.id)
+    }
+
+    pub fn work(&self) -> Work {
+        Work { attempt_age: self.io.clock().real - self.attempt_began, ..self.work.clone() }
+    }
+
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// False if the job went on without this worker for a while.
+    pub fn leads_up_to(&self, next: &Assignment) -> bool {
+        self.work.progress.attempt >= next.member_since
+    }
+
+    pub fn leave(self, outbox: &mut Outbox) {
+        outbox.extend(self.executor().map(Action::KillExecutor));
+    }
+
+    pub fn begin(&mut self, assignment: Assignment, resources: &Resources, outbox: &mut Outbox) {
+        let Assignment { setup, plan, rank, .. } = assignment;
+        if plan.attempt <= self.work.progress.attempt {
+            return;
+        }
+        tracing::debug!("job {}: rank {rank} in attempt {}", setup.id, plan.attempt);
+        let Share { input_bytes_read, peak_memory_bytes, .. } = self.work.progress.own;
+        let own = Share { input_bytes_read, peak_memory_bytes, ..Share::default() };
+        let progress = Progress { attempt: plan.attempt, own, ..Progress::default() };
+        self.work = Work { job: setup.key, progress, ..Work::default() };
+        (self.attempt_began, self.orders) = (self.io.clock().real, None);
+        let executor = self.executor.get_or_insert_with(|| {
+            let id = ExecutorId(self.io.nonce());
+            outbox.extend([
+                Action::StartExecutor(id),
+                Action::Instruct(id, ToExecutor::Setup(setup, resources.clone())),
+            ]);
+            Executor { id, heard_at: self.io.now(), input_bytes_before: input_bytes_read }
+        });
+        outbox.push_back(Action::Instruct(executor.id, ToExecutor::Begin(plan, rank)));
+    }
+
+    pub fn obey(&mut self, duty: Duty, outbox: &mut Outbox) {
+        if duty.orders.attempt != self.work.progress.attempt {
+            return;
+        }
+        self.work.halted |= duty.orders.halt;
+        // A permit lasts to the end of its transfer, even if a new leader has yet to hear of it.
+        if duty.transfer == self.work.transfer && self.work.progress.wants_permit {
+            self.work.permit = self.work.permit.or(duty.orders.permit);
+        }
+        self.pass_on(duty.orders, outbox);
+    }
+
+    pub fn handle_progress(&mut self, id: ExecutorId, mut progress: Progress, outbox: &mut Outbox) {
+        let Some(executor) = self.executor.as_mut().filter(|executor| executor.id == id) else { return };
+        executor.heard_at = self.io.now();
+        if progress.attempt != self.work.progress.attempt {
+            return;
+        }
+        progress.own.input_bytes_read += executor.input_bytes_before;
+        progress.own.peak_memory_bytes =
+            progress.own.peak_memory_bytes.max(self.work.progress.own.peak_memory_bytes);
+        let transfer_has_ended = self.work.progress.wants_permit && !progress.wants_permit;
+        (self.work.progress, self.has_news) = (progress, true);
+        if transfer_has_ended {
+            (self.work.transfer, self.work.permit) = (self.work.transfer + 1, None);
+            if let Some(orders) = self.orders {
+                self.pass_on(orders, outbox);
+            }
+        }
+    }
+
+    pub fn check_executor(&mut self, failure_timeout: Duration, outbox: &mut Outbox) {
+        if let Some(executor) = &self.executor
+            && self.io.has_reached(executor.heard_at + failure_timeout)
+        {
+            let trouble = Trouble::Unfit(format!("its executor was silent for {failure_timeout:?}"));
+            self.lose(executor.id, trouble, outbox);
+        }
+    }
+
+    pub fn lose(&mut self, id: ExecutorId, trouble: Trouble, outbox: &mut Outbox) {
+        if self.executor.take_if(|executor| executor.id == id).is_none() {
+            return;
+        }
+        if let Trouble::Broken(what) | Trouble::Unfit(what) = &trouble {
+            tracing::warn!("this worker gives up attempt {}: {what}", self.work.progress.attempt);
+        }
+        outbox.push_back(Action::KillExecutor(id));
+        let progress = &mut self.work.progress;
+        // An executor's own account of its end is better than ours; its complaints about peers are not.
+        progress.trouble.take_if(|earlier| matches!(earlier, Trouble::Unreachable(_)));
+        progress.trouble.get_or_insert(trouble);
+        (progress.wants_permit, progress.waiting_for) = (false, None);
+        (self.work.permit, self.has_news) = (None, true);
+    }
+
+    fn pass_on(&mut self, orders: Orders, outbox: &mut Outbox) {
+        let orders = Orders { permit: self.work.permit, halt: self.work.halted, ..orders };
+        if self.orders.replace(orders) != Some(orders) {
+            outbox.extend(self.executor().map(|id| Action::Instruct(id, ToExecutor::Orders(orders))));
+        }
+    }
+}

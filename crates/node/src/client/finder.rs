@@ -1,0 +1,56 @@
+//! Finds the leader by the beacons in the store, without ever waiting long for the store.
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use lockstep_protocol::Beacon;
+use lockstep_store::{Error, Store};
+
+pub(super) struct Finder {
+    store: Store,
+    /// The beacon of the highest term that was there at the last look.
+    leader: Option<Beacon>,
+    lookup: Option<Receiver<Result<Option<Beacon>, Error>>>,
+}
+
+impl Finder {
+    pub fn new(store: Store) -> Finder {
+        Finder { store, leader: None, lookup: None }
+    }
+
+    pub fn store_url(&self) -> &str {
+        self.store.url()
+    }
+
+    pub fn leader(&self) -> Option<&Beacon> {
+        self.leader.as_ref()
+    }
+
+    /// A look that outlasts `patience` goes on, and the next call picks it up.
+    pub fn look(&mut self, patience: Duration) -> Result<(), Error> {
+        let lookup = self.lookup.take().unwrap_or_else(|| {
+            let (store, (sender, receiver)) = (self.store.clone(), mpsc::channel());
+            thread::spawn(move || sender.send(newest_leader(&store)));
+            receiver
+        });
+        match lookup.recv_timeout(patience) {
+            Ok(found) => found.map(|leader| self.leader = leader),
+            Err(error) => {
+                self.lookup = (error == RecvTimeoutError::Timeout).then_some(lookup);
+                Err(Error::Unavailable(format!("{} does not answer", self.store.url())))
+            }
+        }
+    }
+}
+
+fn newest_leader(store: &Store) -> Result<Option<Beacon>, Error> {
+    let mut beacons = Vec::new();
+    for object in store.list(Beacon::FOLDER)? {
+        match store.get(&object.path) {
+            Err(Error::NotFound(_)) => {}
+            content => beacons.extend(Beacon::decode(&content?)),
+        }
+    }
+    Ok(beacons.into_iter().filter(|beacon| beacon.term.is_some()).max_by_key(|beacon| beacon.term))
+}

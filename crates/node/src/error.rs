@@ -1,0 +1,24 @@
+//! Errors, sorted by what the caller does next.
+
+use lockstep_protocol::JobId;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The same call would end the same way, until something that the message names is changed.
+    #[error("{0}")]
+    Refused(String),
+    #[error("there is no job {0} in this cluster; `lockstep status` lists those that there are")]
+    NoSuchJob(JobId),
+    /// No answer came. A submission or a cancellation may have taken effect, and is safe to repeat.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<lockstep_store::Error> for Error {
+    fn from(error: lockstep_store::Error) -> Error {
+        match error {
+            lockstep_store::Error::Unavailable(message) => Error::Unavailable(message),
+            error => Error::Refused(error.to_string()),
+        }
+    }
+}

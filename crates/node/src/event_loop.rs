@@ -1,0 +1,50 @@
+//! The loop that runs a machine. It blocks on nothing but its inbox.
+
+use std::convert::Infallible;
+use std::sync::mpsc::Receiver;
+use std::time::Instant;
+use std::{io, thread};
+
+use lockstep_control::{Machine, Tick};
+
+use crate::Error;
+
+/// A flood of events must not keep the machine from its heartbeats.
+const MOST_INPUTS_BETWEEN_STEPS: usize = 4096;
+
+/// Helper threads only move bytes, and a coordinator has two for each worker.
+const HELPER_STACK_BYTES: usize = 256 << 10;
+
+/// A machine's hands. Neither method may block.
+pub(crate) trait Driver<M: Machine> {
+    type Input;
+
+    /// Gives the event that the machine should hear of, if there is one.
+    fn receive(&mut self, input: Self::Input, machine: &M) -> Option<M::Event>;
+    fn perform(&mut self, action: M::Action) -> Result<(), Error>;
+}
+
+/// The machine must have been made at `Tick::default()`.
+pub(crate) fn run<M: Machine, D: Driver<M>>(
+    mut machine: M,
+    mut driver: D,
+    inbox: Receiver<D::Input>,
+) -> Result<Infallible, Error> {
+    let origin = Instant::now();
+    let now = || Tick(origin.elapsed());
+    loop {
+        while let Some(action) = machine.poll_action(now()) {
+            driver.perform(action)?;
+        }
+        let first = inbox.recv_timeout(machine.wake_at() - now()).ok();
+        for input in first.into_iter().chain(inbox.try_iter().take(MOST_INPUTS_BETWEEN_STEPS)) {
+            if let Some(event) = driver.receive(input, &machine) {
+                machine.handle(now(), event);
+            }
+        }
+    }
+}
+
+pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    thread::Builder::new().name(name.to_owned()).stack_size(HELPER_STACK_BYTES).spawn(body).map(drop)
+}

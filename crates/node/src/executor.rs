@@ -1,0 +1,79 @@
+//! A worker's child process. It cannot outlive its handle, or the worker.
+
+use std::io::{self, BufReader};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+
+use lockstep_protocol::{Progress, ToExecutor, channel};
+use parking_lot::Mutex;
+use rustix::process::{Signal, set_parent_process_death_signal};
+
+use crate::event_loop::spawn;
+
+pub(crate) struct Executor {
+    /// Taken by the thread that reaps it, so that no signal can go to a pid that is another's by then.
+    child: Arc<Mutex<Option<Child>>>,
+    outlet: Sender<(ToExecutor, Option<OwnedFd>)>,
+}
+
+impl Executor {
+    /// Call this on a thread that lasts as long as the worker: the child is killed when that thread ends.
+    pub fn start(
+        program: &Path,
+        mut on_progress: impl FnMut(Progress) + Send + 'static,
+        on_exit: impl FnOnce(String) + Send + 'static,
+    ) -> io::Result<Executor> {
+        let (channel, childs_end) = UnixStream::pair()?;
+        let writer = channel.try_clone()?;
+        let mut command = Command::new(program);
+        command.arg("execute").stdin(OwnedFd::from(childs_end));
+        // SAFETY: between fork and exec the closure makes one system call, and neither locks nor allocates.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let (outlet, outgoing) = mpsc::channel();
+        let executor = Executor { child: Arc::new(Mutex::new(Some(command.spawn()?))), outlet };
+
+        let child = executor.child.clone();
+        spawn("from-executor", move || {
+            let mut reader = BufReader::new(channel);
+            while let Ok(progress) = channel::receive(&mut reader) {
+                on_progress(progress);
+            }
+            let mut child = child.lock().take().expect("only this thread takes the child");
+            child.kill().ok();
+            on_exit(child.wait().map_or_else(|error| format!("was lost: {error}"), describe));
+        })?;
+        spawn("to-executor", move || {
+            let send = |(message, socket): (ToExecutor, Option<OwnedFd>)| match socket {
+                Some(socket) => channel::send_with_socket(&writer, &message, socket.as_fd()),
+                None => channel::send(&writer, &message),
+            };
+            outgoing.iter().try_for_each(send).ok();
+        })?;
+        Ok(executor)
+    }
+
+    pub fn send(&self, message: ToExecutor, socket: Option<OwnedFd>) {
+        self.outlet.send((message, socket)).ok();
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        if let Some(child) = self.child.lock().as_mut() {
+            child.kill().ok();
+        }
+    }
+}
+
+fn describe(status: ExitStatus) -> String {
+    match (status.code(), status.signal()) {
+        (Some(code), _) => format!("exited with code {code}"),
+        (_, Some(signal)) => format!("was killed by signal {signal}"),
+        _ => status.to_string(),
+    }
+}

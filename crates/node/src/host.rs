@@ -1,0 +1,86 @@
+//! What Linux tells of this machine and its processes.
+
+use std::fs;
+use std::hash::{BuildHasher, RandomState};
+use std::io::ErrorKind;
+use std::path::Path;
+
+use lockstep_control::io::ProcessName;
+
+/// The machine's memory, or the least limit of the cgroups that this process is in if that is lower.
+pub fn machine_memory_bytes() -> u64 {
+    let physical = kibibytes_in("/proc/meminfo", "MemTotal:").map(|kibibytes| kibibytes << 10);
+    let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    cgroups.lines().flat_map(cgroup_limits).chain(physical).min().unwrap_or(u64::MAX)
+}
+
+/// The limits on the cgroup in one line of `/proc/self/cgroup`, and on those above it.
+fn cgroup_limits(line: &str) -> Vec<u64> {
+    let (root, file, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+        [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
+        [_, "memory", group] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+        _ => return Vec::new(),
+    };
+    let limit =
+        |group: &Path| fs::read_to_string(Path::new(root).join(group).join(file)).ok()?.trim().parse().ok();
+    Path::new(group.trim_start_matches('/')).ancestors().filter_map(limit).collect()
+}
+
+pub(crate) fn own_peak_memory_bytes() -> u64 {
+    kibibytes_in("/proc/self/status", "VmHWM:").unwrap_or(0) << 10
+}
+
+fn kibibytes_in(path: &str, label: &str) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
+}
+
+/// Differs in every call and every process: the standard library keys its hashers from the kernel's entropy.
+pub(crate) fn random() -> u64 {
+    RandomState::new().hash_one(std::process::id())
+}
+
+pub(crate) fn own_process() -> Option<ProcessName> {
+    let pid = std::process::id();
+    Some(ProcessName { host: pid_namespace()?, pid, started: start_time(pid).ok()?? })
+}
+
+/// False whenever there is doubt.
+pub(crate) fn has_ended(process: &ProcessName) -> bool {
+    pid_namespace().is_some_and(|here| here == process.host)
+        && start_time(process.pid).is_ok_and(|started| started.as_ref() != Some(&process.started))
+}
+
+fn pid_namespace() -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{} {}", boot.trim(), fs::read_link("/proc/self/ns/pid").ok()?.display()))
+}
+
+/// `None` for a process that does not exist, or has died and not been reaped.
+fn start_time(pid: u32) -> std::io::Result<Option<String>> {
+    let stat = match fs::read_to_string(format!("/proc/{pid}/stat")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        stat => stat?,
+    };
+    // The fields after the command's name, which may hold anything, start with the third: the state.
+    let fields: Vec<&str> = stat.rsplit(')').next().unwrap_or_default().split_whitespace().collect();
+    match (fields.first(), fields.get(22 - 3)) {
+        (Some(&"Z" | &"X"), _) => Ok(None),
+        (_, Some(started)) => Ok(Some((*started).to_owned())),
+        _ => Err(ErrorKind::InvalidData.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_has_ended_only_if_it_was_on_this_host_and_its_id_is_free_or_reused() {
+        let own = own_process().unwrap();
+        assert!(!has_ended(&own));
+        let predecessor = ProcessName { started: "0".to_owned(), ..own };
+        assert!(has_ended(&predecessor));
+        assert!(!has_ended(&ProcessName { host: "elsewhere".to_owned(), ..predecessor }));
+    }
+}

@@ -1,0 +1,22 @@
+//! Coordinator and worker processes, and the client.
+//!
+//! Every decision is made in `lockstep-control`. This crate gives those machines sockets, stores, child
+//! processes and the time. One thread runs the machine, and whatever can block has a thread of its own.
+
+mod client;
+mod connection;
+mod coordinator;
+mod error;
+mod event_loop;
+mod executor;
+mod host;
+mod http;
+mod operations;
+mod port;
+mod worker;
+
+pub use client::Client;
+pub use coordinator::{CoordinatorOptions, serve_coordinator};
+pub use error::Error;
+pub use host::machine_memory_bytes;
+pub use worker::{WorkerOptions, serve_worker};

@@ -1,0 +1,136 @@
+//! Carries out a machine's operations, each on its own thread, so that a slow one delays no other.
+//! The machines bound how many they have in flight.
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, thread};
+
+use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_formats::Listing;
+use lockstep_store::{Error, Store};
+use parking_lot::Mutex;
+
+use crate::{connection, host};
+
+const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Opened stores keep their connections. A lasting coordinator meets new output URLs without end.
+const MOST_OPEN_STORES: usize = 64;
+
+#[derive(Clone, Default)]
+pub(crate) struct Operations {
+    stores: Arc<Mutex<HashMap<String, Store>>>,
+}
+
+impl Operations {
+    pub fn start(&self, operation: Operation, answer: impl Fn(Outcome) + Clone + Send + 'static) {
+        let (operations, deliver) = (self.clone(), answer.clone());
+        let perform = move || deliver(operations.perform(operation));
+        if let Err(error) = thread::Builder::new().name("operation".to_owned()).spawn(perform) {
+            answer(Err(Error::Unavailable(format!("cannot start a thread: {error}"))));
+        }
+    }
+
+    pub fn store(&self, url: &str) -> Result<Store, Error> {
+        if let Some(store) = self.stores.lock().get(url) {
+            return Ok(store.clone());
+        }
+        let store = Store::open(url)?;
+        let mut stores = self.stores.lock();
+        if stores.len() >= MOST_OPEN_STORES {
+            stores.clear();
+        }
+        Ok(stores.entry(url.to_owned()).or_insert(store).clone())
+    }
+
+    fn perform(&self, operation: Operation) -> Outcome {
+        match operation {
+            Operation::Store { url, path, call } => call_store(&self.store(&url)?, &path, call),
+            Operation::ListInput(input) => {
+                let listing = Listing::list(&input).map_err(input_error)?;
+                let bytes = postcard::to_stdvec(&listing).expect("a listing is plain data");
+                Ok(Answer::Input { listing: bytes.into(), estimated_edges: listing.estimated_edges() })
+            }
+            Operation::CheckInput(bytes) => {
+                let damaged =
+                    |error| Error::Corrupt(format!("the input's listing in the store is damaged: {error}"));
+                let listing: Listing = postcard::from_bytes(&bytes).map_err(damaged)?;
+                listing.check_unchanged().map(|()| Answer::Done).map_err(input_error)
+            }
+            Operation::CheckOutputFolder(url) => match self.store(&url)? {
+                store if store.is_local() => {
+                    check_output_folder(Path::new(store.url())).map(|()| Answer::Done)
+                }
+                _ => Ok(Answer::Done),
+            },
+            Operation::ProbeAddress(address) => {
+                let dialled = connection::dial(&address, PROBE_PATIENCE);
+                Ok(Answer::Gone(dialled.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)))
+            }
+            Operation::ProbeProcess(process) => Ok(Answer::Gone(host::has_ended(&process))),
+        }
+    }
+}
+
+fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
+    match call {
+        StoreCall::Get => return store.get(path).map(Answer::Bytes),
+        StoreCall::List => return store.list(path).map(Answer::Objects),
+        StoreCall::Put(content) => store.put(path, content)?,
+        StoreCall::Create(content) => store.create(path, content)?,
+        StoreCall::Publish { to } => store.publish(path, &to)?,
+        StoreCall::Delete => store.delete(path)?,
+        StoreCall::DeleteFolder => store.delete_folder(path)?,
+        StoreCall::RemoveFolderIfEmpty => store.remove_folder_if_empty(path)?,
+    }
+    Ok(Answer::Done)
+}
+
+fn input_error(error: lockstep_formats::Error) -> Error {
+    match error {
+        lockstep_formats::Error::BadInput(reason) => Error::Refused(reason),
+        lockstep_formats::Error::Unavailable(reason) => Error::Unavailable(reason),
+    }
+}
+
+/// Finds what a listing of objects cannot show. A folder that does not exist yet is fine.
+fn check_output_folder(folder: &Path) -> Result<(), Error> {
+    let refuse = |why: &str| Err(Error::Refused(format!("the output {} {why}", folder.display())));
+    let metadata = match fs::metadata(folder) {
+        Ok(metadata) => metadata,
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) => return refuse(&format!("cannot be used: {error}")),
+    };
+    let parent = folder.parent().and_then(|parent| fs::metadata(parent).ok());
+    if !metadata.is_dir() {
+        refuse("is a file; name a folder that is empty or does not exist")
+    } else if parent.is_some_and(|parent| parent.dev() != metadata.dev()) {
+        refuse("is a mount point, but parts are staged beside the output; name a folder in it")
+    } else if fs::read_dir(folder).into_iter().flatten().flatten().any(|entry| entry.path().is_dir()) {
+        refuse("is not empty; empty it, or choose another folder")
+    } else {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_output_that_is_a_file_a_mount_point_or_holds_a_folder_is_refused() {
+        let root = tempfile::tempdir().unwrap();
+        let refusal = |path: &Path| check_output_folder(path).unwrap_err().to_string();
+        assert_eq!(check_output_folder(root.path()), Ok(()));
+        assert_eq!(check_output_folder(&root.path().join("new/deeper")), Ok(()));
+        fs::write(root.path().join("file"), "").unwrap();
+        fs::create_dir(root.path().join("folder")).unwrap();
+        assert!(refusal(&root.path().join("file")).contains("is a file"));
+        assert!(refusal(root.path()).contains("is not empty"));
+        assert!(refusal(Path::new("/proc")).contains("is a mount point"));
+    }
+}

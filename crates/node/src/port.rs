@@ -1,0 +1,103 @@
+//! The one port that a process listens on, and the address that others know it by.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::Error;
+use crate::event_loop::spawn;
+
+/// A whole cluster may dial at once. The kernel lowers this to its own limit.
+const BACKLOG: i32 = 1 << 16;
+
+/// After an accept has failed, as it does when descriptors run out.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
+
+pub(crate) struct Port {
+    listener: TcpListener,
+    pub advertised: String,
+}
+
+impl Port {
+    pub fn open(listen: &str, advertise: Option<String>) -> Result<Port, Error> {
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
+        let open = || -> io::Result<Port> {
+            let listener = TcpListener::bind(listen)?;
+            rustix::net::listen(&listener, BACKLOG)?;
+            Ok(Port { advertised: advertised(listener.local_addr()?, advertise), listener })
+        };
+        open().map_err(|error| {
+            Error::Refused(format!("cannot listen on {listen}: {error}; try another --listen"))
+        })
+    }
+
+    /// Calls `serve` for each connection, on a thread of that connection's own.
+    pub fn accept_all(self, serve: impl Fn(TcpStream) + Clone + Send + 'static) -> Result<(), Error> {
+        let accept_all = move || {
+            for stream in self.listener.incoming() {
+                let serve = serve.clone();
+                let accepted = stream.and_then(|stream| {
+                    stream.set_nodelay(true)?;
+                    spawn("receive", move || serve(stream))
+                });
+                if let Err(error) = accepted {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    std::thread::sleep(ACCEPT_BACKOFF);
+                }
+            }
+        };
+        spawn("accept", accept_all)
+            .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
+    }
+}
+
+/// A host that is given without a port gets the one that was bound.
+fn advertised(bound: SocketAddr, given: Option<String>) -> String {
+    match given {
+        Some(given) => match given.parse::<IpAddr>() {
+            Ok(ip) => SocketAddr::new(ip, bound.port()).to_string(),
+            Err(_) if given.contains(':') => given,
+            Err(_) => format!("{given}:{}", bound.port()),
+        },
+        None if bound.ip().is_unspecified() => SocketAddr::new(outward_ip(), bound.port()).to_string(),
+        None => bound.to_string(),
+    }
+}
+
+/// That of the default route or, on a network without one, of the first interface that leads anywhere.
+fn outward_ip() -> IpAddr {
+    // Connecting a UDP socket chooses a route and sends nothing. The address is reserved for documentation.
+    let by_route = || {
+        let socket = UdpSocket::bind("0.0.0.0:0").ok()?;
+        socket.connect("192.0.2.1:9").ok()?;
+        Some(socket.local_addr().ok()?.ip())
+    };
+    let by_interface = || {
+        let addresses = if_addrs::get_if_addrs().ok()?.into_iter().map(|interface| interface.ip());
+        addresses.filter(|ip| !ip.is_loopback()).min_by_key(IpAddr::is_ipv6)
+    };
+    by_route().or_else(by_interface).unwrap_or(Ipv4Addr::LOCALHOST.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wildcard_is_advertised_as_an_address_that_reaches_the_port() {
+        let port = Port::open("0.0.0.0:0", None).unwrap();
+        assert!(!port.advertised.starts_with("0.0.0.0"));
+        TcpStream::connect(&port.advertised).unwrap();
+    }
+
+    #[test]
+    fn an_advertised_host_gets_the_bound_port_unless_it_has_one() {
+        let advertise = |given: &str| advertised("0.0.0.0:7000".parse().unwrap(), Some(given.to_owned()));
+        assert_eq!(advertise("node3"), "node3:7000");
+        assert_eq!(advertise("node3:80"), "node3:80");
+        assert_eq!(advertise("::1"), "[::1]:7000");
+    }
+}

@@ -1,0 +1,183 @@
+//! The worker's process.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
+use std::{env, io, thread};
+
+use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
+use lockstep_control::{ConnectionId, Tick};
+use lockstep_protocol::{PeerHello, Progress, ToCoordinator, ToExecutor, channel};
+
+use crate::event_loop::{self, Driver, spawn};
+use crate::executor::Executor;
+use crate::operations::Operations;
+use crate::port::Port;
+use crate::{Error, connection, host};
+
+const DIAL_PATIENCE: Duration = Duration::from_secs(2);
+const HELLO_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug)]
+pub struct WorkerOptions {
+    pub store_url: String,
+    pub listen: String,
+    /// The address that peers dial, if not the one listened on.
+    pub advertise: Option<String>,
+    /// By default the advertised address.
+    pub name: Option<String>,
+    /// By default one for each core that this process may use.
+    pub threads: Option<u32>,
+    /// By default [`crate::machine_memory_bytes`].
+    pub memory_bytes: Option<u64>,
+    /// By default the system's temporary folder.
+    pub scratch: Option<PathBuf>,
+}
+
+/// Runs a worker for ever, with or without a coordinator. For each job it starts `<this program> execute`.
+pub fn serve_worker(options: WorkerOptions) -> Result<Infallible, Error> {
+    let operations = Operations::default();
+    let store = operations.store(&options.store_url)?;
+    let program =
+        env::current_exe().map_err(|error| Error::Refused(format!("cannot find this program: {error}")))?;
+    let scratch = options.scratch.unwrap_or_else(env::temp_dir);
+    std::fs::create_dir_all(&scratch).map_err(|error| {
+        Error::Refused(format!(
+            "cannot use {} for scratch: {error}; try another --scratch",
+            scratch.display()
+        ))
+    })?;
+    let port = Port::open(&options.listen, options.advertise)?;
+    let cores = || thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    let config = Config {
+        store_url: store.url().to_owned(),
+        name: options.name.unwrap_or_else(|| port.advertised.clone()),
+        address: port.advertised.clone(),
+        threads: options.threads.unwrap_or_else(cores),
+        memory_bytes: options.memory_bytes.unwrap_or_else(host::machine_memory_bytes),
+        scratch,
+    };
+    tracing::info!("worker {} is listening at {}", config.name, config.address);
+
+    let (inputs, inbox) = mpsc::channel();
+    let peers = inputs.clone();
+    port.accept_all(move |stream| {
+        if let Ok(hello) = read_hello(&stream) {
+            peers.send(Input::Peer(hello, stream)).ok();
+        }
+    })?;
+    let hands = Hands { inputs, operations, program, outlets: HashMap::new(), executors: HashMap::new() };
+    event_loop::run(Worker::new(config, host::random(), Tick::default()), hands, inbox)
+}
+
+fn read_hello(stream: &TcpStream) -> io::Result<PeerHello> {
+    stream.set_read_timeout(Some(HELLO_PATIENCE))?;
+    let hello = channel::receive(stream)?;
+    stream.set_read_timeout(None)?;
+    Ok(hello)
+}
+
+enum Input {
+    Peer(PeerHello, TcpStream),
+    Event(Event),
+}
+
+struct Hands {
+    inputs: Sender<Input>,
+    operations: Operations,
+    program: PathBuf,
+    /// Dropping one closes its connection.
+    outlets: HashMap<ConnectionId, Sender<ToCoordinator>>,
+    /// Dropping one kills it.
+    executors: HashMap<ExecutorId, Executor>,
+}
+
+impl Hands {
+    fn teller(&self) -> impl Fn(Event) + Clone + Send + 'static {
+        let inputs = self.inputs.clone();
+        move |event| drop(inputs.send(Input::Event(event)))
+    }
+
+    fn dial(&mut self, id: ConnectionId, address: String) {
+        let (outlet, outgoing) = mpsc::channel();
+        self.outlets.insert(id, outlet);
+        let tell = self.teller();
+        let converse = move || {
+            let error = match connection::dial(&address, DIAL_PATIENCE) {
+                Ok(stream) => {
+                    connection::serve(stream, outgoing, |message| tell(Event::Received(id, message)))
+                }
+                Err(error) => error,
+            };
+            tracing::debug!("no connection to the coordinator at {address}: {error}");
+            tell(Event::Closed(id));
+        };
+        if spawn("receive", converse).is_err() {
+            self.teller()(Event::Closed(id));
+        }
+    }
+
+    fn start_executor(&mut self, id: ExecutorId) {
+        let (tell_progress, tell_exit) = (self.teller(), self.teller());
+        let on_progress = move |mut progress: Progress| {
+            progress.own.peak_memory_bytes += host::own_peak_memory_bytes();
+            tell_progress(Event::Progress(id, Box::new(progress)));
+        };
+        match Executor::start(&self.program, on_progress, move |how| {
+            tell_exit(Event::ExecutorExited(id, how))
+        }) {
+            Ok(executor) => drop(self.executors.insert(id, executor)),
+            Err(error) => {
+                self.teller()(Event::ExecutorUnavailable(id, format!("{}: {error}", self.program.display())))
+            }
+        }
+    }
+}
+
+impl Driver<Worker> for Hands {
+    type Input = Input;
+
+    fn receive(&mut self, input: Input, worker: &Worker) -> Option<Event> {
+        match input {
+            // A peer that is ahead of us is hung up on, and dials again.
+            Input::Peer(hello, stream) => {
+                let executor = self.executors.get(&worker.executor_for(hello.job)?)?;
+                executor.send(ToExecutor::Peer(hello), Some(stream.into()));
+                None
+            }
+            Input::Event(event) => {
+                if let Event::Closed(id) = &event {
+                    self.outlets.remove(id);
+                }
+                Some(event)
+            }
+        }
+    }
+
+    fn perform(&mut self, action: Action) -> Result<(), Error> {
+        match action {
+            Action::Dial(id, address) => self.dial(id, address),
+            Action::Send(id, message) => {
+                if let Some(outlet) = self.outlets.get(&id) {
+                    outlet.send(message).ok();
+                }
+            }
+            Action::Close(id) => drop(self.outlets.remove(&id)),
+            Action::Perform(id, operation) => {
+                let tell = self.teller();
+                self.operations.start(operation, move |outcome| tell(Event::Answered(id, outcome)));
+            }
+            Action::StartExecutor(id) => self.start_executor(id),
+            Action::Instruct(id, message) => {
+                if let Some(executor) = self.executors.get(&id) {
+                    executor.send(message, None);
+                }
+            }
+            Action::KillExecutor(id) => drop(self.executors.remove(&id)),
+        }
+        Ok(())
+    }
+}
