@@ -1,0 +1,130 @@
+//! Options of the commands that start processes.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+
+use super::values;
+
+#[derive(Args)]
+pub struct StoreArg {
+    /// The folder or bucket through which a cluster's processes find each other
+    #[arg(long = "store", value_name = "URL", value_parser = values::url)]
+    pub url: String,
+}
+
+#[derive(Args)]
+pub struct ClusterArgs {
+    #[command(flatten)]
+    pub store: StoreArg,
+    /// How many workers to start
+    #[arg(long, value_name = "N", value_parser = values::count)]
+    pub workers: u32,
+    #[command(flatten)]
+    pub resources: ResourceArgs,
+    #[command(flatten)]
+    pub policy: PolicyArgs,
+}
+
+#[derive(Args)]
+pub struct CoordinatorArgs {
+    #[command(flatten)]
+    pub store: StoreArg,
+    #[command(flatten)]
+    pub address: AddressArgs,
+    /// Where to serve the cluster's status over HTTP
+    #[arg(long, value_name = "ADDR")]
+    pub http: Option<String>,
+    /// The store will not outlive this coordinator's parent
+    #[arg(long, hide = true)]
+    pub ephemeral: bool,
+    #[command(flatten)]
+    pub policy: PolicyArgs,
+}
+
+#[derive(Args)]
+pub struct WorkerArgs {
+    #[command(flatten)]
+    pub store: StoreArg,
+    #[command(flatten)]
+    pub address: AddressArgs,
+    /// What status and logs call this worker
+    #[arg(long)]
+    pub name: Option<String>,
+    #[command(flatten)]
+    pub resources: ResourceArgs,
+}
+
+#[derive(Args)]
+pub struct AddressArgs {
+    /// Where to accept connections; port 0 is any free one
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+    pub listen: String,
+    /// Where others reach this process, if not at the address it listens on
+    #[arg(long, value_name = "ADDR")]
+    pub advertise: Option<String>,
+}
+
+#[derive(Args, Default)]
+#[command(next_help_heading = "Resources of a worker")]
+pub struct ResourceArgs {
+    /// Threads that compute [default: its share of the cores]
+    #[arg(long, value_name = "T", value_parser = values::count)]
+    pub threads: Option<u32>,
+    /// The limit on its resident memory [default: its share of the machine]
+    #[arg(long = "memory", value_name = "SIZE", value_parser = values::size_bytes)]
+    pub memory_bytes: Option<u64>,
+    /// Where it spills what does not fit [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub scratch: Option<PathBuf>,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Policy of the cluster")]
+pub struct PolicyArgs {
+    /// How long a process may be silent before the cluster goes on without it
+    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "5s")]
+    pub failure_timeout: Duration,
+    /// How many jobs may wait for workers before more are refused
+    #[arg(long, value_name = "N", default_value = "16")]
+    pub max_queued_jobs: u32,
+    /// How many workers may save or restore at the same time
+    #[arg(long, value_name = "N", value_parser = values::count, default_value = "32")]
+    pub max_store_transfers: u32,
+    /// Bytes a second that all saving and restoring may take together [default: no limit]
+    #[arg(long = "store-bandwidth", value_name = "SIZE", value_parser = values::size_bytes)]
+    pub store_bytes_per_second: Option<u64>,
+}
+
+impl ResourceArgs {
+    /// The words that give a child process these same options.
+    pub fn to_words(&self) -> Vec<OsString> {
+        words([
+            ("--threads", self.threads.map(word)),
+            ("--memory", self.memory_bytes.map(word)),
+            ("--scratch", self.scratch.clone().map(PathBuf::into_os_string)),
+        ])
+    }
+}
+
+impl PolicyArgs {
+    /// The words that give a child process these same options.
+    pub fn to_words(&self) -> Vec<OsString> {
+        words([
+            ("--failure-timeout", Some(word(humantime::format_duration(self.failure_timeout)))),
+            ("--max-queued-jobs", Some(word(self.max_queued_jobs))),
+            ("--max-store-transfers", Some(word(self.max_store_transfers))),
+            ("--store-bandwidth", self.store_bytes_per_second.map(word)),
+        ])
+    }
+}
+
+fn word(value: impl ToString) -> OsString {
+    value.to_string().into()
+}
+
+fn words<const N: usize>(options: [(&str, Option<OsString>); N]) -> Vec<OsString> {
+    options.into_iter().filter_map(|(name, value)| Some([name.into(), value?])).flatten().collect()
+}

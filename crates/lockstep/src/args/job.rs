@@ -1,0 +1,202 @@
+//! Options that describe a job, and those of the commands that handle one.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use lockstep_protocol::{InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
+
+use super::{PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
+use crate::builtin;
+
+#[derive(Args)]
+pub struct RunArgs {
+    /// Write the job's final status to this file as JSON, however it ends
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    /// Keep the cluster's state here, so that a run under the same --job-id resumes [default: a
+    /// temporary folder]
+    #[arg(long, value_name = "URL", value_parser = values::url)]
+    pub store: Option<String>,
+    #[command(flatten)]
+    pub job: JobArgs,
+    #[command(flatten)]
+    pub resources: ResourceArgs,
+    #[command(flatten)]
+    pub policy: PolicyArgs,
+}
+
+#[derive(Args)]
+pub struct SubmitArgs {
+    #[command(flatten)]
+    pub store: StoreArg,
+    #[command(flatten)]
+    pub job: JobArgs,
+}
+
+#[derive(Args)]
+pub struct StatusArgs {
+    /// The id that `submit` printed [default: the whole cluster]
+    #[arg(value_parser = job_id)]
+    pub job: Option<JobId>,
+    #[command(flatten)]
+    pub store: StoreArg,
+    /// Print one JSON object
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Args)]
+pub struct WaitArgs {
+    /// The id that `submit` printed
+    #[arg(value_parser = job_id)]
+    pub job: JobId,
+    #[command(flatten)]
+    pub store: StoreArg,
+    /// Write the job's final status to this file as JSON, however it ends
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct CancelArgs {
+    /// The id that `submit` printed
+    #[arg(value_parser = job_id)]
+    pub job: JobId,
+    #[command(flatten)]
+    pub store: StoreArg,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Job")]
+pub struct JobArgs {
+    /// The folder for the answer; it must be new or empty
+    #[arg(long, value_name = "URL", value_parser = values::url)]
+    output: String,
+    /// The format of the answer's parts
+    #[arg(long, value_name = "FORMAT", value_parser = values::file_format(), default_value = "parquet")]
+    output_format: OutputFormat,
+    /// How many workers share the job [default: all of the cluster's; for `run`, as fit the cores]
+    #[arg(long, value_name = "N", value_parser = values::count)]
+    pub workers: Option<u32>,
+    /// Pause when fewer workers than this are left [default: half]
+    #[arg(long, value_name = "M", value_parser = values::count)]
+    pub min_workers: Option<u32>,
+    /// Supersteps between checkpoints, or 0 for none [default: by their measured cost]
+    #[arg(long, value_name = "SUPERSTEPS")]
+    checkpoint_every: Option<u64>,
+    /// Deliver every message singly
+    #[arg(long)]
+    no_combiner: bool,
+    /// Name the job; submitting the same job under this name again gives that job, not a second
+    #[arg(long = "job-id", value_name = "NAME", value_parser = job_id)]
+    pub id: Option<JobId>,
+    #[command(flatten)]
+    input: InputArgs,
+    #[command(flatten)]
+    program: ProgramArgs,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Input")]
+pub struct InputArgs {
+    /// A file, folder or glob of edges: text (plain, gzip or zstd) or Parquet
+    #[arg(long = "input", value_name = "URL", value_parser = values::url)]
+    edges: String,
+    /// Files of ids that are vertices even if they are in no edge
+    #[arg(long, value_name = "URL", value_parser = values::url)]
+    vertices: Option<String>,
+    /// Count each edge in the other direction too
+    #[arg(long)]
+    undirected: bool,
+    /// The names of the columns to read [default: the first two or three]
+    #[arg(long, value_name = "SRC,DST[,WEIGHT]", value_parser = column_names)]
+    columns: Option<ColumnNames>,
+    /// The first line of each text file is a header [default: judged by that line]
+    #[arg(long, conflicts_with = "no_header")]
+    header: bool,
+    /// Text files have no header
+    #[arg(long)]
+    no_header: bool,
+}
+
+// The values stay text: it is for the program to say what they may be.
+#[derive(Args)]
+#[command(next_help_heading = "Program")]
+pub struct ProgramArgs {
+    /// pagerank, sssp (shortest paths), wcc (components) or checksum
+    #[arg(help_heading = "Arguments")]
+    program: String,
+    /// pagerank, checksum: how many updates [default: 20, or 1000 with --tolerance]
+    #[arg(long, value_name = "K")]
+    iterations: Option<String>,
+    /// pagerank: the chance of following a link [default: 0.85]
+    #[arg(long, value_name = "D")]
+    damping: Option<String>,
+    /// pagerank: stop once an update's absolute changes sum to less than this
+    #[arg(long, value_name = "T")]
+    tolerance: Option<String>,
+    /// sssp: the vertex from which distances are measured
+    #[arg(long, value_name = "ID")]
+    source: Option<String>,
+}
+
+impl JobArgs {
+    pub fn to_spec(&self) -> Result<JobSpec, UsageError> {
+        if let (Some(workers), Some(least)) = (self.workers, self.min_workers)
+            && least > workers
+        {
+            return Err(UsageError(format!("--min-workers {least} is more than --workers {workers}")));
+        }
+        Ok(JobSpec {
+            program: self.program.to_spec()?,
+            input: self.input.to_spec(),
+            output: self.output.clone(),
+            output_format: self.output_format,
+            workers: self.workers,
+            min_workers: self.min_workers,
+            checkpoint_every: self.checkpoint_every,
+            combine: !self.no_combiner,
+        })
+    }
+}
+
+impl InputArgs {
+    pub fn to_spec(&self) -> InputSpec {
+        InputSpec {
+            edges: self.edges.clone(),
+            vertices: self.vertices.clone(),
+            undirected: self.undirected,
+            columns: self.columns.clone().unwrap_or_default(),
+            header: (self.header || self.no_header).then_some(self.header),
+        }
+    }
+}
+
+impl ProgramArgs {
+    pub fn to_spec(&self) -> Result<ProgramSpec, UsageError> {
+        let options = [
+            ("iterations", &self.iterations),
+            ("damping", &self.damping),
+            ("tolerance", &self.tolerance),
+            ("source", &self.source),
+        ];
+        let given = options.into_iter().filter_map(|(name, value)| Some((name.into(), value.clone()?)));
+        let spec = ProgramSpec { name: self.program.clone(), parameters: given.collect() };
+        builtin::check(&spec).map_err(UsageError)?;
+        Ok(spec)
+    }
+}
+
+/// The alias keeps clap from taking each name for a value of its own.
+type ColumnNames = Vec<String>;
+
+fn column_names(text: &str) -> Result<ColumnNames, &'static str> {
+    let names: Vec<String> = text.split(',').map(String::from).collect();
+    let is_valid = (2..=3).contains(&names.len()) && !names.iter().any(String::is_empty);
+    is_valid.then_some(names).ok_or("expected two or three names, such as src,dst or src,dst,weight")
+}
+
+fn job_id(text: &str) -> Result<JobId, &'static str> {
+    let is_valid = !text.is_empty() && !text.contains(char::is_control);
+    is_valid.then(|| JobId(text.into())).ok_or("expected a name, on one line")
+}

@@ -1,0 +1,106 @@
+//! The command line. The doc comments in this folder are the text of `--help`.
+
+mod cluster;
+mod graphs;
+mod job;
+mod values;
+
+use std::fmt;
+
+use clap::Parser;
+
+pub use cluster::*;
+pub use graphs::*;
+pub use job::*;
+
+/// Runs PageRank, shortest paths and components on graphs too large for one machine.
+#[derive(Parser)]
+#[command(name = "lockstep", version, after_help = OVERVIEW)]
+pub enum Command {
+    /// Make a graph, rank it on a local cluster, and show the top pages
+    Demo,
+    /// Run one job on a cluster of local processes that lasts for the job
+    #[command(after_help = RUN_EXAMPLES)]
+    Run(RunArgs),
+    /// Keep a cluster of local processes, until Ctrl-C
+    #[command(after_help = CLUSTER_EXAMPLES)]
+    Cluster(ClusterArgs),
+    /// Lead the cluster of a store, or stand by for its leader
+    #[command(after_help = MACHINES_EXAMPLES)]
+    Coordinator(CoordinatorArgs),
+    /// Lend this machine to the cluster of a store
+    #[command(after_help = MACHINES_EXAMPLES)]
+    Worker(WorkerArgs),
+    /// Give a cluster a job, and print the job's id
+    #[command(after_help = CLUSTER_EXAMPLES)]
+    Submit(SubmitArgs),
+    /// Show a cluster's workers and jobs, or one job
+    #[command(after_help = CLUSTER_EXAMPLES)]
+    Status(StatusArgs),
+    /// Follow a job to its end; exit 0 only if it is done
+    #[command(after_help = CLUSTER_EXAMPLES)]
+    Wait(WaitArgs),
+    /// Stop a job and free its output folder
+    Cancel(CancelArgs),
+    /// Write a seeded power-law, web-like or road-like graph
+    #[command(after_help = GENERATE_EXAMPLES)]
+    Generate(GenerateArgs),
+    /// Compare a job's output with a single-machine reference run
+    #[command(after_help = VERIFY_EXAMPLES)]
+    Verify(VerifyArgs),
+    /// Run one job for the worker on standard input
+    #[command(hide = true)]
+    Execute,
+    /// Make a temporary folder, print its path, and remove it once standard input closes
+    #[command(hide = true)]
+    Sweep,
+}
+
+/// Options that make no sense, though each was well formed.
+#[derive(Debug)]
+pub struct UsageError(pub String);
+
+impl fmt::Display for UsageError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl std::error::Error for UsageError {}
+
+const OVERVIEW: &str = "\
+Examples:
+  lockstep demo
+  lockstep run pagerank --input links/ --output ranks/
+
+A URL is a folder, or s3://, gs:// or az:// with the usual environment variables.
+Sizes read like 512MiB and times like 30s. LOCKSTEP_LOG=debug shows more of the logs.
+Exit codes: 0 done, 1 failed or cancelled, 2 wrong usage.";
+
+const RUN_EXAMPLES: &str = "\
+Examples:
+  lockstep run pagerank --input links/ --output ranks/ --iterations 50
+  lockstep run sssp --input 'roads/*.csv.gz' --source 42 --output distances/ --output-format tsv
+  lockstep run wcc --input s3://crawl/links --columns from,to --output s3://crawl/components";
+
+const CLUSTER_EXAMPLES: &str = "\
+Examples:
+  lockstep cluster --store store/ --workers 4 &
+  job=$(lockstep submit pagerank --store store/ --input links/ --output ranks/)
+  lockstep status $job --store store/
+  lockstep wait $job --store store/ --report report.json";
+
+const MACHINES_EXAMPLES: &str = "\
+Examples:
+  lockstep coordinator --store s3://crawl/cluster --listen 0.0.0.0:7000 --advertise $(hostname):7000
+  lockstep worker --store s3://crawl/cluster --listen 0.0.0.0:7001 --advertise $(hostname):7001";
+
+const GENERATE_EXAMPLES: &str = "\
+Examples:
+  lockstep generate web --scale 24 --output links/
+  lockstep generate road --scale 20 --ids scrambled --format parquet --output s3://maps/roads";
+
+const VERIFY_EXAMPLES: &str = "\
+Examples:
+  lockstep verify pagerank --input links/ --output ranks/ --iterations 50
+  lockstep verify sssp --input roads/ --source 42 --output distances/";

@@ -1,0 +1,38 @@
+//! How single values are written on the command line.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use lockstep_protocol::OutputFormat;
+
+/// Makes a relative path absolute, since the processes that use it have other working directories.
+pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
+    lockstep_store::absolute_url(text)
+}
+
+pub fn count(text: &str) -> Result<u32, &'static str> {
+    text.parse().ok().filter(|&count| count > 0).ok_or("expected a whole number, at least 1")
+}
+
+pub fn size_bytes(text: &str) -> Result<u64, &'static str> {
+    let bytes = text.parse().ok().map(|ByteSize(bytes)| bytes);
+    bytes.filter(|&bytes| bytes > 0).ok_or("expected a size above 0, such as 512MiB or 4GiB")
+}
+
+pub fn duration(text: &str) -> Result<Duration, &'static str> {
+    let duration = humantime::parse_duration(text).ok();
+    duration.filter(|duration| !duration.is_zero()).ok_or("expected a time above 0, such as 500ms or 30s")
+}
+
+pub fn file_format() -> impl TypedValueParser<Value = OutputFormat> {
+    one_of([OutputFormat::Parquet, OutputFormat::Tsv, OutputFormat::Csv].map(|it| (it.extension(), it)))
+}
+
+/// For the enums of crates that know nothing of the command line.
+pub fn one_of<T: Copy + Send + Sync + 'static, const N: usize>(
+    choices: [(&'static str, T); N],
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(choices.map(|(name, _)| name))
+        .map(move |chosen| choices.iter().find(|(name, _)| *name == chosen).expect("a listed name").1)
+}

@@ -1,0 +1,65 @@
+//! `submit`, `status`, `wait` and `cancel`: the clients of a running cluster.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use lockstep_node::Client;
+use lockstep_protocol::{JobState, JobStatus};
+
+use crate::args::{CancelArgs, StatusArgs, SubmitArgs, WaitArgs};
+use crate::display::{self, Progress};
+
+pub fn submit(args: SubmitArgs) -> Result<()> {
+    let spec = args.job.to_spec()?;
+    display::result(Client::connect(&args.store.url)?.submit(args.job.id, spec)?)
+}
+
+pub fn status(args: StatusArgs) -> Result<()> {
+    let mut client = Client::connect(&args.store.url)?;
+    display::result(match (args.job, args.json) {
+        (Some(job), true) => serde_json::to_string(&client.status(&job)?)?,
+        (Some(job), false) => display::job_page(&client.status(&job)?),
+        (None, true) => serde_json::to_string(&client.cluster_status()?)?,
+        (None, false) => display::cluster_page(&client.cluster_status()?),
+    })
+}
+
+pub fn wait(args: WaitArgs) -> Result<()> {
+    let mut progress = Progress::new();
+    let status = Client::connect(&args.store.url)?.wait(&args.job, |status| {
+        progress.show(status);
+        ControlFlow::Continue(())
+    })?;
+    drop(progress);
+    conclude(&status, args.report.as_deref())
+}
+
+pub fn cancel(args: CancelArgs) -> Result<()> {
+    let status = Client::connect(&args.store.url)?.cancel(&args.job)?;
+    if status.state != JobState::Cancelled {
+        bail!("it is too late to cancel job {}: it is {}", status.job, display::state_and_reason(&status));
+    }
+    display::note(format_args!("job {} is cancelled", status.job));
+    Ok(())
+}
+
+/// Reports on a job that has ended, and succeeds only if it is done.
+pub fn conclude(status: &JobStatus, report: Option<&Path>) -> Result<()> {
+    if status.state == JobState::Done {
+        display::note(display::summary(status));
+    }
+    if let Some(path) = report {
+        std::fs::write(path, serde_json::to_string(status)? + "\n").with_context(|| {
+            format!(
+                "the job is {}, but {} cannot be written",
+                display::state_and_reason(status),
+                path.display()
+            )
+        })?;
+    }
+    if status.state != JobState::Done {
+        bail!("{} {}", status.program, display::state_and_reason(status));
+    }
+    Ok(())
+}

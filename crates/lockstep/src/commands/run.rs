@@ -1,0 +1,144 @@
+//! `run`: one job on a local cluster that lasts as long as the job.
+//!
+//! A client's calls can block for as long as there is no coordinator, so they are made on other threads,
+//! and the main one is always free to hear Ctrl-C.
+
+use std::ops::ControlFlow;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use lockstep_node::Client;
+use lockstep_protocol::{JobId, JobSpec, JobState, JobStatus};
+
+use crate::args::RunArgs;
+use crate::commands::job;
+use crate::display::{self, Progress};
+use crate::local::{self, Alarm, ClusterPlan, LocalCluster};
+
+/// How long a job is given to acknowledge its cancellation before the cluster is stopped regardless.
+const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
+
+pub fn run(args: RunArgs) -> Result<()> {
+    let mut spec = args.job.to_spec()?;
+    let fitting = || local::workers_that_fit(&args.resources).max(args.job.min_workers.unwrap_or(1));
+    let workers = *spec.workers.get_or_insert_with(fitting);
+    let mut runner = Runner::start(ClusterPlan {
+        store_url: args.store,
+        workers,
+        resources: args.resources,
+        coordinator_options: args.policy.to_words(),
+        quiet: true,
+    })?;
+    let status = runner.run(args.job.id, spec);
+    drop(runner);
+    job::conclude(&status, args.report.as_deref())
+}
+
+enum Event {
+    Alarm(Alarm),
+    Status(Box<JobStatus>),
+    /// The job was refused, or can no longer be followed.
+    ClientFailed(String),
+}
+
+impl From<Alarm> for Event {
+    fn from(alarm: Alarm) -> Event {
+        Event::Alarm(alarm)
+    }
+}
+
+/// A local cluster, and the means to see a job on it to its end.
+pub struct Runner {
+    pub cluster: LocalCluster,
+    sender: Sender<Event>,
+    events: Receiver<Event>,
+}
+
+impl Runner {
+    pub fn start(plan: ClusterPlan) -> Result<Runner> {
+        let (sender, events) = mpsc::channel();
+        Ok(Runner { cluster: LocalCluster::start(plan, sender.clone())?, sender, events })
+    }
+
+    /// Always gives the status of a job that has ended, made up here if the cluster could not give one.
+    pub fn run(&mut self, id: Option<JobId>, spec: JobSpec) -> JobStatus {
+        let mut latest = JobStatus { program: spec.program.name.clone(), ..JobStatus::default() };
+        let sender = self.sender.clone();
+        self.in_background(move |client| {
+            let job = client.submit(id, spec)?;
+            let last =
+                client.wait(&job, |status| match sender.send(Event::Status(status.clone().into())) {
+                    Ok(()) => ControlFlow::Continue(()),
+                    Err(_) => ControlFlow::Break(()),
+                })?;
+            Ok(last)
+        });
+        let (state, reason) = match self.follow(&mut latest) {
+            ControlFlow::Continue(()) => return latest,
+            ControlFlow::Break(Alarm::Interrupted) => (JobState::Cancelled, None),
+            ControlFlow::Break(Alarm::Broken(reason)) => (JobState::Failed, Some(reason)),
+        };
+        if self.cluster.has_coordinator() {
+            self.cancel(&mut latest);
+        }
+        // The job may have ended of itself just before the cancellation reached it.
+        if matches!(latest.state, JobState::Done | JobState::Failed) {
+            return latest;
+        }
+        JobStatus { state, reason, ..latest }
+    }
+
+    fn follow(&mut self, latest: &mut JobStatus) -> ControlFlow<Alarm> {
+        let mut progress = Progress::new();
+        while !latest.state.has_ended() {
+            match self.events.recv().expect("this runner holds a sender") {
+                Event::Alarm(alarm) => return ControlFlow::Break(alarm),
+                Event::ClientFailed(reason) => {
+                    (latest.state, latest.reason) = (JobState::Failed, Some(reason))
+                }
+                Event::Status(status) => *latest = *status,
+            }
+            progress.show(latest);
+            // Nobody else will ever bring this cluster a worker.
+            if matches!(latest.state, JobState::Queued | JobState::Paused) {
+                self.cluster.replace_lost_workers();
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Cancelling frees the output folder and removes what was staged for it, which killing would not.
+    fn cancel(&mut self, latest: &mut JobStatus) {
+        display::note("cancelling the job; Ctrl-C stops at once");
+        let deadline = Instant::now() + CANCEL_PATIENCE;
+        let mut has_asked = false;
+        while !latest.state.has_ended() {
+            // A submission that is still on its way has no id to cancel yet.
+            if !has_asked && latest.job != JobId::default() {
+                let job = latest.job.clone();
+                self.in_background(move |client| Ok(client.cancel(&job)?));
+                has_asked = true;
+            }
+            match self.events.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+                Ok(Event::Status(status)) => *latest = *status,
+                Ok(Event::Alarm(Alarm::Broken(_))) if self.cluster.has_coordinator() => {}
+                // It was too late to cancel, so the job is about to be done.
+                Ok(Event::ClientFailed(_)) if has_asked => {}
+                _ => return,
+            }
+        }
+    }
+
+    fn in_background(&self, call: impl FnOnce(&mut Client) -> Result<JobStatus> + Send + 'static) {
+        let (store_url, sender) = (self.cluster.store_url().to_owned(), self.sender.clone());
+        thread::spawn(move || {
+            let outcome = Client::connect(&store_url).map_err(Into::into).and_then(|mut it| call(&mut it));
+            sender.send(match outcome {
+                Ok(status) => Event::Status(status.into()),
+                Err(error) => Event::ClientFailed(format!("{error:#}")),
+            })
+        });
+    }
+}

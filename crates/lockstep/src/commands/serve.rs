@@ -1,0 +1,55 @@
+//! `coordinator`, `worker` and `cluster`: the commands that serve until they are stopped.
+
+use std::sync::mpsc;
+
+use anyhow::{Result, bail};
+use lockstep_node::{CoordinatorOptions, WorkerOptions};
+
+use crate::args::{ClusterArgs, CoordinatorArgs, WorkerArgs};
+use crate::display;
+use crate::local::{Alarm, ClusterPlan, LocalCluster};
+
+pub fn coordinator(args: CoordinatorArgs) -> Result<()> {
+    match lockstep_node::serve_coordinator(CoordinatorOptions {
+        store_url: args.store.url,
+        listen: args.address.listen,
+        advertise: args.address.advertise,
+        http: args.http,
+        failure_timeout: args.policy.failure_timeout,
+        max_queued_jobs: args.policy.max_queued_jobs,
+        max_store_transfers: args.policy.max_store_transfers,
+        store_bytes_per_second: args.policy.store_bytes_per_second,
+        ephemeral: args.ephemeral,
+    })? {}
+}
+
+pub fn worker(args: WorkerArgs) -> Result<()> {
+    match lockstep_node::serve_worker(WorkerOptions {
+        store_url: args.store.url,
+        listen: args.address.listen,
+        advertise: args.address.advertise,
+        name: args.name,
+        threads: args.resources.threads,
+        memory_bytes: args.resources.memory_bytes,
+        scratch: args.resources.scratch,
+    })? {}
+}
+
+pub fn cluster(args: ClusterArgs) -> Result<()> {
+    let plan = ClusterPlan {
+        store_url: Some(args.store.url),
+        workers: args.workers,
+        resources: args.resources,
+        coordinator_options: args.policy.to_words(),
+        quiet: false,
+    };
+    let (sender, alarms) = mpsc::channel();
+    let cluster = LocalCluster::start(plan, sender)?;
+    let store_url = cluster.store_url();
+    display::note(format_args!("Started a coordinator and {} workers; Ctrl-C stops them.", args.workers));
+    display::note(format_args!("Try: lockstep submit pagerank --store {store_url} --input ... --output ..."));
+    match alarms.recv()? {
+        Alarm::Interrupted => Ok(()),
+        Alarm::Broken(reason) => bail!(reason),
+    }
+}

@@ -1,0 +1,51 @@
+//! All that the command shows to people. A reader that has gone away is never an error.
+
+mod pages;
+mod progress;
+
+use std::fmt::Display;
+use std::io::{self, ErrorKind, Write};
+
+use anyhow::{Context, Result};
+use lockstep_protocol::{JobState, JobStatus};
+use tabwriter::TabWriter;
+
+pub use pages::{cluster_page, job_page, summary};
+pub use progress::Progress;
+
+/// Writes a line to standard output.
+pub fn result(line: impl Display) -> Result<()> {
+    match writeln!(io::stdout(), "{line}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        outcome => outcome.context("cannot write to standard output"),
+    }
+}
+
+/// Writes a line to standard error, in one piece, since other processes may share it.
+pub fn note(line: impl Display) {
+    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
+}
+
+/// Lines up cells that are separated by tabs.
+pub fn table(first_row: &str, rows: impl IntoIterator<Item = String>) -> String {
+    let text = rows.into_iter().fold(first_row.to_owned(), |text, row| text + "\n" + &row);
+    let mut aligned = TabWriter::new(Vec::new());
+    aligned.write_all(text.as_bytes()).expect("writing to memory");
+    String::from_utf8_lossy(&aligned.into_inner().expect("writing to memory")).into_owned()
+}
+
+pub fn state_and_reason(status: &JobStatus) -> String {
+    let state = state_name(status.state);
+    status.reason.as_ref().map_or_else(|| state.clone(), |reason| format!("{state}: {reason}"))
+}
+
+fn state_name(state: JobState) -> String {
+    format!("{state:?}").to_lowercase()
+}
+
+fn superstep(status: &JobStatus) -> String {
+    match status.last_superstep {
+        Some(last) => format!("{} of {last}", status.superstep),
+        None => status.superstep.to_string(),
+    }
+}

@@ -1,0 +1,75 @@
+//! A job's or a cluster's status, as text.
+
+use indicatif::{HumanBytes, HumanCount};
+use lockstep_protocol::{ClusterStatus, JobStatus, Seconds};
+
+use super::{state_and_reason, superstep, table};
+
+/// For a job that is done: where its time went.
+pub fn summary(status: &JobStatus) -> String {
+    let headline = format!("{} is done in {:.2} s", status.program, status.seconds.total);
+    table(&headline, facts(status).iter().map(|fact| format!("  {fact}")))
+}
+
+pub fn job_page(status: &JobStatus) -> String {
+    let headline = format!("job {} ({}) is {}", status.job, status.program, state_and_reason(status));
+    let checkpoint = status.checkpoint_superstep.map_or("none".into(), |at| format!("at superstep {at}"));
+    let position = format!("superstep\t{}; last checkpoint {checkpoint}", superstep(status));
+    let page = table(&headline, [position].iter().chain(&facts(status)).map(|fact| format!("  {fact}")));
+    if status.workers.is_empty() {
+        return page;
+    }
+    let members = status.workers.iter().map(|member| {
+        format!(
+            "{}\t{}\t{}\t{}\t{}",
+            member.name,
+            HumanCount(member.vertices),
+            HumanCount(member.edges),
+            HumanBytes(member.network_bytes),
+            HumanBytes(member.peak_memory_bytes)
+        )
+    });
+    format!("{page}\n\n{}", table("WORKER\tVERTICES\tEDGES\tSENT\tPEAK MEMORY", members))
+}
+
+pub fn cluster_page(status: &ClusterStatus) -> String {
+    let workers = status.workers.iter().map(|worker| {
+        let job = worker.job.as_ref().map_or("standing by", |job| &job.0);
+        let memory = HumanBytes(worker.memory_bytes);
+        format!("{}\t{}\t{}\t{memory}\t{job}", worker.name, worker.address, worker.threads)
+    });
+    let jobs = status.jobs.iter().map(|job| {
+        let (seconds, state) = (job.seconds.total, state_and_reason(job));
+        format!("{}\t{}\t{}\t{seconds:.1} s\t{state}", job.job, job.program, superstep(job))
+    });
+    format!(
+        "{}\n\n{}",
+        table("WORKER\tADDRESS\tTHREADS\tMEMORY\tJOB", workers),
+        table("JOB\tPROGRAM\tSUPERSTEP\tTIME\tSTATE", jobs)
+    )
+}
+
+/// Each is a label and a text, with a tab between.
+fn facts(status: &JobStatus) -> Vec<String> {
+    let Seconds { load, compute, recovery, write, .. } = status.seconds;
+    let (vertices, edges) = (HumanCount(status.vertices), HumanCount(status.edges));
+    let (messages, sent) = (HumanCount(status.messages_sent), HumanBytes(status.network_bytes));
+    let peak = HumanBytes(status.workers.iter().map(|member| member.peak_memory_bytes).sum());
+    let mut facts = vec![
+        format!("load\t{load:.2} s\t{vertices} vertices, {edges} edges"),
+        format!(
+            "compute\t{compute:.2} s\t{messages} messages by superstep {}, {sent} sent",
+            status.superstep
+        ),
+    ];
+    if status.attempt.0 > 1 {
+        let (attempts, redone) = (status.attempt, status.supersteps_redone);
+        facts.push(format!("recovery\t{recovery:.2} s\t{attempts} attempts, {redone} supersteps redone"));
+    }
+    facts.push(format!("write\t{write:.2} s"));
+    facts.push(format!("memory\t{peak} at the peak, over {} workers", status.workers.len()));
+    if status.spilled_bytes > 0 {
+        facts.push(format!("spilled\t{}", HumanBytes(status.spilled_bytes)));
+    }
+    facts
+}

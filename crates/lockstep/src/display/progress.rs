@@ -1,0 +1,66 @@
+//! A job's progress on standard error: a bar on a terminal, and a plain line now and then elsewhere.
+
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use lockstep_protocol::{Attempt, JobState, JobStatus};
+
+use super::{note, state_and_reason, state_name, superstep};
+
+const PLAIN_LINE_INTERVAL: Duration = Duration::from_secs(5);
+const BAR_STEPS: u64 = 1000;
+
+/// The bar is erased when this is dropped.
+pub struct Progress {
+    bar: ProgressBar,
+    last_line: Option<(JobState, Attempt, Instant)>,
+}
+
+impl Progress {
+    pub fn new() -> Progress {
+        Progress { bar: ProgressBar::new(BAR_STEPS).with_finish(ProgressFinish::AndClear), last_line: None }
+    }
+
+    pub fn show(&mut self, status: &JobStatus) {
+        if status.state.has_ended() {
+            return;
+        }
+        let (text, fraction) = describe(status);
+        let line = format!("[{:6.1} s] {text}", status.seconds.total);
+        let same_phase_since = self.last_line.and_then(|(state, attempt, at)| {
+            ((state, attempt) == (status.state, status.attempt)).then_some(at)
+        });
+        let deserves_line = if self.bar.is_hidden() {
+            same_phase_since.is_none_or(|at| at.elapsed() >= PLAIN_LINE_INTERVAL)
+        } else {
+            // The bar will soon forget trouble, so it stays on the screen above.
+            same_phase_since.is_none() && matches!(status.state, JobState::Recovering | JobState::Paused)
+        };
+        if deserves_line {
+            self.bar.suspend(|| note(&line));
+        }
+        if deserves_line || same_phase_since.is_none() {
+            self.last_line = Some((status.state, status.attempt, Instant::now()));
+        }
+
+        let template = if fraction.is_some() { "{bar:30.cyan} {wide_msg}" } else { "{spinner} {wide_msg}" };
+        self.bar.set_style(ProgressStyle::with_template(template).expect("a valid template"));
+        self.bar.set_position((fraction.unwrap_or(0.0) * BAR_STEPS as f64) as u64);
+        self.bar.set_message(line);
+    }
+}
+
+/// What the job is doing and, if that can be known, how much of it is behind.
+fn describe(status: &JobStatus) -> (String, Option<f64>) {
+    let state = state_name(status.state);
+    match status.state {
+        JobState::Loading if status.reason.is_none() => {
+            (format!("{state}, {:.0}%", 100.0 * status.loaded_fraction), Some(status.loaded_fraction))
+        }
+        JobState::Running if status.reason.is_none() => (
+            format!("{state}, superstep {}", superstep(status)),
+            status.last_superstep.map(|last| status.superstep as f64 / last.max(1) as f64),
+        ),
+        _ => (state_and_reason(status), None),
+    }
+}

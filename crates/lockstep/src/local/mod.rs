@@ -1,0 +1,117 @@
+//! A cluster of processes on this machine: the same `lockstep coordinator` and `lockstep worker` that
+//! an operator would start.
+//!
+//! Nothing outlives it. Dropping it kills and reaps every descendant and removes its temporary folder. If
+//! this process is killed instead, the kernel kills the children, and the [sweeper](sweeper) removes
+//! the folder.
+
+mod supervisor;
+mod sweeper;
+
+use std::ffi::OsString;
+use std::num::NonZero;
+use std::sync::mpsc::Sender;
+use std::thread;
+
+use anyhow::Result;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use self::supervisor::{Recipe, Supervisor};
+pub use self::sweeper::sweep;
+use crate::args::ResourceArgs;
+
+const LEAST_DEFAULT_MEMORY_BYTES: u64 = 512 << 20;
+
+pub struct ClusterPlan {
+    /// `None` keeps the store in the temporary folder.
+    pub store_url: Option<String>,
+    pub workers: u32,
+    /// What is left open is an equal share of the machine.
+    pub resources: ResourceArgs,
+    pub coordinator_options: Vec<OsString>,
+    /// Whether the processes log only what goes wrong.
+    pub quiet: bool,
+}
+
+/// A reason to stop a local cluster.
+pub enum Alarm {
+    /// Ctrl-C or SIGTERM.
+    Interrupted,
+    /// A process refused to serve, or they keep dying.
+    Broken(String),
+}
+
+pub struct LocalCluster {
+    supervisor: Supervisor,
+    store_url: String,
+    folder: String,
+}
+
+impl LocalCluster {
+    /// Returns as soon as the processes exist. From then on Ctrl-C and SIGTERM no longer end this
+    /// process, but are sent to `alarms`.
+    pub fn start<E>(plan: ClusterPlan, alarms: Sender<E>) -> Result<LocalCluster>
+    where
+        E: From<Alarm> + Send + 'static,
+    {
+        let raise = move |alarm: Alarm| drop(alarms.send(alarm.into()));
+        let (mut signals, raise_signal) = (Signals::new([SIGINT, SIGTERM])?, raise.clone());
+        thread::spawn(move || signals.forever().for_each(|_| raise_signal(Alarm::Interrupted)));
+
+        let (folder, lifeline) = sweeper::temporary_folder()?;
+        let mut coordinator_options = plan.coordinator_options;
+        let store_url = plan.store_url.unwrap_or_else(|| {
+            coordinator_options.push("--ephemeral".into());
+            format!("{folder}/store")
+        });
+        let recipe = Recipe {
+            store_url: store_url.clone(),
+            workers: plan.workers,
+            coordinator_options,
+            worker_options: share_machine(plan.resources, plan.workers).to_words(),
+            quiet: plan.quiet,
+        };
+        Ok(LocalCluster { supervisor: Supervisor::start(recipe, lifeline, raise)?, store_url, folder })
+    }
+
+    pub fn store_url(&self) -> &str {
+        &self.store_url
+    }
+
+    /// A place that is removed with the cluster.
+    pub fn temporary_url(&self, name: &str) -> String {
+        format!("{}/{name}", self.folder)
+    }
+
+    pub fn has_coordinator(&self) -> bool {
+        self.supervisor.has_coordinator()
+    }
+
+    /// A lost coordinator is replaced unasked, but a job should go on without a lost worker if it can.
+    pub fn replace_lost_workers(&self) {
+        self.supervisor.replace_lost_workers();
+    }
+}
+
+/// As many as this machine has the cores and the memory for, and at least one.
+pub fn workers_that_fit(each: &ResourceArgs) -> u32 {
+    let by_cores = cores() / each.threads.unwrap_or(1);
+    let memory_bytes = each.memory_bytes.unwrap_or(LEAST_DEFAULT_MEMORY_BYTES);
+    let by_memory = lockstep_node::machine_memory_bytes() / memory_bytes;
+    by_memory.min(by_cores.into()).max(1) as u32
+}
+
+fn share_machine(asked: ResourceArgs, workers: u32) -> ResourceArgs {
+    let share_bytes = lockstep_node::machine_memory_bytes() / u64::from(workers);
+    ResourceArgs {
+        threads: asked.threads.or(Some((cores() / workers).max(1))),
+        memory_bytes: asked.memory_bytes.or(Some(share_bytes.max(LEAST_DEFAULT_MEMORY_BYTES))),
+        ..asked
+    }
+}
+
+/// Those that this process's affinity and cgroup let it use.
+fn cores() -> u32 {
+    thread::available_parallelism().map_or(1, NonZero::get) as u32
+}

@@ -1,0 +1,42 @@
+//! A temporary folder that is removed even after SIGKILL.
+//!
+//! It belongs to a small process, the sweeper, which reads a pipe, the *lifeline*, that every user of
+//! the folder holds open. The pipe ends when the last of them is gone, however they went, so nothing
+//! can write to the folder while it is being removed.
+
+use std::io::{self, BufRead, BufReader, PipeWriter};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::display;
+
+/// Returns the folder's URL and its lifeline.
+pub fn temporary_folder() -> Result<(String, PipeWriter)> {
+    let (pipe, lifeline) = io::pipe()?;
+    // Its own process group spares it a SIGKILL that is sent to the whole of ours.
+    let sweeper = Command::new(std::env::current_exe()?)
+        .arg("sweep")
+        .stdin(pipe)
+        .stdout(Stdio::piped())
+        .process_group(0)
+        .spawn()?;
+    let mut answer = BufReader::new(sweeper.stdout.expect("it was piped")).lines();
+    let path = answer.next().context("there is no temporary folder; set TMPDIR to a place for one")??;
+    Ok((lockstep_store::absolute_url(&path)?, lifeline))
+}
+
+/// The body of the sweeper. Children hold the lifeline as their standard output, so whatever they
+/// print is passed on to standard error.
+pub fn sweep() -> Result<()> {
+    let _ignored = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+    let folder = tempfile::Builder::new().prefix("lockstep-").tempdir()?;
+    display::result(folder.path().display())?;
+    for line in io::stdin().lock().split(b'\n') {
+        display::note(String::from_utf8_lossy(&line?));
+    }
+    Ok(folder.close()?)
+}
