@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use lockstep_engine::{AnyProgram, Computation, Error, Plan, Result, Settings, Snapshot, Spill, Traits};
-use lockstep_protocol::{CheckpointId, JobSetup, Phase, Resources};
+use lockstep_program::Edges;
+use lockstep_protocol::{CheckpointId, JobSetup, Phase, Resources, Totals};
 use lockstep_store::Store;
 
 use crate::assignment::Assignment;
@@ -85,10 +86,17 @@ impl Executor {
         }
         self.spill.allow(self.budget.admit_planned(assignment, &plan)?);
         assignment.report(|progress| {
-            (progress.own.vertices, progress.own.edges) = (plan.own_vertices(), plan.own_edges());
-            (progress.loaded_fraction, progress.last_superstep) = (1.0, self.traits.supersteps);
+            (progress.own.vertices, progress.own.edges) =
+                (plan.own_vertices(), plan.own_edges() / self.copies_of_edge());
+            progress.last_superstep = self.traits.supersteps.map(|count| count.saturating_sub(1));
+            progress.loaded_fraction = 1.0;
         });
         Ok(Arc::new(plan))
+    }
+
+    /// The reversed copies that a program asks for are not edges of the user's graph.
+    fn copies_of_edge(&self) -> u64 {
+        if self.traits.edges == Edges::Both && !self.job.spec.input.undirected { 2 } else { 1 }
     }
 
     fn restore(&mut self, assignment: &Assignment, plan: &Arc<Plan>) -> Result<Box<dyn Computation>> {
@@ -116,12 +124,15 @@ impl Executor {
         computation: &mut dyn Computation,
         saver: Option<Saver>,
     ) -> Result<()> {
+        let copies_of_edge = self.copies_of_edge();
         let show_position = |computation: &dyn Computation| {
             let position = computation.position();
             let phase = if position.finished { Phase::Writing } else { Phase::Running };
             let mut changed = false;
             assignment.report(|progress| {
-                (progress.superstep, progress.totals) = (position.superstep, position.totals);
+                // A finished computation stands at the start of a superstep that never runs.
+                progress.superstep = position.superstep - u64::from(position.finished);
+                progress.totals = Totals { edges: position.totals.edges / copies_of_edge, ..position.totals };
                 changed = std::mem::replace(&mut progress.phase, phase) != phase;
             });
             if changed {
