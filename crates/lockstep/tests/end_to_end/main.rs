@@ -1,0 +1,14 @@
+//! Tests of the real `lockstep` binary, on real processes, sockets and stores.
+//!
+//! They are one test binary so that it is linked once and shares one S3 server. Each waits for what
+//! it needs to see, never for a length of time.
+
+mod answers;
+mod bad_input;
+mod benchmark;
+mod buckets;
+mod formats;
+mod jobs;
+mod local_cluster;
+mod support;
+mod usage;

@@ -1,0 +1,61 @@
+//! Small graphs of awkward shapes. Larger and more lifelike ones come from `lockstep generate`.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub struct Graph(pub Vec<(u64, u64)>);
+
+impl Graph {
+    /// A vertex with an out-edge.
+    pub fn source(&self) -> u64 {
+        self.0[0].0
+    }
+
+    /// Lines of source, target and weight. The weights include 0, and their sums round.
+    pub fn text(&self, separator: &str) -> String {
+        let line = |(number, (source, target)): (usize, &(u64, u64))| {
+            format!("{source}{separator}{target}{separator}{}\n", (number * 7 % 23) as f64 / 10.0)
+        };
+        self.0.iter().enumerate().map(line).collect()
+    }
+
+    pub fn tsv(&self) -> String {
+        self.text("\t")
+    }
+
+    pub fn renamed(self, id: impl Fn(u64) -> u64) -> Graph {
+        Graph(self.0.into_iter().map(|(source, target)| (id(source), id(target))).collect())
+    }
+
+    pub fn reversed(self) -> Graph {
+        Graph(self.0.into_iter().map(|(source, target)| (target, source)).collect())
+    }
+
+    pub fn and(self, other: Graph) -> Graph {
+        Graph([self.0, other.0].concat())
+    }
+}
+
+/// Edges between ids below `ids`, the same on every call.
+pub fn random(ids: u64, edges: u64) -> Graph {
+    let end = |edge: u64, side| xxh3_64_with_seed(&edge.to_le_bytes(), side) % ids;
+    Graph((0..edges).map(|edge| (end(edge, 0), end(edge, 1))).collect())
+}
+
+/// Edges from a centre, whose id is in the middle of the leaves'.
+pub fn star(leaves: u64) -> Graph {
+    let centre = leaves / 2;
+    Graph((0..=leaves).filter(|&leaf| leaf != centre).map(|leaf| (centre, leaf)).collect())
+}
+
+pub fn chain(edges: u64) -> Graph {
+    Graph((0..edges).map(|vertex| (vertex, vertex + 1)).collect())
+}
+
+pub fn self_loops(vertices: u64) -> Graph {
+    Graph((0..vertices).map(|vertex| (vertex, vertex)).collect())
+}
+
+/// The four programs, each with the options it needs.
+pub fn programs(source: u64) -> [String; 4] {
+    ["pagerank".into(), format!("sssp --source {source}"), "wcc".into(), "checksum".into()]
+}

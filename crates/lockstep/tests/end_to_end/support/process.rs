@@ -1,0 +1,109 @@
+//! A child process whose output is kept, and which cannot outlive its test.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{self, Pid, Signal};
+use serde::de::DeserializeOwned;
+
+use super::eventually;
+
+/// It leads a process group, as a shell's job does. It is killed when this is dropped, or when the
+/// thread that started it ends. A failing test prints its log.
+pub struct Process {
+    child: Child,
+    description: String,
+    stdout: File,
+    stderr: File,
+}
+
+#[derive(Debug)]
+pub struct Outcome {
+    /// `None` after a signal.
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Process {
+    pub fn spawn(mut command: Command) -> Process {
+        let (stdout, stderr) = (tempfile::tempfile().unwrap(), tempfile::tempfile().unwrap());
+        command.stdin(Stdio::null()).stdout(stdout.try_clone().unwrap()).stderr(stderr.try_clone().unwrap());
+        // SAFETY: between fork and exec the closure makes one system call, and neither allocates nor locks.
+        unsafe { command.pre_exec(|| Ok(process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let description = format!("{:?}", command.get_args().collect::<Vec<_>>()).replace("\", \"", " ");
+        Process { child: command.process_group(0).spawn().unwrap(), description, stdout, stderr }
+    }
+
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
+    /// Signals the whole group: a worker with its executor, or a command as a terminal would.
+    pub fn signal_group(&self, signal: Signal) {
+        process::kill_process_group(self.pid(), signal).unwrap();
+    }
+
+    /// What it has written to standard error so far.
+    pub fn log(&self) -> String {
+        contents(&self.stderr)
+    }
+
+    #[track_caller]
+    pub fn finish(mut self) -> Outcome {
+        let status = eventually(|| {
+            self.child.try_wait().unwrap().ok_or_else(|| format!("{} runs on", self.description))
+        });
+        let outcome = Outcome { code: status.code(), stdout: contents(&self.stdout), stderr: self.log() };
+        assert!(!outcome.stderr.contains("panicked at"), "{} panicked", self.description);
+        outcome
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        if let Ok(None) = self.child.try_wait() {
+            let _ = process::kill_process_group(self.pid(), Signal::KILL);
+            let _ = self.child.wait();
+        }
+        if std::thread::panicking() {
+            eprintln!("---- log of {} ----\n{}", self.description, self.log());
+        }
+    }
+}
+
+impl Outcome {
+    #[track_caller]
+    pub fn succeeded(self) -> Outcome {
+        self.exited_with(0, &[])
+    }
+
+    /// Asserts the exit code, and that standard error has each of the phrases.
+    #[track_caller]
+    pub fn exited_with(self, code: i32, phrases: &[&str]) -> Outcome {
+        assert_eq!(self.code, Some(code), "{}", self.stderr);
+        for phrase in phrases {
+            assert!(self.stderr.contains(phrase), "{phrase:?} is not in: {}", self.stderr);
+        }
+        self
+    }
+
+    #[track_caller]
+    pub fn json<T: DeserializeOwned>(self) -> T {
+        serde_json::from_str(&self.succeeded().stdout).unwrap()
+    }
+}
+
+/// Signals one process, and not its children.
+pub fn signal(pid: Pid, signal: Signal) {
+    process::kill_process(pid, signal).unwrap();
+}
+
+/// Leaves alone the file's offset, which the child shares.
+fn contents(file: &File) -> String {
+    let mut bytes = vec![0; file.metadata().unwrap().len() as usize];
+    file.read_exact_at(&mut bytes, 0).unwrap();
+    String::from_utf8_lossy(&bytes).into_owned()
+}

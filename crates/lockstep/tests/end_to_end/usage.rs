@@ -1,0 +1,61 @@
+//! Wrong usage is told apart from failure, and found before anything is started.
+
+use crate::support::Site;
+
+#[test]
+fn wrong_usage_exits_with_2_and_names_the_mistake() {
+    let site = Site::new();
+    let job_mistakes = [
+        ("pagerenk", "pagerenk"),
+        ("sssp", "source"),
+        ("sssp --source banana", "banana"),
+        ("wcc --iterations 3", "iterations"),
+        ("checksum --damping 0.5", "damping"),
+        ("pagerank --damping 1.5", "damping"),
+        ("pagerank --iterations many", "many"),
+        ("wcc --workers 0", "--workers"),
+        ("wcc --workers 2 --min-workers 3", "--min-workers"),
+        ("wcc --output-format xml", "parquet"),
+        ("wcc --columns src", "--columns"),
+        ("wcc --header --no-header", "--no-header"),
+        ("wcc --vertices ftp://host/ids", "s3://"),
+    ];
+    let jobs = job_mistakes.into_iter().flat_map(|(job, phrase)| {
+        ["run", "submit --store store"]
+            .map(|command| (format!("{command} {job} --input in --output out"), phrase))
+    });
+    let others = [
+        ("", "Usage"),
+        ("rank", "rank"),
+        ("run wcc --input in", "--output"),
+        ("wait nightly", "--store"),
+        ("cluster --store store --workers 0", "--workers"),
+        ("worker --store store --memory lots", "512MiB"),
+        ("worker --store store --threads 0", "--threads"),
+        ("coordinator --store store --failure-timeout 5", "30s"),
+        ("generate tree --output out", "power-law"),
+        ("generate web --output out --scale 99", "scale"),
+        ("generate road --output out --directory-links 5", "web"),
+        ("verify sssp --input in --output out", "source"),
+    ];
+    for (line, phrase) in jobs.chain(others.map(|(line, phrase)| (line.to_owned(), phrase))) {
+        assert_eq!(site.lockstep(&line).exited_with(2, &[phrase]).stdout, "", "{line}");
+    }
+    assert_eq!(site.names_in("."), ["tmp"]);
+}
+
+#[test]
+fn help_has_examples_and_the_version_is_the_package_s() {
+    let site = Site::new();
+    for command in
+        ["", "run", "cluster", "coordinator", "worker", "submit", "status", "wait", "generate", "verify"]
+    {
+        let help = site.lockstep(&format!("{command} --help")).succeeded().stdout;
+        let (_, examples) = help.split_once("Examples:").unwrap();
+        assert!(examples.contains(&format!("lockstep {command}")), "{help}");
+    }
+    assert_eq!(
+        site.lockstep("--version").succeeded().stdout,
+        format!("lockstep {}\n", env!("CARGO_PKG_VERSION"))
+    );
+}
