@@ -95,6 +95,18 @@ pub struct Work {
     pub permit: Option<Permit>,
 }
 
+impl Work {
+    /// Whether the leader should hear of this and act at once. Any other change can wait its turn.
+    pub fn calls_for_a_decision(&self, before: &Work) -> bool {
+        let (old, new) = (&before.progress, &self.progress);
+        (before.transfer, before.halted) != (self.transfer, self.halted)
+            || (old.phase, old.wants_permit, old.graph.len())
+                != (new.phase, new.wants_permit, new.graph.len())
+            || old.checkpoint != new.checkpoint
+            || old.trouble != new.trouble
+    }
+}
+
 /// All that the leader wants of a worker, and its sign of life. Workers obey the highest term they have seen.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directive {

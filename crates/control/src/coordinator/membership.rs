@@ -16,8 +16,11 @@ use crate::ledger::Ledger;
 use crate::time::heartbeat_interval;
 use crate::{ConnectionId, Tick};
 
-/// However busily workers come and go, no job waits longer than this for them to stop arriving.
-const LONGEST_WAIT_FOR_ARRIVALS: Duration = Duration::from_secs(60);
+/// Arrivals no further apart than this are one wave.
+pub(crate) const WAVE_GAP: Duration = Duration::from_secs(5);
+
+/// A wave that lasts this long without making the cluster larger is a worker that keeps restarting.
+const LONGEST_WAVE: Duration = Duration::from_secs(60);
 
 /// How things stand with one worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +44,7 @@ pub(crate) struct Membership {
     /// By name, with the deadline. Another worker of that name ends the wait.
     expected: BTreeMap<String, (Incarnation, Tick)>,
     last_arrival: Tick,
+    wave_began: Tick,
     most_workers: u32,
 }
 
@@ -72,6 +76,7 @@ impl Membership {
             by_incarnation: BTreeMap::new(),
             expected: BTreeMap::new(),
             last_arrival: io.now(),
+            wave_began: io.now(),
             most_workers: 0,
         }
     }
@@ -80,7 +85,7 @@ impl Membership {
     pub fn lead(&mut self, ledger: &Ledger) {
         self.stand_by();
         self.term = Some(ledger.term());
-        self.last_arrival = self.io.now();
+        (self.last_arrival, self.wave_began) = (self.io.now(), self.io.now());
         self.most_workers = self.most_workers.max(ledger.most_workers);
         for seat in ledger.open_records().flat_map(|job| job.seats()) {
             self.expect(&seat.worker);
@@ -134,6 +139,9 @@ impl Membership {
         if !std::mem::replace(&mut link.has_joined, true) {
             tracing::info!("worker {} joined, at {}", link.worker.name, link.worker.address);
             self.expected.remove(&link.worker.name);
+            if self.io.now() - self.last_arrival > WAVE_GAP {
+                self.wave_began = self.io.now();
+            }
             self.last_arrival = self.io.now();
             self.io.step_soon();
         }
@@ -153,7 +161,8 @@ impl Membership {
         }
     }
 
-    pub fn drop_silent(&mut self, outbox: &mut Outbox) {
+    /// Drops the silent, stops expecting the late, and counts the rest.
+    pub fn step(&mut self, outbox: &mut Outbox) {
         let is_silent = |link: &Link| self.io.has_reached(link.heard_at + self.failure_timeout);
         let silent: Vec<_> =
             self.links.iter().filter(|(_, link)| is_silent(link)).map(|(id, _)| *id).collect();
@@ -164,7 +173,10 @@ impl Membership {
             outbox.push_back(Action::Close(connection));
         }
         self.expected.retain(|_, (_, deadline)| !self.io.has_reached(*deadline));
-        self.most_workers = self.most_workers.max(self.joined().count() as u32);
+        let workers = self.joined().count() as u32;
+        if workers > self.most_workers {
+            (self.most_workers, self.wave_began) = (workers, self.io.now());
+        }
     }
 
     pub fn standing(&self, worker: &WorkerInfo) -> Standing {
@@ -199,9 +211,9 @@ impl Membership {
         !self.expected.is_empty()
     }
 
-    /// Whether no worker has arrived for `gap`, as far as someone waiting since `since` should care.
-    pub fn arrivals_have_stopped(&self, gap: Duration, since: Tick) -> bool {
-        self.io.has_reached((self.last_arrival + gap).min(since + LONGEST_WAIT_FOR_ARRIVALS))
+    /// Whether no worker has arrived for `gap`, other than one that keeps restarting.
+    pub fn arrivals_have_stopped(&self, gap: Duration) -> bool {
+        self.io.has_reached((self.last_arrival + gap).min(self.wave_began + LONGEST_WAVE))
     }
 
     /// Whether a worker within reach still has an executor for this job.

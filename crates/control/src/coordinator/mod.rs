@@ -123,7 +123,7 @@ impl Coordinator {
         if self.log.is_ready() && self.term != Some(self.ledger().term()) {
             self.enter_term();
         }
-        self.membership.drop_silent(&mut self.outbox);
+        self.membership.step(&mut self.outbox);
         let workers = self.membership.beacon_count();
         let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(workers));
         match &mut self.leader {

@@ -12,6 +12,7 @@ use super::input::{self, Listed};
 use super::{Context, staffing};
 use crate::Tick;
 use crate::coordinator::Config;
+use crate::coordinator::membership::WAVE_GAP;
 use crate::io::{Io, Task};
 use crate::ledger::{JobRecord, Roster, Start};
 use crate::output::Output;
@@ -21,7 +22,7 @@ use crate::output::claim::{self, Claim};
 const ARRIVAL_GAP: Duration = Duration::from_millis(500);
 
 /// How long after the last arrival a job gives up on workers that the cluster does not have.
-const SHORTFALL_GRACE: Duration = Duration::from_secs(5);
+const SHORTFALL_GRACE: Duration = WAVE_GAP;
 
 pub(super) enum Admission {
     Start(Start, Roster),
@@ -66,8 +67,7 @@ impl Preparation {
             }
         };
         let membership = context.membership;
-        let stopped_for =
-            |gap| !membership.expects_anyone() && membership.arrivals_have_stopped(gap, self.since);
+        let stopped_for = |gap| !membership.expects_anyone() && membership.arrivals_have_stopped(gap);
         let cluster = Cluster {
             free: context.free.len() as u32,
             present: membership.joined().count() as u32,

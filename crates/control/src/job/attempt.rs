@@ -92,7 +92,7 @@ impl LiveAttempt {
             }
             heard.stalled_for = now - heard.moved_at;
         }
-        if calls_for_a_decision(&heard.work, &work) {
+        if work.calls_for_a_decision(&heard.work) {
             self.io.step_soon();
         }
         heard.work = work;
@@ -224,13 +224,4 @@ impl LiveAttempt {
         is_finished
             .then(|| self.reports().flat_map(|(_, work)| work.progress.parts.iter().cloned()).collect())
     }
-}
-
-/// Anything else can wait for the next regular step.
-fn calls_for_a_decision(before: &Work, after: &Work) -> bool {
-    let (old, new) = (&before.progress, &after.progress);
-    (before.transfer, before.halted) != (after.transfer, after.halted)
-        || (old.phase, old.wants_permit, old.graph.len()) != (new.phase, new.wants_permit, new.graph.len())
-        || old.checkpoint != new.checkpoint
-        || old.trouble != new.trouble
 }

@@ -234,6 +234,10 @@ impl Job {
         match self.vacancies.fill(&self.io, record, attempt, bars, footprint, context) {
             Staffing::Ready(roster) => {
                 context.take_workers(&roster);
+                // The job then shows as paused, and a member that only we have lost must not keep it going.
+                if context.log_obstacle.is_some() {
+                    attempt.halt();
+                }
                 self.meter.show_recovery(attempt, reason.clone());
                 Some(JobEvent::Attempt { roster, reason: Some(reason) })
             }

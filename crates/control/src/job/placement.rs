@@ -48,6 +48,30 @@ pub(super) fn deal(partitions: u32, holders: &[Holder]) -> Vec<Rank> {
     owners.into_iter().map(|owner| owner.or_else(|| openings.next()).expect("quotas add up")).collect()
 }
 
+/// When newcomers bring a job back to full strength, reorders its members so that [`deal`] gives the
+/// equal runs that it began with, and with them the same order of sums. Each member gets the run that it
+/// holds most of. Does nothing if there are no newcomers, or if any member lacks the memory.
+pub(super) fn restore_first_layout<T>(partitions: u32, members: &mut Vec<(T, Holder)>) {
+    let run = partitions / members.len() as u32;
+    let holders = || members.iter().map(|(_, holder)| holder);
+    if holders().all(|holder| !holder.held.is_empty()) || holders().any(|holder| holder.capacity < run) {
+        return;
+    }
+    let mut ranks: Vec<Option<(T, Holder)>> = members.iter().map(|_| None).collect();
+    let mut homeless = Vec::new();
+    for (member, mut holder) in members.drain(..) {
+        let held = std::mem::take(&mut holder.held);
+        let overlaps =
+            held.chunk_by(|a, b| a.0 / run == b.0 / run).map(|part| (part.len(), (part[0].0 / run) as usize));
+        match overlaps.filter(|(_, rank)| ranks[*rank].is_none()).max() {
+            Some((_, rank)) => ranks[rank] = Some((member, holder)),
+            None => homeless.push((member, holder)),
+        }
+    }
+    let mut homeless = homeless.into_iter();
+    members.extend(ranks.into_iter().filter_map(|member| member.or_else(|| homeless.next())));
+}
+
 fn quotas(partitions: u32, holders: &[Holder]) -> Vec<u32> {
     let has_newcomers = holders.iter().any(|holder| holder.held.is_empty());
     let floor =

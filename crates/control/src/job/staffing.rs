@@ -12,7 +12,7 @@ use lockstep_protocol::{Attempt, Footprint, Incarnation, PartitionId, Trouble, W
 use super::diagnosis::Bar;
 use super::placement::{self, Holder, capacity, have_room, needed_bytes};
 use super::{Context, LiveAttempt};
-use crate::Tick;
+
 use crate::coordinator::membership::Standing;
 use crate::io::Io;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
@@ -38,7 +38,6 @@ pub(super) fn first_roster(start: &Start, free: &[&WorkerInfo]) -> Roster {
 #[derive(Default)]
 pub(super) struct Vacancies {
     has_paused: bool,
-    viable_since: Option<Tick>,
 }
 
 impl Vacancies {
@@ -62,13 +61,13 @@ impl Vacancies {
         let team = match assemble(false).or_else(|_| assemble(true)) {
             Ok(team) => team,
             Err(shortage) => {
-                (self.has_paused, self.viable_since) = (true, None);
+                self.has_paused = true;
                 return explain(shortage, start, attempt, bars, context);
             }
         };
-        let since = *self.viable_since.get_or_insert(io.now());
+
         let is_trickling = (self.has_paused || attempt.is_being_taken_over())
-            && !context.membership.arrivals_have_stopped(TRICKLE_GAP, since);
+            && !context.membership.arrivals_have_stopped(TRICKLE_GAP);
         if team.len() < start.workers as usize && is_trickling {
             let (have, want) = (team.len(), start.workers);
             return Staffing::Pause(format!(
@@ -174,6 +173,9 @@ fn assemble<'a>(
         }
     }
     team.retain(|(_, holder)| holder.capacity > 0);
+    if team.len() == start.workers as usize {
+        placement::restore_first_layout(start.partitions, &mut team);
+    }
     Ok(team)
 }
 

@@ -60,8 +60,7 @@ impl Meter {
             let restored = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
             status.attempt = plan.attempt;
             status.supersteps_redone += status.superstep.saturating_sub(restored);
-            // The snapshot after the last superstep is the start of one that never runs.
-            status.superstep = restored.min(status.last_superstep.unwrap_or(u64::MAX));
+            status.superstep = restored;
         }
     }
 

@@ -13,11 +13,17 @@ use super::{Action, ExecutorId, Outbox};
 use crate::Tick;
 use crate::io::Io;
 
+/// Each member spaces its routine reports by this much for every member, so that the coordinator hears
+/// about 2,000 a second from a job of any size, heartbeats aside.
+const REPORT_GAP_PER_MEMBER: Duration = Duration::from_micros(500);
+
 pub(super) struct Post {
     io: Io,
     work: Work,
-    /// Whether `work` has changed since it was last reported.
+    /// Whether `work` should be reported now.
     has_news: bool,
+    last_news_at: Tick,
+    routine_gap: Duration,
     /// In real time.
     attempt_began: Tick,
     /// What the executor was last told.
@@ -39,6 +45,8 @@ impl Post {
             io: io.clone(),
             work,
             has_news: false,
+            last_news_at: io.now(),
+            routine_gap: Duration::ZERO,
             attempt_began: io.clock().real,
             orders: None,
             executor: None,
@@ -81,6 +89,7 @@ impl Post {
         let progress = Progress { attempt: plan.attempt, own, ..Progress::default() };
         self.work = Work { job: setup.key, progress, ..Work::default() };
         (self.attempt_began, self.orders) = (self.io.clock().real, None);
+        self.routine_gap = REPORT_GAP_PER_MEMBER * plan.members.len() as u32;
         let executor = self.executor.get_or_insert_with(|| {
             let id = ExecutorId(self.io.nonce());
             outbox.extend([
@@ -114,7 +123,11 @@ impl Post {
         progress.own.peak_memory_bytes =
             progress.own.peak_memory_bytes.max(self.work.progress.own.peak_memory_bytes);
         let transfer_has_ended = self.work.progress.wants_permit && !progress.wants_permit;
-        (self.work.progress, self.has_news) = (progress, true);
+        let work = Work { progress, ..self.work };
+        if work.calls_for_a_decision(&self.work) || self.io.now() - self.last_news_at >= self.routine_gap {
+            (self.has_news, self.last_news_at) = (true, self.io.now());
+        }
+        self.work = work;
         if transfer_has_ended {
             (self.work.transfer, self.work.permit) = (self.work.transfer + 1, None);
             if let Some(orders) = self.orders {

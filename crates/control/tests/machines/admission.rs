@@ -1,0 +1,88 @@
+//! Submitting, queueing and cancelling jobs, and workers' names.
+
+use lockstep_protocol::JobState::{Cancelled, Failed, Queued, Running};
+use lockstep_protocol::{JobSpec, Reply, Request};
+
+use crate::world::*;
+
+#[test]
+fn one_id_names_one_job() {
+    let mut world = World::running(2, spec("out", 2));
+    assert_eq!(world.submit("job", spec("out", 2)), Reply::Submitted);
+    assert_refused(world.submit("job", spec("out", 1)), "other options");
+    assert_refused(world.submit("../job", spec("other", 1)), "not a job id");
+    assert_eq!(world.coordinators[0].machine.ledger().jobs.len(), 1);
+}
+
+#[test]
+fn jobs_start_in_order_from_a_bounded_queue() {
+    let mut world = World::running(3, spec("out", 2));
+    world.submit("large", spec("large", 3));
+    world.submit("small", spec("small", 1));
+    assert_refused(world.submit("extra", spec("extra", 1)), "queue");
+    world.run(4 * TIMEOUT);
+    assert_eq!(world.status_of("small").reason.unwrap(), "waiting behind job large");
+    world.finish();
+    assert_eq!([world.status_of("large").state, world.status_of("small").state], [Running, Queued]);
+}
+
+#[test]
+fn a_job_that_has_long_waited_for_a_cluster_gets_all_of_it() {
+    for workers in [None, Some(4)] {
+        let mut world = World::with_workers(0);
+        world.submit("job", JobSpec { workers, ..spec("out", 0) });
+        world.run(100 * SECOND);
+        world.assert_job(Queued, 1, "no workers");
+        for _ in 0..4 {
+            world.add_worker();
+            world.run(MOMENT);
+        }
+        world.run(SECOND);
+        assert_eq!(world.status().workers.len(), 4);
+    }
+}
+
+#[test]
+fn a_job_larger_than_the_cluster_has_ever_been_fails_but_a_shrunken_cluster_runs_it() {
+    let mut world = World::with_workers(4);
+    world.kill_worker(3);
+    world.submit("huge", spec("huge", 5));
+    world.submit("job", spec("out", 4));
+    world.assert_job(Queued, 1, "");
+    world.run(2 * TIMEOUT);
+    assert!(world.status_of("huge").reason.unwrap().contains("never had more than 4"));
+    world.assert_job(Running, 1, "");
+    assert_eq!(world.member_names().len(), 3);
+}
+
+#[test]
+fn a_missing_input_fails_the_job_and_frees_its_output() {
+    let mut world = World::with_workers(1);
+    let mut bad = spec("out", 1);
+    bad.input.edges = "/missing".into();
+    world.submit("job", bad);
+    world.assert_job(Failed, 1, "no such input");
+    assert!(world.storage.under("/data").is_empty());
+}
+
+#[test]
+fn a_job_shows_as_cancelled_only_once_its_executors_and_staging_are_gone() {
+    let mut world = World::running(2, spec("out", 2));
+    world.write_part(0);
+    let Reply::Job { status, .. } = world.ask(Request::Cancel(id("job"))) else { panic!("no status") };
+    assert_eq!(status.state, Cancelled);
+    assert!(world.executors.is_empty() && world.storage.under("/data").is_empty());
+    assert!(world.storage.under("/store/jobs").is_empty());
+}
+
+#[test]
+fn a_second_worker_with_a_name_waits_for_the_first_to_go() {
+    let mut world = World::running(1, spec("out", 1));
+    let twin = world.add_worker_with(|config| config.name = "w0".into());
+    world.run(4 * TIMEOUT);
+    world.assert_job(Running, 1, "");
+    world.kill_worker(0);
+    world.run(TIMEOUT);
+    world.assert_job(Running, 2, "");
+    assert!(world.executors.contains_key(&twin));
+}

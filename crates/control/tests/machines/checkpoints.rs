@@ -1,0 +1,106 @@
+//! When checkpoints are due, complete and deleted, and who may move them.
+
+use lockstep_protocol::{JobSpec, Trouble};
+
+use crate::world::*;
+
+fn restored_superstep(world: &World) -> Option<u64> {
+    world.plan().restore.map(|checkpoint| checkpoint.id.superstep)
+}
+
+#[test]
+fn a_checkpoint_needs_every_part_of_one_superstep_and_the_whole_graph() {
+    let mut world = World::running(2, spec("out", 2));
+    let after = |world: &mut World| {
+        world.run(MOMENT);
+        world.status().checkpoint_superstep
+    };
+    world.save_graph(0);
+    (0..2).for_each(|worker| world.save_snapshot(worker, 3));
+    assert_eq!(after(&mut world), None);
+    world.save_graph(1);
+    assert_eq!(after(&mut world), Some(3));
+    world.save_snapshot(0, 6);
+    assert_eq!(after(&mut world), Some(3));
+    world.save_snapshot(1, 6);
+    assert_eq!(after(&mut world), Some(6));
+}
+
+#[test]
+fn only_the_last_two_checkpoints_and_the_one_being_written_are_kept() {
+    let mut world = World::running(3, spec("out", 3));
+    [2, 4, 6].into_iter().for_each(|superstep| world.checkpoint(superstep));
+    world.save_snapshot(0, 8);
+    world.kill_worker(2);
+    world.run(MOMENT);
+    world.save_snapshot(0, 9);
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(2 * SECOND);
+    let mut folders = world.storage.under("/store/jobs/job/checkpoints");
+    folders.retain(|path| path.ends_with("/0"));
+    assert_eq!(folders, ["1-4/0", "1-6/0", "2-9/0"]);
+}
+
+#[test]
+fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
+    let mut world = World::running(2, spec("out", 2));
+    [2, 4].into_iter().for_each(|superstep| world.checkpoint(superstep));
+    world.advance_to(5);
+    world.kill_executor(0);
+    for expected in [Some(4), Some(2), None] {
+        world.run(MOMENT);
+        assert_eq!(restored_superstep(&world), expected);
+        world.complain(1, Trouble::CheckpointDamaged("bad checksum".into()));
+    }
+    assert_eq!(world.status().supersteps_redone, 5);
+}
+
+#[test]
+fn the_first_checkpoint_is_due_at_once_and_the_next_when_it_is_affordable() {
+    let mut world = World::running(1, spec("out", 1));
+    assert!(world.executor(0).orders.checkpoint_due);
+    world.checkpoint(1);
+    // 90 ms are 3% of 3 s.
+    world.run(2 * SECOND);
+    assert!(!world.executor(0).orders.checkpoint_due);
+    world.run(SECOND);
+    assert!(world.executor(0).orders.checkpoint_due);
+}
+
+#[test]
+fn a_job_with_its_own_interval_is_hurried_only_when_failures_outrun_it() {
+    let mut world = World::running(1, JobSpec { checkpoint_every: Some(1000), ..spec("out", 1) });
+    for _ in 0..2 {
+        (1..10).for_each(|superstep| world.advance_to(superstep));
+        assert!(!world.executor(0).orders.checkpoint_due);
+        world.kill_executor(0);
+        world.run(MOMENT);
+    }
+    (1..4).for_each(|superstep| world.advance_to(superstep));
+    assert!(world.executor(0).orders.checkpoint_due);
+}
+
+#[test]
+fn permits_are_bounded_served_in_order_and_survive_a_takeover() {
+    let mut world = World::running(4, spec("out", 4));
+    let holders = |world: &mut World| {
+        world.run(2 * SECOND);
+        let permits = world.executors.iter().filter_map(|(worker, it)| Some((*worker, it.orders.permit?)));
+        permits
+            .inspect(|(_, permit)| assert_eq!(permit.bytes_per_second, Some(500)))
+            .map(|it| it.0)
+            .collect::<Vec<_>>()
+    };
+    for worker in [3, 2, 0, 1] {
+        world.executor(worker).progress.wants_permit = true;
+        world.run(MOMENT);
+    }
+    assert_eq!(holders(&mut world), [2, 3]);
+    world.executor(3).progress.wants_permit = false;
+    assert_eq!(holders(&mut world), [0, 2]);
+    world.executor(3).progress.wants_permit = true;
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    assert_eq!(holders(&mut world), [0, 2]);
+}

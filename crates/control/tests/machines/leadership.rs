@@ -1,0 +1,120 @@
+//! Losing coordinators and the store.
+
+use lockstep_control::log;
+use lockstep_protocol::JobState::{Done, Paused, Running};
+use lockstep_protocol::{JobSpec, Reply, Request, Term};
+
+use crate::world::*;
+
+fn with_standby() -> World {
+    let mut world = World::running(3, spec("out", 3));
+    world.add_coordinator();
+    world.run(2 * TIMEOUT);
+    world
+}
+
+#[test]
+fn a_standby_carries_the_attempt_on_however_the_leader_is_lost() {
+    let faults: [fn(&mut World); 4] = [
+        |world| world.kill_coordinator(0),
+        |world| world.coordinators[0].is_frozen = true,
+        |world| world.cut_from_workers.push(0),
+        |world| world.cut_from_stores.push(0),
+    ];
+    for fault in faults {
+        let mut world = with_standby();
+        fault(&mut world);
+        world.run(12 * TIMEOUT);
+        world.assert_job(Running, 1, "");
+        assert_eq!(world.coordinators[1].machine.ledger().term(), Term(2));
+        world.finish();
+        world.assert_job(Done, 1, "");
+        let seconds = world.status().seconds;
+        assert!((70.0..72.0).contains(&seconds.total) && seconds.compute > 69.0, "{seconds:?}");
+    }
+}
+
+#[test]
+fn a_lone_coordinator_that_was_paused_evicts_nobody() {
+    let mut world = World::running(3, spec("out", 3));
+    world.coordinators[0].is_frozen = true;
+    world.run(30 * SECOND);
+    world.wake_coordinator(0);
+    world.run(2 * TIMEOUT);
+    world.assert_job(Running, 1, "");
+}
+
+#[test]
+fn a_woken_leader_does_not_deny_a_job_that_its_successor_took() {
+    let mut world = with_standby();
+    world.coordinators[0].is_frozen = true;
+    world.run(3 * TIMEOUT);
+    world.submit("later", spec("later", 1));
+    world.cut_from_stores.push(0);
+    world.wake_coordinator(0);
+    let (unknown, known) =
+        (world.send(0, Request::Status(id("later"))), world.send(0, Request::Status(id("job"))));
+    world.run(3 * TIMEOUT);
+    assert_eq!(world.reply(unknown), None);
+    assert!(matches!(world.reply(known), Some(Reply::Job { in_doubt: true, .. })));
+    world.cut_from_stores.clear();
+    world.run(2 * SECOND);
+    assert_eq!(world.reply(unknown), Some(Reply::NotLeader));
+    world.assert_job(Running, 1, "");
+}
+
+#[test]
+fn a_minute_without_the_store_costs_no_election_and_pauses_only_a_job_that_needs_it() {
+    let mut world = with_standby();
+    world.storage.is_down = true;
+    world.checkpoint(2);
+    world.run(30 * SECOND);
+    world.assert_job(Running, 1, "");
+    world.kill_worker(2);
+    world.run(30 * SECOND);
+    world.assert_job(Paused, 1, "the store is down");
+    world.storage.is_down = false;
+    world.run(3 * TIMEOUT);
+    world.assert_job(Running, 2, "");
+    assert_eq!(world.status().checkpoint_superstep, Some(2));
+    assert_eq!(world.coordinators[1].machine.ledger().term(), Term(1));
+}
+
+#[test]
+fn a_restarted_cluster_waits_for_its_workers_and_resumes_from_the_last_checkpoint() {
+    let mut world = World::running(4, spec("out", 4));
+    world.checkpoint(7);
+    let before = world.plan();
+    world.kill_coordinator(0);
+    (0..4).for_each(|worker| world.kill_worker(worker));
+    world.add_coordinator();
+    world.run(2 * TIMEOUT);
+    for _ in 0..4 {
+        world.add_worker();
+        world.run(SECOND);
+    }
+    world.assert_job(Running, 2, "");
+    assert_eq!((world.status().superstep, world.plan().owners), (7, before.owners));
+}
+
+#[test]
+fn a_new_leader_does_not_wait_on_an_attempt_that_the_old_one_halted() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.workers[1].is_frozen = true;
+    world.run(2 * TIMEOUT);
+    world.assert_job(Paused, 1, "");
+    world.kill_coordinator(0);
+    world.workers[1].is_frozen = false;
+    world.add_coordinator();
+    world.run(TIMEOUT);
+    world.assert_job(Running, 2, "");
+}
+
+#[test]
+fn a_coordinator_exits_rather_than_guess_at_a_damaged_entry() {
+    let mut world = World::running(1, spec("out", 1));
+    let entry = |position| format!("/store/{}", log::path(position));
+    world.storage.objects.insert(entry(2), world.storage.objects[&entry(0)].clone());
+    let newcomer = world.add_coordinator();
+    assert!(world.coordinators[newcomer].is_dead);
+}

@@ -1,0 +1,9 @@
+//! The real coordinator and worker machines, in a small world where the test plays the executors.
+
+mod admission;
+mod checkpoints;
+mod leadership;
+mod output;
+mod recovery;
+mod storage;
+mod world;

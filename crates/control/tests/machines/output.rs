@@ -1,0 +1,143 @@
+//! Claiming the output folder, and committing to it.
+
+use lockstep_control::io::ProcessName;
+use lockstep_protocol::JobState::{Done, Failed, Running};
+use lockstep_protocol::{Reply, Request};
+
+use crate::world::*;
+
+const WHOLE_OUTPUT: [&str; 3] = ["out/_SUCCESS", "out/part-00000.tsv", "out/part-00001.tsv"];
+
+/// Adds a cluster of two workers that shares only the output's store.
+fn add_other_cluster(world: &mut World) -> usize {
+    let coordinator = world.add_coordinator_with(|config| config.store_url = "/other".into());
+    for _ in 0..2 {
+        world.add_worker_with(|config| config.store_url = "/other".into());
+    }
+    coordinator
+}
+
+#[test]
+fn the_commit_waits_for_every_part_and_publishes_the_marker_last_even_if_replies_are_lost() {
+    for loses_replies in [false, true] {
+        let mut world = World::running(2, spec("out", 2));
+        world.storage.loses_replies = loses_replies;
+        world.write_part(0);
+        world.run(SECOND);
+        assert!(world.storage.published.is_empty());
+        world.finish();
+        world.assert_job(Done, 1, "");
+        assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
+        assert_eq!(world.storage.published.last().unwrap(), "/data/out/_SUCCESS");
+        assert_refused(world.ask(Request::Cancel(id("job"))), "committed");
+        assert_refused(world.submit("again", spec("out", 2)), "not empty");
+    }
+}
+
+#[test]
+fn a_message_that_went_astray_is_never_committed() {
+    let mut world = World::running(2, spec("out", 2));
+    while !world.executors.is_empty() {
+        world.executor(1).progress.totals.messages_sent = 1;
+        world.finish();
+    }
+    world.assert_job(Failed, 5, "1 messages were sent, but 0 received");
+    assert!(world.storage.published.is_empty());
+}
+
+#[test]
+fn a_changed_input_or_a_stranger_in_the_output_fails_the_job_before_the_commit() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.input_has_changed = true;
+    world.finish();
+    world.assert_job(Failed, 1, "the input changed");
+
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.objects.insert("/data/out/notes".into(), "".into());
+    world.finish();
+    world.assert_job(Failed, 1, "not empty");
+    assert_eq!(world.storage.under("/data"), ["out/notes"]);
+}
+
+#[test]
+fn a_staged_part_that_vanishes_leaves_no_marker() {
+    let mut world = World::running(2, spec("out", 2));
+    (0..2).for_each(|worker| world.write_part(worker));
+    world.storage.objects.retain(|url, _| !url.ends_with("part-00001.tsv"));
+    world.run(SECOND);
+    world.assert_job(Failed, 1, "was removed before it was published");
+    assert_eq!(world.storage.under("/data"), ["out/part-00000.tsv"]);
+}
+
+#[test]
+fn a_leader_frozen_at_any_operation_cannot_touch_the_folder_once_a_later_job_has_it() {
+    for operations in 0.. {
+        let mut world = World::with_workers(2);
+        world.add_coordinator();
+        world.freeze_after = Some(operations);
+        world.send(0, Request::Submit(id("job"), spec("out", 2)));
+        world.run(MOMENT);
+        world.finish();
+        if !world.coordinators[0].is_frozen {
+            assert!(operations > 20, "the whole job took only {operations} operations");
+            return;
+        }
+        world.run(3 * TIMEOUT);
+        assert_eq!(world.submit("job", spec("out", 2)), Reply::Submitted);
+        world.finish();
+        world.assert_job(Done, 1, "");
+        assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT, "frozen after {operations}");
+
+        world.storage.delete_under("/data/out");
+        world.submit("later", spec("out", 2));
+        world.write_part(0);
+        let before = world.storage.under("/data");
+        world.wake_coordinator(0);
+        world.run(2 * TIMEOUT);
+        let after = world.storage.under("/data");
+        assert!(before.iter().all(|path| after.contains(path)), "frozen after {operations}: {after:?}");
+        assert!(world.storage.under("/data/out").is_empty(), "frozen after {operations}: {after:?}");
+        world.finish();
+        assert_eq!(world.status_of("later").state, Done);
+        assert_eq!(world.storage.objects["/data/out/part-00001.tsv"], "later");
+    }
+}
+
+#[test]
+fn of_two_clusters_that_race_for_a_folder_exactly_one_gets_it() {
+    let mut world = World::with_workers(2);
+    let other = add_other_cluster(&mut world);
+    let submissions =
+        [0, other].map(|coordinator| world.send(coordinator, Request::Submit(id("job"), spec("out", 2))));
+    world.run(TIMEOUT);
+    assert_eq!(submissions.map(|it| world.reply(it)), [const { Some(Reply::Submitted) }; 2]);
+    let states = [0, other].map(|coordinator| {
+        let connection = world.send(coordinator, Request::Status(id("job")));
+        let Some(Reply::Job { status, .. }) = world.reply(connection) else { panic!("no status") };
+        status.state
+    });
+    assert!(states == [Running, Failed] || states == [Failed, Running], "{states:?}");
+}
+
+#[test]
+fn a_claim_is_broken_only_when_its_job_has_ended_or_its_passing_cluster_is_gone() {
+    let mut world = World::default();
+    let process = ProcessName { host: "here".into(), pid: 7, started: "1".into() };
+    world.add_coordinator_with(|config| config.ephemeral = Some(process));
+    world.add_worker();
+    world.submit("ended", spec("first", 1));
+    let left_behind = world.storage.objects.clone().into_iter().filter(|(url, _)| url.starts_with("/data"));
+    world.ask(Request::Cancel(id("ended")));
+    world.storage.objects.extend(left_behind);
+    world.submit("live", spec("second", 1));
+    world.write_part(0);
+    world.kill_coordinator(0);
+
+    add_other_cluster(&mut world);
+    assert_eq!(world.submit("a", spec("first", 1)), Reply::Submitted);
+    assert_refused(world.submit("b", spec("second", 1)), "remove /data/.second.lockstep");
+    world.storage.dead_pids.push(7);
+    assert_eq!(world.submit("b", spec("second", 1)), Reply::Submitted);
+    assert_eq!([world.status_of("a").state, world.status_of("b").state], [Running, Running]);
+    assert_eq!(world.storage.under("/data").len(), 2, "only the two new claims are left");
+}

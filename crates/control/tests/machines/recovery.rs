@@ -1,0 +1,172 @@
+//! Losing workers, executors and the links between them.
+
+use lockstep_protocol::JobState::{Done, Failed, Paused, Running};
+use lockstep_protocol::{AttemptPlan, Footprint, JobSpec, Rank, Trouble};
+
+use crate::world::*;
+
+fn partitions_of_each(plan: &AttemptPlan) -> Vec<usize> {
+    (0..plan.members.len() as u32)
+        .map(|rank| plan.owners.iter().filter(|owner| owner.0 == rank).count())
+        .collect()
+}
+
+/// Workers have 100 MiB.
+fn footprint(partition_mebibytes: u64) -> Footprint {
+    Footprint { fixed_bytes: 0, partition_bytes: partition_mebibytes << 20 }
+}
+
+#[test]
+fn a_spare_takes_the_lost_rank_with_exactly_its_partitions() {
+    let mut world = World::running(4, spec("out", 3));
+    let (before, survivor) = (world.plan(), world.executor(0).id);
+    world.kill_worker(1);
+    world.complain(0, Trouble::Unreachable(Rank(1)));
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
+    assert_eq!(world.member_names(), ["w0", "w3", "w2"]);
+    assert_eq!((world.plan().owners, world.executor(0).id), (before.owners, survivor));
+}
+
+#[test]
+fn without_spares_survivors_keep_their_partitions_and_share_the_rest_in_one_attempt() {
+    let mut world = World::running(6, spec("out", 6));
+    let before = world.plan();
+    [1, 4].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
+    let after = world.plan();
+    assert_eq!(partitions_of_each(&after), [24; 4]);
+    for (old, new) in before.owners.iter().zip(&after.owners).filter(|(old, _)| ![1, 4].contains(&old.0)) {
+        assert_eq!(before.members[old.index()], after.members[new.index()]);
+    }
+}
+
+#[test]
+fn a_job_back_at_full_strength_has_its_first_layout_again() {
+    let mut world = World::running(4, spec("out", 4));
+    let first = world.plan();
+    world.kill_worker(1);
+    world.run(MOMENT);
+    world.add_worker();
+    world.kill_executor(0);
+    world.run(MOMENT);
+    assert_eq!(world.member_names(), ["w0", "w4", "w2", "w3"]);
+    assert_eq!(world.plan().owners, first.owners);
+}
+
+#[test]
+fn a_frozen_worker_costs_one_timeout_and_wakes_as_a_spare() {
+    let mut world = World::running(3, spec("out", 3));
+    world.workers[1].is_frozen = true;
+    world.run(TIMEOUT - SECOND);
+    world.assert_job(Running, 1, "");
+    world.complain(0, Trouble::Unreachable(Rank(1)));
+    world.run(SECOND + MOMENT);
+    world.assert_job(Running, 2, "");
+    world.write_part(1);
+    world.workers[1].is_frozen = false;
+    world.run(TIMEOUT);
+    assert!(!world.executors.contains_key(&1));
+    world.kill_worker(2);
+    world.run(MOMENT);
+    assert_eq!(world.member_names(), ["w0", "w1"]);
+}
+
+#[test]
+fn losing_a_worker_that_has_written_its_part_costs_nothing() {
+    let mut world = World::running(2, spec("out", 2));
+    world.write_part(1);
+    world.run(MOMENT);
+    world.kill_worker(1);
+    world.run(MOMENT);
+    world.finish();
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn below_the_minimum_the_job_halts_and_resumes_by_itself() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
+    world.kill_worker(0);
+    world.run(4 * TIMEOUT);
+    world.assert_job(Paused, 1, "needs at least 4 workers, and has 3");
+    assert!(world.executors.values().all(|executor| executor.orders.halt));
+    world.add_worker();
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
+    assert!(world.status().seconds.recovery > 19.0);
+}
+
+#[test]
+fn a_reset_link_is_retried_once_and_then_costs_one_worker() {
+    let mut world = World::running(4, spec("out", 4));
+    for members in [4, 3] {
+        [0, 1, 3].into_iter().for_each(|worker| world.complain(worker, Trouble::Unreachable(Rank(2))));
+        world.complain(2, Trouble::Unreachable(Rank(0)));
+        world.run(SECOND + MOMENT);
+        assert_eq!(world.member_names().len(), members);
+    }
+    world.run(20 * TIMEOUT);
+    world.kill_worker(3);
+    world.run(MOMENT);
+    assert_eq!(world.member_names(), ["w0", "w1"], "the evicted worker is no spare");
+}
+
+#[test]
+fn an_evicted_worker_gets_another_chance_ever_later_while_the_job_is_paused() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    for (attempt, backoff) in [(1, TIMEOUT), (2, 2 * TIMEOUT)] {
+        world.run(TIMEOUT);
+        world.complain(0, Trouble::Unreachable(Rank(1)));
+        world.run(backoff);
+        world.assert_job(Paused, attempt, "worker w1 cannot reach all of its peers");
+        world.run(2 * SECOND);
+        world.assert_job(Running, attempt + 1, "");
+    }
+}
+
+#[test]
+fn a_frozen_executor_is_killed_and_its_worker_replaced() {
+    let mut world = World::running(3, spec("out", 2));
+    world.executor(0).is_frozen = true;
+    world.run(TIMEOUT + MOMENT);
+    assert_eq!(world.member_names(), ["w2", "w1"]);
+    assert!(!world.executors.contains_key(&0));
+}
+
+#[test]
+fn crashes_fail_a_job_only_when_it_makes_no_progress_between_them() {
+    let mut world = World::running(2, spec("out", 2));
+    for superstep in (1..=8).chain([8; 4]) {
+        assert_eq!(world.status().state, Running);
+        world.advance_to(superstep);
+        world.kill_executor(1);
+        world.run(MOMENT);
+    }
+    world.assert_job(Failed, 12, "its executor crashed");
+}
+
+#[test]
+fn a_graph_that_can_never_fit_fails_but_one_that_has_lost_memory_pauses() {
+    let mut world = World::running(2, spec("out", 2));
+    world.complain(0, Trouble::OutOfMemory(footprint(10)));
+    world.run(MOMENT);
+    world.assert_job(Failed, 1, "2 workers with --memory 160MiB, or about 4 with 100MiB");
+
+    let mut world = World::running(2, spec("out", 2));
+    world.executor(0).progress.own.footprint = Some(footprint(5));
+    world.run(MOMENT);
+    world.kill_worker(1);
+    world.run(MOMENT);
+    world.assert_job(Paused, 1, "memory for 20 of 32 partitions");
+}
+
+#[test]
+fn a_small_worker_is_relieved_of_what_does_not_fit() {
+    let mut world = World::with_workers(2);
+    let small = world.add_worker_with(|config| config.memory_bytes = 40 << 20);
+    world.submit("job", spec("out", 3));
+    world.complain(small, Trouble::OutOfMemory(footprint(4)));
+    world.run(MOMENT);
+    assert_eq!(partitions_of_each(&world.plan()), [19, 19, 10]);
+}

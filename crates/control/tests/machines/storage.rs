@@ -1,0 +1,91 @@
+//! Every store of a test's world, as one map from URLs to contents.
+
+use std::collections::BTreeMap;
+
+use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_store::{Bytes, Error, Object};
+
+#[derive(Default)]
+pub struct Storage {
+    pub objects: BTreeMap<String, Bytes>,
+    pub is_down: bool,
+    /// Creates and copies take effect, and are then reported as failed.
+    pub loses_replies: bool,
+    pub input_has_changed: bool,
+    pub dead_pids: Vec<u32>,
+    /// The targets of all copies that took effect, in order.
+    pub published: Vec<String>,
+}
+
+impl Storage {
+    /// The names of the objects under a URL.
+    pub fn under(&self, url: &str) -> Vec<String> {
+        let prefix = format!("{url}/");
+        self.objects.keys().filter_map(|key| key.strip_prefix(&prefix)).map(str::to_owned).collect()
+    }
+
+    pub fn delete_under(&mut self, url: &str) {
+        self.objects.retain(|key, _| !key.starts_with(&format!("{url}/")));
+    }
+
+    pub fn perform(&mut self, operation: Operation) -> Outcome {
+        match operation {
+            Operation::Store { .. } if self.is_down => Err(Error::Unavailable("the store is down".into())),
+            Operation::Store { url, path, call } => self.call(&url, &path, call),
+            Operation::ListInput(input) if input.edges == "/missing" => {
+                Err(Error::Refused("no such input".into()))
+            }
+            Operation::ListInput(_) => Ok(Answer::Input { listing: Bytes::new(), estimated_edges: 1000 }),
+            Operation::CheckInput(_) if self.input_has_changed => {
+                Err(Error::Refused("the input changed".into()))
+            }
+            Operation::CheckInput(_) | Operation::CheckOutputFolder(_) => Ok(Answer::Done),
+            Operation::ProbeProcess(process) => Ok(Answer::Gone(self.dead_pids.contains(&process.pid))),
+            Operation::ProbeAddress(_) => unreachable!("the world answers that"),
+        }
+    }
+
+    fn call(&mut self, root: &str, path: &str, call: StoreCall) -> Outcome {
+        let url = format!("{root}/{path}");
+        let content = self.objects.get(&url).cloned().ok_or_else(|| Error::NotFound(url.clone()));
+        match call {
+            StoreCall::Get => return content.map(Answer::Bytes),
+            StoreCall::List => {
+                let object = |name: String| {
+                    let content = &self.objects[&format!("{url}/{name}")];
+                    Object {
+                        path: format!("{path}/{name}"),
+                        bytes: content.len() as u64,
+                        version: format!("{content:?}"),
+                    }
+                };
+                return Ok(Answer::Objects(self.under(&url).into_iter().map(object).collect()));
+            }
+            StoreCall::Put(content) => drop(self.objects.insert(url, content)),
+            StoreCall::Create(content) => return self.create(url, content),
+            StoreCall::Publish { to } => {
+                let to = format!("{root}/{to}");
+                if content.is_ok() && !self.objects.contains_key(&to) {
+                    self.published.push(to.clone());
+                }
+                return self.create(to, content?);
+            }
+            StoreCall::Delete => drop(self.objects.remove(&url)),
+            StoreCall::DeleteFolder => self.delete_under(&url),
+            StoreCall::RemoveFolderIfEmpty => {}
+        }
+        Ok(Answer::Done)
+    }
+
+    fn create(&mut self, url: String, content: Bytes) -> Outcome {
+        if self.objects.contains_key(&url) {
+            return Err(Error::AlreadyExists(url));
+        }
+        self.objects.insert(url, content);
+        if self.loses_replies {
+            Err(Error::Unavailable("the reply was lost".into()))
+        } else {
+            Ok(Answer::Done)
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Machines joined by a network without delay. Processes are known by their indices.
+
+mod process;
+mod script;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_control::coordinator::{self, Coordinator};
+use lockstep_control::io::{Answer, Operation, OperationId};
+use lockstep_control::worker::{self, Worker};
+use lockstep_control::{ConnectionId, Tick};
+use lockstep_protocol::{FromCoordinator, Reply, Request, ToCoordinator};
+
+pub use self::process::Executor;
+use self::process::Process;
+pub use self::script::*;
+use crate::storage::Storage;
+
+pub const TIMEOUT: Duration = Duration::from_secs(5);
+pub const SECOND: Duration = Duration::from_secs(1);
+const STEP: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct World {
+    pub storage: Storage,
+    pub coordinators: Vec<Process<Coordinator>>,
+    pub workers: Vec<Process<Worker>>,
+    pub executors: BTreeMap<usize, Executor>,
+    /// Coordinators that workers cannot reach, and ones that cannot reach any store.
+    pub cut_from_workers: Vec<usize>,
+    pub cut_from_stores: Vec<usize>,
+    /// Coordinator 0 freezes just before its operation of this number, counted from when this is set.
+    pub freeze_after: Option<u32>,
+    /// The operation that it froze in. It takes effect when the coordinator wakes.
+    interrupted: Option<(OperationId, Operation)>,
+    now: Tick,
+    /// By the coordinator's name for the connection: the coordinator, the worker, and the worker's name for it.
+    links: BTreeMap<ConnectionId, (usize, usize, ConnectionId)>,
+    connections: u64,
+    replies: BTreeMap<ConnectionId, Reply>,
+}
+
+impl World {
+    pub fn add_coordinator_with(&mut self, adjust: impl FnOnce(&mut coordinator::Config)) -> usize {
+        let index = self.coordinators.len();
+        let mut config = coordinator::Config {
+            store_url: "/store".into(),
+            address: index.to_string(),
+            failure_timeout: TIMEOUT,
+            max_queued_jobs: 2,
+            max_store_transfers: 2,
+            store_bytes_per_second: Some(1000),
+            ephemeral: None,
+        };
+        adjust(&mut config);
+        self.coordinators.push(Process::new(Coordinator::new(config, index as u64, self.now)));
+        self.settle();
+        index
+    }
+
+    pub fn add_worker_with(&mut self, adjust: impl FnOnce(&mut worker::Config)) -> usize {
+        let index = self.workers.len();
+        let mut config = worker::Config {
+            store_url: "/store".into(),
+            name: format!("w{index}"),
+            address: format!("worker {index}"),
+            threads: 1,
+            memory_bytes: 100 << 20,
+            scratch: "/scratch".into(),
+        };
+        adjust(&mut config);
+        self.workers.push(Process::new(Worker::new(config, 1000 + index as u64, self.now)));
+        self.settle();
+        index
+    }
+
+    pub fn kill_worker(&mut self, index: usize) {
+        self.workers[index].is_dead = true;
+        self.executors.remove(&index);
+        self.close_links(|_, (_, worker, _)| worker == index);
+    }
+
+    pub fn kill_coordinator(&mut self, index: usize) {
+        self.coordinators[index].is_dead = true;
+        self.close_links(|_, (coordinator, ..)| coordinator == index);
+    }
+
+    pub fn kill_executor(&mut self, worker: usize) {
+        let id = self.executors.remove(&worker).expect("it has an executor").id;
+        self.workers[worker].inbox.push_back(worker::Event::ExecutorExited(id, "crashed".into()));
+    }
+
+    pub fn wake_coordinator(&mut self, index: usize) {
+        self.coordinators[index].is_frozen = false;
+        if let Some((id, operation)) = self.interrupted.take() {
+            self.perform_for_coordinator(index, id, operation);
+        }
+    }
+
+    pub fn send(&mut self, coordinator: usize, request: Request) -> ConnectionId {
+        let (connection, process) = (self.new_connection(), &mut self.coordinators[coordinator]);
+        let message = ToCoordinator::Request(process.machine.id(), Box::new(request));
+        process.inbox.push_back(coordinator::Event::Received(connection, message));
+        connection
+    }
+
+    pub fn reply(&mut self, connection: ConnectionId) -> Option<Reply> {
+        self.settle();
+        self.replies.remove(&connection)
+    }
+
+    pub fn run(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            for (worker, executor) in self.executors.iter().filter(|(_, executor)| !executor.is_frozen) {
+                let progress = Box::new(executor.progress.clone());
+                self.workers[*worker].inbox.push_back(worker::Event::Progress(executor.id, progress));
+            }
+            self.settle();
+            self.now = self.now + STEP;
+        }
+    }
+
+    /// Runs everything that needs no time to pass.
+    fn settle(&mut self) {
+        let mut is_busy = true;
+        while std::mem::take(&mut is_busy) {
+            for index in 0..self.coordinators.len() {
+                if let Some(action) = self.coordinators[index].next_action(self.now) {
+                    is_busy = true;
+                    self.act_for_coordinator(index, action);
+                }
+            }
+            for index in 0..self.workers.len() {
+                while let Some(action) = self.workers[index].next_action(self.now) {
+                    is_busy = true;
+                    self.act_for_worker(index, action);
+                }
+            }
+        }
+    }
+
+    fn act_for_coordinator(&mut self, index: usize, action: coordinator::Action) {
+        match action {
+            coordinator::Action::Send(connection, FromCoordinator::Reply(reply)) => {
+                self.replies.insert(connection, *reply);
+            }
+            coordinator::Action::Send(connection, message) => {
+                if let Some(&(_, worker, far_end)) = self.links.get(&connection)
+                    && !self.cut_from_workers.contains(&index)
+                {
+                    self.workers[worker].inbox.push_back(worker::Event::Received(far_end, message));
+                }
+            }
+            coordinator::Action::Close(connection) => self.close_links(|id, _| id == connection),
+            coordinator::Action::Perform(id, operation) if index == 0 && self.freeze_after == Some(0) => {
+                (self.freeze_after, self.interrupted) = (None, Some((id, operation)));
+                self.coordinators[0].is_frozen = true;
+            }
+            coordinator::Action::Perform(id, operation) => {
+                self.freeze_after = self.freeze_after.map(|left| left - u32::from(index == 0));
+                self.perform_for_coordinator(index, id, operation);
+            }
+            coordinator::Action::Exit(_) => self.kill_coordinator(index),
+        }
+    }
+
+    fn perform_for_coordinator(&mut self, index: usize, id: OperationId, operation: Operation) {
+        let outcome = match operation {
+            Operation::ProbeAddress(address) => {
+                Ok(Answer::Gone(self.coordinators[index_at(&address)].is_dead))
+            }
+            _ if self.cut_from_stores.contains(&index) => {
+                Err(lockstep_store::Error::Unavailable("cut off".into()))
+            }
+            operation => self.storage.perform(operation),
+        };
+        self.coordinators[index].inbox.push_back(coordinator::Event::Answered(id, outcome));
+    }
+
+    fn act_for_worker(&mut self, index: usize, action: worker::Action) {
+        match action {
+            worker::Action::Dial(own_end, address) => {
+                let (connection, coordinator) = (self.new_connection(), index_at(&address));
+                self.links.insert(connection, (coordinator, index, own_end));
+                if self.coordinators[coordinator].is_dead {
+                    self.close_links(|id, _| id == connection);
+                }
+            }
+            worker::Action::Send(own_end, message) => {
+                let link = self.links.iter().find(|(_, link)| (link.1, link.2) == (index, own_end));
+                if let Some((&connection, &(coordinator, ..))) = link
+                    && !self.cut_from_workers.contains(&coordinator)
+                {
+                    self.coordinators[coordinator]
+                        .inbox
+                        .push_back(coordinator::Event::Received(connection, message));
+                }
+            }
+            worker::Action::Close(own_end) => {
+                self.close_links(|_, link| (link.1, link.2) == (index, own_end))
+            }
+            worker::Action::Perform(id, operation) => {
+                self.workers[index]
+                    .inbox
+                    .push_back(worker::Event::Answered(id, self.storage.perform(operation)));
+            }
+            worker::Action::StartExecutor(id) => {
+                assert!(self.executors.insert(index, Executor::new(id)).is_none(), "one executor at a time");
+            }
+            worker::Action::Instruct(_, message) => self.executor(index).hear(message),
+            worker::Action::KillExecutor(_) => drop(self.executors.remove(&index)),
+        }
+    }
+
+    fn close_links(&mut self, is_closed: impl Fn(ConnectionId, (usize, usize, ConnectionId)) -> bool) {
+        for (connection, (coordinator, worker, far_end)) in
+            self.links.extract_if(.., |id, link| is_closed(*id, *link))
+        {
+            self.coordinators[coordinator].inbox.push_back(coordinator::Event::Closed(connection));
+            self.workers[worker].inbox.push_back(worker::Event::Closed(far_end));
+        }
+    }
+
+    fn new_connection(&mut self) -> ConnectionId {
+        self.connections += 1;
+        ConnectionId(self.connections)
+    }
+}
+
+fn index_at(address: &str) -> usize {
+    address.parse().expect("a coordinator's address is its index")
+}

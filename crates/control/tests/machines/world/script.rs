@@ -1,0 +1,173 @@
+//! The steps that tests are written in. They concern job `job`, unless they take a name.
+
+use std::time::Duration;
+
+use lockstep_protocol::{
+    AttemptPlan, CheckpointId, CheckpointPart, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat,
+    PartitionId, Phase, ProgramSpec, Reply, Request, SavedFile, Trouble,
+};
+
+use super::{Executor, SECOND, World};
+
+/// Long enough for all that does not wait for a timeout.
+pub const MOMENT: Duration = Duration::from_millis(400);
+
+pub fn id(name: &str) -> JobId {
+    JobId(name.into())
+}
+
+pub fn spec(output: &str, workers: u32) -> JobSpec {
+    JobSpec {
+        program: ProgramSpec { name: "checksum".into(), parameters: Default::default() },
+        input: InputSpec { edges: "/edges".into(), ..InputSpec::default() },
+        output: format!("/data/{output}"),
+        output_format: OutputFormat::Tsv,
+        workers: Some(workers),
+        min_workers: None,
+        checkpoint_every: None,
+        combine: true,
+    }
+}
+
+impl World {
+    pub fn with_workers(workers: usize) -> World {
+        let mut world = World::default();
+        world.add_coordinator();
+        (0..workers).for_each(|_| world.add_worker());
+        world.run(SECOND);
+        world
+    }
+
+    /// Worker `i` has rank `i`, and those beyond the job's stand by.
+    pub fn running(workers: usize, spec: JobSpec) -> World {
+        let mut world = World::with_workers(workers);
+        assert_eq!(world.submit("job", spec), Reply::Submitted);
+        assert_eq!(world.status().state, JobState::Running);
+        world
+    }
+
+    pub fn add_coordinator(&mut self) -> usize {
+        self.add_coordinator_with(|_| {})
+    }
+
+    pub fn add_worker(&mut self) {
+        self.add_worker_with(|_| {});
+    }
+
+    /// Asks the newest coordinator that is awake and takes itself for the leader.
+    pub fn ask(&mut self, request: Request) -> Reply {
+        let awake =
+            |index: &usize| !self.coordinators[*index].is_dead && !self.coordinators[*index].is_frozen;
+        for coordinator in (0..self.coordinators.len()).rev().filter(awake).collect::<Vec<_>>() {
+            let connection = self.send(coordinator, request.clone());
+            match self.reply(connection).expect("the reply needs no time") {
+                Reply::NotLeader => {}
+                reply => return reply,
+            }
+        }
+        Reply::NotLeader
+    }
+
+    pub fn submit(&mut self, name: &str, spec: JobSpec) -> Reply {
+        let reply = self.ask(Request::Submit(id(name), spec));
+        self.run(MOMENT);
+        reply
+    }
+
+    pub fn status_of(&mut self, name: &str) -> JobStatus {
+        match self.ask(Request::Status(id(name))) {
+            Reply::Job { status, .. } => *status,
+            other => panic!("no status of {name}: {other:?}"),
+        }
+    }
+
+    pub fn status(&mut self) -> JobStatus {
+        self.status_of("job")
+    }
+
+    #[track_caller]
+    pub fn assert_job(&mut self, state: JobState, attempt: u32, reason: &str) {
+        let status = self.status();
+        assert_eq!((status.state, status.attempt.0), (state, attempt), "{:?}", status.reason);
+        assert!(status.reason.as_deref().unwrap_or_default().contains(reason), "{:?}", status.reason);
+    }
+
+    pub fn executor(&mut self, worker: usize) -> &mut Executor {
+        self.executors.get_mut(&worker).expect("the worker has an executor")
+    }
+
+    /// The newest that any executor has.
+    pub fn plan(&self) -> AttemptPlan {
+        let plans = self.executors.values().filter_map(|executor| executor.plan.as_deref());
+        plans.max_by_key(|plan| plan.attempt).expect("an attempt has begun").clone()
+    }
+
+    pub fn member_names(&self) -> Vec<String> {
+        self.plan().members.into_iter().map(|member| member.name).collect()
+    }
+
+    pub fn complain(&mut self, worker: usize, trouble: Trouble) {
+        self.executor(worker).progress.trouble = Some(trouble);
+    }
+
+    pub fn advance_to(&mut self, superstep: u64) {
+        self.executors.values_mut().for_each(|executor| executor.progress.superstep = superstep);
+        self.run(MOMENT);
+    }
+
+    pub fn save_graph(&mut self, worker: usize) {
+        let file =
+            self.save(worker, |folder, executor| format!("{folder}/graph/{}", executor.progress.attempt));
+        self.executor(worker).progress.graph = vec![file];
+    }
+
+    pub fn save_snapshot(&mut self, worker: usize, superstep: u64) {
+        let file = self.save(worker, |folder, executor| {
+            CheckpointId { attempt: executor.progress.attempt, superstep }.folder(folder)
+        });
+        let part = CheckpointPart { superstep, file, cost: Duration::from_millis(90) };
+        self.executor(worker).progress.checkpoint = Some(part);
+    }
+
+    pub fn checkpoint(&mut self, superstep: u64) {
+        for worker in self.executors.keys().copied().collect::<Vec<_>>() {
+            self.save_graph(worker);
+            self.save_snapshot(worker, superstep);
+        }
+        self.advance_to(superstep);
+    }
+
+    /// Each part holds the name of its job.
+    pub fn write_part(&mut self, worker: usize) {
+        let executor = self.executor(worker);
+        let name = format!("{}/part-{:05}.tsv", executor.progress.attempt, executor.rank.0);
+        let setup = executor.setup.clone().expect("it has been set up");
+        (executor.progress.phase, executor.progress.parts) = (Phase::Finished, vec![name.clone()]);
+        self.storage.objects.insert(format!("{}/{name}", setup.staging_url), setup.id.0.clone().into());
+    }
+
+    pub fn finish(&mut self) {
+        self.executors
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|worker| self.write_part(worker));
+        self.run(MOMENT);
+    }
+
+    fn save(&mut self, worker: usize, folder: impl FnOnce(&str, &Executor) -> String) -> SavedFile {
+        let executor = self.executor(worker);
+        let (setup, plan) = (executor.setup.as_ref().unwrap(), executor.plan.as_ref().unwrap());
+        let path = format!("{}/{}", folder(&setup.folder, executor), executor.rank);
+        let all = (0..setup.partitions).map(PartitionId);
+        let partitions = all.filter(|partition| plan.owners[partition.index()] == executor.rank).collect();
+        self.storage.objects.insert(format!("/store/{path}"), "saved".into());
+        SavedFile { path, partitions, bytes: 5 }
+    }
+}
+
+#[track_caller]
+pub fn assert_refused(reply: Reply, reason: &str) {
+    assert!(matches!(&reply, Reply::Refused(text) if text.contains(reason)), "{reply:?}");
+}
