@@ -12,3 +12,4 @@ mod jobs;
 mod local_cluster;
 mod support;
 mod usage;
+mod worker_faults;

@@ -41,7 +41,12 @@ pub struct Client {
 impl Client {
     /// Contacts nobody yet, so the cluster may still be starting.
     pub fn connect(store_url: &str) -> Result<Client, Error> {
-        Ok(Client { finder: Finder::new(Store::open(store_url)?), connection: None })
+        Ok(Client::of(Store::open(store_url)?))
+    }
+
+    /// Like [`Client::connect`], for a store that is already open.
+    pub fn of(store: Store) -> Client {
+        Client { finder: Finder::new(store), connection: None }
     }
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.

@@ -1,18 +1,24 @@
 //! What the tests share: a [`Site`] to work in, a [`Cluster`] of separately started [`Process`]es,
-//! and [`graphs`]. Command lines are written as one string, and split at spaces.
+//! [`graphs`], an [`OutputWatcher`] and a [`StatusRecorder`].
+//! Command lines are written as one string, and split at spaces.
 
 mod cluster;
 pub mod graphs;
+mod poller;
 mod process;
+mod recorder;
 mod site;
+pub mod watcher;
 
 use std::thread;
 use std::time::{Duration, Instant};
 
 pub use cluster::Cluster;
 pub use process::{Outcome, Process, signal};
+pub use recorder::StatusRecorder;
 pub use rustix::process::Signal;
 pub use site::Site;
+pub use watcher::OutputWatcher;
 
 /// Reaching this means a hang, not a slow machine.
 const PATIENCE: Duration = Duration::from_secs(180);

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use lockstep_protocol::{ClusterStatus, JobStatus};
+use lockstep_store::Store;
 use rustix::process::{self, Pid, Signal};
 use tempfile::TempDir;
 
@@ -39,6 +40,12 @@ impl Site {
 
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
+    }
+
+    /// Opens a bucket's URL, or a folder of the site, as the site's commands would.
+    pub fn store(&self, url: &str) -> Store {
+        let url = if url.contains("://") { url.into() } else { self.path(url).display().to_string() };
+        Store::open_with(&url, &self.env).unwrap()
     }
 
     pub fn write(&self, name: &str, content: impl AsRef<[u8]>) {
