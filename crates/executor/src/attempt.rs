@@ -132,6 +132,9 @@ impl Executor {
             assignment.report(|progress| {
                 // A finished computation stands at the start of a superstep that never runs.
                 progress.superstep = position.superstep - u64::from(position.finished);
+                if position.finished {
+                    progress.last_superstep = Some(progress.superstep);
+                }
                 progress.totals = Totals { edges: position.totals.edges / copies_of_edge, ..position.totals };
                 changed = std::mem::replace(&mut progress.phase, phase) != phase;
             });

@@ -66,7 +66,6 @@ impl Meter {
 
     pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         let status = &mut self.tally.status;
-        status.checkpoint_superstep = record.newest_checkpoint().map(|id| id.superstep);
         if let Some(progress) = attempt.furthest() {
             let totals = progress.totals;
             (status.superstep, status.last_superstep) = (progress.superstep, progress.last_superstep);
@@ -75,6 +74,7 @@ impl Meter {
                 (totals.messages_sent, totals.messages_received);
             (status.network_bytes, status.spilled_bytes) = (totals.network_bytes, totals.spilled_bytes);
         }
+        status.checkpoint_superstep = record.newest_checkpoint().map(|id| shown(id.superstep, status));
         let mut input_bytes = record.attempt.as_ref().map_or(0, |logged| logged.input_bytes_before);
         let mut loaded = 0.0;
         for (rank, work) in attempt.reports() {
@@ -191,6 +191,11 @@ impl Meter {
             _ => &mut seconds.recovery,
         } += time.as_secs_f64();
     }
+}
+
+/// The checkpoint after the last superstep is the start of one that never runs, so it shows as the last.
+fn shown(checkpoint_superstep: u64, status: &JobStatus) -> u64 {
+    checkpoint_superstep.min(status.last_superstep.unwrap_or(u64::MAX))
 }
 
 fn larger(a: Footprint, b: Footprint) -> Footprint {
