@@ -40,8 +40,40 @@ fn a_lone_coordinator_that_was_paused_evicts_nobody() {
     world.coordinators[0].is_frozen = true;
     world.run(30 * SECOND);
     world.wake_coordinator(0);
+    world.delay_directives(1, |world| world.run(SECOND));
     world.run(2 * TIMEOUT);
     world.assert_job(Running, 1, "");
+}
+
+#[test]
+fn a_pause_of_the_whole_machine_evicts_nobody_whoever_wakes_first() {
+    let mut world = World::running(1, spec("out", 1));
+    (world.coordinators[0].is_frozen, world.workers[0].is_frozen) = (true, true);
+    world.executor(0).is_frozen = true;
+    world.run(30 * SECOND);
+    world.wake_coordinator(0);
+    world.run(SECOND);
+    world.workers[0].is_frozen = false;
+    world.run(SECOND);
+    world.executor(0).is_frozen = false;
+    world.run(2 * TIMEOUT);
+    world.assert_job(Running, 1, "");
+}
+
+#[test]
+fn workers_ignore_a_leader_that_does_not_know_it_is_deposed() {
+    let mut world = World::running(2, spec("out", 1));
+    world.add_coordinator();
+    world.cut_from_stores.push(0);
+    while world.coordinators[1].machine.ledger().term() == Term(1) {
+        world.run(MOMENT);
+    }
+    world.kill_worker(0);
+    world.run(MOMENT);
+    let spare = world.executor(1).id;
+    world.run(2 * TIMEOUT);
+    world.assert_job(Running, 2, "");
+    assert_eq!(world.executor(1).id, spare);
 }
 
 #[test]

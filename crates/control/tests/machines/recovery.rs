@@ -74,6 +74,21 @@ fn a_frozen_worker_costs_one_timeout_and_wakes_as_a_spare() {
 }
 
 #[test]
+fn a_part_that_was_written_in_an_older_attempt_is_never_committed() {
+    let mut world = World::running(3, spec("out", 3));
+    world.delay_directives(1, |world| {
+        world.kill_worker(2);
+        world.run(MOMENT);
+        world.finish();
+        world.run(MOMENT);
+    });
+    assert!(world.storage.published.is_empty());
+    world.run(MOMENT);
+    world.finish();
+    world.assert_job(Done, 2, "");
+}
+
+#[test]
 fn losing_a_worker_that_has_written_its_part_costs_nothing() {
     let mut world = World::running(2, spec("out", 2));
     world.write_part(1);

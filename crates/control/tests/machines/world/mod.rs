@@ -30,6 +30,8 @@ pub struct World {
     /// Coordinators that workers cannot reach, and ones that cannot reach any store.
     pub cut_from_workers: Vec<usize>,
     pub cut_from_stores: Vec<usize>,
+    /// A worker that hears nothing from coordinators for now, and what it has yet to hear.
+    delayed: Option<(usize, Vec<worker::Event>)>,
     /// Coordinator 0 freezes just before its operation of this number, counted from when this is set.
     pub freeze_after: Option<u32>,
     /// The operation that it froze in. It takes effect when the coordinator wakes.
@@ -98,6 +100,13 @@ impl World {
         }
     }
 
+    /// What coordinators send to this worker during `meanwhile` arrives only after it.
+    pub fn delay_directives(&mut self, worker: usize, meanwhile: impl FnOnce(&mut World)) {
+        self.delayed = Some((worker, Vec::new()));
+        meanwhile(self);
+        self.workers[worker].inbox.extend(self.delayed.take().into_iter().flat_map(|(_, backlog)| backlog));
+    }
+
     pub fn send(&mut self, coordinator: usize, request: Request) -> ConnectionId {
         let (connection, process) = (self.new_connection(), &mut self.coordinators[coordinator]);
         let message = ToCoordinator::Request(process.machine.id(), Box::new(request));
@@ -150,7 +159,11 @@ impl World {
                 if let Some(&(_, worker, far_end)) = self.links.get(&connection)
                     && !self.cut_from_workers.contains(&index)
                 {
-                    self.workers[worker].inbox.push_back(worker::Event::Received(far_end, message));
+                    let event = worker::Event::Received(far_end, message);
+                    match &mut self.delayed {
+                        Some((late, backlog)) if *late == worker => backlog.push(event),
+                        _ => self.workers[worker].inbox.push_back(event),
+                    }
                 }
             }
             coordinator::Action::Close(connection) => self.close_links(|id, _| id == connection),
