@@ -147,6 +147,20 @@ fn run_restarts_a_killed_coordinator() {
 }
 
 #[test]
+fn a_killed_run_on_a_lasting_store_resumes_under_its_job_id() {
+    let site = site_with_edges();
+    let job = format!("{LONG_JOB} --store store --job-id nightly --checkpoint-every 100");
+    let run = start_run(&site, &job);
+    await_job(&site, |job| job.checkpoint_superstep.is_some());
+    run.signal_group(Signal::KILL);
+    eventually(|| leftovers(&site));
+
+    site.lockstep(&format!("run {job} --workers 3 --report report.json")).succeeded();
+    assert!(site.report("report.json").attempt.0 > 1);
+    site.lockstep(&format!("verify {LONG_JOB}")).succeeded();
+}
+
+#[test]
 fn a_closed_pipe_does_not_stop_a_run() {
     let site = site_with_edges();
     for line in

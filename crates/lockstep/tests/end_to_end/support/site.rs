@@ -69,6 +69,8 @@ impl Site {
     pub fn program(&self, executable: impl AsRef<OsStr>) -> Command {
         let mut command = Command::new(executable);
         command.current_dir(self.folder.path()).envs(self.env.clone()).env("TMPDIR", self.path("tmp"));
+        // Tests already fill the cores, so `verify` and `generate` should not each take them all.
+        command.env("RAYON_NUM_THREADS", "2");
         command
     }
 
