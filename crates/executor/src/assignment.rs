@@ -10,7 +10,7 @@ use lockstep_engine::{Error, Result};
 use lockstep_net::Mesh;
 use lockstep_protocol::{AttemptPlan, Orders, PartitionId, Permit, Progress};
 
-use crate::line::Line;
+use crate::line::{Line, State};
 
 /// An outage shorter than this is not worth showing as a pause.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -71,23 +71,21 @@ impl Assignment {
         if orders.attempt == self.plan.attempt { orders } else { Orders::default() }
     }
 
-    fn wait_for<T>(&self, ready: impl Fn(Orders) -> Option<T>) -> Result<T> {
+    /// Gives the first orders that are `ready`, or the newest once `patience` has run out.
+    pub fn await_orders(&self, patience: Duration, ready: impl Fn(&Orders) -> bool) -> Result<Orders> {
         let mut state = self.line.state.lock();
-        loop {
-            self.check()?;
-            match ready(self.own(state.orders)) {
-                Some(result) => return Ok(result),
-                None => self.line.heard.wait(&mut state),
-            }
-        }
+        let is_waiting = |state: &mut State| self.check().is_ok() && !ready(&self.own(state.orders));
+        self.line.heard.wait_while_for(&mut state, is_waiting, patience);
+        self.check().map(|()| self.own(state.orders))
     }
 
     /// Runs `transfer` as one of the cluster's bounded number. One thread at a time may call this.
     pub fn with_permit<T>(&self, transfer: impl FnOnce(Permit) -> Result<T>) -> Result<T> {
         // A permit that still shows is the last one, which may have gone to another member already.
-        self.wait_for(|orders| orders.permit.is_none().then_some(()))?;
+        self.await_orders(Duration::MAX, |orders| orders.permit.is_none())?;
         self.announce(|progress| progress.wants_permit = true);
-        let result = self.wait_for(|orders| orders.permit).and_then(transfer);
+        let granted = self.await_orders(Duration::MAX, |orders| orders.permit.is_some());
+        let result = granted.and_then(|orders| transfer(orders.permit.expect("waited for without limit")));
         self.announce(|progress| progress.wants_permit = false);
         result
     }

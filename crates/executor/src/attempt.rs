@@ -1,9 +1,11 @@
 //! One attempt, from links to parts of the output.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use lockstep_engine::{AnyProgram, Computation, Error, Plan, Result, Settings, Snapshot, Spill, Traits};
+use lockstep_engine::{
+    AnyProgram, Computation, Error, Plan, Position, Result, Settings, Snapshot, Spill, Traits,
+};
 use lockstep_program::Edges;
 use lockstep_protocol::{CheckpointId, JobSetup, Phase, Resources, Totals};
 use lockstep_store::Store;
@@ -13,6 +15,9 @@ use crate::load::Loader;
 use crate::memory::{self, Budget};
 use crate::save::{self, Saver};
 use crate::{Cadence, failure, output};
+
+/// How long writing waits for the final checkpoint, however little is at stake.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What lasts from one attempt to the next.
 pub struct Executor {
@@ -68,6 +73,7 @@ impl Executor {
         self.compute(assignment, &mut *computation, saver.transpose()?)?;
         tracing::debug!(elapsed = ?began.elapsed(), "computed");
 
+        assignment.announce(|progress| progress.phase = Phase::Writing);
         let parts = output::write(assignment, &self.job, &plan, &*computation)?;
         tracing::debug!(elapsed = ?began.elapsed(), "written");
         assignment.announce(|progress| (progress.phase, progress.parts) = (Phase::Finished, parts));
@@ -124,25 +130,9 @@ impl Executor {
         computation: &mut dyn Computation,
         saver: Option<Saver>,
     ) -> Result<()> {
-        let copies_of_edge = self.copies_of_edge();
-        let show_position = |computation: &dyn Computation| {
-            let position = computation.position();
-            let phase = if position.finished { Phase::Writing } else { Phase::Running };
-            let mut changed = false;
-            assignment.report(|progress| {
-                // A finished computation stands at the start of a superstep that never runs.
-                progress.superstep = position.superstep - u64::from(position.finished);
-                if position.finished {
-                    progress.last_superstep = Some(progress.superstep);
-                }
-                progress.totals = Totals { edges: position.totals.edges / copies_of_edge, ..position.totals };
-                changed = std::mem::replace(&mut progress.phase, phase) != phase;
-            });
-            if changed {
-                assignment.announce(|_| {});
-            }
-        };
-        show_position(computation);
+        let mut last_snapshot_at = Instant::now();
+        self.show(assignment, computation.position());
+        assignment.announce(|_| {});
         while !computation.position().finished {
             let (began, next) = (Instant::now(), computation.position().superstep + 1);
             let step =
@@ -152,23 +142,52 @@ impl Executor {
                 progress.own.work += step.work;
                 progress.own.network_bytes += step.network_bytes;
             });
-            show_position(computation);
+            self.show(assignment, computation.position());
 
             let orders = assignment.orders();
             self.snapshots.prune(&orders);
             if orders.complete.is_some() {
                 self.loader.drop_spools();
             }
-            if let Some(saver) = &saver
-                && (step.unanimous || computation.position().finished)
-            {
-                let (began, id) =
-                    (Instant::now(), CheckpointId { attempt: assignment.plan.attempt, superstep: next });
-                let snapshot = Arc::new(computation.snapshot(&assignment.mesh)?);
-                self.snapshots.keep(id, snapshot.clone());
-                saver.save(id, snapshot, began.elapsed());
+            let Some(saver) = &saver else { continue };
+            if computation.position().finished {
+                assignment.announce(|_| {});
+                let id = self.checkpoint(assignment, computation, saver)?;
+                // It is worth waiting for only as long as it would save much more.
+                let patience = (last_snapshot_at.elapsed() / 2).max(LEAST_PATIENCE);
+                assignment.await_orders(patience, |orders| orders.complete == Some(id))?;
+            } else if step.unanimous {
+                self.checkpoint(assignment, computation, saver)?;
+                last_snapshot_at = Instant::now();
             }
         }
         Ok(())
+    }
+
+    fn checkpoint(
+        &mut self,
+        assignment: &Assignment,
+        computation: &mut dyn Computation,
+        saver: &Saver,
+    ) -> Result<CheckpointId> {
+        let id =
+            CheckpointId { attempt: assignment.plan.attempt, superstep: computation.position().superstep };
+        let began = Instant::now();
+        let snapshot = Arc::new(computation.snapshot(&assignment.mesh)?);
+        self.snapshots.keep(id, snapshot.clone());
+        saver.save(id, snapshot, began.elapsed());
+        Ok(id)
+    }
+
+    fn show(&self, assignment: &Assignment, Position { superstep, finished, totals }: Position) {
+        assignment.report(|progress| {
+            (progress.phase, progress.superstep) = (Phase::Running, superstep);
+            progress.totals = Totals { edges: totals.edges / self.copies_of_edge(), ..totals };
+            // A finished computation stands at the start of a superstep that never runs.
+            if finished {
+                (progress.phase, progress.superstep) = (Phase::Halted, superstep - 1);
+                progress.last_superstep = Some(superstep - 1);
+            }
+        });
     }
 }

@@ -153,7 +153,9 @@ pub enum Phase {
     #[default]
     Loading,
     Running,
-    /// Every vertex has halted and no message is in flight.
+    /// Every vertex has halted and no message is in flight. The final state is being checkpointed, so
+    /// that a loss while writing redoes no superstep.
+    Halted,
     Writing,
     Finished,
 }

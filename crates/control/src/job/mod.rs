@@ -196,7 +196,7 @@ impl Job {
             return vec![failure(reason)];
         }
 
-        if attempt.furthest_phase() >= Phase::Writing {
+        if attempt.furthest_phase() >= Phase::Halted {
             let start = || Precommit::start(&self.io, &context.config.store_url, record, &self.output);
             let precommit = self.precommit.get_or_insert_with(start);
             let marker = match precommit.poll() {

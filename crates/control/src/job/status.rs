@@ -20,6 +20,8 @@ pub(super) struct Meter {
     counted_to: Option<Tick>,
     /// What holds the job up for now. It shows as a pause, whatever the job is doing.
     obstacle: Option<String>,
+    /// The last superstep is behind, so time counts as writing even while the state is `running`.
+    has_halted: bool,
 }
 
 impl Meter {
@@ -29,6 +31,7 @@ impl Meter {
             tally: record.tally.clone(),
             counted_to: Some(io.clock().real),
             obstacle: None,
+            has_halted: false,
         }
     }
 
@@ -90,6 +93,7 @@ impl Meter {
             };
             self.tally.footprint = self.tally.footprint.into_iter().chain(footprint).reduce(larger);
         }
+        self.has_halted = attempt.furthest_phase() >= Phase::Halted;
         status.input_bytes_read = status.input_bytes_read.max(input_bytes);
         self.tally.loaded |= attempt.common_phase() >= Phase::Running;
         status.loaded_fraction = if self.tally.loaded { 1.0 } else { loaded / attempt.seats().len() as f64 };
@@ -107,7 +111,7 @@ impl Meter {
         }
         match (attempt.common_phase(), attempt.furthest_phase()) {
             (Phase::Loading, _) => self.show_waiting(logged.reason.clone().unwrap_or_default()),
-            (_, Phase::Running) => self.show(JobState::Running, None),
+            (_, Phase::Running | Phase::Halted) => self.show(JobState::Running, None),
             _ => self.show(JobState::Writing, None),
         }
         if attempt.is_inherited() {
@@ -186,8 +190,8 @@ impl Meter {
         seconds.total += time.as_secs_f64();
         *match self.tally.status.state {
             _ if !self.tally.loaded => &mut seconds.load,
-            JobState::Running => &mut seconds.compute,
-            JobState::Writing => &mut seconds.write,
+            JobState::Running if !self.has_halted => &mut seconds.compute,
+            JobState::Running | JobState::Writing => &mut seconds.write,
             _ => &mut seconds.recovery,
         } += time.as_secs_f64();
     }
