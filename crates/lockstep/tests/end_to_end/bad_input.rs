@@ -117,6 +117,16 @@ fn an_output_folder_that_is_not_empty_is_left_alone() {
 }
 
 #[test]
+fn an_output_folder_that_cannot_be_made_is_refused() {
+    let site = Site::new();
+    assert_rejected(
+        &start(&site),
+        &format!("{GOOD_JOB} --output /proc/ranks"),
+        &["/proc", "no folder can be made"],
+    );
+}
+
+#[test]
 fn an_output_folder_is_claimed_against_this_cluster_and_others() {
     let site = Site::new();
     let cluster = start(&site);

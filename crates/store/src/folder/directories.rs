@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use super::io_error;
@@ -46,9 +47,16 @@ impl Directories {
     fn make(&mut self) -> io::Result<()> {
         let missing: Vec<&Path> = self.parent.ancestors().take_while(|path| !path.exists()).collect();
         for directory in missing.into_iter().rev() {
+            let outer = directory.parent().and_then(|outer| File::open(outer).ok());
+            let outer_is_alive =
+                || outer.and_then(|outer| outer.metadata().ok()).is_some_and(|it| it.nlink() > 0);
             match fs::create_dir(directory) {
                 Ok(()) => self.made.push(directory.into()),
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                // Not a race with a delete, but a file system such as /proc that takes no new names.
+                Err(error) if error.kind() == ErrorKind::NotFound && outer_is_alive() => {
+                    return Err(io::Error::new(ErrorKind::Unsupported, "no folder can be made there"));
+                }
                 Err(error) => return Err(error),
             }
             if self.top.starts_with(directory) {
