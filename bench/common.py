@@ -1,0 +1,76 @@
+"""What the benchmarks share: building Lockstep, running it through its public commands, and its report."""
+
+import argparse
+import json
+import os
+import platform
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+
+
+def option_parser(description):
+    """A parser with the options that choose the graph, the binary and the number of trials."""
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--kind", default="web", choices=["web", "power-law", "road"], help="the graph (web)")
+    add("--scale", type=int, default=24, help="about 2^SCALE vertices (24)")
+    add("--seed", type=int, default=1, help="the graph's seed (1)")
+    add("--input", help="use these edges instead of generating a graph")
+    add("--trials", type=positive, default=3, help="how often to run the job (3)")
+    add("--binary", help="time this `lockstep` instead of building one")
+    add("--folder", help="where the graph and all that is written go (the temporary folder)")
+    return parser
+
+
+def positive(text):
+    if int(text) < 1:
+        raise argparse.ArgumentTypeError("must be at least 1")
+    return int(text)
+
+
+def work_folder(options):
+    """A temporary folder that is removed on SIGTERM too."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    return tempfile.TemporaryDirectory(prefix="bench-", dir=options.folder)
+
+
+def call(*words, **how):
+    """Runs a command to its end and returns its standard output. Its log shows only if it fails."""
+    command = list(map(str, words))
+    result = subprocess.run(command, capture_output=True, text=True, **how)
+    if result.returncode != 0:
+        sys.exit(f"{' '.join(command)} exited with {result.returncode}:\n{result.stderr}")
+    return result.stdout.strip()
+
+
+def build():
+    command = ["cargo", "build", "--release", "--bin", "lockstep", "--message-format=json-render-diagnostics"]
+    messages = subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout.splitlines()
+    return [path for message in messages if (path := json.loads(message).get("executable"))][-1]
+
+
+def generate(binary, options, output, *more):
+    graph = ["--scale", options.scale, "--seed", options.seed, *more]
+    call(binary, "generate", options.kind, "--output", output, *graph)
+
+
+def peak_memory_bytes(report):
+    """The sum of the workers' peaks, which need not have come at the same moment."""
+    return sum(worker["peak_memory_bytes"] for worker in report["workers"])
+
+
+def machine_memory_bytes():
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+
+
+def describe_machine(cores):
+    lines = Path("/proc/cpuinfo").read_text().splitlines()
+    models = (line.partition(":")[2].strip() for line in lines if line.startswith("model name"))
+    return f"{cores} cores of {next(models, platform.machine())}, {machine_memory_bytes() / 2**30:.0f} GiB"
