@@ -1,0 +1,110 @@
+//! Each job ends as it should, without needless attempts, and leaves nothing behind.
+
+use std::time::Duration;
+
+use lockstep_protocol::{JobState, JobStatus};
+
+use super::{JobFacts, Verdict, output};
+use crate::coverage::Seen;
+use crate::scenario::{AMPLE_MEMORY_BYTES, FOOTPRINT, Theme};
+use crate::world::{World, seconds};
+
+/// Once faults have stopped: one for the last of them, two for damaged checkpoints, one for memory.
+const MOST_LATE_ATTEMPTS: usize = 4;
+
+/// A job that has nothing to publish may stop waiting for its output's store after this long.
+const RELEASE_PATIENCE: Duration = seconds(60);
+
+/// The status is the one that is logged with the end.
+pub fn job_ended(world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
+    match status.state {
+        JobState::Done => {
+            ensure!(job.has_published_success, "the job is done without _SUCCESS");
+            world.see(Seen::Done);
+        }
+        JobState::Cancelled => {
+            ensure!(world.checks.cancelled.borrow().contains(&job.index), "nobody asked to cancel it");
+            world.see(Seen::Cancelled);
+        }
+        JobState::Failed => {
+            let reason = status.reason.as_deref().unwrap_or_default();
+            world.see(
+                excuse(world, job, reason).ok_or_else(|| format!("the job fails needlessly: {reason}"))?,
+            );
+        }
+        state => return Err(format!("the job ends as {state:?}")),
+    }
+    Ok(())
+}
+
+fn excuse(world: &World, job: &JobFacts, reason: &str) -> Option<Seen> {
+    let scenario = &world.scenario;
+    let input = &scenario.jobs[job.index].spec.input.edges;
+    let breakdowns = world.times_seen(Seen::ExecutorKilled) + world.times_seen(Seen::FrameGarbled);
+    let excuses = [
+        ("has changed", world.storage.get(input).is_some(), Seen::FailedOnChangedInput),
+        ("the output", scenario.has_rival(job.index), Seen::LostRaceForOutput),
+        ("does not fit in memory", !fits(world, job), Seen::FailedForMemory),
+        ("has never had more than", scenario.theme != Theme::Calm, Seen::FailedForWorkers),
+        ("broke down without progress", breakdowns >= 5, Seen::FailedOnBreakdowns),
+    ];
+    excuses.into_iter().find(|(words, holds, _)| *holds && reason.contains(words)).map(|(_, _, seen)| seen)
+}
+
+/// Whether the cluster's largest workers could hold the job.
+fn fits(world: &World, job: &JobFacts) -> bool {
+    let Some(start) = &job.start else { return true };
+    let capacity = |bytes: &u64| (bytes - FOOTPRINT.fixed_bytes) / FOOTPRINT.partition_bytes;
+    let mut capacities: Vec<u64> = memories(world, job).iter().map(capacity).filter(|it| *it > 0).collect();
+    capacities.sort_unstable();
+    capacities.len() >= start.min_workers as usize
+        && capacities.iter().rev().take(start.workers as usize).sum::<u64>() >= start.partitions.into()
+}
+
+fn memories<'a>(world: &'a World, job: &JobFacts) -> &'a [u64] {
+    &world.scenario.clusters[world.scenario.jobs[job.index].cluster].worker_memory_bytes
+}
+
+/// No fault has begun or ended since `calm_since`.
+pub fn at_the_end(world: &World, calm_since: Duration) -> Verdict {
+    world.checks.jobs.borrow().values().try_for_each(|job| {
+        let checked = check_attempts(world, job, calm_since).and_then(|()| check_leftovers(world, job));
+        checked.map_err(|complaint| format!("{}: {complaint}", job.folder))
+    })
+}
+
+fn check_attempts(world: &World, job: &JobFacts, calm_since: Duration) -> Verdict {
+    let (theme, evictions) = (world.scenario.theme, world.checks.evictions_allowed.get());
+    let late = job.attempts.iter().skip(1).filter(|attempt| attempt.logged_at > calm_since).count();
+    let is_ample = memories(world, job).iter().all(|bytes| *bytes == AMPLE_MEMORY_BYTES);
+    let most = if theme == Theme::Calm && is_ample { 0 } else { MOST_LATE_ATTEMPTS + 2 * evictions };
+    ensure!(late <= most, "{late} attempts are rolled back with no new fault");
+
+    if let (Theme::Rift, Some(start), Some(last)) = (theme, &job.start, job.attempts.last())
+        && world.scenario.jobs.len() == 1
+    {
+        let due = (start.workers as usize).min(memories(world, job).len().saturating_sub(evictions));
+        let members = last.roster.seats.len();
+        ensure!(members >= due, "evictions leave {members} members, where {due} could have stayed");
+    }
+    Ok(())
+}
+
+/// What was written after the job's fate was decided may be a sleeper's, which nobody can wait for.
+fn check_leftovers(world: &World, job: &JobFacts) -> Verdict {
+    let (Some(decided_at), Some((_, ended_at))) = (job.decided_at, job.end) else {
+        return Err("the job has not ended".to_owned());
+    };
+    let key = format!("{:016x}", job.key.0);
+    let gave_up = job.commit.is_none() && ended_at > decided_at + RELEASE_PATIENCE;
+    let beside_output = world.storage.list(&output::companions(world, job));
+    let beside_output = beside_output.into_iter().filter(|(path, _)| path.contains(&key) && !gave_up);
+    for (path, stored) in world.storage.list(&job.folder).into_iter().chain(beside_output) {
+        ensure!(
+            stored.written_at > decided_at && world.scenario.theme != Theme::Calm,
+            "{path} is left behind"
+        );
+        world.see(Seen::SleeperLeftFile);
+    }
+    Ok(())
+}

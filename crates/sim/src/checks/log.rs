@@ -1,0 +1,204 @@
+//! What must hold whenever an entry lands in a cluster's log.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lockstep_control::ledger::{Entry, JobEvent, Roster};
+use lockstep_control::log;
+use lockstep_protocol::{Checkpoint, JobSpec, PartitionId, SavedFile, Term};
+
+use super::{AttemptFacts, JobFacts, Verdict, ending, output};
+use crate::coverage::Seen;
+use crate::graph::{File, Graph};
+use crate::scenario::{AMPLE_MEMORY_BYTES, STORES, Theme};
+use crate::world::{Process, World, seconds};
+
+/// When nothing goes wrong, a checkpoint that is no longer one of the last two is gone by then.
+const SWEEP_TIME: Duration = seconds(2);
+
+#[derive(Default)]
+pub struct LogFacts {
+    positions: u64,
+    pub term: Term,
+    pub term_began: Duration,
+    /// A process.
+    pub leader: Option<u32>,
+}
+
+pub fn before_write(writer: &Process, cluster: usize, path: &str, bytes: Option<&[u8]>) -> Verdict {
+    let world = &writer.world;
+    let facts = &mut world.checks.logs.borrow_mut()[cluster];
+    ensure!(world.storage.get(path).is_none(), "the log's entry {path} is replaced or deleted");
+    ensure!(path.ends_with(&log::path(facts.positions)), "{path} leaves a gap in the log");
+    let entries =
+        bytes.and_then(|bytes| log::decode(facts.positions, bytes)).ok_or("an entry is unreadable")?;
+    facts.positions += 1;
+    for entry in entries {
+        if let Entry::Leader(leadership) = &entry {
+            ensure!(leadership.term.0 == facts.term.0 + 1, "term {} follows {}", leadership.term, facts.term);
+            writer.trace(format_args!("leads in term {}", leadership.term));
+            if facts.leader.replace(writer.id).is_some() {
+                ensure!(world.scenario.theme != Theme::Calm, "a sound leader is deposed");
+                world.see(Seen::Takeover);
+            }
+            (facts.term, facts.term_began) = (leadership.term, world.now());
+        }
+        ensure!(facts.leader == Some(writer.id), "{} adds to the log but does not lead", writer.name);
+        apply(world, cluster, entry)?;
+    }
+    Ok(())
+}
+
+fn apply(world: &World, cluster: usize, entry: Entry) -> Verdict {
+    let mut jobs = world.checks.jobs.borrow_mut();
+    match entry {
+        Entry::Leader(_) => {}
+        Entry::Submitted { id, key, spec } => {
+            let (index, store_url) = (world.scenario.job_of(&spec), STORES[cluster]);
+            let job = JobFacts {
+                index,
+                key,
+                store_url,
+                folder: format!("{store_url}/jobs/{id}"),
+                ..JobFacts::default()
+            };
+            ensure!(jobs.insert(index, job).is_none(), "one submission of {id} makes two jobs");
+            world.see(Seen::Submitted);
+        }
+        Entry::Job { id, events, tally } => {
+            let index = world.scenario.jobs.iter().position(|job| job.cluster == cluster && job.id == id);
+            let job = index.and_then(|index| jobs.get_mut(&index)).ok_or("an entry names no job")?;
+            for event in events {
+                let is_end = event == JobEvent::Ended;
+                apply_event(world, job, event).map_err(|complaint| format!("{id}: {complaint}"))?;
+                if is_end {
+                    job.end = Some((tally.status.state, world.now()));
+                    ending::job_ended(world, job, &tally.status).map_err(|it| format!("{id}: {it}"))?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
+    let plan = &world.scenario.jobs[job.index];
+    ensure!(job.end.is_none(), "{event:?} is logged after the job's end");
+    let is_of_ending = matches!(event, JobEvent::Stopping { .. } | JobEvent::Published | JobEvent::Ended);
+    ensure!(job.is_active() || is_of_ending, "{event:?} is logged after the job's fate was decided");
+    match event {
+        JobEvent::Started(start) => {
+            let graph =
+                Graph { job: job.key, vertices: start.partitions, last_superstep: plan.last_superstep };
+            job.reference = graph.reference();
+            ensure!(job.start.replace(start).is_none(), "the job starts twice");
+        }
+        JobEvent::Attempt { roster, .. } => {
+            check_roster(world, job, &plan.spec, &roster)?;
+            world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
+            let restore = job.checkpoints.last().map(|checkpoint| checkpoint.id);
+            job.attempts.push(AttemptFacts { roster, restore, logged_at: world.now() });
+        }
+        JobEvent::GraphSaved(files) => job.graph.extend(files),
+        JobEvent::CheckpointComplete(checkpoint) => {
+            check_checkpoint(world, job, &checkpoint)?;
+            world.see(Seen::CheckpointLogged);
+            job.checkpoints.push(checkpoint);
+            if job.checkpoints.len() > 2 {
+                job.superseded.push((job.checkpoints.remove(0).id, world.now()));
+            }
+        }
+        JobEvent::CheckpointDamaged(id) => {
+            let damaged = world.checks.damaged.borrow();
+            let folder = format!("{}/", id.folder(&job.folder));
+            ensure!(
+                damaged.iter().any(|path| path.starts_with(&folder)),
+                "sound checkpoint {id:?} is given up"
+            );
+            job.checkpoints.retain(|checkpoint| checkpoint.id != id);
+            world.see(if job.checkpoints.is_empty() {
+                Seen::FellBackToStart
+            } else {
+                Seen::FellBackOneCheckpoint
+            });
+        }
+        JobEvent::Committed(commit) => {
+            ensure!(!job.must_notice_input, "the job is committed although its input changed while it ran");
+            output::check_commit(world, job, &commit)?;
+            (job.commit, job.decided_at) = (Some(commit), Some(world.now()));
+            world.see(Seen::Committed);
+        }
+        JobEvent::Published => {
+            ensure!(job.has_published_success, "the log says published, but there is no _SUCCESS");
+        }
+        JobEvent::Stopping { reason, .. } => {
+            ensure!(job.is_active(), "the job is stopped after its fate was decided: {reason:?}");
+            job.decided_at = Some(world.now());
+            world.see(Seen::Stopping);
+        }
+        JobEvent::Ended => {}
+    }
+    Ok(())
+}
+
+fn check_roster(world: &World, job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
+    let start = job.start.as_ref().ok_or("an attempt comes before the start")?;
+    let members = roster.seats.len() as u32;
+    let workers = spec.workers.unwrap_or(start.workers);
+    let least = spec.min_workers.unwrap_or(workers.div_ceil(2));
+    ensure!(
+        (least..=workers).contains(&members),
+        "an attempt has {members} members, not {least} to {workers}"
+    );
+    ensure!(roster.owners.len() as u32 == start.partitions, "not every partition has an owner");
+    let names: BTreeSet<_> = roster.seats.iter().map(|seat| &seat.worker.name).collect();
+    ensure!(names.len() == roster.seats.len(), "a worker has two ranks");
+
+    let Some(before) = job.attempts.last().map(|attempt| &attempt.roster) else { return Ok(()) };
+    let is_ample =
+        |roster: &Roster| roster.seats.iter().all(|it| it.worker.memory_bytes == AMPLE_MEMORY_BYTES);
+    let first = &job.attempts[0].roster;
+    if job.attempts.iter().all(|attempt| attempt.roster.seats.len() == roster.seats.len()) && is_ample(first)
+    {
+        // Sums are taken by rank, so this is what keeps PageRank's bits.
+        ensure!(roster.owners == first.owners, "workers are replaced one for one, but partitions move");
+    }
+    if roster.seats.len() < before.seats.len() {
+        world.see(Seen::SpreadOverSurvivors);
+    } else if roster.seats.iter().zip(&before.seats).any(|(new, old)| new.worker.name != old.worker.name) {
+        world.see(Seen::SpareTookOver);
+    }
+    Ok(())
+}
+
+fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> Verdict {
+    let id = checkpoint.id;
+    ensure!(id.attempt.0 as usize == job.attempts.len(), "checkpoint {id:?} is of an older attempt");
+    check_files(world, job, &checkpoint.files, id.superstep)
+        .map_err(|it| format!("checkpoint {id:?} {it}"))?;
+    check_files(world, job, &job.graph, 0).map_err(|it| format!("at checkpoint {id:?}, the graph {it}"))?;
+    if world.scenario.theme == Theme::Calm {
+        for (old, _) in job.superseded.iter().filter(|(_, since)| world.now() > *since + SWEEP_TIME) {
+            ensure!(world.storage.list(&old.folder(&job.folder)).is_empty(), "old checkpoint {old:?} stays");
+        }
+    }
+    Ok(())
+}
+
+/// Together the files must be durable, and hold every vertex as it is at the start of `superstep`.
+fn check_files(world: &World, job: &JobFacts, files: &[SavedFile], superstep: u64) -> Verdict {
+    let expected = &job.reference[superstep as usize];
+    let mut is_held = vec![false; expected.len()];
+    for file in files {
+        let path = job.path_of(file);
+        if !world.checks.damaged.borrow().contains(&path) {
+            let content = world.storage.get(&path).and_then(|bytes| File::decode(&bytes));
+            let vertices = content.ok_or_else(|| format!("names {path}, which is not durable"))?.vertices;
+            let right = file.partitions.iter().map(|id| expected[id.index()]);
+            ensure!(vertices.into_iter().eq(right), "has wrong values in {path}");
+        }
+        file.partitions.iter().for_each(|id| is_held[id.index()] = true);
+    }
+    let missing = (0..).map(PartitionId).zip(is_held).find(|(_, is_held)| !is_held);
+    missing.map_or(Ok(()), |(id, _)| Err(format!("lacks partition {id}")))
+}

@@ -1,0 +1,191 @@
+//! The promises, checked against what happens in the stores and what clients are told.
+//!
+//! The checks keep their own account of each job, from the log's entries as they land. They never look
+//! inside a coordinator, and share no logic with its ledger.
+//!
+//! | Module | Checked |
+//! |---|---|
+//! | `log` | At each entry: leadership, attempts, checkpoints, the commit |
+//! | `output` | At each change to an output folder |
+//! | `permits` | At the start of each transfer |
+//! | `replies` | At each answer that a client accepts |
+//! | `ending` | When a job ends, and when the run does |
+
+/// Returns from the function with this complaint, unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $($complaint:tt)+) => {
+        let holds: bool = $condition;
+        if !holds {
+            return Err(format!($($complaint)+));
+        }
+    };
+}
+
+mod ending;
+mod log;
+mod output;
+mod permits;
+mod replies;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lockstep_control::ledger::{Commit, Roster, Start};
+use lockstep_protocol::{AttemptPlan, Checkpoint, CheckpointId, JobKey, JobState, Rank, SavedFile};
+
+pub use self::ending::at_the_end;
+pub use self::replies::Witness;
+use crate::coverage::Seen;
+use crate::graph::{File, Vertex};
+use crate::scenario::{OUTPUTS, STORES};
+use crate::world::{Process, World};
+
+type Verdict = Result<(), String>;
+
+#[derive(Default)]
+pub struct Checks {
+    pub permits: permits::Permits,
+    /// By cluster.
+    logs: RefCell<[log::LogFacts; 2]>,
+    /// By their index in the scenario.
+    jobs: RefCell<BTreeMap<usize, JobFacts>>,
+    /// The saved files that a fault has spoilt.
+    pub damaged: RefCell<BTreeSet<String>>,
+    /// The jobs that a client has asked to cancel.
+    pub cancelled: RefCell<BTreeSet<usize>>,
+    /// The workers that a job may lose to partitions that never heal.
+    pub evictions_allowed: Cell<usize>,
+}
+
+#[derive(Default)]
+struct JobFacts {
+    index: usize,
+    key: JobKey,
+    store_url: &'static str,
+    /// From the root of all stores.
+    folder: String,
+    start: Option<Start>,
+    /// All vertices at the start of each superstep.
+    reference: Vec<Vec<Vertex>>,
+    attempts: Vec<AttemptFacts>,
+    graph: Vec<SavedFile>,
+    /// The last two.
+    checkpoints: Vec<Checkpoint>,
+    /// Each with the time at which it stopped being one of those.
+    superseded: Vec<(CheckpointId, Duration)>,
+    has_halted: bool,
+    /// Whether the input changed between the job's start and its last superstep.
+    must_notice_input: bool,
+    /// When it was committed or began to stop.
+    decided_at: Option<Duration>,
+    commit: Option<Commit>,
+    has_published_success: bool,
+    end: Option<(JobState, Duration)>,
+}
+
+struct AttemptFacts {
+    roster: Roster,
+    restore: Option<CheckpointId>,
+    logged_at: Duration,
+}
+
+impl JobFacts {
+    fn is_active(&self) -> bool {
+        self.decided_at.is_none()
+    }
+
+    fn saved_files(&self) -> impl Iterator<Item = &SavedFile> {
+        self.graph.iter().chain(self.checkpoints.iter().flat_map(|checkpoint| &checkpoint.files))
+    }
+
+    fn path_of(&self, file: &SavedFile) -> String {
+        format!("{}/{}", self.store_url, file.path)
+    }
+}
+
+/// For faults that aim at something.
+impl Checks {
+    /// The process that leads the first cluster, by its log.
+    pub fn leader(&self) -> Option<u32> {
+        self.logs.borrow()[0].leader
+    }
+
+    /// The logged graph and checkpoint files of the jobs that still need them.
+    pub fn saved_files(&self) -> Vec<String> {
+        let jobs = self.jobs.borrow();
+        let active = jobs.values().filter(|job| job.is_active());
+        active.flat_map(|job| job.saved_files().map(|file| job.path_of(file))).collect()
+    }
+
+    pub fn input_changed(&self, job: usize) {
+        if let Some(job) = self.jobs.borrow_mut().get_mut(&job) {
+            job.must_notice_input |= job.start.is_some() && !job.has_halted;
+        }
+    }
+}
+
+fn judge(world: &World, verdict: Verdict) {
+    if verdict.is_err() {
+        world.conclude(verdict);
+    }
+}
+
+/// `bytes` is `None` for a delete, and `source` is where a copy comes from.
+pub fn before_change(writer: &Process, path: &str, bytes: Option<&[u8]>, source: Option<&str>) {
+    let world = &writer.world;
+    let in_log = |url: &&str| path.strip_prefix(url).is_some_and(|rest| rest.starts_with("/log/"));
+    let verdict = if let Some(cluster) = STORES.iter().position(in_log) {
+        log::before_write(writer, cluster, path, bytes)
+    } else if path.starts_with(OUTPUTS) {
+        output::before_change(world, path, bytes, source)
+    } else {
+        needed_files_stay(world, path, bytes)
+    };
+    judge(world, verdict);
+}
+
+fn needed_files_stay(world: &World, path: &str, bytes: Option<&[u8]>) -> Verdict {
+    for job in
+        world.checks.jobs.borrow().values().filter(|job| job.is_active() && path.starts_with(&job.folder))
+    {
+        let is_needed = job.saved_files().any(|file| path.ends_with(&file.path));
+        let is_changed = || world.storage.get(path).as_deref() != bytes;
+        let is_spoilt = || world.checks.damaged.borrow().contains(path);
+        ensure!(!is_needed || !is_changed() || is_spoilt(), "{path} is changed while the log needs it");
+        if bytes.is_none() {
+            world.see(Seen::OldCheckpointDeleted);
+        }
+    }
+    Ok(())
+}
+
+/// An executor runs only what is in the log, and from the newest sound checkpoint.
+pub fn attempt_begun(executor: &Process, key: JobKey, plan: &AttemptPlan, rank: Rank) {
+    let jobs = executor.world.checks.jobs.borrow();
+    let job = jobs.values().find(|job| job.key == key);
+    let logged = job.and_then(|job| job.attempts.get(plan.attempt.0 as usize - 1));
+    let is_as_logged = logged.is_some_and(|logged| {
+        logged.roster.owners == plan.owners
+            && logged.roster.seats[rank.index()].worker.name == format!("worker{}", executor.host.0)
+            && logged.restore == plan.restore.as_ref().map(|checkpoint| checkpoint.id)
+    });
+    if !is_as_logged {
+        judge(&executor.world, Err(format!("{} begins an attempt that is not the log's", executor.name)));
+    }
+}
+
+/// Whatever a member holds between supersteps is what one machine would have computed.
+pub fn state_reached(executor: &Process, key: JobKey, state: &File) {
+    let mut jobs = executor.world.checks.jobs.borrow_mut();
+    let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
+    let expected = &job.reference[state.superstep as usize];
+    if let Some(wrong) = state.vertices.iter().find(|vertex| expected[vertex.id.index()] != **vertex) {
+        let (name, id, superstep) = (&executor.name, wrong.id, state.superstep);
+        judge(
+            &executor.world,
+            Err(format!("{name} has a wrong value for vertex {id} in superstep {superstep}")),
+        );
+    }
+    job.has_halted |= state.superstep as usize + 1 == job.reference.len();
+}

@@ -1,0 +1,70 @@
+//! An output folder only ever holds committed parts of one job, and `_SUCCESS` means the right answer.
+
+use lockstep_control::ledger::Commit;
+use lockstep_store::Bytes;
+
+use super::{JobFacts, Verdict};
+use crate::coverage::Seen;
+use crate::graph::File;
+use crate::scenario::OUTPUTS;
+use crate::world::World;
+
+/// Where the job's claim and staging lie.
+pub fn companions(world: &World, job: &JobFacts) -> String {
+    let name = &world.scenario.jobs[job.index].spec.output[OUTPUTS.len() + 1..];
+    format!("{OUTPUTS}/.{name}.lockstep")
+}
+
+/// The paths of the files that the commit names.
+pub fn staged(world: &World, job: &JobFacts, commit: &Commit) -> Vec<String> {
+    let staging = format!("{}/staging-{:016x}", companions(world, job), job.key.0);
+    commit.parts.iter().chain([&commit.marker]).map(|name| format!("{staging}/{name}")).collect()
+}
+
+pub fn check_commit(world: &World, job: &JobFacts, commit: &Commit) -> Verdict {
+    let files = staged(world, job, commit).into_iter().map(|path| world.storage.get(&path));
+    let mut files: Vec<Bytes> = files.collect::<Option<_>>().ok_or("a committed file is not durable")?;
+    files.pop();
+    ensure!(is_the_answer(job, &files), "the committed parts are not the answer");
+    Ok(())
+}
+
+pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Option<&str>) -> Verdict {
+    let (folder, name) = path.rsplit_once('/').expect("paths are absolute");
+    if folder[OUTPUTS.len()..].starts_with("/.") {
+        return Ok(());
+    }
+    let (Some(bytes), Some(source)) = (bytes, source) else {
+        return Err(format!("{path} is changed by something other than a copy from staging"));
+    };
+    let mut jobs = world.checks.jobs.borrow_mut();
+    let has_committed = |job: &JobFacts| {
+        job.commit.as_ref().is_some_and(|commit| staged(world, job, commit).iter().any(|it| it == source))
+    };
+    let job = jobs.values_mut().find(|job| has_committed(job));
+    let job = job.ok_or_else(|| format!("{path} is copied from {source}, which is not committed"))?;
+    ensure!(world.scenario.jobs[job.index].spec.output == folder, "{path} is in another job's output");
+    ensure!(job.end.is_none(), "{path} is published after its job has ended");
+    ensure!(!job.has_published_success, "{path} is published after _SUCCESS");
+
+    let parts: Vec<Bytes> = world.storage.list(folder).into_iter().map(|(_, stored)| stored.bytes).collect();
+    let answer = job.reference.last().expect("a committed job has started");
+    let is_own = |part| File::decode(part).is_some_and(|it| answer.contains(&it.vertices[0]));
+    ensure!(parts.iter().all(|part| is_own(part)), "{path} joins the files of another job");
+    if name == "_SUCCESS" {
+        ensure!(bytes.is_empty() && is_the_answer(job, &parts), "{path} appears without the whole answer");
+        job.has_published_success = true;
+    }
+    world.see(if name == "_SUCCESS" { Seen::Success } else { Seen::PartPublished });
+    Ok(())
+}
+
+/// Every vertex exactly once, with its last value.
+fn is_the_answer(job: &JobFacts, parts: &[Bytes]) -> bool {
+    let Some(files) = parts.iter().map(|part| File::decode(part)).collect::<Option<Vec<_>>>() else {
+        return false;
+    };
+    let mut vertices: Vec<_> = files.into_iter().flat_map(|file| file.vertices).collect();
+    vertices.sort_by_key(|vertex| vertex.id);
+    Some(&vertices) == job.reference.last()
+}

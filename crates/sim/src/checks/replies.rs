@@ -1,0 +1,97 @@
+//! What a client is told is true, and is never taken back.
+
+use std::time::Duration;
+
+use lockstep_protocol::{JobState, JobStatus, Reply, Request};
+
+use super::{JobFacts, Verdict, judge};
+use crate::coverage::Seen;
+use crate::world::{World, seconds};
+
+/// By then the members of a paused job have heard of it, and their last reports are in.
+const HALTING_TIME: Duration = seconds(1);
+
+/// Follows one client's dealings over one job.
+pub struct Witness {
+    job: usize,
+    /// When the request went out, the job was in the log.
+    was_logged: bool,
+    last: Option<JobStatus>,
+    /// Since when the job has been shown as paused, in one attempt and for one reason.
+    paused_since: Option<Duration>,
+}
+
+impl Witness {
+    pub fn new(job: usize) -> Witness {
+        Witness { job, was_logged: false, last: None, paused_since: None }
+    }
+
+    pub fn asks(&mut self, world: &World) {
+        self.was_logged = world.checks.jobs.borrow().contains_key(&self.job);
+    }
+
+    pub fn hears(&mut self, world: &World, request: &Request, reply: &Reply) {
+        let verdict = self.check(world, request, reply);
+        judge(world, verdict.map_err(|it| format!("{}: {it}: {reply:?}", world.scenario.jobs[self.job].id)));
+    }
+
+    fn check(&mut self, world: &World, request: &Request, reply: &Reply) -> Verdict {
+        let jobs = world.checks.jobs.borrow();
+        match (request, reply, jobs.get(&self.job)) {
+            (Request::Submit(..), Reply::Submitted, Some(_)) if self.was_logged => {
+                world.see(Seen::SubmitRetried)
+            }
+            (Request::Submit(..), Reply::Submitted, Some(_)) => {}
+            (Request::Submit(..), Reply::Refused(reason), _) if !self.was_logged => {
+                let is_full = reason.contains("queue");
+                ensure!(is_full || world.scenario.has_rival(self.job), "a sound submission is refused");
+                world.see(if is_full { Seen::QueueFull } else { Seen::OutputRefused });
+            }
+            (Request::Cancel(_), Reply::Refused(_), Some(job)) if job.commit.is_some() => {
+                world.see(Seen::CancelCameTooLate);
+            }
+            (Request::Cancel(_), Reply::NoSuchJob, _) if !self.was_logged => {}
+            (_, Reply::Job { status, .. }, Some(job)) => {
+                let is_cancel = matches!(request, Request::Cancel(_));
+                let has_stopped = matches!(status.state, JobState::Cancelled | JobState::Failed);
+                ensure!(!is_cancel || has_stopped, "a cancel is answered, but the job has not stopped");
+                self.check_status(world, job, status)?;
+                self.last = Some(JobStatus::clone(status));
+            }
+            _ => return Err("the log does not bear this reply out".to_owned()),
+        }
+        Ok(())
+    }
+
+    fn check_status(&mut self, world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
+        let logged_end = job.end.map(|(state, _)| state);
+        ensure!(!status.state.has_ended() || logged_end == Some(status.state), "the log has no such end");
+        ensure!(status.attempt.0 as usize <= job.attempts.len().max(1), "the log has no such attempt");
+        let needs_reason = {
+            use JobState::*;
+            matches!(status.state, Queued | Recovering | Paused | Failed)
+        };
+        ensure!(
+            !needs_reason || status.reason.as_ref().is_some_and(|it| !it.is_empty()),
+            "no reason is given"
+        );
+        let Some(last) = &self.last else { return Ok(()) };
+        ensure!(!last.state.has_ended() || last == status, "the job's end is taken back");
+        ensure!(status.attempt >= last.attempt, "the attempt falls from {}", last.attempt);
+
+        let stays_paused = status.state == JobState::Paused
+            && (last.state, last.attempt, &last.reason) == (status.state, status.attempt, &status.reason);
+        if stays_paused {
+            let is_halted = world.now() > *self.paused_since.get_or_insert(world.now()) + HALTING_TIME;
+            ensure!(!is_halted || status.superstep <= last.superstep, "a paused job advances");
+        } else {
+            self.paused_since = None;
+        }
+        match (last.state, status.state) {
+            (JobState::Paused, JobState::Paused) => {}
+            (_, JobState::Paused) => world.see(Seen::Paused),
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,64 @@
+//! How often each fault struck and each path was taken, so that a pass is known to mean something.
+
+use std::fmt;
+
+macro_rules! sightings {
+    ($($name:ident),+ $(,)?) => {
+        #[derive(Clone, Copy, Debug, PartialEq)]
+        pub enum Seen { $($name),+ }
+
+        impl Seen {
+            pub const ALL: &[Seen] = &[$(Seen::$name),+];
+        }
+    };
+}
+
+sightings! {
+    // Faults.
+    WorkerKilled, CoordinatorKilled, ExecutorKilled, EverythingKilled, KilledInStorm, PowerLost,
+    WorkerPaused, CoordinatorPaused, WokeIntoNextJob,
+    CutOff, PartlyCutOff, ConnectionsReset, FrameGarbled,
+    WorkerCutOffForGood, LinksCutForGood, LeaderCutOffForGood,
+    StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, WriteSucceededWithError, WriteLandedLate,
+    SavedFileDamaged, ScratchFull, InputChanged, FaultsPassed,
+    // A job's usual course.
+    Submitted, Started, InputRead, MemberRunning, Superstep, AllPermitsInUse, CheckpointFileSaved,
+    CheckpointLogged, OldCheckpointDeleted, MemberWriting, MemberFinished, Committed, PartPublished, Success,
+    Done, OutputEmptied, UserLeft,
+    // Recovery.
+    Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, OutOfMemory,
+    RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
+    StaleFrameInItsRound, SleeperLeftFile,
+    // Other answers and ends.
+    SubmitRetried, QueueFull, OutputRefused, Stopping, Cancelled, CancelCameTooLate, LostRaceForOutput,
+    FailedOnChangedInput, FailedForMemory, FailedForWorkers, FailedOnBreakdowns,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Coverage([u64; Seen::ALL.len()]);
+
+impl Default for Coverage {
+    fn default() -> Coverage {
+        Coverage([0; _])
+    }
+}
+
+impl Coverage {
+    pub fn count(&self, event: Seen) -> u64 {
+        self.0[event as usize]
+    }
+
+    pub(crate) fn record(&mut self, event: Seen) {
+        self.0[event as usize] += 1;
+    }
+
+    pub(crate) fn add(&mut self, other: &Coverage) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum, count)| *sum += count);
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Seen::ALL.iter().try_for_each(|&event| writeln!(f, "{:>12}  {event:?}", self.count(event)))
+    }
+}

@@ -1,0 +1,124 @@
+//! An executor's place in one attempt. Once that is abandoned, all its waits are interrupted.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_protocol::{AttemptPlan, Orders, PartitionId, Progress, Rank};
+
+use super::{Error, Line, Link, REPORT_EVERY, Result};
+use crate::world::{millis, seconds, until};
+
+const PATIENCE: Duration = seconds(2);
+
+pub struct Assignment {
+    pub line: Rc<Line>,
+    pub plan: Arc<AttemptPlan>,
+    pub rank: Rank,
+    /// By rank.
+    pub links: RefCell<Vec<Option<Link>>>,
+    pub rounds: Cell<u32>,
+    is_abandoned: Cell<bool>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Need {
+    Essential,
+    Background,
+}
+
+impl Assignment {
+    pub fn new(line: Rc<Line>, plan: Arc<AttemptPlan>, rank: Rank) -> Assignment {
+        let links = RefCell::new(plan.members.iter().map(|_| None).collect());
+        Assignment { line, plan, rank, links, rounds: Cell::new(0), is_abandoned: Cell::new(false) }
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        (0..).map(PartitionId).zip(&self.plan.owners).filter(|(_, it)| **it == self.rank).map(|(id, _)| id)
+    }
+
+    pub fn abandon(&self) {
+        self.is_abandoned.set(true);
+    }
+
+    pub fn check(&self) -> Result<()> {
+        if self.is_abandoned.get() { Err(Error::Interrupted) } else { Ok(()) }
+    }
+
+    pub fn report(&self, change: impl FnOnce(&mut Progress)) {
+        self.report_within(REPORT_EVERY, change);
+    }
+
+    pub fn announce(&self, change: impl FnOnce(&mut Progress)) {
+        self.report_within(Duration::ZERO, change);
+    }
+
+    fn report_within(&self, delay: Duration, change: impl FnOnce(&mut Progress)) {
+        let Line { process, progress, report_by, .. } = &*self.line;
+        let mut progress = progress.borrow_mut();
+        if progress.attempt == self.plan.attempt {
+            change(&mut progress);
+        }
+        report_by.update(|time| time.min(process.now() + delay));
+        if process.has_reached(report_by.get()) {
+            process.wake();
+        }
+    }
+
+    pub fn orders(&self) -> Orders {
+        Some(self.line.orders.get()).filter(|orders| orders.attempt == self.plan.attempt).unwrap_or_default()
+    }
+
+    pub async fn wait_for<T>(&self, mut ready: impl FnMut() -> Option<T>) -> Result<T> {
+        until(|| self.check().map(|()| ready()).transpose()).await
+    }
+
+    pub async fn sleep(&self, duration: Duration) -> Result<()> {
+        let process = &self.line.process;
+        let deadline = process.now() + duration;
+        self.wait_for(|| process.has_reached(deadline).then_some(())).await
+    }
+
+    /// Takes between half of `longest` and all of it.
+    pub async fn work_for(&self, longest: Duration) -> Result<()> {
+        self.sleep(self.line.process.world.dice.between(longest / 2..longest)).await
+    }
+
+    pub async fn with_permit<T>(&self, transfer: impl AsyncFnOnce() -> Result<T>) -> Result<T> {
+        self.wait_for(|| self.orders().permit.is_none().then_some(())).await?;
+        self.announce(|progress| progress.wants_permit = true);
+        let process = &self.line.process;
+        let wanted_at = process.world.now();
+        let result = async {
+            let permit = self.wait_for(|| self.orders().permit).await?;
+            let (job, attempt) = (self.line.job.key, self.plan.attempt);
+            let _in_progress = process.world.checks.permits.begin(process, job, attempt, permit, wanted_at);
+            transfer().await
+        };
+        let result = result.await;
+        self.announce(|progress| progress.wants_permit = false);
+        result
+    }
+
+    pub async fn retry<T>(&self, need: Need, work: impl AsyncFn() -> Result<T>) -> Result<T> {
+        let process = &self.line.process;
+        let (began, mut pause) = (process.now(), millis(20));
+        let show = |why: Option<String>| {
+            if need == Need::Essential && process.now() - began > PATIENCE {
+                self.announce(|progress| progress.waiting_for = why);
+            }
+        };
+        loop {
+            match work().await {
+                Err(Error::Unavailable(why)) => show(Some(why)),
+                result => {
+                    show(None);
+                    return result;
+                }
+            }
+            self.sleep(pause).await?;
+            pause = (pause * 2).min(seconds(1));
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Faults that a job must finish in spite of, since they outlast it.
+
+use super::{MOMENTS, Saboteur, await_moment};
+use crate::coverage::Seen;
+use crate::scenario::STORES;
+use crate::world::storage::{Ailment, Symptom};
+use crate::world::{millis, seconds};
+
+impl Saboteur {
+    /// Freezes a node and starts another in its place. It wakes at some point in the next job's life.
+    pub(super) async fn sleep_into_next_job(&self) {
+        let (world, dice) = (self.world(), self.dice());
+        let last = MOMENTS.iter().position(|it| *it == Seen::Success).expect("a moment");
+        let moment = dice.pick(&MOMENTS[dice.pick(&[0, last - 4])..=last]);
+        world.await_seeing(&self.process, moment, seconds(20)).await;
+        self.process.sleep(dice.at_any_scale(2 * world.scenario.store_delay)).await;
+        let victim = if dice.one_in(3) { self.worker() } else { self.leader() };
+        let sleepers = victim.freeze();
+        victim.start_at_new_port();
+        if world.times_seen(Seen::OutputEmptied) == 0 {
+            world.await_seeing(&self.process, Seen::OutputEmptied, seconds(120)).await;
+        }
+        if dice.one_in(2) {
+            await_moment(&self.process).await;
+        }
+        world.see(Seen::WokeIntoNextJob);
+        sleepers.iter().for_each(|process| process.resume());
+        self.process.sleep(2 * world.scenario.failure_timeout).await;
+        sleepers.iter().for_each(|process| process.kill());
+    }
+
+    pub(super) async fn open_rift(&self) {
+        await_moment(&self.process).await;
+        if self.coordinators().len() > 1 && self.dice().one_in(4) {
+            return self.strand_leader();
+        }
+        let workers = self.workers().len();
+        let needs = self.world().scenario.jobs.iter().map(|job| {
+            job.spec.min_workers.unwrap_or(job.spec.workers.unwrap_or(workers as u32).div_ceil(2)) as usize
+        });
+        let to_spare = workers - needs.max().expect("there is a job");
+        let first = self.dice().among(0..=workers - 1);
+        for nth in 0..to_spare.min(self.dice().among(1..=2)) {
+            self.cast_out((first + nth) % workers);
+        }
+    }
+
+    /// A standby has all that the leader lacks.
+    fn strand_leader(&self) {
+        let (world, host) = (self.world(), self.leader().host);
+        world.see(Seen::LeaderCutOffForGood);
+        if self.dice().one_in(2) {
+            let ailment = Ailment { symptom: Symptom::Down, prefix: STORES[0], host: Some(host) };
+            world.storage.ailments.borrow_mut().push(ailment);
+        } else {
+            self.cut(&self.links(host, self.workers().iter().map(|worker| worker.host)));
+        }
+    }
+
+    /// The other workers are left whole, so this is the only one that a job has to do without.
+    fn cast_out(&self, worker: usize) {
+        let (world, dice, outcast) = (self.world(), self.dice(), &self.workers()[worker]);
+        let others = self.workers().iter().map(|it| it.host).filter(|host| *host != outcast.host);
+        let others: Vec<_> = others.collect();
+        let (seen, lost) = match dice.among(1..=6) {
+            1 => (Seen::WorkerCutOffForGood, self.coordinators().iter().map(|it| it.host).collect()),
+            2 => (Seen::WorkerCutOffForGood, others),
+            3 => (Seen::LinksCutForGood, others.into_iter().filter(|_| dice.one_in(2)).collect()),
+            _ => (Seen::LinksCutForGood, vec![dice.pick(&others)]),
+        };
+        world.see(seen);
+        self.cut(&self.links(outcast.host, lost.iter().copied()));
+        // Either end of the first broken link may be blamed, but after a second the culprit is plain.
+        world.checks.evictions_allowed.update(|allowed| allowed + lost.len().min(2));
+    }
+
+    /// No attempt computes for even half as long as the job takes.
+    pub(super) async fn storm(&self) {
+        let (world, dice) = (self.world(), self.dice());
+        while world.times_seen(Seen::UserLeft) == 0 {
+            world.await_seeing(&self.process, Seen::Superstep, seconds(1)).await;
+            self.process.sleep(dice.between(millis(900)..millis(1400))).await;
+            let members: Vec<_> = self.workers().iter().filter(|it| it.executor().is_some()).collect();
+            if !members.is_empty() {
+                world.see(Seen::KilledInStorm);
+                let victim = dice.pick(&members);
+                victim.kill();
+                self.process.sleep(dice.at_any_scale(seconds(1))).await;
+                victim.start();
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! What goes wrong, and when. Each fault is a thread that strikes, waits, and undoes what it did.
+
+mod lasting;
+mod passing;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::coverage::Seen;
+use crate::node::{Node, Role};
+use crate::scenario::Theme;
+use crate::world::{Dice, Host, Process, World, millis, seconds};
+
+/// The moments after which faults come. The later ones follow only from other faults.
+const MOMENTS: [Seen; 18] = [
+    Seen::Submitted,
+    Seen::Started,
+    Seen::InputRead,
+    Seen::MemberRunning,
+    Seen::Superstep,
+    Seen::CheckpointFileSaved,
+    Seen::CheckpointLogged,
+    Seen::OldCheckpointDeleted,
+    Seen::MemberWriting,
+    Seen::MemberFinished,
+    Seen::Committed,
+    Seen::PartPublished,
+    Seen::Success,
+    Seen::Stopping,
+    Seen::Rollback,
+    Seen::RestoredFromStore,
+    Seen::Paused,
+    Seen::Takeover,
+];
+
+/// Waits for some point in a job's life, and a little longer.
+pub async fn await_moment(process: &Process) {
+    let (world, dice) = (&process.world, &process.world.dice);
+    world.await_seeing(process, dice.pick(&MOMENTS), dice.up_to(seconds(12))).await;
+    process.sleep(dice.at_any_scale(millis(200))).await;
+}
+
+/// Acts on the first cluster.
+#[derive(Clone)]
+pub struct Saboteur {
+    process: Rc<Process>,
+    nodes: Vec<Rc<Node>>,
+}
+
+impl Saboteur {
+    pub fn new(process: &Rc<Process>, nodes: Vec<Rc<Node>>) -> Saboteur {
+        Saboteur { process: process.clone(), nodes }
+    }
+
+    /// Returns once no more will change.
+    pub async fn run(&self) {
+        let (world, dice) = (self.world(), self.dice());
+        let (threads, most_faults) = match world.scenario.theme {
+            Theme::Calm | Theme::Rift | Theme::Storm => (0, 0),
+            Theme::Sleeper => (dice.among(0..=1), 2),
+            Theme::Faults => (dice.among(1..=4), 3),
+        };
+        for _ in 0..threads {
+            let saboteur = self.clone();
+            self.process.spawn(async move {
+                for _ in 0..saboteur.dice().among(1..=most_faults) {
+                    saboteur.passing_fault().await;
+                }
+                saboteur.world().see(Seen::FaultsPassed);
+            });
+        }
+        match world.scenario.theme {
+            Theme::Sleeper => self.sleep_into_next_job().await,
+            Theme::Rift => self.open_rift().await,
+            Theme::Storm => self.storm().await,
+            Theme::Calm | Theme::Faults => {}
+        }
+        while world.times_seen(Seen::FaultsPassed) < threads as u64 {
+            world.await_seeing(&self.process, Seen::FaultsPassed, seconds(60)).await;
+        }
+    }
+
+    fn world(&self) -> &World {
+        &self.process.world
+    }
+
+    fn dice(&self) -> &Dice {
+        &self.world().dice
+    }
+
+    fn coordinators(&self) -> &[Rc<Node>] {
+        &self.nodes[..self.nodes.partition_point(|node| node.role == Role::Coordinator)]
+    }
+
+    fn workers(&self) -> &[Rc<Node>] {
+        &self.nodes[self.coordinators().len()..]
+    }
+
+    /// Any coordinator, if the leader is dead.
+    fn leader(&self) -> Rc<Node> {
+        let leads = |node: &&Rc<Node>| node.process().map(|it| it.id) == self.world().checks.leader();
+        self.coordinators()
+            .iter()
+            .find(leads)
+            .cloned()
+            .unwrap_or_else(|| self.dice().pick(self.coordinators()))
+    }
+
+    fn worker(&self) -> Rc<Node> {
+        self.dice().pick(self.workers())
+    }
+
+    fn victim(&self) -> Rc<Node> {
+        match self.dice().among(1..=5) {
+            1 | 2 => self.leader(),
+            3 | 4 => self.worker(),
+            _ => self.dice().pick(&self.nodes),
+        }
+    }
+
+    /// Mostly near the failure timeout, where verdicts are closest.
+    fn duration(&self) -> Duration {
+        let timeout = self.world().scenario.failure_timeout;
+        match self.dice().among(1..=12) {
+            1 => seconds(30),
+            2..=5 => self.dice().at_any_scale(timeout),
+            _ => self.dice().between(timeout / 2..timeout * 3),
+        }
+    }
+
+    /// The links between one host and some others: towards them, from them, or both.
+    fn links(&self, host: Host, others: impl IntoIterator<Item = Host>) -> Vec<(Host, Host)> {
+        let ways = self.dice().pick(&[0..1, 1..2, 0..2]);
+        let others = others.into_iter().filter(|other| *other != host);
+        others.flat_map(|other| [(host, other), (other, host)][ways.clone()].to_vec()).collect()
+    }
+
+    fn cut(&self, links: &[(Host, Host)]) {
+        self.process.trace(format_args!("cuts {links:?}"));
+        links.iter().for_each(|&(from, to)| self.world().network.cut(from, to));
+    }
+}

@@ -1,0 +1,130 @@
+//! A seeded simulator: the real coordinator, worker, barrier and snapshot votes, in a made-up world.
+//!
+//! A seed decides the clusters, the jobs, every delay and every fault, and replays exactly. Safety is
+//! checked at every write and every reply, and completion at the end.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `world` | Time, processes, connections and stores |
+//! | `node` | Drivers for the real machines of `lockstep-control` |
+//! | `executor`, `graph`, `client` | Models of what does real I/O, and the answer that they compute |
+//! | `scenario`, `user`, `faults` | What is asked of the clusters, and what is done to them |
+//! | `checks`, `coverage` | The promises, and how often each path was taken |
+//!
+//! ```
+//! assert!(lockstep_sim::run(7, None).is_ok());
+//! ```
+
+mod checks;
+mod client;
+mod coverage;
+mod executor;
+mod faults;
+mod graph;
+mod node;
+mod scenario;
+mod user;
+mod world;
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::time::Duration;
+
+use rayon::prelude::*;
+
+pub use crate::coverage::{Coverage, Seen};
+use crate::faults::Saboteur;
+pub use crate::world::Tracer;
+use crate::world::{Host, Process, World, seconds};
+
+/// From the last fault to the end of the last job. Without faults no run takes a fifth of this.
+const LONGEST_RECOVERY: Duration = seconds(200);
+
+/// For runs in which the faults go on until the job ends.
+const LONGEST_RUN: Duration = seconds(900);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "seed {seed} fails at {at:.3?}: {broken_promise}\n  \
+     to see its trace: cargo run -p lockstep-sim -- --trace {seed}"
+)]
+pub struct Failure {
+    pub seed: u64,
+    pub at: Duration,
+    pub broken_promise: String,
+}
+
+/// Of many seeds together.
+#[derive(Default)]
+pub struct Summary {
+    pub coverage: Coverage,
+    /// In the order of their seeds.
+    pub failures: Vec<Failure>,
+}
+
+pub fn run(seed: u64, tracer: Option<Tracer>) -> Result<Coverage, Failure> {
+    let world = World::new(seed, tracer);
+    world.trace("", format_args!("{:#?}", world.scenario));
+    let director = world.start_process("director", Host::OUTSIDE);
+    director.spawn(direct(director.clone()));
+    director.spawn(limit_run(director.clone()));
+    let verdict =
+        catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|_| Err("a panic".to_owned()));
+    world.dissolve();
+    verdict.map(|()| world.coverage()).map_err(|broken_promise| Failure {
+        seed,
+        at: world.now(),
+        broken_promise,
+    })
+}
+
+/// Uses every thread of the current rayon pool.
+pub fn run_all(seeds: Range<u64>) -> Summary {
+    let summarise = |seed| match run(seed, None) {
+        Ok(coverage) => Summary { coverage, failures: Vec::new() },
+        Err(failure) => Summary { coverage: Coverage::default(), failures: vec![failure] },
+    };
+    seeds.into_par_iter().map(summarise).reduce(Summary::default, |mut all, later| {
+        all.coverage.add(&later.coverage);
+        all.failures.extend(later.failures);
+        all
+    })
+}
+
+/// One run, from the first process to the last check.
+async fn direct(director: Rc<Process>) {
+    let (world, scenario) = (&director.world, &director.world.scenario);
+    let mut nodes = Vec::new();
+    for plan in &scenario.clusters {
+        nodes.extend(node::cluster(world, plan, nodes.len() + 1));
+    }
+    nodes.iter().for_each(|node| node.start());
+    for (job, _) in scenario.jobs.iter().enumerate().filter(|(_, job)| job.follows.is_none()) {
+        user::start(world, job);
+    }
+    nodes.truncate(scenario.clusters[0].coordinators + scenario.clusters[0].worker_memory_bytes.len());
+    Saboteur::new(&director, nodes).run().await;
+
+    let calm_since = world.now();
+    while world.times_seen(Seen::UserLeft) < scenario.jobs.len() as u64 {
+        if world.now() > calm_since + LONGEST_RECOVERY {
+            return world
+                .conclude(Err(format!("a job has not ended {LONGEST_RECOVERY:?} after the last fault")));
+        }
+        world.await_seeing(&director, Seen::UserLeft, seconds(10)).await;
+    }
+    // Files are deleted after a job's end, perhaps by a leader that has yet to take over.
+    let is_tidy = || checks::at_the_end(world, calm_since);
+    let deadline = world.now() + LONGEST_RECOVERY;
+    director.sleep(seconds(1)).await;
+    while is_tidy().is_err() && world.now() < deadline {
+        director.sleep(seconds(5)).await;
+    }
+    world.conclude(is_tidy());
+}
+
+async fn limit_run(director: Rc<Process>) {
+    director.sleep(LONGEST_RUN).await;
+    director.world.conclude(Err(format!("a job has not ended in {LONGEST_RUN:?}")));
+}

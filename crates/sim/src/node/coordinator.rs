@@ -1,0 +1,100 @@
+//! Drives the real [`Coordinator`].
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use lockstep_control::coordinator::{Action, Config, Coordinator, Event};
+use lockstep_control::{ConnectionId, Machine};
+use lockstep_protocol::{FromCoordinator, Report, ToCoordinator};
+
+use super::{Answers, Clock, Node};
+use crate::world::network::{Listener, Received, Socket};
+use crate::world::{Process, until};
+
+struct Driver {
+    machine: Coordinator,
+    process: Rc<Process>,
+    clock: Clock,
+    answers: Answers,
+    listener: Rc<Listener<ToCoordinator, FromCoordinator>>,
+    sockets: BTreeMap<ConnectionId, Socket<FromCoordinator, ToCoordinator>>,
+    accepted: u64,
+}
+
+pub fn start(node: &Node, process: &Rc<Process>, address: String) {
+    let (world, clock) = (&process.world, Clock::draw(process));
+    let listener = world.network.coordinators.listen(process, &address);
+    let config = Config {
+        store_url: node.store_url.to_owned(),
+        address,
+        failure_timeout: world.scenario.failure_timeout,
+        max_queued_jobs: world.scenario.max_queued_jobs,
+        max_store_transfers: world.scenario.max_store_transfers,
+        store_bytes_per_second: world.scenario.store_bytes_per_second,
+        ephemeral: None,
+    };
+    let mut driver = Driver {
+        machine: Coordinator::new(config, world.dice.seed(), clock.now()),
+        process: process.clone(),
+        clock,
+        answers: Answers::default(),
+        listener,
+        sockets: BTreeMap::new(),
+        accepted: 0,
+    };
+    process.spawn(until(move || {
+        driver.hand_over_events();
+        driver.take_actions();
+        None
+    }));
+}
+
+impl Driver {
+    fn hand_over_events(&mut self) {
+        let (now, process) = (self.clock.now(), &self.process);
+        while let Some(socket) = self.listener.accept() {
+            self.accepted += 1;
+            self.sockets.insert(ConnectionId(self.accepted), socket);
+        }
+        while let Some((id, outcome)) = self.answers.next() {
+            self.machine.handle(now, Event::Answered(id, outcome));
+        }
+        self.sockets.retain(|&id, socket| {
+            while let Some(received) = socket.receive(process) {
+                let Received::Message(message) = received else {
+                    process.world.checks.permits.dropped(process, socket.peer);
+                    self.machine.handle(now, Event::Closed(id));
+                    return false;
+                };
+                if let ToCoordinator::Report(Report { following: Some(term), .. }) = message {
+                    process.world.checks.permits.followed(process, socket.peer, term);
+                }
+                self.machine.handle(now, Event::Received(id, message));
+            }
+            true
+        });
+    }
+
+    fn take_actions(&mut self) {
+        let (now, process) = (self.clock.now(), &self.process);
+        while let Some(action) = self.machine.poll_action(now) {
+            match action {
+                Action::Send(id, message) => {
+                    if let Some(socket) = self.sockets.get(&id) {
+                        socket.send(message);
+                    }
+                }
+                Action::Close(id) => {
+                    if let Some(socket) = self.sockets.remove(&id) {
+                        process.world.checks.permits.dropped(process, socket.peer);
+                    }
+                }
+                Action::Perform(id, operation) => self.answers.ask(process, id, operation),
+                Action::Exit(reason) => {
+                    process.world.conclude(Err(format!("a coordinator exited: {reason}")))
+                }
+            }
+        }
+        self.clock.wake_at(self.machine.wake_at());
+    }
+}

@@ -1,0 +1,144 @@
+//! The hosts of a cluster, each running one real coordinator or worker machine.
+
+mod coordinator;
+mod worker;
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lockstep_control::Tick;
+use lockstep_control::io::{Operation, OperationId, Outcome};
+
+use crate::scenario::ClusterPlan;
+use crate::world::{Host, Process, World, seconds, storage};
+
+pub struct Node {
+    world: Rc<World>,
+    pub name: String,
+    pub host: Host,
+    pub role: Role,
+    store_url: &'static str,
+    /// The coordinator or worker, and then a worker's executors.
+    processes: RefCell<Vec<Rc<Process>>>,
+    port: Cell<u32>,
+    /// How many faults now fill the scratch disk.
+    pub scratch_faults: Cell<u32>,
+    /// Whether the next data frame that leaves this host is lost or repeated.
+    pub garbles_a_frame: Cell<bool>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    Coordinator,
+    Worker { memory_bytes: u64 },
+}
+
+/// The nodes of one cluster, none of them started.
+pub fn cluster(world: &Rc<World>, plan: &ClusterPlan, first_host: usize) -> Vec<Rc<Node>> {
+    let workers = plan.worker_memory_bytes.iter().map(|&memory_bytes| Role::Worker { memory_bytes });
+    let roles = std::iter::repeat_n(Role::Coordinator, plan.coordinators).chain(workers);
+    let node = |(host, role)| Node {
+        world: world.clone(),
+        name: format!("{}{host}", if role == Role::Coordinator { "coordinator" } else { "worker" }),
+        host: Host(host),
+        role,
+        store_url: plan.store_url,
+        processes: RefCell::default(),
+        port: Cell::default(),
+        scratch_faults: Cell::default(),
+        garbles_a_frame: Cell::default(),
+    };
+    (first_host..).zip(roles).map(node).map(Rc::new).collect()
+}
+
+impl Node {
+    /// Does nothing if it is running. It comes back at its old port or at a new one.
+    pub fn start(self: &Rc<Self>) {
+        if self.process().is_some() {
+            return;
+        }
+        self.port.update(|port| port + u32::from(self.world.dice.one_in(2)));
+        let address = format!("{}:{}", self.name, self.port.get());
+        let process = self.world.start_process(&self.name, self.host);
+        process.trace(format_args!("starts at {address}"));
+        self.processes.replace(vec![process.clone()]);
+        match self.role {
+            Role::Coordinator => coordinator::start(self, &process, address),
+            Role::Worker { memory_bytes } => worker::start(self, &process, address, memory_bytes),
+        }
+    }
+
+    pub fn start_at_new_port(self: &Rc<Self>) {
+        self.port.update(|port| port + 1);
+        self.start();
+    }
+
+    pub fn process(&self) -> Option<Rc<Process>> {
+        self.processes.borrow().first().filter(|process| process.is_alive()).cloned()
+    }
+
+    pub fn executor(&self) -> Option<Rc<Process>> {
+        self.processes.borrow().iter().skip(1).find(|process| process.is_alive()).cloned()
+    }
+
+    /// An executor ends by itself, when it next runs and finds its worker gone.
+    pub fn kill(&self) {
+        self.process().inspect(|process| process.kill());
+    }
+
+    /// Pauses its processes and disowns them. Nothing is closed, so peers hear only silence.
+    pub fn freeze(&self) -> Vec<Rc<Process>> {
+        let mut processes = self.processes.take();
+        processes.retain(|process| process.is_alive());
+        processes.iter().for_each(|process| process.pause());
+        processes
+    }
+}
+
+/// A process's monotonic clock, which has its own origin and runs fast or slow.
+struct Clock {
+    process: Rc<Process>,
+    origin: Duration,
+    percent: u32,
+    /// As in a virtual machine that is suspended.
+    stops_in_pauses: bool,
+}
+
+impl Clock {
+    fn draw(process: &Rc<Process>) -> Clock {
+        let dice = &process.world.dice;
+        Clock {
+            process: process.clone(),
+            origin: dice.up_to(seconds(1_000_000)),
+            percent: dice.pick(&[90, 100, 100, 100, 110]),
+            stops_in_pauses: dice.one_in(4),
+        }
+    }
+
+    fn now(&self) -> Tick {
+        let elapsed = if self.stops_in_pauses { self.process.now() } else { self.process.world.now() };
+        Tick(self.origin + elapsed * self.percent / 100)
+    }
+
+    fn wake_at(&self, time: Tick) {
+        let wait = (time - self.now()) * 100 / self.percent + Duration::from_micros(1);
+        self.process.alarm.ring_by(self.process.world.now() + wait);
+    }
+}
+
+/// The outcomes of a machine's operations, in the order in which they came.
+#[derive(Default)]
+struct Answers(Rc<RefCell<VecDeque<(OperationId, Outcome)>>>);
+
+impl Answers {
+    fn ask(&self, process: &Rc<Process>, id: OperationId, operation: Operation) {
+        let answers = self.0.clone();
+        storage::start(process, operation, move |outcome| answers.borrow_mut().push_back((id, outcome)));
+    }
+
+    fn next(&self) -> Option<(OperationId, Outcome)> {
+        self.0.borrow_mut().pop_front()
+    }
+}

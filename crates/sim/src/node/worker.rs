@@ -1,0 +1,140 @@
+//! Drives the real [`Worker`], and hands its peers' calls to its executor.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::rc::Rc;
+
+use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
+use lockstep_control::{ConnectionId, Machine};
+use lockstep_protocol::{FromCoordinator, Progress, ToCoordinator};
+
+use super::{Answers, Clock, Node};
+use crate::executor::{self, FromWorker, Link, PeerMessage};
+use crate::world::network::{Listener, Received, Socket, socket_pair};
+use crate::world::{Process, until};
+
+struct Driver {
+    machine: Worker,
+    node: Rc<Node>,
+    process: Rc<Process>,
+    clock: Clock,
+    answers: Answers,
+    listener: Rc<Listener<PeerMessage, PeerMessage>>,
+    /// Those whose greeting has yet to come.
+    callers: Vec<Link>,
+    coordinators: BTreeMap<ConnectionId, Socket<ToCoordinator, FromCoordinator>>,
+    executors: BTreeMap<ExecutorId, Executor>,
+}
+
+struct Executor {
+    process: Rc<Process>,
+    channel: Socket<FromWorker, Progress>,
+}
+
+pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_bytes: u64) {
+    let (world, clock) = (&process.world, Clock::draw(process));
+    let listener = world.network.workers.listen(process, &address);
+    let (store_url, name) = (node.store_url.to_owned(), node.name.clone());
+    let config = Config { store_url, name, address, threads: 1, memory_bytes, scratch: PathBuf::new() };
+    let mut driver = Driver {
+        machine: Worker::new(config, world.dice.seed(), clock.now()),
+        node: node.clone(),
+        process: process.clone(),
+        clock,
+        answers: Answers::default(),
+        listener,
+        callers: Vec::new(),
+        coordinators: BTreeMap::new(),
+        executors: BTreeMap::new(),
+    };
+    process.spawn(until(move || {
+        driver.hand_over_events();
+        driver.take_actions();
+        driver.pass_calls_on();
+        None
+    }));
+}
+
+impl Driver {
+    fn hand_over_events(&mut self) {
+        let now = self.clock.now();
+        let mut handle = |event| self.machine.handle(now, event);
+        while let Some((id, outcome)) = self.answers.next() {
+            handle(Event::Answered(id, outcome));
+        }
+        self.coordinators.retain(|&id, socket| {
+            while let Some(received) = socket.receive(&self.process) {
+                let Received::Message(message) = received else {
+                    handle(Event::Closed(id));
+                    return false;
+                };
+                handle(Event::Received(id, message));
+            }
+            true
+        });
+        self.executors.retain(|&id, executor| {
+            while let Some(received) = executor.channel.receive(&self.process) {
+                let Received::Message(progress) = received else {
+                    handle(Event::ExecutorExited(id, "was killed".to_owned()));
+                    return false;
+                };
+                handle(Event::Progress(id, Box::new(progress)));
+            }
+            true
+        });
+    }
+
+    fn take_actions(&mut self) {
+        let (now, process) = (self.clock.now(), self.process.clone());
+        while let Some(action) = self.machine.poll_action(now) {
+            match action {
+                Action::Dial(id, address) => {
+                    self.coordinators.insert(id, process.world.network.coordinators.dial(&process, &address));
+                }
+                Action::Send(id, message) => {
+                    if let Some(socket) = self.coordinators.get(&id) {
+                        socket.send(message);
+                    }
+                }
+                Action::Close(id) => drop(self.coordinators.remove(&id)),
+                Action::Perform(id, operation) => self.answers.ask(&process, id, operation),
+                Action::StartExecutor(id) => self.start_executor(id),
+                Action::Instruct(id, instruction) => {
+                    if let Some(executor) = self.executors.get(&id) {
+                        executor.channel.send(FromWorker::Instruction(instruction));
+                    }
+                }
+                Action::KillExecutor(id) => {
+                    self.executors.get(&id).inspect(|executor| executor.process.kill());
+                }
+            }
+        }
+        self.clock.wake_at(self.machine.wake_at());
+    }
+
+    fn start_executor(&mut self, id: ExecutorId) {
+        let (world, host) = (&self.process.world, self.process.host);
+        let process = world.start_process(format!("executor{}", host.0), host);
+        let (channel, to_worker) = socket_pair(world, host, host);
+        executor::start(&self.node, &process, to_worker);
+        self.node.processes.borrow_mut().push(process.clone());
+        self.executors.insert(id, Executor { process, channel });
+        self.process.wake();
+    }
+
+    fn pass_calls_on(&mut self) {
+        self.callers.extend(std::iter::from_fn(|| self.listener.accept()));
+        for link in std::mem::take(&mut self.callers) {
+            match link.receive(&self.process) {
+                None => self.callers.push(link),
+                Some(Received::Message(PeerMessage::Hello(hello))) => {
+                    let id = self.machine.executor_for(hello.job);
+                    if let Some(executor) = id.and_then(|id| self.executors.get(&id)) {
+                        executor.channel.send(FromWorker::Call(hello, link));
+                    }
+                }
+                Some(_) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! What a seed decides before its run begins: the clusters, the jobs, and the kind of trouble.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{Footprint, InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
+
+use crate::world::{Dice, millis, seconds};
+
+pub const INPUTS: &str = "/in";
+pub const OUTPUTS: &str = "/out";
+pub const STORES: [&str; 2] = ["/first", "/second"];
+
+/// So a worker of n + 1 MiB holds n partitions. A job has 16 for each of its workers.
+pub const FOOTPRINT: Footprint = Footprint { fixed_bytes: 1 << 20, partition_bytes: 1 << 20 };
+pub const AMPLE_MEMORY_BYTES: u64 = 1 << 30;
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub theme: Theme,
+    pub failure_timeout: Duration,
+    /// The longest that a message, or each way of a store's operation, takes when all is well.
+    pub network_delay: Duration,
+    pub store_delay: Duration,
+    pub stores_are_remote: bool,
+    pub max_queued_jobs: u32,
+    pub max_store_transfers: u32,
+    pub store_bytes_per_second: Option<u64>,
+    /// Faults aim at the first. A second shares only the output folders.
+    pub clusters: Vec<ClusterPlan>,
+    pub jobs: Vec<JobPlan>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Theme {
+    /// No faults, so nothing may be redone.
+    Calm,
+    /// Any faults, all of which pass.
+    Faults,
+    /// Something sleeps until its job's output folder has been emptied and taken by another.
+    Sleeper,
+    /// Partitions that never heal, but leave enough workers that reach each other and a coordinator.
+    Rift,
+    /// Workers die sooner than the job's own checkpoint interval, for as long as it runs.
+    Storm,
+}
+
+#[derive(Debug)]
+pub struct ClusterPlan {
+    pub store_url: &'static str,
+    pub coordinators: usize,
+    pub worker_memory_bytes: Vec<u64>,
+}
+
+#[derive(Debug)]
+pub struct JobPlan {
+    pub id: JobId,
+    pub cluster: usize,
+    pub spec: JobSpec,
+    pub last_superstep: u64,
+    /// The longest that a member takes for each.
+    pub superstep_time: Duration,
+    pub load_time: Duration,
+    /// The job whose output folder is emptied for this one, once it has ended.
+    pub follows: Option<usize>,
+}
+
+impl Scenario {
+    pub fn draw(dice: &Dice) -> Scenario {
+        use Theme::*;
+        let theme = dice.pick(&[Calm, Faults, Faults, Faults, Faults, Faults, Sleeper, Sleeper, Rift, Storm]);
+        let is_storm = theme == Storm;
+        let mut scenario = Scenario {
+            theme,
+            failure_timeout: dice.pick(&[seconds(1), seconds(2), seconds(5)]),
+            network_delay: dice.pick(&[Duration::from_micros(200), millis(2), millis(20)]),
+            store_delay: if is_storm { millis(2) } else { dice.pick(&[millis(1), millis(8), millis(40)]) },
+            stores_are_remote: dice.one_in(2),
+            max_queued_jobs: dice.pick(&[1, 8, 8]),
+            max_store_transfers: dice.among(1..=3) as u32,
+            store_bytes_per_second: dice.one_in(3).then_some(1000),
+            clusters: vec![ClusterPlan::draw(dice, STORES[0], theme)],
+            jobs: Vec::new(),
+        };
+        for output in 0..if is_storm { 1 } else { dice.pick(&[1, 1, 1, 2, 3]) } {
+            scenario.add_job(dice, 0, output, None);
+        }
+        let has_second_cluster = matches!(theme, Calm | Faults | Sleeper) && dice.one_in(3);
+        if has_second_cluster {
+            let worker_memory_bytes = vec![AMPLE_MEMORY_BYTES; dice.among(1..=2)];
+            scenario.clusters.push(ClusterPlan {
+                store_url: STORES[1],
+                coordinators: 1,
+                worker_memory_bytes,
+            });
+        }
+        if theme == Sleeper || has_second_cluster {
+            let is_rival = theme != Sleeper && dice.one_in(2);
+            scenario.add_job(dice, has_second_cluster.into(), 0, (!is_rival).then_some(0));
+        }
+        scenario
+    }
+
+    /// The index of the job with this spec.
+    pub fn job_of(&self, spec: &JobSpec) -> usize {
+        self.jobs.iter().position(|job| job.spec.input == spec.input).expect("each job has its own input")
+    }
+
+    /// Whether another job races this one for its output folder.
+    pub fn has_rival(&self, job: usize) -> bool {
+        let plan = &self.jobs[job];
+        let is_racing = |other: &&JobPlan| other.spec.output == plan.spec.output && other.follows.is_none();
+        self.jobs.iter().filter(is_racing).count() > 1
+    }
+
+    fn add_job(&mut self, dice: &Dice, cluster: usize, output: usize, follows: Option<usize>) {
+        let cluster_workers = self.clusters[cluster].worker_memory_bytes.len();
+        let workers = match dice.among(0..=3) {
+            0 => None,
+            1 => Some(dice.among(1..=cluster_workers)),
+            spares => Some(cluster_workers.saturating_sub(spares - 2).max(1)),
+        };
+        let min_workers = dice.one_in(3).then(|| dice.among(1..=workers.unwrap_or(cluster_workers)));
+        let is_storm = self.theme == Theme::Storm;
+        let checkpoint_every = match is_storm {
+            true => dice.pick(&[None, Some(1000)]),
+            false => dice.pick(&[None, None, Some(0), Some(1), Some(2), Some(4)]),
+        };
+        let spec = JobSpec {
+            program: ProgramSpec { name: "checksum".to_owned(), parameters: BTreeMap::new() },
+            input: InputSpec { edges: format!("{INPUTS}/{}", self.jobs.len()), ..InputSpec::default() },
+            output: format!("{OUTPUTS}/{output}"),
+            output_format: OutputFormat::Tsv,
+            workers: workers.map(|count| count as u32),
+            min_workers: min_workers.map(|count| count as u32),
+            checkpoint_every,
+            combine: true,
+        };
+        // The clusters use the same ids, as real ones may.
+        let id = JobId(format!("job{}", self.jobs.iter().filter(|job| job.cluster == cluster).count()));
+        self.jobs.push(JobPlan {
+            id,
+            cluster,
+            spec,
+            last_superstep: if is_storm { 40 } else { dice.among(1..=10) as u64 },
+            superstep_time: if is_storm {
+                millis(100)
+            } else {
+                dice.pick(&[millis(10), millis(100), millis(400)])
+            },
+            load_time: dice.pick(&[millis(20), millis(500)]),
+            follows,
+        });
+    }
+}
+
+impl ClusterPlan {
+    fn draw(dice: &Dice, store_url: &'static str, theme: Theme) -> ClusterPlan {
+        let workers =
+            if theme == Theme::Rift { dice.among(3..=6) } else { dice.pick(&[1, 2, 2, 3, 3, 4, 5]) };
+        let is_tight = matches!(theme, Theme::Calm | Theme::Faults) && dice.one_in(4);
+        let memory_bytes = |_| match is_tight {
+            true => (dice.pick(&[0, 10, 16, 16, 20, 24, 32, 64]) + 1) << 20,
+            false => AMPLE_MEMORY_BYTES,
+        };
+        let worker_memory_bytes = (0..workers).map(memory_bytes).collect();
+        ClusterPlan { store_url, coordinators: dice.pick(&[1, 2, 2, 3]), worker_memory_bytes }
+    }
+}

@@ -1,0 +1,209 @@
+//! Connections that behave like TCP's.
+//!
+//! Each direction delivers in order. A cut holds back all that goes one way between two hosts, even the
+//! news of a close, until it heals. A reset loses what is on its way, and closes both ends.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use lockstep_protocol::{FromCoordinator, ToCoordinator};
+
+use super::{Alarm, Host, Process, World};
+use crate::executor::PeerMessage;
+
+const LOOPBACK_DELAY: Duration = Duration::from_micros(50);
+
+#[derive(Default)]
+pub struct Network {
+    pub coordinators: Ports<ToCoordinator, FromCoordinator>,
+    pub workers: Ports<PeerMessage, PeerMessage>,
+    /// From sender to receiver. Cuts may overlap.
+    cuts: RefCell<Vec<(Host, Host)>>,
+    connections: RefCell<Vec<Weak<Connection>>>,
+}
+
+impl Network {
+    pub fn cut(&self, from: Host, to: Host) {
+        self.cuts.borrow_mut().push((from, to));
+    }
+
+    /// Whoever waits on the link must then be woken.
+    pub fn heal(&self, from: Host, to: Host) {
+        let mut cuts = self.cuts.borrow_mut();
+        let index = cuts.iter().position(|cut| *cut == (from, to)).expect("only a cut is healed");
+        cuts.swap_remove(index);
+    }
+
+    /// Both ends must then be woken.
+    pub fn reset(&self, is_hit: impl Fn([Host; 2]) -> bool) {
+        let connections = self.connections.borrow();
+        for connection in connections.iter().filter_map(Weak::upgrade).filter(|it| is_hit(it.hosts)) {
+            connection.is_reset.set(true);
+        }
+    }
+
+    fn is_cut(&self, from: Host, to: Host) -> bool {
+        self.cuts.borrow().contains(&(from, to))
+    }
+}
+
+struct Connection {
+    hosts: [Host; 2],
+    is_reset: Cell<bool>,
+}
+
+/// One direction. `None` is the close.
+struct Pipe<T> {
+    queue: RefCell<VecDeque<(Duration, Option<T>)>>,
+    /// The alarm of the process that last found nothing to read.
+    reader: Cell<Option<Alarm>>,
+}
+
+pub enum Received<T> {
+    Message(T),
+    Closed,
+}
+
+/// One end of a connection, which closes when dropped. It may pass between the processes of a host.
+pub struct Socket<Out, In> {
+    world: Rc<World>,
+    connection: Rc<Connection>,
+    host: Host,
+    pub peer: Host,
+    outgoing: Rc<Pipe<Out>>,
+    incoming: Rc<Pipe<In>>,
+}
+
+pub fn socket_pair<A, B>(world: &Rc<World>, near: Host, far: Host) -> (Socket<A, B>, Socket<B, A>) {
+    fn pipe<T>() -> Rc<Pipe<T>> {
+        Rc::new(Pipe { queue: RefCell::default(), reader: Cell::default() })
+    }
+    let connection = Rc::new(Connection { hosts: [near, far], is_reset: Cell::new(false) });
+    world.network.connections.borrow_mut().push(Rc::downgrade(&connection));
+    let (outgoing, incoming) = (pipe(), pipe());
+    let far_end = Socket {
+        world: world.clone(),
+        connection: connection.clone(),
+        host: far,
+        peer: near,
+        outgoing: incoming.clone(),
+        incoming: outgoing.clone(),
+    };
+    (Socket { world: world.clone(), connection, host: near, peer: far, outgoing, incoming }, far_end)
+}
+
+impl<Out, In> Socket<Out, In> {
+    pub fn send(&self, message: Out) {
+        self.push(Some(message));
+    }
+
+    /// The peer sees a close, but may still be read from.
+    pub fn shut_down(&self) {
+        self.push(None);
+    }
+
+    fn push(&self, item: Option<Out>) {
+        let world = &self.world;
+        let longest = if self.host == self.peer { LOOPBACK_DELAY } else { world.scenario.network_delay };
+        let arrival = world.now() + world.dice.between(longest / 8..longest);
+        self.outgoing.queue.borrow_mut().push_back((arrival, item));
+        if let Some(reader) = self.outgoing.reader.take() {
+            reader.ring_by(arrival);
+        }
+    }
+
+    /// If there is nothing yet, `reader` has a turn when there is.
+    pub fn receive(&self, reader: &Process) -> Option<Received<In>> {
+        self.receive_if(reader, |_| true)
+    }
+
+    pub fn receive_if(&self, reader: &Process, is_wanted: impl Fn(&In) -> bool) -> Option<Received<In>> {
+        if self.connection.is_reset.get() {
+            return Some(Received::Closed);
+        }
+        let mut queue = self.incoming.queue.borrow_mut();
+        match queue.front() {
+            None => self.incoming.reader.set(Some(reader.alarm.clone())),
+            Some((arrival, _)) if *arrival > self.world.now() => reader.alarm.ring_by(*arrival),
+            Some(_) if self.world.network.is_cut(self.peer, self.host) => {}
+            Some((_, None)) => return Some(Received::Closed),
+            Some((_, Some(message))) if is_wanted(message) => {
+                return queue.pop_front()?.1.map(Received::Message);
+            }
+            Some(_) => {}
+        }
+        None
+    }
+
+    /// The next message, unless the connection closes or `patience` runs out first.
+    pub async fn next(&self, reader: &Process, patience: Duration) -> Option<In> {
+        let deadline = reader.now() + patience;
+        super::until(|| match self.receive(reader) {
+            Some(Received::Message(message)) => Some(Some(message)),
+            Some(Received::Closed) => Some(None),
+            None => reader.has_reached(deadline).then_some(None),
+        })
+        .await
+    }
+}
+
+impl<Out, In> Drop for Socket<Out, In> {
+    fn drop(&mut self) {
+        self.shut_down();
+    }
+}
+
+/// The addresses at which callers send `Call` and get `Answer`.
+pub struct Ports<Call, Answer>(RefCell<BTreeMap<String, Port<Call, Answer>>>);
+
+struct Port<Call, Answer> {
+    host: Host,
+    listener: Weak<Listener<Call, Answer>>,
+}
+
+/// Its port refuses calls once it is dropped.
+pub struct Listener<Call, Answer> {
+    calls: RefCell<VecDeque<Socket<Answer, Call>>>,
+    alarm: Alarm,
+}
+
+impl<Call, Answer> Listener<Call, Answer> {
+    pub fn accept(&self) -> Option<Socket<Answer, Call>> {
+        self.calls.borrow_mut().pop_front()
+    }
+}
+
+impl<Call, Answer> Default for Ports<Call, Answer> {
+    fn default() -> Self {
+        Ports(RefCell::default())
+    }
+}
+
+impl<Call, Answer> Ports<Call, Answer> {
+    pub fn listen(&self, process: &Process, address: &str) -> Rc<Listener<Call, Answer>> {
+        let listener = Rc::new(Listener { calls: RefCell::default(), alarm: process.alarm.clone() });
+        let port = Port { host: process.host, listener: Rc::downgrade(&listener) };
+        self.0.borrow_mut().insert(address.to_owned(), port);
+        listener
+    }
+
+    /// A refusal shows as a close.
+    pub fn dial(&self, caller: &Process, address: &str) -> Socket<Call, Answer> {
+        let port = &self.0.borrow()[address];
+        let (near, far) = socket_pair(&caller.world, caller.host, port.host);
+        if let Some(listener) = port.listener.upgrade() {
+            listener.calls.borrow_mut().push_back(far);
+            listener.alarm.ring_by(caller.world.now());
+        }
+        caller.wake();
+        near
+    }
+
+    pub fn refuses(&self, caller: &Process, address: &str) -> bool {
+        let (port, network) = (&self.0.borrow()[address], &caller.world.network);
+        let is_cut = network.is_cut(caller.host, port.host) || network.is_cut(port.host, caller.host);
+        port.listener.strong_count() == 0 && !is_cut
+    }
+}

@@ -1,0 +1,257 @@
+//! The stores, inputs and output folders, as one tree of objects.
+//!
+//! An operation takes effect at some moment between its request and its reply. It waits out a pause of
+//! its process if it was still there, and outlives that process if it had reached a server. Under an
+//! [`Ailment`] a failed write may have happened, or may yet happen long after.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_store::{Bytes, Error, Object};
+
+use super::{Host, Process, World, seconds, until};
+use crate::coverage::Seen;
+
+const LATEST_WRITE: Duration = seconds(20);
+const REQUEST_TIMEOUT: Duration = seconds(15);
+
+#[derive(Clone)]
+pub struct Stored {
+    pub bytes: Bytes,
+    pub written_at: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Ailment {
+    pub symptom: Symptom,
+    /// It affects the paths that start with this.
+    pub prefix: &'static str,
+    /// `None` affects every host.
+    pub host: Option<Host>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Symptom {
+    Down,
+    Slow(Duration),
+    /// One operation in this many fails, before or after taking effect.
+    Flaky(usize),
+    Full,
+}
+
+#[derive(Default)]
+pub struct Storage {
+    objects: RefCell<BTreeMap<String, Stored>>,
+    pub ailments: RefCell<Vec<Ailment>>,
+    server: RefCell<Option<Rc<Process>>>,
+}
+
+impl Storage {
+    pub fn get(&self, path: &str) -> Option<Bytes> {
+        self.objects.borrow().get(path).map(|stored| stored.bytes.clone())
+    }
+
+    pub fn list(&self, folder: &str) -> Vec<(String, Stored)> {
+        // '0' is the character after '/'.
+        let inside = format!("{folder}/")..format!("{folder}0");
+        self.objects.borrow().range(inside).map(|(path, stored)| (path.clone(), stored.clone())).collect()
+    }
+
+    /// Changes an object behind the system's back, as a user or a failing disk does.
+    pub fn tamper(&self, path: &str, bytes: Option<Bytes>, now: Duration) {
+        let mut objects = self.objects.borrow_mut();
+        match bytes {
+            Some(bytes) => objects.insert(path.to_owned(), Stored { bytes, written_at: now }),
+            None => objects.remove(path),
+        };
+    }
+
+    pub(super) fn dissolve(&self) {
+        self.server.take();
+    }
+
+    fn server(&self, world: &Rc<World>) -> Rc<Process> {
+        self.server.borrow_mut().get_or_insert_with(|| world.start_process("store", Host::OUTSIDE)).clone()
+    }
+}
+
+/// Gives `answer` the outcome, exactly once, and then wakes the caller.
+pub fn start(caller: &Rc<Process>, operation: Operation, answer: impl FnOnce(Outcome) + 'static) {
+    let world = &caller.world;
+    let has_left = world.scenario.stores_are_remote && world.dice.one_in(2);
+    let runner = if has_left { world.storage.server(world) } else { caller.clone() };
+    let request = Request { caller: caller.clone(), runner: runner.clone(), operation };
+    runner.spawn(async move {
+        let outcome = request.carry_out().await;
+        request.runner.sleep(request.delay()).await;
+        answer(outcome);
+        request.caller.wake();
+    });
+}
+
+pub async fn perform(caller: &Rc<Process>, operation: Operation) -> Outcome {
+    let outcome = Rc::new(Cell::new(None));
+    let slot = outcome.clone();
+    start(caller, operation, move |answer| slot.set(Some(answer)));
+    until(|| outcome.take()).await
+}
+
+pub async fn call(caller: &Rc<Process>, url: &str, path: &str, call: StoreCall) -> Outcome {
+    perform(caller, Operation::Store { url: url.to_owned(), path: path.to_owned(), call }).await
+}
+
+pub async fn get(caller: &Rc<Process>, url: &str, path: &str) -> Result<Bytes, Error> {
+    match call(caller, url, path, StoreCall::Get).await? {
+        Answer::Bytes(bytes) => Ok(bytes),
+        other => unreachable!("a get was answered with {other:?}"),
+    }
+}
+
+#[derive(Clone)]
+struct Request {
+    caller: Rc<Process>,
+    runner: Rc<Process>,
+    operation: Operation,
+}
+
+impl Request {
+    fn delay(&self) -> Duration {
+        let world = &self.caller.world;
+        world.dice.between(world.scenario.store_delay / 16..world.scenario.store_delay)
+    }
+
+    async fn carry_out(&self) -> Outcome {
+        let (world, runner) = (&self.caller.world, &self.runner);
+        runner.sleep(self.delay()).await;
+        let Some(symptom) = self.symptom() else { return self.apply().await };
+        let failure = Err(Error::Unavailable(format!("the store is {symptom:?}")));
+        match symptom {
+            Symptom::Down => runner.sleep(world.dice.at_any_scale(REQUEST_TIMEOUT)).await,
+            Symptom::Slow(longest) => {
+                runner.sleep(world.dice.up_to(longest)).await;
+                let outcome = self.apply().await;
+                runner.sleep(world.dice.up_to(longest)).await;
+                return outcome;
+            }
+            Symptom::Full if self.needs_room() => {}
+            Symptom::Flaky(odds) if world.dice.one_in(odds) => self.fail_in_doubt().await,
+            Symptom::Full | Symptom::Flaky(_) => return self.apply().await,
+        }
+        failure
+    }
+
+    async fn fail_in_doubt(&self) {
+        let world = &self.caller.world;
+        if matches!(self.operation, Operation::Store { call: StoreCall::Get | StoreCall::List, .. }) {
+            return;
+        }
+        match world.dice.among(0..=2) {
+            0 if self.apply().await.is_ok() => world.see(Seen::WriteSucceededWithError),
+            1 => {
+                let late = Request { runner: world.storage.server(world), ..self.clone() };
+                late.runner.clone().spawn(async move {
+                    let world = &late.caller.world;
+                    late.runner.sleep(world.dice.at_any_scale(LATEST_WRITE)).await;
+                    if late.apply().await.is_ok() {
+                        world.see(Seen::WriteLandedLate);
+                    }
+                });
+            }
+            _ => {}
+        }
+    }
+
+    fn symptom(&self) -> Option<Symptom> {
+        let url = match &self.operation {
+            Operation::Store { url, .. } | Operation::CheckOutputFolder(url) => url,
+            Operation::ListInput(_) | Operation::CheckInput(_) => crate::scenario::INPUTS,
+            Operation::ProbeAddress(_) | Operation::ProbeProcess(_) => return None,
+        };
+        let affects = |ailment: &&Ailment| {
+            url.starts_with(ailment.prefix) && ailment.host.is_none_or(|host| host == self.caller.host)
+        };
+        self.caller.world.storage.ailments.borrow().iter().find(affects).map(|ailment| ailment.symptom)
+    }
+
+    fn needs_room(&self) -> bool {
+        use StoreCall::{Create, Publish, Put};
+        matches!(self.operation, Operation::Store { call: Put(_) | Create(_) | Publish { .. }, .. })
+    }
+
+    async fn apply(&self) -> Outcome {
+        let world = &self.caller.world;
+        match &self.operation {
+            Operation::Store { url, path, call } => {
+                self.apply_call(url, &format!("{url}/{path}"), call).await
+            }
+            // An input is one object. Its listing is its path and the time at which it last changed.
+            Operation::ListInput(input) => {
+                Ok(Answer::Input { listing: self.listing(&input.edges), estimated_edges: 0 })
+            }
+            Operation::CheckInput(listing) => {
+                let (path, _): (&str, Option<Duration>) = postcard::from_bytes(listing).expect("a listing");
+                let changed = || Error::Refused(format!("{path} has changed since it was listed"));
+                (self.listing(path) == listing).then_some(Answer::Done).ok_or_else(changed)
+            }
+            Operation::CheckOutputFolder(_) => Ok(Answer::Done),
+            Operation::ProbeAddress(address) => {
+                Ok(Answer::Gone(world.network.coordinators.refuses(&self.caller, address)))
+            }
+            Operation::ProbeProcess(name) => {
+                let processes = world.processes.borrow();
+                Ok(Answer::Gone(!processes.iter().any(|it| it.id == name.pid && it.is_alive())))
+            }
+        }
+    }
+
+    fn listing(&self, path: &str) -> Bytes {
+        let changed_at = self.caller.world.storage.objects.borrow().get(path).map(|input| input.written_at);
+        postcard::to_stdvec(&(path, changed_at)).expect("a listing is plain data").into()
+    }
+
+    async fn apply_call(&self, url: &str, path: &str, call: &StoreCall) -> Outcome {
+        let storage = &self.caller.world.storage;
+        let existing = || storage.get(path).ok_or_else(|| Error::NotFound(format!("{path} does not exist")));
+        match call {
+            StoreCall::Get => return existing().map(Answer::Bytes),
+            StoreCall::List => {
+                let describe = |(path, stored): (String, Stored)| Object {
+                    path: path[url.len() + 1..].to_owned(),
+                    bytes: stored.bytes.len() as u64,
+                    version: stored.written_at.as_nanos().to_string(),
+                };
+                return Ok(Answer::Objects(storage.list(path).into_iter().map(describe).collect()));
+            }
+            StoreCall::Put(bytes) => self.change(path, Some(bytes.clone()), None),
+            StoreCall::Create(bytes) => self.create(path, bytes.clone(), None)?,
+            StoreCall::Publish { to } => self.create(&format!("{url}/{to}"), existing()?, Some(path))?,
+            StoreCall::Delete => self.change(path, None, None),
+            StoreCall::DeleteFolder => {
+                for (path, _) in storage.list(path) {
+                    self.runner.sleep(self.delay() / 4).await;
+                    self.change(&path, None, None);
+                }
+            }
+            StoreCall::RemoveFolderIfEmpty => {}
+        }
+        Ok(Answer::Done)
+    }
+
+    fn create(&self, path: &str, bytes: Bytes, source: Option<&str>) -> Result<(), Error> {
+        if self.caller.world.storage.get(path).is_some() {
+            return Err(Error::AlreadyExists(format!("{path} already exists")));
+        }
+        self.change(path, Some(bytes), source);
+        Ok(())
+    }
+
+    fn change(&self, path: &str, bytes: Option<Bytes>, source: Option<&str>) {
+        let world = &self.caller.world;
+        self.caller.trace(format_args!("{} {path}", if bytes.is_some() { "writes" } else { "deletes" }));
+        crate::checks::before_change(&self.caller, path, bytes.as_deref(), source);
+        world.storage.tamper(path, bytes, world.now());
+    }
+}
