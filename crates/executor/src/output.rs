@@ -31,22 +31,22 @@ pub fn write(
     let groups = (0..parts).map(|part| part * shards / parts..(part + 1) * shards / parts);
     let groups = groups.filter(|group| plan.shards[group.clone()].iter().any(|shard| !shard.ids.is_empty()));
     parallel_map(groups, |(), group| {
-        let name = format!(
-            "{}/part-{:05}.{}",
-            assignment.plan.attempt,
-            plan.shards[group.start].id.0,
-            format.extension()
-        );
+        let mut tries = 0;
         assignment.retry(Need::Essential, || {
+            // A write that failed may still land, even after the staging is deleted. Under the committed
+            // name, it would give a sleeping coordinator something to publish into a later job's output.
+            tries += 1;
+            let (attempt, first) = (assignment.plan.attempt, plan.shards[group.start].id.0);
+            let name = format!("{attempt}-{tries}/part-{first:05}.{}", format.extension());
             let mut sink =
                 Sink { writer: staging.writer(&name).map_err(failure::of_store)?, assignment, failure: None };
             let encoded = encode(format, plan, computation, group.clone(), &mut sink);
             encoded.map_err(|error| {
                 sink.failure.take().unwrap_or_else(|| Error::fatal(format!("cannot encode {name}: {error}")))
             })?;
-            sink.writer.finish().map_err(failure::of_store)
-        })?;
-        Ok(name)
+            sink.writer.finish().map_err(failure::of_store)?;
+            Ok(name)
+        })
     })
 }
 

@@ -199,14 +199,16 @@ impl Executor {
 
     async fn write(&self, assignment: &Assignment, state: &File) -> Result<Vec<String>> {
         let Line { process, job, .. } = &*assignment.line;
-        let name = format!("{}/part-{:05}.tsv", assignment.plan.attempt, state.vertices[0].id.0);
+        let (attempt, first, tries) = (assignment.plan.attempt, state.vertices[0].id.0, Cell::new(0));
         let put = async || {
+            tries.update(|count| count + 1);
+            let name = format!("{attempt}-{}/part-{first:05}.tsv", tries.get());
             assignment.work_for(self.plan().superstep_time).await?;
             let call = StoreCall::Put(state.encode().into());
-            storage::call(process, &job.staging_url, &name, call).await.map_err(of_store)
+            storage::call(process, &job.staging_url, &name, call).await.map_err(of_store)?;
+            Ok(vec![name])
         };
-        assignment.retry(Need::Essential, put).await?;
-        Ok(vec![name])
+        assignment.retry(Need::Essential, put).await
     }
 }
 
