@@ -62,6 +62,8 @@ struct Setbacks {
     breakdowns: u32,
     link_retries: u32,
     broken_links: BTreeSet<[Incarnation; 2]>,
+    /// Those that have cost an eviction, from the worker that complained to the one that it named.
+    lasting_links: BTreeSet<(Incarnation, Incarnation)>,
 }
 
 impl Diagnosis {
@@ -116,7 +118,7 @@ impl Diagnosis {
         let mut evicted = evidence.unfit.clone();
         if links_persist {
             let cut_off = |rank| (rank, "cannot reach all of its peers".to_owned());
-            evicted.extend(vertex_cover(evidence.links.clone()).into_iter().map(cut_off));
+            evicted.extend(self.blame(&evidence, attempt).into_iter().map(cut_off));
         }
         for (rank, why) in evicted {
             self.bar(&attempt.seats()[rank.index()], &why, io.now(), timeout);
@@ -141,6 +143,20 @@ impl Diagnosis {
                 attempt.stalled_for(link.0) > timeout * 3 / 4
                     || self.setbacks.broken_links.contains(&ends(attempt, link))
             })
+    }
+
+    /// One broken link does not say which end is at fault. So the earlier ones are judged again with the
+    /// new, and a worker that was evicted for another's fault is let off.
+    fn blame(&mut self, evidence: &Evidence, attempt: &LiveAttempt) -> Vec<Rank> {
+        let worker = |rank: Rank| attempt.seats()[rank.index()].worker.incarnation;
+        let links = &mut self.setbacks.lasting_links;
+        links.extend(evidence.links.iter().map(|&(reporter, named)| (worker(reporter), worker(named))));
+        let culprits = vertex_cover(links.iter().copied().collect());
+        let is_let_off = |it: &Incarnation| {
+            !culprits.contains(it) && links.iter().any(|(reporter, named)| it == reporter || it == named)
+        };
+        self.bars.retain(|worker, _| !is_let_off(worker));
+        culprits.into_iter().filter_map(|culprit| attempt.rank_of(culprit)).collect()
     }
 
     fn count_setback(&mut self, evidence: &Evidence, attempt: &LiveAttempt, reason: String) -> Health {

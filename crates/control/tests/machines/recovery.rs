@@ -128,6 +128,18 @@ fn a_reset_link_is_retried_once_and_then_costs_one_worker() {
 }
 
 #[test]
+fn a_worker_that_reaches_nobody_does_not_get_each_of_its_partners_evicted() {
+    let mut world = World::running(3, spec("out", 2));
+    for partner in ["w1", "w2"] {
+        assert_eq!(world.member_names(), ["w0", partner]);
+        world.run(TIMEOUT);
+        world.complain(0, Trouble::Unreachable(Rank(1)));
+        world.run(SECOND + MOMENT);
+    }
+    assert_eq!(world.member_names(), ["w1", "w2"]);
+}
+
+#[test]
 fn an_evicted_worker_gets_another_chance_ever_later_while_the_job_is_paused() {
     let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
     for (attempt, backoff) in [(1, TIMEOUT), (2, 2 * TIMEOUT)] {
