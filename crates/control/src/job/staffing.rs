@@ -154,12 +154,7 @@ fn assemble<'a>(
         return Err(Shortage::Workers { have: team.len() });
     }
 
-    let is_enough = |team: &Team| {
-        let capacities = || team.iter().map(|(_, holder)| holder.capacity);
-        have_room(start.partitions, capacities())
-            && capacities().filter(|capacity| *capacity > 0).count() >= start.min_workers as usize
-    };
-    while !is_enough(&team) {
+    while !are_enough(start, team.iter().map(|(_, holder)| holder.capacity)) {
         let (worker, smallest) =
             team.iter_mut().min_by_key(|(_, holder)| holder.capacity).expect("not empty");
         match spares.pop_front().map(|spare| (spare, capacity(footprint, spare.memory_bytes))) {
@@ -177,6 +172,12 @@ fn assemble<'a>(
         placement::restore_first_layout(start.partitions, &mut team);
     }
     Ok(team)
+}
+
+/// A worker that has room for no partition is no member.
+fn are_enough(start: &Start, capacities: impl Iterator<Item = u32> + Clone) -> bool {
+    have_room(start.partitions, capacities.clone())
+        && capacities.filter(|capacity| *capacity > 0).count() >= start.min_workers as usize
 }
 
 fn roster(start: &Start, team: &Team, seat: impl Fn(&WorkerInfo) -> Seat) -> Roster {
@@ -209,13 +210,16 @@ fn explain(
             let memories = largest_memories(start, attempt, context);
             let need = memory_need(start, footprint, memories[0]);
             let capacities = memories.iter().map(|bytes| capacity(Some(footprint), *bytes));
-            if ran_out_of_memory(attempt) && !have_room(start.partitions, capacities) {
+            if ran_out_of_memory(attempt) && !are_enough(start, capacities) {
                 return Staffing::Impossible(format!("the graph does not fit in memory: it needs {need}"));
             }
-            format!(
-                "the workers left have memory for {room} of {} partitions; the job needs {need}",
-                start.partitions
-            )
+            let partitions = u64::from(start.partitions);
+            match room < partitions {
+                true => format!(
+                    "the workers left have memory for {room} of {partitions} partitions; the job needs {need}"
+                ),
+                false => format!("too few workers have memory for any partition; the job needs {need}"),
+            }
         }
     };
     let barred = context.membership.joined().find_map(|worker| bars.get(&worker.incarnation));
@@ -240,11 +244,9 @@ fn memory_need(start: &Start, footprint: Footprint, memory_bytes: u64) -> String
     let mebibytes = |bytes: u64| bytes.div_ceil(1 << 20);
     let each = mebibytes(needed_bytes(footprint, start.partitions.div_ceil(start.workers)));
     let more_memory = format!("{} workers with --memory {each}MiB", start.workers);
-    match capacity(Some(footprint), memory_bytes) {
-        capacity if capacity == 0 || start.partitions.div_ceil(capacity) == start.workers => more_memory,
-        capacity => {
-            let (workers, each) = (start.partitions.div_ceil(capacity), mebibytes(memory_bytes));
-            format!("{more_memory}, or about {workers} with {each}MiB")
-        }
+    let capacity = capacity(Some(footprint), memory_bytes);
+    match start.partitions.div_ceil(capacity.max(1)).max(start.min_workers) {
+        workers if capacity == 0 || workers == start.workers => more_memory,
+        workers => format!("{more_memory}, or about {workers} with {}MiB", mebibytes(memory_bytes)),
     }
 }
