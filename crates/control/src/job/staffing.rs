@@ -12,13 +12,16 @@ use lockstep_protocol::{Attempt, Footprint, Incarnation, PartitionId, Trouble, W
 use super::diagnosis::Bar;
 use super::placement::{self, Holder, capacity, have_room, needed_bytes};
 use super::{Context, LiveAttempt};
-
+use crate::Tick;
 use crate::coordinator::membership::Standing;
 use crate::io::Io;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
 
 /// When workers trickle back, a job that could go on short-handed waits until none has come for this long.
 const TRICKLE_GAP: Duration = Duration::from_secs(2);
+
+/// How long a job that is too large for the workers in sight waits for others that the cluster has had.
+const ABSENTEE_PATIENCE: Duration = Duration::from_secs(60);
 
 pub(super) enum Staffing {
     Ready(Roster),
@@ -37,7 +40,7 @@ pub(super) fn first_roster(start: &Start, free: &[&WorkerInfo]) -> Roster {
 /// The search for the members that will replace one attempt's.
 #[derive(Default)]
 pub(super) struct Vacancies {
-    has_paused: bool,
+    paused_since: Option<Tick>,
 }
 
 impl Vacancies {
@@ -61,12 +64,13 @@ impl Vacancies {
         let team = match assemble(false).or_else(|_| assemble(true)) {
             Ok(team) => team,
             Err(shortage) => {
-                self.has_paused = true;
-                return explain(shortage, start, attempt, bars, context);
+                let since = *self.paused_since.get_or_insert(io.now());
+                let is_patient = !io.has_reached(since + ABSENTEE_PATIENCE);
+                return explain(shortage, start, attempt, bars, context, is_patient);
             }
         };
 
-        let is_trickling = (self.has_paused || attempt.is_being_taken_over())
+        let is_trickling = (self.paused_since.is_some() || attempt.is_being_taken_over())
             && !context.membership.arrivals_have_stopped(TRICKLE_GAP);
         if team.len() < start.workers as usize && is_trickling {
             let (have, want) = (team.len(), start.workers);
@@ -201,16 +205,21 @@ fn explain(
     attempt: &LiveAttempt,
     bars: &BTreeMap<Incarnation, Bar>,
     context: &Context,
+    is_patient: bool,
 ) -> Staffing {
     let need = match shortage {
         Shortage::Workers { have } => {
             format!("the job needs at least {} workers, and has {have}", start.min_workers)
         }
         Shortage::Memory { footprint, room } => {
-            let memories = largest_memories(start, attempt, context);
+            let mut memories = known_memories(attempt, context);
+            // One that is restarting, or has yet to find a new leader, may be larger than all of these.
+            let awaits_absentees = is_patient && memories.len() < context.membership.most_workers() as usize;
+            // The best team that the job could hope for, if those that it lacks are as large as the largest.
+            memories.resize(start.workers as usize, memories[0]);
             let need = memory_need(start, footprint, memories[0]);
             let capacities = memories.iter().map(|bytes| capacity(Some(footprint), *bytes));
-            if ran_out_of_memory(attempt) && !are_enough(start, capacities) {
+            if ran_out_of_memory(attempt) && !are_enough(start, capacities) && !awaits_absentees {
                 return Staffing::Impossible(format!("the graph does not fit in memory: it needs {need}"));
             }
             let partitions = u64::from(start.partitions);
@@ -229,14 +238,12 @@ fn explain(
     })
 }
 
-/// Of the best full team that the job could hope for, largest first: busy and lost workers count, and any
-/// that are missing altogether are taken to be as large as the largest.
-fn largest_memories(start: &Start, attempt: &LiveAttempt, context: &Context) -> Vec<u64> {
+/// Largest first. Busy workers and lost members count.
+fn known_memories(attempt: &LiveAttempt, context: &Context) -> Vec<u64> {
     let known = attempt.seats().iter().map(|seat| &seat.worker).chain(context.membership.joined());
     let by_name: BTreeMap<_, _> = known.map(|worker| (&worker.name, worker.memory_bytes)).collect();
     let mut memories: Vec<u64> = by_name.into_values().collect();
     memories.sort_by_key(|bytes| Reverse(*bytes));
-    memories.resize(start.workers as usize, memories[0]);
     memories
 }
 

@@ -207,3 +207,16 @@ fn a_job_fails_if_too_few_workers_could_hold_any_of_it() {
     world.run(MOMENT);
     world.assert_job(Failed, 1, "needs 3 workers with --memory 16MiB");
 }
+
+#[test]
+fn a_job_that_only_an_absent_worker_could_hold_waits_a_while_for_it() {
+    let mut world = World::with_workers(1);
+    let large = world.add_worker_with(|config| config.memory_bytes = 1 << 30);
+    world.kill_worker(large);
+    world.submit("job", spec("out", 1));
+    world.complain(0, Trouble::OutOfMemory(footprint(10)));
+    world.run(30 * SECOND);
+    world.assert_job(Paused, 1, "memory for 10 of 16 partitions");
+    world.run(31 * SECOND);
+    world.assert_job(Failed, 1, "does not fit in memory");
+}
