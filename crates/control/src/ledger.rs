@@ -199,8 +199,12 @@ impl JobRecord {
     pub const FOLDER: &str = "jobs";
 
     fn new(id: JobId, key: JobKey, spec: JobSpec, number: usize) -> JobRecord {
-        let status =
-            JobStatus { job: id.clone(), program: spec.program.name.clone(), ..JobStatus::default() };
+        let status = JobStatus {
+            job: id.clone(),
+            program: spec.program.name.clone(),
+            reason: Some("just submitted".to_owned()),
+            ..JobStatus::default()
+        };
         JobRecord {
             id,
             key,

@@ -86,3 +86,11 @@ fn a_second_worker_with_a_name_waits_for_the_first_to_go() {
     world.assert_job(Running, 2, "");
     assert!(world.executors.contains_key(&twin));
 }
+
+#[test]
+fn a_job_is_queued_with_a_reason_from_its_first_entry_on() {
+    let mut world = World::with_workers(0);
+    world.submit("job", spec("out", 1));
+    let logged = &world.coordinators[0].machine.ledger().jobs[&id("job")].tally.status;
+    assert!(logged.state == Queued && logged.reason.is_some());
+}
