@@ -77,8 +77,13 @@ impl Leader {
             let record = &ledger.jobs[job.id()];
             tracing::info!("job {} has ended: {:?}", record.id, record.tally.status.state);
             let (url, folder) = (config.store_url.clone(), record.folder());
-            self.cleanups
-                .push(Task::start(&self.io, |io| async move { delete_folder(&io, &url, &folder).await }));
+            let failure_timeout = config.failure_timeout;
+            self.cleanups.push(Task::start(&self.io, |io| async move {
+                delete_folder(&io, &url, &folder).await;
+                // The job does not wait for its executors to stop, so their last uploads may come after.
+                io.sleep(failure_timeout).await;
+                delete_folder(&io, &url, &folder).await;
+            }));
         }
         let submitted = ledger.open_records().skip(self.jobs.len());
         self.jobs.extend(submitted.map(|record| Job::new(&self.io, record)));

@@ -104,3 +104,12 @@ fn permits_are_bounded_served_in_order_and_survive_a_takeover() {
     world.add_coordinator();
     assert_eq!(holders(&mut world), [0, 2]);
 }
+
+#[test]
+fn an_upload_that_lands_just_after_the_end_is_deleted_too() {
+    let mut world = World::running(2, spec("out", 2));
+    world.finish();
+    world.storage.objects.insert("/store/jobs/job/graph/1-0".into(), "late".into());
+    world.run(TIMEOUT);
+    assert_eq!(world.storage.under("/store/jobs"), [""; 0]);
+}
