@@ -144,6 +144,10 @@ impl LiveAttempt {
         &self.plan
     }
 
+    pub(super) fn is_halted(&self) -> bool {
+        self.orders.halt
+    }
+
     pub(super) fn known_since(&self) -> Tick {
         self.known_since
     }

@@ -69,7 +69,9 @@ impl Meter {
 
     pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         let status = &mut self.tally.status;
-        if let Some(progress) = attempt.furthest() {
+        // What a member reports after the pause began will be rolled back, unless all have finished.
+        let is_void = attempt.is_halted() && attempt.common_phase() < Phase::Finished;
+        if let Some(progress) = attempt.furthest().filter(|_| !is_void) {
             let totals = progress.totals;
             (status.superstep, status.last_superstep) = (progress.superstep, progress.last_superstep);
             (status.vertices, status.edges) = (totals.vertices, totals.edges);

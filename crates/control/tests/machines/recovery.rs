@@ -113,6 +113,16 @@ fn below_the_minimum_the_job_halts_and_resumes_by_itself() {
 }
 
 #[test]
+fn a_late_report_does_not_show_a_paused_job_advancing() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.advance_to(4);
+    world.kill_worker(0);
+    world.run(MOMENT);
+    world.advance_to(5);
+    assert_eq!((world.status().state, world.status().superstep), (Paused, 4));
+}
+
+#[test]
 fn a_reset_link_is_retried_once_and_then_costs_one_worker() {
     let mut world = World::running(4, spec("out", 4));
     for members in [4, 3] {
