@@ -18,10 +18,11 @@ use crate::world::{millis, storage};
 const GRAPH_FILE_PARTITIONS: usize = 12;
 
 type Unsaved = Vec<(PartitionId, Rc<Cell<bool>>)>;
+type Taken = (CheckpointId, Rc<File>);
 
 /// Holds the newest snapshot that is not yet on its way.
 #[derive(Clone, Default)]
-pub struct Saver(Rc<Cell<Option<(CheckpointId, Rc<File>)>>>);
+pub struct Saver(Rc<Cell<Option<Taken>>>);
 
 impl Saver {
     pub fn start(assignment: &Rc<Assignment>, graph: Graph, unsaved: Unsaved) -> Saver {
