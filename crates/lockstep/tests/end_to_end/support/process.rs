@@ -51,6 +51,15 @@ impl Process {
         contents(&self.stderr)
     }
 
+    pub fn has_exited(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_some()
+    }
+
+    /// Waits until a process that has been killed is gone, and its port with it.
+    pub fn reap(&mut self) {
+        self.child.wait().unwrap();
+    }
+
     #[track_caller]
     pub fn finish(mut self) -> Outcome {
         let status = eventually(|| {

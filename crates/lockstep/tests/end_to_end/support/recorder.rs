@@ -39,12 +39,25 @@ impl StatusRecorder {
     /// Gives the first status for which `wanted` holds, beginning with the one that the last call gave.
     /// Fails the test if the job ends without one.
     #[track_caller]
-    pub fn until(&self, mut wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {
+    pub fn until(&self, wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {
+        self.until_while(|_| {}, wanted)
+    }
+
+    /// Like [`StatusRecorder::until`], and calls `meanwhile` with the newest status after each vain look.
+    #[track_caller]
+    pub fn until_while(
+        &self,
+        mut meanwhile: impl FnMut(Option<&JobStatus>),
+        mut wanted: impl FnMut(&JobStatus) -> bool,
+    ) -> JobStatus {
         let status = eventually(|| {
             let statuses = self.poller.since(self.awaited.get());
             let found = statuses.iter().position(|status| wanted(status) || status.state.has_ended());
             self.awaited.set(self.awaited.get() + found.unwrap_or(statuses.len().saturating_sub(1)));
-            found.map(|index| statuses[index].clone()).ok_or_else(|| format!("{:?}", statuses.last()))
+            found.map(|index| statuses[index].clone()).ok_or_else(|| {
+                meanwhile(statuses.last());
+                format!("{:?}", statuses.last())
+            })
         });
         assert!(!status.state.has_ended() || wanted(&status), "the job ended first: {status:?}");
         status

@@ -1,0 +1,98 @@
+//! Networks that part, whole or in one direction, and machines that are merely busy.
+
+use std::time::{Duration, Instant};
+
+use lockstep_protocol::{Attempt, JobState};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+
+use crate::rig::Storage::{Bucket, Folder};
+use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, PAGERANK, Rig, SSSP, side_by_side};
+use crate::support::{Cluster, ENDLESS, Site, StatusRecorder, graphs};
+
+const OFTEN: &str = "--checkpoint-every 10";
+
+#[test]
+fn a_worker_that_is_cut_off_for_good_is_left_behind() {
+    side_by_side([(Folder, CHECKSUM), (Bucket, PAGERANK)], |(storage, program)| {
+        let rig = Rig::start(storage, 3);
+        let mut job = rig.submit("job", program, [2, 3], OFTEN);
+        job.advance_past_checkpoint(10);
+        rig.cut_off("w1");
+        let report = job.finish();
+        assert!(report.workers.len() == 2 && report.workers.iter().all(|it| it.name != "w1"), "{report:?}");
+    });
+}
+
+#[test]
+fn a_partial_partition_that_never_heals_costs_one_worker() {
+    let cases: [(_, _, &[[&str; 2]]); 6] = [
+        (Folder, CHECKSUM, &[["w0", "w1"], ["w1", "w0"]]),
+        (Bucket, CHECKSUM_UNCOMBINED, &[["w2", "w1"]]),
+        (Folder, PAGERANK, &[["w0", "w3"], ["w1", "w3"], ["w2", "w3"]]),
+        (Folder, SSSP, &[["w1", "w0"], ["w1", "w2"], ["w1", "w3"]]),
+        (Bucket, CHECKSUM, &[["w2", "c0"]]),
+        (Folder, CHECKSUM, &[["c0", "w0"]]),
+    ];
+    side_by_side(cases, |(storage, program, routes)| {
+        let rig = Rig::start(storage, 4);
+        let mut job = rig.submit("job", program, [2, 4], OFTEN);
+        let before = job.advance_past_checkpoint(10);
+        routes.iter().for_each(|[from, to]| rig.network().block(from, to));
+        job.until(|status| status.attempt > before.attempt);
+        assert_eq!(job.finish().workers.len(), 3);
+    });
+}
+
+#[test]
+fn workers_that_could_never_reach_each_other_do_not_hang_the_load() {
+    let rig = Rig::start(Folder, 3);
+    rig.network().block("w0", "w2");
+    assert_eq!(rig.submit("job", CHECKSUM, [2, 3], "").finish().workers.len(), 2);
+}
+
+#[test]
+fn a_partition_that_leaves_too_few_pauses_the_job_until_it_heals() {
+    let rig = Rig::start(Folder, 2);
+    let mut job = rig.submit("job", PAGERANK, [2, 2], OFTEN);
+    job.advance_past_checkpoint(10);
+    rig.network().block("w0", "w1");
+    rig.network().set_gate_open(true);
+    let paused = job.until(|status| status.state == JobState::Paused);
+    assert!(paused.reason.as_ref().unwrap().contains("cannot reach"), "{paused:?}");
+    rig.network().unblock("w0", "w1");
+    job.finish_with_the_same_bits();
+}
+
+#[test]
+fn a_connection_that_breaks_once_costs_a_rollback_but_no_worker() {
+    let rig = Rig::start(Folder, 3);
+    let mut job = rig.submit("job", CHECKSUM_UNCOMBINED, [2, 3], OFTEN);
+    job.advance_past_checkpoint(10);
+    assert!(rig.network().disconnect("w0", "w1") > 0);
+    let report = job.finish();
+    assert_eq!((report.attempt, report.workers.len()), (Attempt(2), 3));
+}
+
+#[test]
+fn nobody_is_evicted_from_a_saturated_core() {
+    const SPINNERS: usize = 24;
+    /// Well over the default failure timeout.
+    const SATURATION: Duration = Duration::from_secs(8);
+    // Processes and threads inherit the core, so the rest of the machine stays free for other tests.
+    side_by_side(["one core"], |_| {
+        let mut core = CpuSet::new();
+        core.set(sched_getcpu());
+        sched_setaffinity(None, &core).unwrap();
+        let site = Site::new();
+        site.write("edges.tsv", graphs::random(20_000, 200_000).tsv());
+        let cluster = Cluster::new(&site, "store").with_processes(4, "--threads 4");
+        let job = cluster.submit(&format!("{ENDLESS} --no-combiner --input edges.tsv --output out"));
+        let statuses = StatusRecorder::start(&cluster, &job);
+        statuses.until(|status| status.state == JobState::Running);
+
+        let end = Instant::now() + SATURATION;
+        side_by_side(0..SPINNERS, |_| while Instant::now() < end {});
+        let status = cluster.status(&job);
+        assert_eq!((status.state, status.attempt, status.workers.len()), (JobState::Running, Attempt(1), 4));
+    });
+}

@@ -1,0 +1,189 @@
+//! A job as its client sees it: submitted, waited for, watched and verified, with all of that recorded.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lockstep_protocol::{JobState, JobStatus};
+
+use super::Place;
+use super::promises::{self, CleanRun, Record};
+use crate::support::graphs::{self, Graph};
+use crate::support::{OutputWatcher, Process, StatusRecorder};
+
+/// Every program takes about this many on the rig's graph.
+pub const SUPERSTEPS: u64 = 300;
+
+/// Programs for that graph, each with its choice of combiner. With this damping PageRank does not settle.
+pub const PAGERANK: (&str, &str) = ("pagerank --iterations 300 --damping 0.99", "");
+pub const CHECKSUM: (&str, &str) = ("checksum --iterations 300", "");
+pub const CHECKSUM_UNCOMBINED: (&str, &str) = (CHECKSUM.0, "--no-combiner");
+pub const SSSP: (&str, &str) = ("sssp --source 0", "");
+pub const WCC: (&str, &str) = ("wcc", "");
+
+const TICK: Duration = Duration::from_millis(8);
+
+/// Random edges, and from vertex 0 a long tail that winds through all partitions.
+pub(super) fn graph() -> Graph {
+    let tail = graphs::chain(SUPERSTEPS).renamed(|place| place * 337 % 1000 * 10 + place.min(1));
+    graphs::random(1000, 5000).renamed(|id| id * 10).and(tail)
+}
+
+#[derive(Clone, Debug)]
+pub struct Order {
+    pub id: String,
+    /// The program and the input, with their options.
+    pub question: String,
+    /// A name in the rig's folder or bucket.
+    pub output: String,
+    pub workers: u32,
+    pub min_workers: u32,
+    /// Options that must not change the answer.
+    pub how: String,
+}
+
+pub struct Job {
+    pub statuses: StatusRecorder,
+    pub output: OutputWatcher,
+    place: Arc<Place>,
+    order: Order,
+    replies_to_submit: Vec<String>,
+    /// One `lockstep wait` lasts through all that happens to the job.
+    wait: Option<Process>,
+}
+
+impl Order {
+    fn line(&self, output_url: &str) -> String {
+        let Order { question, workers, min_workers, how, .. } = self;
+        format!("{question} --output {output_url} --workers {workers} --min-workers {min_workers} {how}")
+    }
+
+    /// Runs the same job on a cluster of its own, without faults.
+    pub fn run_clean(&self, place: &Place) -> CleanRun {
+        let (site, name) = (&place.site, format!("clean-{}", self.id));
+        site.lockstep(&format!("run {} --threads 1 --report {name}.json", self.line(&name))).succeeded();
+        let messages = site.report(&format!("{name}.json")).messages_sent;
+        CleanRun { messages, listing: OutputWatcher::start(site, &name).now() }
+    }
+}
+
+impl Job {
+    /// Submits twice, as a client does that has missed the first reply.
+    pub fn submit(place: &Arc<Place>, order: Order) -> Job {
+        let (id, output_url) = (&order.id, place.url(&order.output));
+        let output = OutputWatcher::start(&place.site, &output_url);
+        let statuses = StatusRecorder::of(place.site.store(&place.url("store")), id);
+        let submit = format!("submit {} --job-id {id}", order.line(&output_url));
+        let replies_to_submit = [(); 2].map(|()| place.spawn(&submit).finish().succeeded().stdout).into();
+        let wait = Some(place.spawn(&format!("wait {id} --report {id}.json")));
+        Job { statuses, output, place: place.clone(), order, replies_to_submit, wait }
+    }
+
+    /// Waits for a status while the job stands still.
+    #[track_caller]
+    pub fn until(&self, wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {
+        self.statuses.until(wanted)
+    }
+
+    /// Lets the job go on until a status is seen. That may be ten or twenty supersteps after it was true.
+    #[track_caller]
+    pub fn advance_until(&self, wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {
+        let (mut last, mut changed_at) = (None, Instant::now());
+        let tick = |status: Option<&JobStatus>| {
+            if status != last.as_ref() {
+                (last, changed_at) = (status.cloned(), Instant::now());
+            }
+            self.place.network.tick(usize::MAX);
+            // The staler the status, the slower the job, so that it cannot get far unseen.
+            thread::sleep((changed_at.elapsed() / 16).max(TICK));
+        };
+        self.statuses.until_while(tick, wanted)
+    }
+
+    /// Like [`Job::advance_until`], but with only `bytes` of a status for each link and tick.
+    #[track_caller]
+    pub fn creep_until(
+        &self,
+        bytes: impl Fn(&JobStatus) -> u64,
+        wanted: impl FnMut(&JobStatus) -> bool,
+    ) -> JobStatus {
+        let tick = |status: Option<&JobStatus>| {
+            self.place.network.tick(status.map_or(1, &bytes) as usize);
+            thread::sleep(TICK);
+        };
+        self.statuses.until_while(tick, wanted)
+    }
+
+    /// Brings the job to a standstill some way past a complete checkpoint of `superstep` or later.
+    /// The job must take one every 10 supersteps.
+    #[track_caller]
+    pub fn advance_past_checkpoint(&self, superstep: u64) -> JobStatus {
+        let is_saved = |status: &JobStatus| status.checkpoint_superstep >= Some(superstep);
+        // A snapshot is skipped while the last is still on its way to the store.
+        let mut status = self.advance_until(|status| status.superstep >= superstep);
+        while !is_saved(&status) {
+            let saved = status.checkpoint_superstep;
+            self.advance_until(|now| now.superstep > status.superstep + 10);
+            status = self.until(|now| now.checkpoint_superstep > saved);
+        }
+        status
+    }
+
+    /// Waits, with the job standing still, for a later attempt than that of `before`, and lets it run.
+    #[track_caller]
+    pub fn await_recovery(&self, before: &JobStatus) -> JobStatus {
+        self.until(|status| status.attempt > before.attempt);
+        self.advance_until(|status| status.state == JobState::Running)
+    }
+
+    /// Lets the job run to its end, asserts every promise, and gives the report.
+    #[track_caller]
+    pub fn finish(&mut self) -> JobStatus {
+        self.finish_beside(None)
+    }
+
+    /// Also asserts that the output has the very bytes of a run without faults.
+    #[track_caller]
+    pub fn finish_with_the_same_bits(&mut self) -> JobStatus {
+        let clean = self.order.run_clean(&self.place);
+        self.finish_beside(Some(clean))
+    }
+
+    #[track_caller]
+    fn finish_beside(&mut self, clean: Option<CleanRun>) -> JobStatus {
+        self.place.network.set_gate_open(true);
+        let record = Record { must_keep_bits: clean.is_some(), clean, ..self.record() };
+        let broken = promises::check(&record);
+        assert!(broken.is_empty(), "{broken:#?}\n{}", record.history());
+        record.report.unwrap()
+    }
+
+    /// Waits for the job's end.
+    pub fn record(&mut self) -> Record {
+        let (site, Order { id, question, output, min_workers, .. }) = (&self.place.site, &self.order);
+        let waited = self.wait.take().expect("a job ends once").finish();
+        let listing_at_end = self.output.now();
+        let report = site.path(&format!("{id}.json")).exists().then(|| site.report(&format!("{id}.json")));
+        let verified = site.lockstep(&format!("verify {question} --output {}", self.place.url(output)));
+        self.statuses.until(|status| status.state.has_ended());
+        Record {
+            id: id.clone(),
+            min_workers: *min_workers,
+            replies_to_submit: self.replies_to_submit.clone(),
+            statuses: self.statuses.statuses(),
+            wait_code: waited.code,
+            report,
+            listing_at_end,
+            listings: self.output.listings(),
+            verify_complaint: (verified.code != Some(0)).then_some(verified.stderr),
+            clean: None,
+            must_keep_bits: false,
+        }
+    }
+
+    /// Empties the output folder, as whoever means to use it again does.
+    pub fn empty_output(self) {
+        let folder = self.place.site.store(&self.place.url(&self.order.output));
+        self.output.assert_sound().keys().for_each(|name| folder.delete(name).unwrap());
+    }
+}

@@ -1,0 +1,278 @@
+//! A cluster wired for faults: each process has its own place on a [`Network`] and, with a bucket, its
+//! own proxy to the store. Its [`Job`]s are recorded, and held to the [`promises`].
+//!
+//! Coordinators are named `c0`, `c1`..., and workers `w0`, `w1`... A job stands still unless the test
+//! advances it, so it cannot end before its fault has landed, however fast or slow the machine.
+
+mod job;
+mod network;
+pub mod promises;
+mod promises_tests;
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use lockstep_node::Client;
+use lockstep_protocol::ClusterStatus;
+use lockstep_testkit::{Direction, Proxy, S3Server};
+use rustix::process::{self, Pid};
+
+pub use self::job::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, Order, PAGERANK, SSSP, SUPERSTEPS, WCC};
+pub use self::network::{CLIENT, Network};
+use crate::support::{Process, Signal, Site, eventually};
+
+pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Where the store, the input and the output lie.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Storage {
+    Folder,
+    Bucket,
+}
+
+/// Which of a node's processes a signal goes to.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Target {
+    /// The worker or coordinator itself.
+    Parent,
+    Executor,
+    Both,
+}
+
+/// What clients need, on any thread.
+pub struct Place {
+    pub site: Site,
+    pub network: Arc<Network>,
+    root: String,
+}
+
+pub struct Rig {
+    nodes: BTreeMap<String, Node>,
+    /// Those that were killed, kept for their logs.
+    dead: Vec<Process>,
+    failure_timeout: Duration,
+    storage: Storage,
+    pub place: Arc<Place>,
+}
+
+/// What outlasts a restart.
+struct Node {
+    addresses: String,
+    store_proxy: Option<Proxy>,
+    process: Option<Process>,
+}
+
+impl Place {
+    pub fn url(&self, name: &str) -> String {
+        format!("{}{name}", self.root)
+    }
+
+    /// Starts a command with the cluster's `--store`.
+    pub fn spawn(&self, line: &str) -> Process {
+        self.site.spawn(&format!("{line} --store {}", self.url("store")))
+    }
+
+    /// Polls the cluster's status until `wanted` holds.
+    #[track_caller]
+    pub fn await_cluster(&self, wanted: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+        let mut client = Client::of(self.site.store(&self.url("store")));
+        eventually(|| {
+            let status = client.cluster_status().map_err(|error| error.to_string())?;
+            if wanted(&status) {
+                return Ok(status);
+            }
+            thread::sleep(Duration::from_millis(15));
+            Err(format!("{status:?}"))
+        })
+    }
+}
+
+impl Rig {
+    /// A leading coordinator, workers that have all joined, and the graph that [`Rig::submit`] uses.
+    pub fn start(storage: Storage, workers: usize) -> Rig {
+        let rig = Rig::with_timeout(storage, workers, FAILURE_TIMEOUT);
+        rig.place.site.store(&rig.place.url("edges")).put("edges.tsv", job::graph().tsv().into()).unwrap();
+        rig
+    }
+
+    pub fn with_timeout(storage: Storage, workers: usize, failure_timeout: Duration) -> Rig {
+        let (env, root) = match storage {
+            Storage::Folder => (Vec::new(), String::new()),
+            Storage::Bucket => (S3Server::shared().env(), S3Server::shared().new_bucket_url() + "/"),
+        };
+        let place = Arc::new(Place { site: Site::with_env(env), network: Arc::default(), root });
+        let mut rig = Rig { nodes: BTreeMap::new(), dead: Vec::new(), failure_timeout, storage, place };
+        rig.launch("c0");
+        (0..workers).for_each(|number| rig.launch(&format!("w{number}")));
+        rig.await_workers(workers);
+        rig
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.place.network
+    }
+
+    /// Starts a node, or starts it again with the address and the scratch folder that it had. It dies
+    /// with the calling thread.
+    pub fn launch(&mut self, name: &str) {
+        let (place, is_coordinator) = (&self.place, name.starts_with('c'));
+        let node = self.nodes.entry(name.into()).or_insert_with(|| {
+            let listen = private_address();
+            let front = place.network.front(name, listen, is_coordinator);
+            let store_proxy =
+                (self.storage == Storage::Bucket).then(|| Proxy::to(S3Server::shared().address()));
+            Node { addresses: format!("--listen {listen} --advertise {front}"), store_proxy, process: None }
+        });
+        let role = match is_coordinator {
+            true => format!("coordinator --failure-timeout {}ms", self.failure_timeout.as_millis()),
+            false => format!("worker --name {name} --threads 1 --scratch scratch-{name}"),
+        };
+        let mut command =
+            place.site.command(&format!("{role} {} --store {}", node.addresses, place.url("store")));
+        if let Some(proxy) = &node.store_proxy {
+            command.envs(S3Server::shared().env_through(proxy.address()));
+        }
+        assert!(node.process.replace(Process::spawn(command)).is_none(), "{name} is running already");
+    }
+
+    /// Starts `c1`, and waits until it stands by.
+    pub fn add_standby(&mut self) {
+        self.launch("c1");
+        self.await_log("c1", "standing by");
+    }
+
+    /// An executor is killed wherever the kernel happens to find it. The others are dead on return.
+    #[track_caller]
+    pub fn kill(&mut self, name: &str, target: Target) {
+        assert!(self.signal(name, target, Signal::KILL), "{name} has no {target:?} to kill");
+        if target != Target::Executor {
+            let mut process = self.nodes.get_mut(name).unwrap().process.take().unwrap();
+            process.reap();
+            self.dead.push(process);
+        }
+    }
+
+    /// Says whether there was such a process.
+    pub fn signal(&self, name: &str, target: Target, signal: Signal) -> bool {
+        let Some(process) = &self.nodes[name].process else { return false };
+        match target {
+            Target::Parent => process::kill_process(process.pid(), signal).is_ok(),
+            Target::Executor => {
+                self.executor(name).is_some_and(|pid| process::kill_process(pid, signal).is_ok())
+            }
+            Target::Both => process::kill_process_group(process.pid(), signal).is_ok(),
+        }
+    }
+
+    pub fn executor(&self, name: &str) -> Option<Pid> {
+        let worker = self.nodes[name].process.as_ref()?.pid();
+        let mut executors = self.place.site.processes_running("execute").into_iter().map(|it| it.pid);
+        executors.find(|&pid| process::getpgid(Some(pid)) == Ok(worker))
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.nodes.keys().cloned().collect()
+    }
+
+    /// Both ways between a node and everyone else.
+    pub fn routes_of(&self, name: &str) -> Vec<[String; 2]> {
+        let others = self.names().into_iter().chain([CLIENT.into()]).filter(|other| other != name);
+        others.flat_map(|other| [[name.into(), other.clone()], [other, name.into()]]).collect()
+    }
+
+    /// From every other process for good, and from the store too if that is across the network.
+    pub fn cut_off(&self, name: &str) {
+        self.routes_of(name).iter().for_each(|[from, to]| self.network().block(from, to));
+        self.nodes[name].store_proxy.iter().for_each(|proxy| proxy.black_hole(Direction::Both));
+    }
+
+    /// What lies between a node and the bucket.
+    pub fn store_proxy(&self, name: &str) -> &Proxy {
+        self.nodes[name].store_proxy.as_ref().expect("the store is a bucket")
+    }
+
+    /// Keeps a node's writes to paths that contain `part` from the bucket, until its proxy is healed.
+    pub fn hold_writes(&self, name: &str, part: &'static str) {
+        self.store_proxy(name).hold_requests(move |line| is_write(line, part));
+    }
+
+    /// Of a node's writes to paths that contain `part`, held or not.
+    pub fn count_writes(&self, name: &str, part: &str) -> usize {
+        self.store_proxy(name).requests().iter().filter(|line| is_write(line, part)).count()
+    }
+
+    #[track_caller]
+    pub fn await_write(&self, name: &str, part: &str) {
+        eventually(|| (self.count_writes(name, part) > 0).then_some(()).ok_or(format!("no write to {part}")));
+    }
+
+    #[track_caller]
+    pub fn await_workers(&self, count: usize) {
+        self.place.await_cluster(|status| status.workers.len() == count);
+    }
+
+    /// Waits until the node's present process has logged a phrase.
+    #[track_caller]
+    pub fn await_log(&self, name: &str, phrase: &str) {
+        let process = self.nodes[name].process.as_ref().unwrap();
+        eventually(|| {
+            process.log().contains(phrase).then_some(()).ok_or(format!("no {phrase:?} from {name}"))
+        });
+    }
+
+    /// Runs a program on the rig's graph, into the folder `out`. `how` is more options.
+    pub fn submit(&self, id: &str, (program, combiner): (&str, &str), workers: [u32; 2], how: &str) -> Job {
+        let ([min_workers, workers], input) = (workers, self.place.url("edges"));
+        let (question, how) = (format!("{program} --input {input}"), format!("{combiner} {how}"));
+        self.network().set_gate_open(false);
+        Job::submit(
+            &self.place,
+            Order { id: id.into(), question, output: "out".into(), workers, min_workers, how },
+        )
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        let living = self.nodes.values_mut().filter_map(|node| node.process.as_mut());
+        let casualties = living.map(Process::has_exited).filter(|has_exited| *has_exited).count();
+        let processes = self.nodes.values().filter_map(|node| node.process.as_ref()).chain(&self.dead);
+        let panics = processes.filter(|process| process.log().contains("panicked at")).count();
+        self.place.network.dismantle();
+        assert!(
+            thread::panicking() || (casualties, panics) == (0, 0),
+            "a process panicked, or exited unbidden"
+        );
+    }
+}
+
+fn is_write(request_line: &str, part: &str) -> bool {
+    ["PUT", "POST"].iter().any(|method| request_line.starts_with(method)) && request_line.contains(part)
+}
+
+/// One of millions of loopback addresses, so that it stays free while its process is down.
+fn private_address() -> SocketAddr {
+    loop {
+        let [a, b, c, port, ..] = RandomState::new().hash_one(()).to_le_bytes();
+        let address = SocketAddr::from(([127, a % 250 + 1, b, c], 9000 + u16::from(port)));
+        if TcpListener::bind(address).is_ok() {
+            return address;
+        }
+    }
+}
+
+/// Runs cases at the same time, since they mostly wait. A failure names its case.
+pub fn side_by_side<Case: std::fmt::Debug + Send>(
+    cases: impl IntoIterator<Item = Case>,
+    run: impl Fn(Case) + Sync,
+) {
+    thread::scope(|scope| {
+        for case in cases {
+            thread::Builder::new().name(format!("{case:?}")).spawn_scoped(scope, || run(case)).unwrap();
+        }
+    });
+}

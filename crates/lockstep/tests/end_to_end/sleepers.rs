@@ -1,0 +1,151 @@
+//! Processes that are frozen, given up for dead, and woken at the worst moment change nothing.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lockstep_protocol::{Attempt, JobState, JobStatus};
+
+use crate::rig::Storage::{Bucket, Folder};
+use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, Target, WCC, side_by_side};
+use crate::support::{Signal, eventually};
+
+const OFTEN: &str = "--checkpoint-every 10";
+
+fn freeze(rig: &Rig, name: &str, target: Target) {
+    assert!(rig.signal(name, target, Signal::STOP));
+}
+
+fn wake(rig: &Rig, name: &str) {
+    assert!(rig.signal(name, Target::Both, Signal::CONT));
+}
+
+/// Slows down as it nears `superstep`, so as to stop in that very one. `link_bytes` is about what a link
+/// carries in a superstep.
+fn advance_exactly_to(job: &Job, superstep: u64, link_bytes: u64) -> JobStatus {
+    let bytes = |status: &JobStatus| superstep.saturating_sub(status.superstep) * link_bytes / 150;
+    let status = job.creep_until(|status| bytes(status).max(1), |status| status.superstep >= superstep);
+    assert_eq!((status.state, status.superstep), (JobState::Running, superstep));
+    status
+}
+
+#[test]
+fn a_worker_that_sleeps_for_30_seconds_wakes_into_the_superstep_that_it_left() {
+    let cases = [
+        (Folder, Target::Both, CHECKSUM, 2000),
+        (Bucket, Target::Both, CHECKSUM_UNCOMBINED, 4000),
+        (Folder, Target::Parent, PAGERANK, 2000),
+    ];
+    side_by_side(cases, |(storage, target, program, link_bytes)| {
+        let rig = Rig::start(storage, 3);
+        let mut job = rig.submit("job", program, [2, 3], "--checkpoint-every 100");
+        job.advance_until(|status| status.superstep > 100);
+        job.until(|status| status.checkpoint_superstep == Some(100));
+        let left = advance_exactly_to(&job, 150, link_bytes);
+        freeze(&rig, "w1", target);
+        let wake_at = Instant::now() + Duration::from_secs(30);
+
+        assert_eq!(job.until(|status| status.attempt > left.attempt).superstep, 100);
+        advance_exactly_to(&job, left.superstep - 1, link_bytes);
+        thread::sleep(wake_at.saturating_duration_since(Instant::now()));
+        advance_exactly_to(&job, left.superstep, link_bytes);
+        wake(&rig, "w1");
+        rig.await_workers(3);
+        assert_eq!(job.finish().attempt, Attempt(2));
+    });
+}
+
+#[test]
+fn a_frozen_executor_does_not_hang_the_job() {
+    let rig = Rig::start(Folder, 3);
+    let mut job = rig.submit("job", CHECKSUM, [2, 3], OFTEN);
+    job.advance_past_checkpoint(10);
+    freeze(&rig, "w1", Target::Executor);
+    let report = job.finish();
+    assert!(report.attempt > Attempt(1) && report.workers.len() >= 2, "{report:?}");
+}
+
+/// Both members of the first attempt sleep, and stay out of the coordinator's reach. So when they wake,
+/// nothing tells them to stop: they compute to the end, save checkpoints, and write their parts.
+#[test]
+fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_later_one() {
+    side_by_side(
+        [(Folder, false), (Folder, true), (Bucket, false), (Bucket, true)],
+        |(storage, is_reused)| {
+            let rig = Rig::start(storage, 4);
+            let mut job = rig.submit("job", CHECKSUM, [2, 2], OFTEN);
+            let sleepers = job.advance_past_checkpoint(150).workers;
+            for sleeper in &sleepers {
+                freeze(&rig, &sleeper.name, Target::Both);
+                rig.network().block("c0", &sleeper.name);
+            }
+            assert!(job.finish().attempt > Attempt(1));
+            let beside_output = rig.place.site.store(&rig.place.url(".out.lockstep"));
+            assert_eq!(beside_output.list("").unwrap(), []);
+            let staged_parts =
+                || beside_output.list("").unwrap().iter().filter(|it| it.path.contains("/part-")).count();
+            let await_their_parts = |meanwhile: &dyn Fn()| {
+                sleepers.iter().for_each(|sleeper| wake(&rig, &sleeper.name));
+                eventually(|| {
+                    meanwhile();
+                    (staged_parts() == 2).then_some(()).ok_or("the sleepers have not written".into())
+                })
+            };
+            if !is_reused {
+                await_their_parts(&|| ());
+                job.output.assert_sound();
+                return;
+            }
+            job.empty_output();
+            let mut later = rig.submit("later", ("pagerank --iterations 1000", ""), [2, 2], "");
+            later.advance_until(|status| status.state == JobState::Running);
+            await_their_parts(&|| rig.network().tick(usize::MAX));
+            assert!(later.output.now().is_empty());
+            later.finish();
+        },
+    );
+}
+
+#[test]
+fn a_part_that_arrives_after_success_is_not_published() {
+    let rig = Rig::start(Bucket, 3);
+    rig.hold_writes("w1", "/staging-");
+    let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
+    rig.network().set_gate_open(true);
+    rig.await_write("w1", "/staging-");
+    freeze(&rig, "w1", Target::Both);
+    assert!(job.finish().attempt > Attempt(1));
+    rig.store_proxy("w1").heal();
+    wake(&rig, "w1");
+    rig.await_workers(3);
+    job.output.assert_sound();
+}
+
+#[test]
+fn a_coordinator_that_wakes_to_find_the_folder_reused_leaves_it_alone() {
+    // With a bucket it falls asleep in the middle of publishing, and its copies arrive as it wakes.
+    side_by_side([(Folder, None), (Bucket, Some("/out/part-")), (Bucket, Some("/out/_SUCCESS"))], |case| {
+        let (storage, held) = case;
+        let mut rig = Rig::start(storage, 2);
+        rig.add_standby();
+        let mut job = rig.submit("job", CHECKSUM, [2, 2], OFTEN);
+        job.advance_past_checkpoint(10);
+        if let Some(held) = held {
+            rig.hold_writes("c0", held);
+            rig.network().set_gate_open(true);
+            rig.await_write("c0", held);
+        }
+        freeze(&rig, "c0", Target::Parent);
+        job.finish();
+        job.empty_output();
+
+        let mut later = rig.submit("later", WCC, [2, 2], OFTEN);
+        later.advance_past_checkpoint(10);
+        if held.is_some() {
+            rig.store_proxy("c0").heal();
+        }
+        wake(&rig, "c0");
+        rig.await_log("c0", "another coordinator has taken over");
+        assert!(later.output.now().is_empty());
+        assert_eq!(later.finish().attempt, Attempt(1));
+    });
+}
