@@ -19,10 +19,14 @@ fn wake(rig: &Rig, name: &str) {
     assert!(rig.signal(name, Target::Both, Signal::CONT));
 }
 
-/// Slows down as it nears `superstep`, so as to stop in that very one. `link_bytes` is about what a link
-/// carries in a superstep.
-fn advance_exactly_to(job: &Job, superstep: u64, link_bytes: u64) -> JobStatus {
-    let bytes = |status: &JobStatus| superstep.saturating_sub(status.superstep) * link_bytes / 150;
+/// Slows down as it nears `superstep`, so as to stop in that very one: at any moment it is about a hundred
+/// ticks away, which is far more than a status lags.
+fn advance_exactly_to(job: &Job, superstep: u64) -> JobStatus {
+    let bytes = |status: &JobStatus| {
+        let links = (status.workers.len() * (status.workers.len() - 1)) as u64;
+        let link_bytes_per_superstep = status.network_bytes / status.superstep / links;
+        superstep.saturating_sub(status.superstep) * link_bytes_per_superstep / 100
+    };
     let status = job.creep_until(|status| bytes(status).max(1), |status| status.superstep >= superstep);
     assert_eq!((status.state, status.superstep), (JobState::Running, superstep));
     status
@@ -31,23 +35,23 @@ fn advance_exactly_to(job: &Job, superstep: u64, link_bytes: u64) -> JobStatus {
 #[test]
 fn a_worker_that_sleeps_for_30_seconds_wakes_into_the_superstep_that_it_left() {
     let cases = [
-        (Folder, Target::Both, CHECKSUM, 2000),
-        (Bucket, Target::Both, CHECKSUM_UNCOMBINED, 4000),
-        (Folder, Target::Parent, PAGERANK, 2000),
+        (Folder, Target::Both, CHECKSUM),
+        (Bucket, Target::Both, CHECKSUM_UNCOMBINED),
+        (Folder, Target::Parent, PAGERANK),
     ];
-    side_by_side(cases, |(storage, target, program, link_bytes)| {
+    side_by_side(cases, |(storage, target, program)| {
         let rig = Rig::start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], "--checkpoint-every 100");
         job.advance_until(|status| status.superstep > 100);
         job.until(|status| status.checkpoint_superstep == Some(100));
-        let left = advance_exactly_to(&job, 150, link_bytes);
+        let left = advance_exactly_to(&job, 150);
         freeze(&rig, "w1", target);
         let wake_at = Instant::now() + Duration::from_secs(30);
 
         assert_eq!(job.until(|status| status.attempt > left.attempt).superstep, 100);
-        advance_exactly_to(&job, left.superstep - 1, link_bytes);
+        advance_exactly_to(&job, left.superstep - 1);
         thread::sleep(wake_at.saturating_duration_since(Instant::now()));
-        advance_exactly_to(&job, left.superstep, link_bytes);
+        advance_exactly_to(&job, left.superstep);
         wake(&rig, "w1");
         rig.await_workers(3);
         assert_eq!(job.finish().attempt, Attempt(2));
