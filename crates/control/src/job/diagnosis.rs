@@ -150,7 +150,15 @@ impl Diagnosis {
     fn blame(&mut self, evidence: &Evidence, attempt: &LiveAttempt) -> Vec<Rank> {
         let worker = |rank: Rank| attempt.seats()[rank.index()].worker.incarnation;
         let links = &mut self.setbacks.lasting_links;
-        links.extend(evidence.links.iter().map(|&(reporter, named)| (worker(reporter), worker(named))));
+        // A member names only the first peer that it misses, so one that hears nobody accuses a sound one.
+        // A complaint that no other member bears out, though one could, is turned on the one that made it.
+        let stands_alone = |named| {
+            attempt.seats().len() > 2 && evidence.links.iter().filter(|link| link.1 == named).count() == 1
+        };
+        links.extend(evidence.links.iter().map(|&(reporter, named)| match stands_alone(named) {
+            true => (worker(named), worker(reporter)),
+            false => (worker(reporter), worker(named)),
+        }));
         let culprits = vertex_cover(links.iter().copied().collect());
         let is_let_off = |it: &Incarnation| {
             !culprits.contains(it) && links.iter().any(|(reporter, named)| it == reporter || it == named)

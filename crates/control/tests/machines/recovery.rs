@@ -150,6 +150,15 @@ fn a_worker_that_reaches_nobody_does_not_get_each_of_its_partners_evicted() {
 }
 
 #[test]
+fn a_worker_that_alone_misses_a_peer_is_the_one_to_go() {
+    let mut world = World::running(4, spec("out", 4));
+    world.run(TIMEOUT);
+    world.complain(3, Trouble::Unreachable(Rank(0)));
+    world.run(SECOND + MOMENT);
+    assert_eq!(world.member_names(), ["w0", "w1", "w2"]);
+}
+
+#[test]
 fn an_evicted_worker_gets_another_chance_ever_later_while_the_job_is_paused() {
     let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
     for (attempt, backoff) in [(1, TIMEOUT), (2, 2 * TIMEOUT)] {
