@@ -181,6 +181,7 @@ fn below_its_minimum_a_job_pauses_until_workers_return_with_old_or_empty_disks()
         let mut job = rig.submit("job", program, [2, 3], OFTEN);
         job.advance_past_checkpoint(10);
         rig.kill("w0", Target::Both);
+        job.until(|status| status.attempt == Attempt(2));
         rig.kill("w2", Target::Both);
         let paused = job.until(|status| status.state == JobState::Paused);
         assert!(paused.reason.as_ref().unwrap().contains("at least 2 workers"), "{paused:?}");

@@ -38,6 +38,8 @@ fn a_partial_partition_that_never_heals_costs_one_worker() {
         let mut job = rig.submit("job", program, [2, 4], OFTEN);
         let before = job.advance_past_checkpoint(10);
         routes.iter().for_each(|[from, to]| rig.network().block(from, to));
+        // A broken link shows only when the job needs it, and then it holds the job itself.
+        rig.network().set_gate_open(!routes.as_flattened().contains(&"c0"));
         job.until(|status| status.attempt > before.attempt);
         assert_eq!(job.finish().workers.len(), 3);
     });
