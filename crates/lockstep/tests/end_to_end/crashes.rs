@@ -189,11 +189,11 @@ fn below_its_minimum_a_job_pauses_until_workers_return_with_old_or_empty_disks()
         // Nothing but the pause holds the job now.
         rig.network().set_gate_open(true);
         std::thread::sleep(FAILURE_TIMEOUT);
-        let still = job.statuses.statuses().pop().unwrap();
+        let still = job.statuses.latest().unwrap();
         assert_eq!((still.state, still.attempt), (JobState::Paused, paused.attempt));
         assert!(job.output.now().is_empty());
 
-        fs::remove_dir_all(rig.place.site.path("scratch-w0")).ok();
+        fs::remove_dir_all(rig.scratch("w0")).ok();
         rig.launch("w0");
         rig.launch("w2");
         assert_eq!(job.finish().input_bytes_read, paused.input_bytes_read);

@@ -62,8 +62,8 @@ impl Order {
     pub fn run_clean(&self, place: &Place) -> CleanRun {
         let (site, name) = (&place.site, format!("clean-{}", self.id));
         site.lockstep(&format!("run {} --threads 1 --report {name}.json", self.line(&name))).succeeded();
-        let messages = site.report(&format!("{name}.json")).messages_sent;
-        CleanRun { messages, listing: OutputWatcher::start(site, &name).now() }
+        let JobStatus { messages_sent: messages, superstep, .. } = site.report(&format!("{name}.json"));
+        CleanRun { messages, supersteps: superstep, listing: OutputWatcher::start(site, &name).now() }
     }
 }
 
@@ -168,6 +168,7 @@ impl Job {
         self.statuses.until(|status| status.state.has_ended());
         Record {
             id: id.clone(),
+            submitted: self.order.line(&self.place.url(output)),
             min_workers: *min_workers,
             replies_to_submit: self.replies_to_submit.clone(),
             statuses: self.statuses.statuses(),
@@ -179,6 +180,11 @@ impl Job {
             clean: None,
             must_keep_bits: false,
         }
+    }
+
+    /// Adds what has been seen since the job's end.
+    pub fn update(&self, record: &mut Record) {
+        (record.statuses, record.listings) = (self.statuses.statuses(), self.output.listings());
     }
 
     /// Empties the output folder, as whoever means to use it again does.

@@ -12,6 +12,7 @@ mod promises_tests;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -52,10 +53,8 @@ pub struct Place {
 
 pub struct Rig {
     nodes: BTreeMap<String, Node>,
-    /// Those that were killed, kept for their logs.
-    dead: Vec<Process>,
     failure_timeout: Duration,
-    storage: Storage,
+    pub storage: Storage,
     pub place: Arc<Place>,
 }
 
@@ -64,6 +63,8 @@ struct Node {
     addresses: String,
     store_proxy: Option<Proxy>,
     process: Option<Process>,
+    /// Its earlier processes, kept for their logs.
+    dead: Vec<Process>,
 }
 
 impl Place {
@@ -105,7 +106,7 @@ impl Rig {
             Storage::Bucket => (S3Server::shared().env(), S3Server::shared().new_bucket_url() + "/"),
         };
         let place = Arc::new(Place { site: Site::with_env(env), network: Arc::default(), root });
-        let mut rig = Rig { nodes: BTreeMap::new(), dead: Vec::new(), failure_timeout, storage, place };
+        let mut rig = Rig { nodes: BTreeMap::new(), failure_timeout, storage, place };
         rig.launch("c0");
         (0..workers).for_each(|number| rig.launch(&format!("w{number}")));
         rig.await_workers(workers);
@@ -125,7 +126,12 @@ impl Rig {
             let front = place.network.front(name, listen, is_coordinator);
             let store_proxy =
                 (self.storage == Storage::Bucket).then(|| Proxy::to(S3Server::shared().address()));
-            Node { addresses: format!("--listen {listen} --advertise {front}"), store_proxy, process: None }
+            Node {
+                addresses: format!("--listen {listen} --advertise {front}"),
+                store_proxy,
+                process: None,
+                dead: Vec::new(),
+            }
         });
         let role = match is_coordinator {
             true => format!("coordinator --failure-timeout {}ms", self.failure_timeout.as_millis()),
@@ -150,9 +156,8 @@ impl Rig {
     pub fn kill(&mut self, name: &str, target: Target) {
         assert!(self.signal(name, target, Signal::KILL), "{name} has no {target:?} to kill");
         if target != Target::Executor {
-            let mut process = self.nodes.get_mut(name).unwrap().process.take().unwrap();
-            process.reap();
-            self.dead.push(process);
+            let node = self.nodes.get_mut(name).unwrap();
+            node.dead.push_mut(node.process.take().unwrap()).reap();
         }
     }
 
@@ -172,6 +177,29 @@ impl Rig {
         let worker = self.nodes[name].process.as_ref()?.pid();
         let mut executors = self.place.site.processes_running("execute").into_iter().map(|it| it.pid);
         executors.find(|&pid| process::getpgid(Some(pid)) == Ok(worker))
+    }
+
+    pub fn is_running(&self, name: &str) -> bool {
+        self.nodes[name].process.is_some()
+    }
+
+    /// The living coordinator that has led in the highest term.
+    pub fn leader(&self) -> Option<String> {
+        let term = |node: &Node| {
+            let log = node.process.as_ref()?.log();
+            log.rsplit_once("leading in term ")?.1.split_once(',')?.0.parse::<u64>().ok()
+        };
+        Some(self.nodes.iter().filter_map(|(name, node)| Some((term(node)?, name))).max()?.1.clone())
+    }
+
+    pub fn scratch(&self, name: &str) -> PathBuf {
+        self.place.site.path(&format!("scratch-{name}"))
+    }
+
+    /// Of each node, over all its restarts.
+    pub fn logs(&self) -> BTreeMap<String, String> {
+        let log = |node: &Node| node.dead.iter().chain(&node.process).map(Process::log).collect();
+        self.nodes.iter().map(|(name, node)| (name.clone(), log(node))).collect()
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -240,8 +268,7 @@ impl Drop for Rig {
     fn drop(&mut self) {
         let living = self.nodes.values_mut().filter_map(|node| node.process.as_mut());
         let casualties = living.map(Process::has_exited).filter(|has_exited| *has_exited).count();
-        let processes = self.nodes.values().filter_map(|node| node.process.as_ref()).chain(&self.dead);
-        let panics = processes.filter(|process| process.log().contains("panicked at")).count();
+        let panics = self.logs().values().filter(|log| log.contains("panicked at")).count();
         self.place.network.dismantle();
         assert!(
             thread::panicking() || (casualties, panics) == (0, 0),

@@ -13,6 +13,8 @@ const PAUSE_SETTLING_SECONDS: f64 = 1.0;
 #[derive(Clone, Debug, Serialize)]
 pub struct Record {
     pub id: String,
+    /// The arguments of `lockstep submit`.
+    pub submitted: String,
     pub min_workers: u32,
     /// The standard output of each `submit` of this job.
     pub replies_to_submit: Vec<String>,
@@ -34,6 +36,7 @@ pub struct Record {
 #[derive(Clone, Debug, Serialize)]
 pub struct CleanRun {
     pub messages: u64,
+    pub supersteps: u64,
     pub listing: Listing,
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use super::promises::{CleanRun, PROMISES, Record, check};
-use super::{CHECKSUM, Rig, Storage, Target};
+use super::{CHECKSUM, Rig, SUPERSTEPS, Storage, Target};
 use crate::support::watcher::{File, SUCCESS};
 
 fn real_record() -> Record {
@@ -18,8 +18,12 @@ fn real_record() -> Record {
     job.await_recovery(&before);
     rig.network().set_gate_open(true);
     let record = job.record();
-    let messages = record.report.as_ref().unwrap().messages_sent;
-    Record { clean: Some(CleanRun { messages, listing: job.output.now() }), must_keep_bits: true, ..record }
+    let (messages, supersteps) = (record.report.as_ref().unwrap().messages_sent, SUPERSTEPS);
+    Record {
+        clean: Some(CleanRun { messages, supersteps, listing: job.output.now() }),
+        must_keep_bits: true,
+        ..record
+    }
 }
 
 fn last(record: &mut Record, state: JobState) -> &mut JobStatus {

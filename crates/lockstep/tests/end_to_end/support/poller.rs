@@ -27,6 +27,10 @@ impl<T: Clone + Send + 'static> Poller<T> {
         Poller(seen)
     }
 
+    pub fn latest(&self) -> Option<T> {
+        self.0.lock().last().cloned()
+    }
+
     /// What was kept, from the one at `index` on.
     pub fn since(&self, index: usize) -> Vec<T> {
         self.0.lock()[index..].to_vec()

@@ -36,6 +36,10 @@ impl StatusRecorder {
         self.poller.since(0)
     }
 
+    pub fn latest(&self) -> Option<JobStatus> {
+        self.poller.latest()
+    }
+
     /// Gives the first status for which `wanted` holds, beginning with the one that the last call gave.
     /// Fails the test if the job ends without one.
     #[track_caller]

@@ -1,0 +1,94 @@
+//! The random campaign: rounds of concurrent jobs under random faults, each held to the promises.
+//!
+//! A round's seed fixes its graphs, its jobs, its faults and the progress at which each strikes. It does
+//! not fix how real processes interleave, so a seed that failed may need several runs to fail again.
+
+mod fault;
+mod plan;
+mod round;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::{env, fs, thread};
+
+use parking_lot::Mutex;
+
+use self::round::Round;
+use crate::rig::side_by_side;
+
+#[derive(Default)]
+struct Summary {
+    counts: BTreeMap<String, usize>,
+    failed_seeds: Vec<u64>,
+}
+
+impl Summary {
+    fn add(&mut self, round: &Round) {
+        let mut count = |what: String, more: usize| *self.counts.entry(what).or_default() += more;
+        count(format!("rounds on a {}", round.storage), 1);
+        for record in &round.records {
+            let was_struck = round.strikes.iter().any(|strike| strike.job == record.id);
+            let rollbacks = record.statuses.last().map_or(0, |status| status.attempt.0.saturating_sub(1));
+            count("jobs".into(), 1);
+            count(format!("jobs faulted on a {}", round.storage), was_struck.into());
+            count("jobs that rolled back".into(), (rollbacks > 0).into());
+            count("jobs compared byte for byte".into(), record.must_keep_bits.into());
+            count("rollbacks".into(), rollbacks as usize);
+            count("statuses checked".into(), record.statuses.len());
+            count("listings checked".into(), record.listings.len());
+        }
+        for strike in &round.strikes {
+            count("faults".into(), 1);
+            count(format!("faults of kind {:?}", strike.kind), 1);
+            count(format!("faults while {:?}", strike.state), 1);
+        }
+        count("violations".into(), round.violations.len());
+    }
+}
+
+/// Leaves each round's record in `folder`, and fails if any promise was broken.
+fn campaign(seeds: Range<u64>, at_once: u64, folder: &Path) -> BTreeMap<String, usize> {
+    fs::create_dir_all(folder).unwrap();
+    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+    let next_seed = || seeds.lock().next();
+    side_by_side(0..at_once, |_| {
+        while let Some(seed) = next_seed() {
+            let file = folder.join(format!("seed-{seed}.json"));
+            let playing =
+                thread::Builder::new().name(format!("seed {seed}")).spawn(move || round::play(seed));
+            let violations = playing.unwrap().join().map_or(vec!["the round panicked".into()], |round| {
+                fs::write(&file, serde_json::to_vec(&round).unwrap()).unwrap();
+                summary.lock().add(&round);
+                round.violations
+            });
+            if !violations.is_empty() {
+                eprintln!("seed {seed} failed: {violations:#?}\nIts record is in {}", file.display());
+                summary.lock().failed_seeds.push(seed);
+            }
+        }
+    });
+    let Summary { counts, failed_seeds } = summary.into_inner();
+    counts.iter().for_each(|(what, count)| println!("{count:8} {what}"));
+    assert!(failed_seeds.is_empty(), "{failed_seeds:?} failed; repeat one with `scripts/campaign 1 SEED`");
+    counts
+}
+
+#[test]
+fn a_short_campaign_breaks_no_promise() {
+    let counts = campaign(1..3, 2, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("short-campaign"));
+    assert!(counts["jobs faulted on a folder"] > 0 && counts["jobs faulted on a bucket"] > 0);
+}
+
+#[test]
+#[ignore = "takes minutes; run it with scripts/campaign"]
+fn a_long_campaign_breaks_no_promise() {
+    let setting = |name: &str, default: u64| env::var(name).map_or(default, |value| value.parse().unwrap());
+    let (first_seed, rounds) = (setting("CAMPAIGN_FIRST_SEED", 1), setting("CAMPAIGN_ROUNDS", 100));
+    let at_once = setting("CAMPAIGN_AT_ONCE", thread::available_parallelism().unwrap().get() as u64);
+    campaign(
+        first_seed..first_seed + rounds,
+        at_once,
+        &Path::new(env!("CARGO_TARGET_TMPDIR")).join("campaign"),
+    );
+}

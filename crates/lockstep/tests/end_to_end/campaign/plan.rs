@@ -1,0 +1,114 @@
+//! What a round's seed decides.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use lockstep_protocol::{JobState, JobStatus};
+
+use super::fault::{Fault, Kind};
+use crate::rig::{Order, Storage};
+
+pub const WORKERS: usize = 6;
+pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Plan {
+    pub storage: Storage,
+    /// Large jobs at full speed, rather than small ones that the network's gate paces.
+    pub is_heavy: bool,
+    /// Each client runs its jobs in turn, into one folder that it empties between them.
+    pub clients: Vec<Vec<PlannedJob>>,
+}
+
+pub struct PlannedJob {
+    /// The arguments of `lockstep generate`.
+    pub graph: String,
+    /// Its question is the program alone, which lacks the input and any source.
+    pub order: Order,
+    pub faults: Vec<(Trigger, Fault)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Trigger {
+    State(JobState),
+    /// Once this share of the supersteps is behind.
+    Progress(f64),
+}
+
+impl Trigger {
+    pub fn fires(self, status: &JobStatus, supersteps: u64) -> bool {
+        match self {
+            Trigger::State(state) => status.state == state,
+            Trigger::Progress(share) => {
+                !status.state.has_ended() && status.superstep as f64 > share * supersteps as f64
+            }
+        }
+    }
+}
+
+impl Plan {
+    pub fn draw(seed: u64) -> Plan {
+        let mut rng = Rng::with_seed(seed);
+        let storage = if seed.is_multiple_of(2) { Storage::Bucket } else { Storage::Folder };
+        let mut plan = Plan { storage, is_heavy: seed % 10 >= 8, clients: Vec::new() };
+        for (client, jobs) in [2, 1, 1].into_iter().enumerate() {
+            let jobs = (0..jobs).map(|turn| plan.draw_job(&mut rng, client, turn)).collect();
+            plan.clients.push(jobs);
+        }
+        plan
+    }
+
+    fn draw_job(&self, rng: &mut Rng, client: usize, turn: usize) -> PlannedJob {
+        let (iterations, skewed) = (rng.u32(60..140), pick(rng, &["web", "power-law"]));
+        let (program, kind) = match rng.u8(0..10) {
+            0..3 => (format!("pagerank --iterations {iterations} --damping 0.99"), skewed),
+            3..8 => (format!("checksum --iterations {iterations}"), skewed),
+            8 => ("sssp".into(), "road"),
+            _ => ("wcc".into(), "road"),
+        };
+        let combiner = pick(rng, &["", "", "--no-combiner"]);
+        let scale = match (self.is_heavy, combiner) {
+            (true, "") => 17,
+            (true, _) => 14,
+            _ if kind == "road" => 12,
+            _ => rng.u32(9..12),
+        };
+        let (ids, files) = (pick(rng, &["natural", "scrambled", "random"]), rng.u32(1..4));
+        let graph = format!("{kind} --scale {scale} --ids {ids} --files {files} --seed {}", rng.u32(..));
+
+        let interval =
+            rng.choice([None, None, None, Some(0), Some(1), Some(5), Some(20), Some(1000)]).unwrap();
+        let interval = interval.map_or(String::new(), |every| format!("--checkpoint-every {every}"));
+        let how = format!("{combiner} {interval} --output-format {}", pick(rng, &["parquet", "tsv", "csv"]));
+        let (id, output, workers) = (format!("job-{client}-{turn}"), format!("out-{client}"), rng.u32(2..5));
+        let min_workers = if rng.bool() { workers } else { rng.u32(1..workers) };
+        let order = Order { id, question: program, output, workers, min_workers, how };
+        let faults =
+            (0..rng.usize(2..6)).map(|nth| (draw_trigger(rng, nth == 0), self.draw_fault(rng))).collect();
+        PlannedJob { graph, order, faults }
+    }
+
+    fn draw_fault(&self, rng: &mut Rng) -> Fault {
+        let kinds = match self.storage {
+            Storage::Bucket if rng.u8(0..4) == 0 => Kind::OF_A_BUCKET,
+            _ => Kind::ANYWHERE,
+        };
+        // From well under the failure timeout to well over it.
+        let duration = FAILURE_TIMEOUT.mul_f64(4.0 * rng.f64().powi(2));
+        Fault { kind: pick(rng, kinds), duration, seed: rng.u64(..) }
+    }
+}
+
+/// A job may pass through a state unseen, so its first fault does not depend on one.
+fn draw_trigger(rng: &mut Rng, is_first: bool) -> Trigger {
+    match rng.u8(0..8) {
+        _ if is_first => Trigger::Progress(0.6 * rng.f64()),
+        0..2 => Trigger::Progress(rng.f64()),
+        2..4 => Trigger::State(JobState::Loading),
+        4..6 => Trigger::State(JobState::Recovering),
+        _ => Trigger::State(JobState::Writing),
+    }
+}
+
+fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}
