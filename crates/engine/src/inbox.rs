@@ -2,6 +2,8 @@
 //!
 //! Invariant: what is sent in superstep `s` is read in `s + 1` and in no other. Frames gather in the
 //! superstep's [`Arrivals`], and reach an [`Inbox`] only after the barrier, when it has been emptied.
+//! They stay as they came until the inbox is opened, just before its shard computes, so that combined
+//! messages are written and read in a core's cache and never go out to memory.
 
 use std::sync::Arc;
 
@@ -13,18 +15,58 @@ use crate::frames::{self, BY_SLOT, Parcel};
 use crate::shard::Shard;
 use crate::sorter::{Merge, Run, Sorter};
 use crate::stripe::along;
-use crate::{Error, Plan, Result, Spill, bits};
+use crate::{Error, Plan, Result, Spill, bits, parallel_map};
 
 pub(crate) struct Inbox<M> {
+    /// What is still to be folded into the rest.
+    pub unopened: Option<Arrived<M>>,
     /// The vertices that have any message.
     pub mail: Vec<u64>,
     pub messages: Waiting<M>,
 }
 
 pub(crate) enum Waiting<M> {
-    /// One for each vertex: the combiner's identity where there is no mail.
+    /// One for each vertex: the combiner's identity where there is no mail. Borrowed from the [`Trays`]
+    /// while the inbox is open, and perhaps longer than needed.
     Combined(Vec<M>),
     Singly(Vec<Arc<Run>>),
+}
+
+/// Arrays of the combiner's identity, which shards take turns to use.
+#[derive(Default)]
+pub(crate) struct Trays<M>(Mutex<Vec<Vec<M>>>);
+
+impl<M: Datum> Inbox<M> {
+    pub fn new(vertices: usize, combine: bool) -> Inbox<M> {
+        let messages = if combine { Waiting::Combined(Vec::new()) } else { Waiting::Singly(Vec::new()) };
+        Inbox { unopened: None, mail: bits::none(vertices), messages }
+    }
+
+    /// Makes the messages readable. Gives how many that adds, as they were before combining.
+    pub fn open<P: Program<Message = M>>(
+        &mut self,
+        program: &P,
+        shard: &Shard,
+        from_hubs: &[(u32, M)],
+        trays: &Trays<M>,
+    ) -> Result<u64> {
+        if let Waiting::Combined(tray) = &mut self.messages
+            && tray.is_empty()
+        {
+            *tray = trays.0.lock().pop().unwrap_or_default();
+            tray.resize(tray.len().max(shard.ids.len()), P::Combiner::empty());
+        }
+        self.unopened.take().map_or(Ok(0), |arrived| arrived.deliver(program, shard, from_hubs, self))
+    }
+
+    /// For an inbox whose messages have all been read.
+    pub fn close(&mut self, trays: &Trays<M>) {
+        if let Waiting::Combined(tray) = &mut self.messages {
+            let mut spare = trays.0.lock();
+            spare.push(std::mem::take(tray));
+            spare.truncate(rayon::current_num_threads());
+        }
+    }
 }
 
 /// What has arrived for each shard in this superstep.
@@ -75,8 +117,13 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         Ok(())
     }
 
-    pub fn into_shards(self) -> impl Iterator<Item = Arrived<M>> {
-        self.by_shard.into_iter().map(Mutex::into_inner)
+    /// Ends the superstep's arrivals, and frees their buffers for the next one's.
+    pub fn into_shards(self) -> Result<Vec<Arrived<M>>> {
+        let shards: Vec<Arrived<M>> = self.by_shard.into_iter().map(Mutex::into_inner).collect();
+        if shards.iter().all(|arrived| arrived.addressed == 0) {
+            return Ok(shards);
+        }
+        parallel_map(shards, |(), mut arrived| arrived.sorter.rest().map(|()| arrived))
     }
 }
 
@@ -92,7 +139,7 @@ impl<M: Datum> Arrived<M> {
 
     /// Fills the shard's empty `inbox`, and counts the messages as they were before combining.
     /// The order of folding is: parcels by rank, hubs as given, addressed messages as sorted.
-    pub fn deliver<P: Program<Message = M>>(
+    fn deliver<P: Program<Message = M>>(
         mut self,
         program: &P,
         shard: &Shard,

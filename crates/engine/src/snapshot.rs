@@ -53,6 +53,7 @@ impl Snapshot {
     }
 }
 
+/// The inboxes must be open.
 pub(crate) fn take<P: Program>(
     position: Position,
     aggregated: &Aggregate<P>,
@@ -65,7 +66,7 @@ pub(crate) fn take<P: Program>(
         parallel_map(plan.shards.iter().zip(states), |(), (shard, State { values, awake, inbox })| {
             let (combined, runs) = match &inbox.messages {
                 Waiting::Combined(combined) if inbox.mail.iter().any(|&word| word != 0) => {
-                    (&combined[..], Vec::new())
+                    (&combined[..values.len()], Vec::new())
                 }
                 Waiting::Combined(_) => (&[][..], Vec::new()),
                 Waiting::Singly(runs) => (&[][..], runs.clone()),
@@ -129,6 +130,7 @@ fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut Sta
     if let Waiting::Combined(combined) = &mut state.inbox.messages
         && !input.is_empty()
     {
+        combined.resize(shard.ids.len(), P::Message::default());
         decode_into(combined, &mut input)?;
     }
     input.is_empty().then_some(())

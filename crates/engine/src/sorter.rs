@@ -115,11 +115,17 @@ impl<M: Datum> Sorter<M> {
         if self.buffer_bytes >= self.limit_bytes { self.seal() } else { Ok(()) }
     }
 
-    pub fn finish(mut self) -> Result<Vec<Arc<Run>>> {
+    /// Gives up the buffer's memory until more is pushed.
+    pub fn rest(&mut self) -> Result<()> {
         if !self.buffer.is_empty() {
             self.seal()?;
         }
-        Ok(self.runs)
+        self.buffer = Vec::new();
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Vec<Arc<Run>>> {
+        self.rest().map(|()| self.runs)
     }
 
     fn seal(&mut self) -> Result<()> {

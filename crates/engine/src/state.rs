@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use lockstep_program::host::{Call, Host, Outcome, Superstep};
 use lockstep_program::{Aggregate, Combiner, Fold, Program};
+use multiversion::multiversion;
 
 use crate::inbox::{Inbox, Waiting};
 use crate::outbox::Outbox;
@@ -62,19 +63,14 @@ impl<P: Program> Computed<P> {
 impl<P: Program> State<P> {
     pub fn new(shard: &Shard, combine: bool) -> State<P> {
         let vertices = shard.ids.len();
-        let messages = if combine {
-            Waiting::Combined(vec![P::Combiner::empty(); vertices])
-        } else {
-            Waiting::Singly(Vec::new())
-        };
         State {
             values: vec![P::Value::default(); vertices],
             awake: bits::all(vertices),
-            inbox: Inbox { mail: bits::none(vertices), messages },
+            inbox: Inbox::new(vertices, combine),
         }
     }
 
-    /// Calls the program for each active vertex, which empties the inbox. Messages to all neighbours are
+    /// Calls the program for each active vertex, which empties the opened inbox. Messages to all neighbours are
     /// left in `broadcast` if the shard was busy, and go to the `outbox` with the rest if it was not.
     pub fn compute(
         &mut self,
@@ -86,8 +82,6 @@ impl<P: Program> State<P> {
     ) -> Result<Computed<P>> {
         let current = Cell::new(0);
         let vertices = Vertices {
-            superstep,
-            shard,
             values: &mut self.values,
             awake: &mut self.awake,
             mail: &mut self.inbox.mail,
@@ -99,19 +93,28 @@ impl<P: Program> State<P> {
         let outcome = catch_unwind(AssertUnwindSafe(|| match waiting {
             Waiting::Combined(combined) => {
                 let combined = &mut combined[..];
-                Ok(vertices.call_active(outbox, move |call, has_mail| {
-                    let message = std::mem::replace(&mut combined[call.vertex], P::Combiner::empty());
-                    call.run(program, has_mail.then_some(message), None)
-                }))
+                Ok(call_active(
+                    program,
+                    superstep,
+                    shard,
+                    vertices,
+                    outbox,
+                    #[inline(always)]
+                    move |program, call, has_mail| {
+                        let message = std::mem::replace(&mut combined[call.vertex], P::Combiner::empty());
+                        call.run(program, has_mail.then_some(message), None)
+                    },
+                ))
             }
             Waiting::Singly(runs) => {
                 let mut merge = Merge::new(std::mem::take(runs));
-                let computed = vertices.call_active(outbox, |call, _| {
-                    let mut messages = merge.messages_for(call.vertex as u32);
-                    let outcome = call.run(program, None, Some(&mut messages));
-                    messages.for_each(drop);
-                    outcome
-                });
+                let computed =
+                    call_active(program, superstep, shard, vertices, outbox, |program, call, _| {
+                        let mut messages = merge.messages_for(call.vertex as u32);
+                        let outcome = call.run(program, None, Some(&mut messages));
+                        messages.for_each(drop);
+                        outcome
+                    });
                 merge.finish().map(|()| computed)
             }
         }));
@@ -139,8 +142,6 @@ impl<P: Program> State<P> {
 }
 
 struct Vertices<'a, P: Program> {
-    superstep: &'a Superstep<P>,
-    shard: &'a Shard,
     values: &'a mut [P::Value],
     awake: &'a mut [u64],
     mail: &'a mut [u64],
@@ -149,48 +150,52 @@ struct Vertices<'a, P: Program> {
     current: &'a Cell<usize>,
 }
 
-impl<P: Program> Vertices<'_, P> {
-    /// The per-vertex loop. `run` makes each call, told whether its vertex has mail. Flags gather in a
-    /// register for 64 vertices at a time, and so does the aggregate, which also keeps its rounding small.
-    #[inline(never)]
-    fn call_active(
-        self,
-        outbox: &mut Outbox<P>,
-        mut run: impl FnMut(Call<P>, bool) -> Outcome<P::Message>,
-    ) -> Computed<P> {
-        let Vertices { superstep, shard, values, awake, mail, outgoing, current } = self;
-        let outlets = &shard.outlets[..];
-        let mut senders = bits::none(values.len());
-        let (mut total, mut calls, mut by_slot) = (P::Aggregator::identity(), 0, 0);
-        for (word, ((awake, mail), senders)) in awake.iter_mut().zip(mail).zip(&mut senders).enumerate() {
-            let (mail, was_awake) = (std::mem::take(mail), *awake);
-            if mail | was_awake == 0 {
-                continue;
-            }
-            let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
-            for bit in bits::ones(mail | was_awake) {
-                let vertex = word * 64 + bit;
-                current.set(vertex);
-                let outlet = outlets[vertex];
-                let (out_degree, block_degree) = match outlet.degree {
-                    HUB => (shard.hub_at(outlet).degree, 0),
-                    degree => (degree.into(), degree.into()),
-                };
-                let value = &mut values[vertex];
-                let call =
-                    Call { superstep, host: outbox, vertex, out_degree, value, aggregate: &mut aggregate };
-                let outcome = run(call, mail >> bit & 1 == 1);
-                stays_awake |= u64::from(!outcome.halted) << bit;
-                if let Some(message) = outcome.to_neighbours {
-                    outgoing[outlet.place as usize] = message;
-                    sent |= 1 << bit;
-                    by_slot += block_degree;
-                }
-            }
-            (*awake, *senders) = (stays_awake, sent);
-            calls += u64::from((mail | was_awake).count_ones());
-            P::Aggregator::fold(&mut total, aggregate);
+/// The per-vertex loop. `run` makes each call, told whether its vertex has mail. Flags gather in a
+/// register for 64 vertices at a time, and so does the aggregate, which also keeps its rounding small.
+///
+/// `program` and `superstep` are arguments in their own right because the compiler then knows that they
+/// do not change, and moves what the program computes from them alone out of the loop.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+#[inline(never)]
+fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
+    program: &P,
+    superstep: &Superstep<P>,
+    shard: &Shard,
+    vertices: Vertices<P>,
+    outbox: &mut Outbox<P>,
+    mut run: R,
+) -> Computed<P> {
+    let Vertices { values, awake, mail, outgoing, current } = vertices;
+    let outlets = &shard.outlets[..values.len()];
+    let mut senders = bits::none(values.len());
+    let (mut total, mut calls, mut by_slot) = (P::Aggregator::identity(), 0, 0);
+    for (word, ((awake, mail), senders)) in awake.iter_mut().zip(mail).zip(&mut senders).enumerate() {
+        let (mail, was_awake) = (std::mem::take(mail), *awake);
+        if mail | was_awake == 0 {
+            continue;
         }
-        Computed { aggregate: total, calls, any_awake: awake.iter().any(|&word| word != 0), senders, by_slot }
+        let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
+        for bit in bits::ones(mail | was_awake) {
+            let vertex = word * 64 + bit;
+            current.set(vertex);
+            let outlet = outlets[vertex];
+            let (out_degree, block_degree) = match outlet.degree {
+                HUB => (shard.hub_at(outlet).degree, 0),
+                degree => (degree.into(), degree.into()),
+            };
+            let value = &mut values[vertex];
+            let call = Call { superstep, host: outbox, vertex, out_degree, value, aggregate: &mut aggregate };
+            let outcome = run(program, call, mail >> bit & 1 == 1);
+            stays_awake |= u64::from(!outcome.halted) << bit;
+            if let Some(message) = outcome.to_neighbours {
+                outgoing[outlet.place as usize] = message;
+                sent |= 1 << bit;
+                by_slot += block_degree;
+            }
+        }
+        (*awake, *senders) = (stays_awake, sent);
+        calls += u64::from((mail | was_awake).count_ones());
+        P::Aggregator::fold(&mut total, aggregate);
     }
+    Computed { aggregate: total, calls, any_awake: awake.iter().any(|&word| word != 0), senders, by_slot }
 }

@@ -1,4 +1,4 @@
-//! One superstep: compute, send, meet at the barrier, deliver.
+//! One superstep: open the inboxes, compute, send, meet at the barrier.
 //!
 //! Messages are counted three times over: by the vertices that send them, by the frames that carry
 //! them, and by the shards that take them in. The barrier checks each link's frames at once. The first
@@ -14,7 +14,7 @@ use lockstep_program::{Aggregate, Column, Datum, Fold, Output, Program};
 use lockstep_protocol::Totals;
 use serde::{Deserialize, Serialize};
 
-use crate::inbox::Arrivals;
+use crate::inbox::{Arrivals, Trays};
 use crate::outbox::{Outbox, Sent};
 use crate::state::{Broadcast, Computed, State};
 use crate::{
@@ -34,8 +34,9 @@ pub(crate) struct Engine<P: Program> {
     /// For each shard.
     states: Vec<State<P>>,
     broadcasts: Vec<Broadcast<P::Message>>,
-    /// Messages delivered here that the other members have not yet been told of.
-    received: u64,
+    /// The last superstep's, with the hubs' numbers.
+    from_hubs: Vec<(u32, P::Message)>,
+    trays: Trays<P::Message>,
 }
 
 /// What each member tells all at the barrier.
@@ -55,7 +56,11 @@ struct Note {
 type Contribution<P> = (Aggregate<P>, Vec<(u32, <P as Program>::Message)>);
 
 /// Of computing one shard.
-type Outcome<P> = (Computed<P>, Sent<<P as Program>::Message>);
+struct Outcome<P: Program> {
+    received: u64,
+    computed: Computed<P>,
+    sent: Sent<P::Message>,
+}
 
 impl<P: Program> Computation for Engine<P> {
     fn position(&self) -> Position {
@@ -72,29 +77,25 @@ impl<P: Program> Computation for Engine<P> {
         self.send_by_slot(&shards, &round)?;
         let work = shards
             .iter()
-            .map(|(computed, sent)| {
+            .map(|Outcome { computed, sent, .. }| {
                 computed.calls * CALL_WORK + computed.by_slot + sent.addressed * ADDRESSED_WORK
             })
             .sum();
         let note = self.note(shards, round.sent_bytes(), vote());
         let notes = round.finish(&note)?;
-        let from_hubs = self.advance(&notes.by_rank)?;
-
-        let shards = arrivals.into_shards().zip(&plan.shards).zip(&mut self.states);
-        let received = parallel_map(shards, |(), ((arrived, shard), state)| {
-            arrived.deliver(&*self.program, shard, &from_hubs, &mut state.inbox)
-        })?;
-        self.received = received.iter().sum();
-        if self.position.finished && self.received > 0 {
-            return Err(Error::broken(format!("{} messages arrived that nobody sent", self.received)));
+        self.advance(&notes.by_rank)?;
+        for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
+            state.inbox.unopened = Some(arrived);
+        }
+        if self.position.finished {
+            self.open_and_reconcile(mesh)?;
         }
         let unanimous = notes.by_rank.iter().all(|note| note.vote);
         Ok(Step { unanimous, network_bytes: note.network_bytes, waited: notes.waited, work })
     }
 
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
-        let received = mesh.all_gather(&std::mem::take(&mut self.received))?;
-        self.reconcile(received.iter().sum())?;
+        self.open_and_reconcile(mesh)?;
         snapshot::take(self.position, &self.aggregated, &self.plan, &self.states)
     }
 
@@ -125,7 +126,8 @@ impl<P: Program> Engine<P> {
             aggregated: P::Aggregator::identity(),
             states,
             broadcasts,
-            received: 0,
+            from_hubs: Vec::new(),
+            trays: Trays::default(),
         }
     }
 
@@ -139,15 +141,17 @@ impl<P: Program> Engine<P> {
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
         parallel_map(shards, |(), ((shard, state), broadcast)| {
             mesh.interrupt().check()?;
+            let received = state.inbox.open(program, shard, &self.from_hubs, &self.trays)?;
             let mut outbox = Outbox::new(program, plan, shard, round, combine);
             let computed = state.compute(program, &superstep, shard, broadcast, &mut outbox)?;
-            Ok((computed, outbox.finish()?))
+            state.inbox.close(&self.trays);
+            Ok(Outcome { received, computed, sent: outbox.finish()? })
         })
     }
 
     fn send_by_slot(&mut self, shards: &[Outcome<P>], round: &Round<Error>) -> Result<()> {
         let (program, plan) = (&*self.program, &*self.plan);
-        let by_slot: u64 = shards.iter().map(|(computed, _)| computed.by_slot).sum();
+        let by_slot: u64 = shards.iter().map(|outcome| outcome.computed.by_slot).sum();
         if by_slot == 0 {
             return Ok(());
         }
@@ -162,8 +166,8 @@ impl<P: Program> Engine<P> {
         }
         parallel_map(
             self.broadcasts.iter_mut().zip(shards).zip(&plan.shards),
-            |(), ((broadcast, (computed, _)), shard)| {
-                broadcast.mask = computed.mask(shard);
+            |(), ((broadcast, outcome), shard)| {
+                broadcast.mask = outcome.computed.mask(shard);
                 Ok(())
             },
         )?;
@@ -179,14 +183,15 @@ impl<P: Program> Engine<P> {
         let mut note = Note {
             any_awake: false,
             sent: 0,
-            received_before: self.received,
+            received_before: 0,
             network_bytes,
             spilled_bytes,
             vote,
             contribution: Vec::new(),
         };
         let mut contribution: Contribution<P> = (P::Aggregator::identity(), Vec::new());
-        for (computed, sent) in shards {
+        for Outcome { received, computed, sent } in shards {
+            note.received_before += received;
             note.any_awake |= computed.any_awake;
             note.sent += computed.by_slot + sent.addressed + sent.along_hub_edges;
             P::Aggregator::fold(&mut contribution.0, computed.aggregate);
@@ -196,16 +201,16 @@ impl<P: Program> Engine<P> {
         note
     }
 
-    /// Moves on to the next superstep by all members' notes. Gives the messages of all hubs.
-    fn advance(&mut self, notes: &[Note]) -> Result<Vec<(u32, P::Message)>> {
+    /// Moves on to the next superstep by all members' notes.
+    fn advance(&mut self, notes: &[Note]) -> Result<()> {
         self.reconcile(notes.iter().map(|note| note.received_before).sum())?;
-        let mut from_hubs = Vec::new();
+        self.from_hubs.clear();
         self.aggregated = P::Aggregator::identity();
         for note in notes {
             let (aggregate, messages) =
                 Contribution::<P>::decode(&mut &note.contribution[..]).ok_or_else(Error::malformed_frame)?;
             P::Aggregator::fold(&mut self.aggregated, aggregate);
-            from_hubs.extend(messages);
+            self.from_hubs.extend(messages);
             let totals = &mut self.position.totals;
             totals.messages_sent += note.sent;
             totals.network_bytes += note.network_bytes;
@@ -213,7 +218,15 @@ impl<P: Program> Engine<P> {
         }
         self.position.superstep += 1;
         self.position.finished = notes.iter().all(|note| !note.any_awake && note.sent == 0);
-        Ok(from_hubs)
+        Ok(())
+    }
+
+    /// For when no next barrier will check what the last superstep delivered.
+    fn open_and_reconcile(&mut self, mesh: &Mesh) -> Result<()> {
+        let received = parallel_map(self.plan.shards.iter().zip(&mut self.states), |(), (shard, state)| {
+            state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays)
+        })?;
+        self.reconcile(mesh.all_gather(&received.iter().sum::<u64>())?.iter().sum())
     }
 
     /// Adds what all members have taken in since they last said, which must close the gap exactly.

@@ -1,4 +1,10 @@
 //! Turns ids into dense numbers that keep their order.
+//!
+//! Ids that lie close together are marked in a bitmap, and an id's number is the count of bits before
+//! its own. Others are dealt into buckets by their leading bits, again and again, until each bucket is
+//! close together or tiny. Real ids are both: dense in clusters, with voids between.
+
+use multiversion::multiversion;
 
 /// Its buffers are reused from call to call, as fresh memory costs more than the work itself.
 #[derive(Default)]
@@ -7,99 +13,158 @@ pub struct Numbering {
     pub distinct: Vec<u64>,
     /// For each id of the last call, its index in `distinct`.
     pub numbers: Vec<u32>,
-    /// A bitmap over the ids' range, with the number of set bits before each word.
-    words: Vec<(u64, u32)>,
-    /// An open-addressed table of ids, with the order in which they were first seen.
-    table: Vec<(u64, u32)>,
-    renumbered: Vec<u32>,
+    bitmap: Bitmap,
+    /// The buckets of each level of dealing.
+    levels: Vec<Level>,
 }
 
-const VACANT: u32 = u32::MAX;
+#[derive(Default)]
+struct Bitmap {
+    words: Vec<u64>,
+    /// The number of each word's first id.
+    before: Vec<u32>,
+}
+
+#[derive(Default)]
+struct Level {
+    entries: Vec<Entry>,
+    ends: Vec<u32>,
+}
+
+/// An id and its place in the input.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
+struct Entry {
+    id: u64,
+    place: u32,
+}
+
+/// A bucket of no more than this is sorted outright.
+const TINY: usize = 20;
+/// More buckets than this at once would outrun the cache and the address translation.
+const MOST_BUCKET_BITS: u32 = 10;
 
 impl Numbering {
-    /// There must be fewer than 2^32 - 1 ids.
+    /// There must be fewer than 2^32 ids.
     pub fn number(&mut self, ids: &[u64]) {
-        assert!(ids.len() < VACANT as usize);
+        assert!(ids.len() <= u32::MAX as usize);
         self.distinct.clear();
-        self.numbers.clear();
-        let Some(&first) = ids.first() else { return };
-        let (least, most) =
-            ids.iter().fold((first, first), |(least, most), &id| (least.min(id), most.max(id)));
-        let words = (most - least) / 64 + 1;
-        if words <= ids.len() as u64 {
-            self.by_bitmap(ids, least, words as usize)
-        } else {
-            self.by_table(ids)
+        self.numbers.resize(ids.len(), 0);
+        if !ids.is_empty() {
+            number_all(self, ids);
         }
     }
 
-    fn by_bitmap(&mut self, ids: &[u64], least: u64, words: usize) {
-        self.words.clear();
-        self.words.resize(words, (0, 0));
-        let words = &mut self.words[..];
-        for id in ids {
-            words[((id - least) / 64) as usize].0 |= 1 << ((id - least) % 64);
+    /// Numbers some entries, at least one, whose ids are above all numbered so far.
+    #[inline(always)]
+    fn number_entries(&mut self, entries: impl ExactSizeIterator<Item = Entry> + Clone, depth: usize) {
+        let (mut least, mut most) = (u64::MAX, 0);
+        for Entry { id, .. } in entries.clone() {
+            (least, most) = (least.min(id), most.max(id));
         }
-        for (index, (bits, before)) in words.iter_mut().enumerate() {
-            *before = self.distinct.len() as u32;
-            let mut left = *bits;
-            while left != 0 {
-                self.distinct.push(least + index as u64 * 64 + u64::from(left.trailing_zeros()));
-                left &= left - 1;
+        if (most - least) / 64 < entries.len() as u64 {
+            return self.by_bitmap(entries, least, most);
+        }
+        if self.levels.len() == depth {
+            self.levels.push(Level::default());
+        }
+        let mut level = std::mem::take(&mut self.levels[depth]);
+        level.deal(entries, least, most);
+        // Tiny buckets are taken together, which saves a mispredicted branch or two for each.
+        let (mut start, mut tiny_from) = (0, 0);
+        for &end in &level.ends {
+            if end as usize - start > TINY {
+                self.by_sorting(&mut level.entries[tiny_from..start]);
+                number_bucket(self, &level.entries[start..end as usize], depth + 1);
+                tiny_from = end as usize;
             }
+            start = end as usize;
         }
-        self.numbers.extend(ids.iter().map(|id| {
-            let (bits, before) = words[((id - least) / 64) as usize];
-            before + (bits & ((1 << ((id - least) % 64)) - 1)).count_ones()
-        }));
+        self.by_sorting(&mut level.entries[tiny_from..start]);
+        self.levels[depth] = level;
     }
 
-    fn by_table(&mut self, ids: &[u64]) {
-        self.clear_table((ids.len() / 4).max(16).next_power_of_two());
-        for &id in ids {
-            let place = self.place_of(id);
-            if self.table[place].1 == VACANT {
-                self.table[place] = (id, self.distinct.len() as u32);
-                self.distinct.push(id);
+    #[inline(always)]
+    fn by_bitmap(&mut self, entries: impl Iterator<Item = Entry> + Clone, least: u64, most: u64) {
+        let Bitmap { words, before } = &mut self.bitmap;
+        words.clear();
+        words.resize(((most - least) / 64) as usize + 1, 0);
+        before.resize(words.len(), 0);
+        let (before, words, numbers) = (&mut before[..words.len()], &mut words[..], &mut self.numbers[..]);
+        for Entry { id, .. } in entries.clone() {
+            words[((id - least) / 64) as usize] |= 1 << ((id - least) % 64);
+        }
+        let mut count = self.distinct.len() as u32;
+        for (word, before) in words.iter().zip(&mut *before) {
+            *before = count;
+            count += word.count_ones();
+        }
+        self.distinct.resize(count as usize, 0);
+        let distinct = &mut self.distinct[..];
+        for Entry { id, place } in entries {
+            let (word, bit) = (((id - least) / 64) as usize, (id - least) % 64);
+            let number = before[word] + (words[word] & ((1 << bit) - 1)).count_ones();
+            numbers[place as usize] = number;
+            distinct[number as usize] = id;
+        }
+    }
+
+    /// An insertion sort, for entries that are all within [`TINY`] of their places.
+    #[inline(always)]
+    fn by_sorting(&mut self, entries: &mut [Entry]) {
+        for next in 1..entries.len() {
+            let (entry, mut hole) = (entries[next], next);
+            while hole > 0 && entries[hole - 1].id > entry.id {
+                entries[hole] = entries[hole - 1];
+                hole -= 1;
             }
-            self.numbers.push(self.table[place].1);
-            if self.distinct.len() * 2 > self.table.len() {
-                self.grow_table();
-            }
+            entries[hole] = entry;
         }
-        self.table.retain(|&(_, seen)| seen != VACANT);
-        self.table.sort_unstable_by_key(|&(id, _)| id);
-        self.renumbered.resize(self.table.len(), 0);
-        for (number, &(id, seen)) in self.table.iter().enumerate() {
-            self.distinct[number] = id;
-            self.renumbered[seen as usize] = number as u32;
+        let Some(first) = entries.first() else { return };
+        let (mut last, mut number) = (first.id, self.distinct.len());
+        self.distinct.resize(number + entries.len(), 0);
+        for &Entry { id, place } in &*entries {
+            number += usize::from(id != last);
+            (last, self.distinct[number], self.numbers[place as usize]) = (id, id, number as u32);
         }
-        self.numbers.iter_mut().for_each(|number| *number = self.renumbered[*number as usize]);
+        self.distinct.truncate(number + 1);
     }
+}
 
-    fn clear_table(&mut self, places: usize) {
-        self.table.clear();
-        self.table.resize(places, (0, VACANT));
-    }
-
-    fn grow_table(&mut self) {
-        self.clear_table(self.table.len() * 2);
-        for (seen, &id) in self.distinct.iter().enumerate() {
-            let place = self.place_of(id);
-            self.table[place] = (id, seen as u32);
+impl Level {
+    /// A counting sort by the leading bits in which the ids differ.
+    #[inline(always)]
+    fn deal(&mut self, entries: impl ExactSizeIterator<Item = Entry> + Clone, least: u64, most: u64) {
+        let bucket_bits = (entries.len().ilog2() + 1).min(MOST_BUCKET_BITS);
+        let shift = ((most - least).ilog2() + 1).saturating_sub(bucket_bits);
+        self.ends.clear();
+        self.ends.resize(((most - least) >> shift) as usize + 1, 0);
+        self.entries.resize(self.entries.len().max(entries.len()), Entry::default());
+        let (cursors, dealt) = (&mut self.ends[..], &mut self.entries[..]);
+        for Entry { id, .. } in entries.clone() {
+            cursors[((id - least) >> shift) as usize] += 1;
+        }
+        let mut start = 0;
+        for cursor in &mut *cursors {
+            start += std::mem::replace(cursor, start);
+        }
+        for entry in entries {
+            let cursor = &mut cursors[((entry.id - least) >> shift) as usize];
+            dealt[*cursor as usize] = entry;
+            *cursor += 1;
         }
     }
+}
 
-    /// Where `id` is, or belongs.
-    #[inline]
-    fn place_of(&self, id: u64) -> usize {
-        let mask = self.table.len() - 1;
-        let product = u128::from(id) * 0x9e37_79b9_7f4a_7c15;
-        let mut place =
-            ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xd6e8_feb8_6659_fd93) as usize >> 31;
-        while self.table[place & mask].1 != VACANT && self.table[place & mask].0 != id {
-            place += 1;
-        }
-        place & mask
-    }
+#[multiversion(targets(
+    "x86_64+avx512f+avx512vl+bmi1+bmi2+popcnt+lzcnt",
+    "x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"
+))]
+fn number_all(numbering: &mut Numbering, ids: &[u64]) {
+    numbering.number_entries(ids.iter().enumerate().map(|(place, &id)| Entry { id, place: place as u32 }), 0);
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
+fn number_bucket(numbering: &mut Numbering, entries: &[Entry], depth: usize) {
+    numbering.number_entries(entries.iter().copied(), depth);
 }

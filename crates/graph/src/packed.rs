@@ -51,18 +51,36 @@ impl Shape {
 
     /// Appends the low bytes of `ids`, and [`SLACK`] more.
     fn pack(self, ids: &[u64], out: &mut Vec<u8>) {
-        let start = out.len();
-        out.resize(start + ids.len() * self.width + SLACK, 0);
-        let out = &mut out[start..];
-        for (index, id) in ids.iter().enumerate() {
-            out[index * self.width..][..8].copy_from_slice(&id.to_le_bytes());
+        out.reserve(ids.len() * self.width + SLACK);
+        let free = out.spare_capacity_mut().as_mut_ptr().cast::<u8>();
+        // SAFETY: the last word written starts at `ids.len() * width`, so all lie in what was reserved.
+        // Words are at least as long as the steps between them, so all bytes up to its end are written.
+        unsafe {
+            for (index, id) in ids.iter().enumerate() {
+                free.add(index * self.width).cast::<u64>().write_unaligned(*id);
+            }
+            free.add(ids.len() * self.width).cast::<u64>().write_unaligned(0);
+            out.set_len(out.len() + ids.len() * self.width + SLACK);
         }
     }
 
     #[inline]
     fn get(self, low_bytes: &[u8], index: usize) -> u64 {
-        let word = low_bytes[index * self.width..][..8].try_into().expect("8 bytes");
-        u64::from_le_bytes(word) & self.mask() | self.high_bits
+        self.unpack(low_bytes, index..index + 1).next().expect("one id")
+    }
+
+    #[inline]
+    fn unpack(self, low_bytes: &[u8], range: Range<usize>) -> impl ExactSizeIterator<Item = u64> {
+        assert!(
+            range.is_empty()
+                || (range.end - 1).saturating_mul(self.width).saturating_add(8) <= low_bytes.len()
+        );
+        let mask = self.mask();
+        range.map(move |index| {
+            // SAFETY: the word of the range's last index ends within `low_bytes`, as asserted above.
+            let word = unsafe { low_bytes.as_ptr().add(index * self.width).cast::<u64>().read_unaligned() };
+            word & mask | self.high_bits
+        })
     }
 }
 
@@ -93,8 +111,7 @@ impl Packed {
 
     pub fn slice(&self, range: Range<usize>) -> impl ExactSizeIterator<Item = u64> {
         assert!(range.end <= self.len());
-        let (shape, low_bytes) = (self.shape, &self.low_bytes[..]);
-        range.map(move |index| shape.get(low_bytes, index))
+        self.shape.unpack(&self.low_bytes, range)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = u64> {
@@ -145,10 +162,10 @@ impl Packed {
         let (shape, low_bytes) = Shape::take(input)?;
         // The last few ids have no whole word behind them, and are read from a padded copy.
         let whole = low_bytes.len().saturating_sub(SLACK) / shape.width;
-        ids.extend((0..whole).map(|index| shape.get(low_bytes, index)));
+        ids.extend(shape.unpack(low_bytes, 0..whole));
         let (rest, mut padded) = (&low_bytes[whole * shape.width..], [0; 3 * SLACK]);
         padded[..rest.len()].copy_from_slice(rest);
-        ids.extend((0..shape.len - whole).map(|index| shape.get(&padded, index)));
+        ids.extend(shape.unpack(&padded, 0..shape.len - whole));
         Some(())
     }
 }

@@ -80,8 +80,9 @@ proptest! {
     }
 
     #[test]
-    fn numbers_follow_the_order_of_ids(ids in ids()) {
-        let mut numbering = Numbering::default();
+    fn numbers_follow_the_order_of_ids(clusters in prop::collection::vec(ids(), 0..5), earlier in ids()) {
+        let (ids, mut numbering) = (clusters.concat().repeat(clusters.len() / 2 + 1), Numbering::default());
+        numbering.number(&earlier);
         numbering.number(&ids);
         prop_assert!(numbering.distinct.is_sorted_by(|a, b| a < b));
         prop_assert!(numbering.distinct.iter().all(|id| ids.contains(id)));
