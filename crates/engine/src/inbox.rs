@@ -12,9 +12,9 @@ use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
 use crate::frames::{self, BY_SLOT, Parcel};
+use crate::rows::along;
 use crate::shard::Shard;
 use crate::sorter::{Merge, Run, Sorter};
-use crate::stripe::along;
 use crate::{Error, Plan, Result, Spill, bits, parallel_map};
 
 pub(crate) struct Inbox<M> {

@@ -4,7 +4,7 @@
 //! reach. A [`Computation`] then runs supersteps on that plan; `superstep.rs` has the whole of one.
 //!
 //! A message takes one of three ways:
-//! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`stripe.rs`),
+//! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`rows.rs`),
 //!   and travel as arrays whose meaning the plan fixed.
 //! - *From a hub.* The one message goes to everyone at the barrier, and is spread where it lands.
 //! - *Addressed.* All others travel with their target's id (`outbox.rs`), and are sorted on arrival
@@ -14,6 +14,7 @@
 //! same partitions at the same ranks, a superstep gives the same bits.
 
 mod bits;
+mod cache;
 mod computation;
 mod error;
 mod frames;
@@ -21,6 +22,7 @@ mod inbox;
 mod outbox;
 mod parallel;
 mod plan;
+mod rows;
 mod scratch;
 mod shard;
 mod snapshot;

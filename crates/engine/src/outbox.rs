@@ -4,8 +4,8 @@ use lockstep_net::Round;
 use lockstep_program::host::Host;
 use lockstep_program::{Edge, Program, VertexId, combine_all};
 
+use crate::rows::along;
 use crate::shard::{HUB, Shard};
-use crate::stripe::along;
 use crate::{Error, Plan, Result, frames};
 
 /// Addressed messages leave in batches of this size. It is a constant because messages are combined

@@ -12,7 +12,7 @@ use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
-use crate::stripe::{self, Stripe};
+use crate::stripe::{Layout, Stripe};
 use crate::{Error, Result, Shard, parallel_map};
 
 pub struct Plan {
@@ -54,17 +54,17 @@ impl Plan {
         };
         let round = mesh.round(&receive);
         let own: Vec<&Partition> = partitions.iter().map(|(_, partition)| &**partition).collect();
-        let mut outlines = stripe::outline(&own, &cuts, &owners);
-        // Peers first, from the next rank on, so that the network works while this member does its own.
-        outlines.sort_by_key(|outline| outline.owner.0.wrapping_sub(mesh.rank().0 + 1));
-        let stripes = parallel_map(outlines, |(ids, numbering), outline| {
-            let stripe = Stripe::new(outline, &own, &cuts, ids, numbering);
-            let mut frame = Vec::new();
-            for outflow in &stripe.outflows {
-                put_count(&mut frame, outflow.partition.0.into());
-                Packed::put_ids(&numbering.distinct[outflow.slots.clone()], &mut frame);
+        let layout = Layout { own: &own, cuts: &cuts, owners: &owners };
+        let stripes = parallel_map(layout.outline(mesh.rank()), |(ids, numbering), outline| {
+            let stripe = layout.stripe(outline, ids, numbering);
+            for (owner, outflows) in stripe.by_owner() {
+                let mut frame = Vec::new();
+                for outflow in outflows {
+                    put_count(&mut frame, outflow.partition.0.into());
+                    Packed::put_ids(&numbering.distinct[outflow.slots.clone()], &mut frame);
+                }
+                round.send(owner, outflows.iter().map(|outflow| outflow.slots.len() as u64).sum(), frame)?;
             }
-            round.send(stripe.owner, numbering.distinct.len() as u64, frame)?;
             Ok(by_slot.then_some(stripe))
         })?;
 

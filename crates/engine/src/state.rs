@@ -7,6 +7,7 @@ use lockstep_program::host::{Call, Host, Outcome, Superstep};
 use lockstep_program::{Aggregate, Combiner, Fold, Program};
 use multiversion::multiversion;
 
+use crate::cache::prefetch_past;
 use crate::inbox::{Inbox, Waiting};
 use crate::outbox::Outbox;
 use crate::shard::{HUB, Shard};
@@ -184,6 +185,10 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
                 degree => (degree.into(), degree.into()),
             };
             let value = &mut values[vertex];
+            if vertex % 8 == 0 {
+                prefetch_past(value, 2048);
+                prefetch_past(&outlets[vertex], 2048);
+            }
             let call = Call { superstep, host: outbox, vertex, out_degree, value, aggregate: &mut aggregate };
             let outcome = run(program, call, mail >> bit & 1 == 1);
             stays_awake |= u64::from(!outcome.halted) << bit;

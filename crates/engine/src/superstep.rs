@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::inbox::{Arrivals, Trays};
 use crate::outbox::{Outbox, Sent};
 use crate::state::{Broadcast, Computed, State};
+use crate::stripe::Sending;
 use crate::{
     Computation, Error, Plan, Position, ReadPieces, Result, Settings, Snapshot, Step, parallel_map, snapshot,
 };
@@ -155,27 +156,20 @@ impl<P: Program> Engine<P> {
         if by_slot == 0 {
             return Ok(());
         }
-        let send =
-            |owner, (frame, messages)| if messages > 0 { round.send(owner, messages, frame) } else { Ok(()) };
-        if by_slot == plan.shards.iter().map(|shard| shard.partition.block_edges()).sum::<u64>() {
-            let broadcasts = &self.broadcasts;
-            parallel_map(&plan.stripes, |totals, stripe| {
-                send(stripe.owner, stripe.fold_all(program, &plan.shards, broadcasts, totals))
-            })?;
-            return Ok(());
-        }
-        parallel_map(
-            self.broadcasts.iter_mut().zip(shards).zip(&plan.shards),
-            |(), ((broadcast, outcome), shard)| {
+        let all_sent = by_slot == plan.shards.iter().map(|shard| shard.partition.block_edges()).sum::<u64>();
+        if !all_sent {
+            let shards = self.broadcasts.iter_mut().zip(shards).zip(&plan.shards);
+            parallel_map(shards, |(), ((broadcast, outcome), shard)| {
                 broadcast.mask = outcome.computed.mask(shard);
                 Ok(())
-            },
-        )?;
-        let broadcasts = &self.broadcasts;
-        parallel_map(&plan.stripes, |totals, stripe| {
-            send(stripe.owner, stripe.fold_masked(program, &plan.shards, broadcasts, totals))
-        })?;
-        Ok(())
+            })?;
+        }
+        let sending = Sending { program, shards: &plan.shards, broadcasts: &self.broadcasts, round };
+        match all_sent {
+            true => parallel_map(&plan.stripes, |totals, stripe| stripe.send_all(&sending, totals)),
+            false => parallel_map(&plan.stripes, |totals, stripe| stripe.send_masked(&sending, totals)),
+        }
+        .map(drop)
     }
 
     fn note(&self, shards: Vec<Outcome<P>>, network_bytes: u64, vote: bool) -> Note {

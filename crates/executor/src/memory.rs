@@ -58,11 +58,11 @@ impl Budget {
     pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<()> {
         let partitions = survey.cuts.partitions() as u64;
         let (edges, rows) = (survey.edges, survey.edges / 6);
-        let partition_bytes = edges * (2 + self.weight_bytes()) + rows * 4 + survey.vertices * 6;
+        let partition_bytes = edges * (2 + self.weight_bytes()) + rows * 4 + survey.cuts.vertices() * 6;
         let computing = self.computing(Sizes {
             partitions,
             partition_bytes,
-            vertices: survey.vertices,
+            vertices: survey.cuts.vertices(),
             edges,
             rows,
             inflow_slots: rows / 2,
@@ -87,7 +87,7 @@ impl Budget {
         partitions: impl Iterator<Item = &'a Partition>,
     ) -> Result<()> {
         let mut sizes = Sizes::of(partitions);
-        sizes.vertices = survey.vertices * sizes.partitions / survey.cuts.partitions() as u64;
+        sizes.vertices = survey.cuts.vertices() * sizes.partitions / survey.cuts.partitions() as u64;
         sizes.inflow_slots = sizes.rows / 3;
         self.admit(assignment, self.computing(sizes)).map(drop)
     }

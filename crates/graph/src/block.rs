@@ -153,6 +153,15 @@ impl Block {
         }
     }
 
+    /// How many edges each of `rows` has.
+    pub fn lengths(&self, rows: Rows) -> impl Iterator<Item = usize> {
+        let shape = self.shape(rows);
+        (0..rows.range().len()).map(move |row| match shape {
+            RowShape::Short { length, .. } => length,
+            RowShape::Long { bounds } => (bounds[row + 1] - bounds[row]) as usize,
+        })
+    }
+
     /// Every row's number and edges.
     pub(crate) fn rows(&self) -> impl Iterator<Item = (u32, Range<usize>)> {
         let singly =

@@ -45,10 +45,8 @@ impl Builder {
         let hub_edges = self.extract_hub_edges(cuts);
 
         self.numbering.number(&self.edges.sources);
-        let senders = Packed::new(&self.numbering.distinct);
         std::mem::swap(&mut self.sender_numbers, &mut self.numbering.numbers);
-        let mut degrees = vec![0; senders.len()];
-        self.sender_numbers.iter().for_each(|&sender| degrees[sender as usize] += 1);
+        let (senders, degrees) = self.order_senders();
 
         self.numbering.number(&self.edges.targets);
         let bounds = bounds_of(&degrees);
@@ -73,6 +71,24 @@ impl Builder {
             listed,
             by_sender: OnceLock::new(),
         })
+    }
+
+    /// Renumbers each block's senders by falling degree, roughly, so that the messages that are read most
+    /// often share cache lines. Among like degrees the ids keep their order, and so their locality.
+    fn order_senders(&mut self) -> (Packed, Vec<u32>) {
+        let ids = &self.numbering.distinct;
+        let mut degrees = vec![0u32; ids.len()];
+        self.sender_numbers.iter().for_each(|&sender| degrees[sender as usize] += 1);
+        let mut order: Vec<u32> = (0..ids.len() as u32).collect();
+        for block in order.chunks_mut(BLOCK_SENDERS) {
+            block.sort_by_key(|&sender| degrees[sender as usize].leading_zeros() / 2);
+        }
+        self.cursors.resize(ids.len(), 0);
+        (0..).zip(&order).for_each(|(place, &sender)| self.cursors[sender as usize] = place);
+        self.sender_numbers.iter_mut().for_each(|sender| *sender = self.cursors[*sender as usize]);
+        let (ids, degrees): (Vec<u64>, _) =
+            order.iter().map(|&sender| (ids[sender as usize], degrees[sender as usize])).unzip();
+        (Packed::new(&ids), degrees)
     }
 
     fn extract_hub_edges(&mut self, cuts: &Cuts) -> HubEdges {

@@ -6,13 +6,7 @@
 
 use lockstep_protocol::PartitionId;
 
-use crate::Sample;
-use crate::bytes::{put_array, take_array};
-
-/// What a vertex costs in a superstep, in edges.
-const VERTEX_COST: u64 = 4;
-/// With fewer sampled out-edges than this, a vertex may only look like a hub.
-const LEAST_HUB_SAMPLES: usize = 64;
+use crate::bytes::{put_array, put_count, take_array, take_count};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cuts {
@@ -20,6 +14,8 @@ pub struct Cuts {
     starts: Vec<u64>,
     /// Ascending. A hub's number is its index here.
     hubs: Vec<u64>,
+    /// Of the whole graph; an estimate.
+    vertices: u64,
     /// The span of `starts` is divided into cells of `1 << cell_shift` ids, and this counts the
     /// starts below each cell. Most cells hold none, so most ids need no search.
     starts_below: Vec<u32>,
@@ -28,45 +24,28 @@ pub struct Cuts {
 }
 
 impl Cuts {
-    /// Cuts so that all partitions cost about the same.
-    pub fn choose(sample: &Sample, partitions: u32, split_hubs: bool) -> Cuts {
-        let mut sources: Vec<u64> = sample.edges.iter().map(|&(source, _)| source).collect();
-        sources.sort_unstable();
-        let hub_samples = (sources.len() / (2 * partitions as usize)).max(LEAST_HUB_SAMPLES);
-        let is_hub = |edges: &&[u64]| split_hubs && edges.len() >= hub_samples;
-        let hubs: Vec<u64> = sources.chunk_by(u64::eq).filter(is_hub).map(|edges| edges[0]).collect();
-
-        let holder = |&(source, target): &(u64, u64)| {
-            if hubs.binary_search(&source).is_ok() { target } else { source }
-        };
-        let mut costs: Vec<(u64, u64)> = sample.edges.iter().map(|edge| (holder(edge), 1)).collect();
-        costs.extend(sample.vertices.iter().map(|&id| (id, VERTEX_COST)));
-        costs.sort_unstable();
-
-        let total: u64 = costs.iter().map(|&(_, cost)| cost).sum();
-        let (mut starts, mut before) = (Vec::new(), 0);
-        for vertex in costs.chunk_by(|a, b| a.0 == b.0) {
-            let cost: u64 = vertex.iter().map(|&(_, cost)| cost).sum();
-            // A vertex joins the partition in which the middle of its cost falls.
-            starts.resize(((before + cost / 2) * u64::from(partitions) / total) as usize, vertex[0].0);
-            before += cost;
-        }
-        starts.resize(partitions as usize - 1, costs.last().map_or(0, |&(id, _)| id.saturating_add(1)));
-        Cuts::new(starts, hubs)
-    }
-
-    fn new(starts: Vec<u64>, hubs: Vec<u64>) -> Cuts {
+    pub(crate) fn new(starts: Vec<u64>, hubs: Vec<u64>, vertices: u64) -> Cuts {
         let origin = starts.first().copied().unwrap_or(0);
         let span = starts.last().map_or(0, |last| last - origin);
         let cell_shift = (span / (32 * starts.len() as u64 + 2)).checked_ilog2().map_or(0, |bits| bits + 1);
         let starts_below = (0..(span >> cell_shift) + 2)
             .map(|cell| starts.partition_point(|start| (start - origin) >> cell_shift < cell) as u32)
             .collect();
-        Cuts { starts, hubs, starts_below, cell_shift, origin }
+        Cuts { starts, hubs, vertices, starts_below, cell_shift, origin }
     }
 
     pub fn partitions(&self) -> usize {
         self.starts.len() + 1
+    }
+
+    /// About how many vertices the graph has.
+    pub fn vertices(&self) -> u64 {
+        self.vertices
+    }
+
+    /// About how many vertices a partition has.
+    pub fn vertices_each(&self) -> u64 {
+        self.vertices / self.partitions() as u64
     }
 
     /// The least id that `partition` could hold, or `None` past the last partition.
@@ -107,11 +86,13 @@ impl Cuts {
         let mut out = Vec::new();
         put_array(&mut out, &self.starts);
         put_array(&mut out, &self.hubs);
+        put_count(&mut out, self.vertices);
         out
     }
 
     pub fn from_bytes(mut input: &[u8]) -> Option<Cuts> {
-        let (starts, hubs) = (take_array(&mut input)?, take_array(&mut input)?);
-        (starts.is_sorted() && hubs.is_sorted()).then(|| Cuts::new(starts, hubs))
+        let (starts, hubs, vertices) =
+            (take_array(&mut input)?, take_array(&mut input)?, take_count(&mut input)?);
+        (starts.is_sorted() && hubs.is_sorted()).then(|| Cuts::new(starts, hubs, vertices))
     }
 }

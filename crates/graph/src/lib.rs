@@ -6,6 +6,7 @@
 mod block;
 mod build;
 pub mod bytes;
+mod choose;
 mod chunk;
 mod cuts;
 mod numbering;
@@ -16,6 +17,7 @@ mod sample;
 
 pub use block::{BLOCK_SENDERS, Block, RowShape, Rows};
 pub use build::{BuildError, Builder};
+pub use choose::{Alone, Team};
 pub use chunk::Chunk;
 pub use cuts::Cuts;
 pub use numbering::Numbering;

@@ -11,7 +11,7 @@ use crate::{BLOCK_SENDERS, Block, Packed};
 
 #[derive(Debug, PartialEq)]
 pub struct Partition {
-    /// The vertices with out-edges, hubs aside, ascending. A sender's number is its index here.
+    /// The vertices with out-edges, hubs aside. A sender's number is its index here.
     pub senders: Packed,
     /// Of each sender.
     pub degrees: Vec<u32>,

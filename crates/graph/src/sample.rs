@@ -3,12 +3,10 @@
 //! Invariant: a split's sample depends on that split alone, not on who reads it or when. So the cuts
 //! come out the same in every attempt, and can be found again from the input if they are lost.
 
-use serde::{Deserialize, Serialize};
-
 use crate::Chunk;
 
 /// Each sampled edge or vertex stands for `stride` of its kind.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Sample {
     pub edges: Vec<(u64, u64)>,
     /// Picked by a hash of the id, so that a vertex counts once however many edges name it.
@@ -16,9 +14,9 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// The stride that puts about 512 edges in each partition's sample, and a few million at most in all.
+    /// The stride that puts about 512 edges in each partition's sample.
     pub fn stride(estimated_edges: u64, partitions: u32) -> u64 {
-        (estimated_edges / (u64::from(partitions) * 512).min(1 << 22)).max(1)
+        (estimated_edges / (u64::from(partitions) * 512)).max(1)
     }
 
     pub fn merge<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> Sample {

@@ -21,7 +21,7 @@ fn chunk_of(edges: &[(u64, u64, f64)]) -> Chunk {
 fn cut(chunk: &Chunk, stride: u64, partitions: u32) -> Cuts {
     let mut sampler = Sampler::new(stride, 0);
     sampler.observe(chunk);
-    Cuts::choose(&sampler.finish(), partitions, true)
+    Cuts::choose(&Alone, &sampler.finish(), stride, partitions, true).unwrap()
 }
 
 fn build_all(cuts: &Cuts, chunk: &Chunk) -> Vec<Partition> {

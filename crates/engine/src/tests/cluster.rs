@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use lockstep_graph::{Builder, Chunk, Cuts, Partition, Router, Sampler};
+use lockstep_graph::{Alone, Builder, Chunk, Cuts, Partition, Router, Sampler};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Program, Weights};
 use lockstep_protocol::{PartitionId, Rank, Totals};
@@ -119,7 +119,7 @@ fn partition<P: Program>(edges: &[Edge]) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Pa
     }
     let mut sampler = Sampler::new(1, 0);
     sampler.observe(&chunk);
-    let cuts = Cuts::choose(&sampler.finish(), PARTITIONS, P::EDGES != Edges::Own);
+    let cuts = Cuts::choose(&Alone, &sampler.finish(), 1, PARTITIONS, P::EDGES != Edges::Own).unwrap();
 
     let (wanted, mut pages) = ([true; PARTITIONS as usize], vec![Vec::new(); PARTITIONS as usize]);
     let mut keep = |partition: PartitionId, chunk: &Chunk| -> Result<()> {

@@ -116,9 +116,8 @@ impl Spools {
             if scratch.is_none() {
                 *scratch = Scratch::create(&self.scratch).ok();
             }
-            let mut sampler = Sampler::new(self.input().stride, split);
-            let findings = Findings { stride: self.input().stride, ..Findings::default() };
-            let mut spool = Spool { findings, extents: Vec::new(), chunks: 0 };
+            let mut sampler = Sampler::new(self.stride(), split);
+            let mut spool = Spool { findings: Findings::default(), extents: Vec::new(), chunks: 0 };
             self.read_input(assignment, split, 0, &mut |chunk| {
                 sampler.observe(chunk);
                 bytes.clear();
@@ -141,6 +140,11 @@ impl Spools {
             Ok(())
         })?;
         Ok(())
+    }
+
+    /// How many edges or vertices each one in a sample stands for.
+    pub fn stride(&self) -> u64 {
+        self.input().stride
     }
 
     /// Of some spooled `splits` together.

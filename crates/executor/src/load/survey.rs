@@ -3,26 +3,24 @@
 use std::sync::Arc;
 
 use lockstep_engine::{Error, Result};
-use lockstep_graph::{Cuts, Sample};
+use lockstep_graph::{Cuts, Sample, Team};
 use lockstep_net::Mesh;
 use lockstep_protocol::{JobSetup, Rank};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 pub struct Survey {
     pub cuts: Arc<Cuts>,
     pub edges: u64,
-    /// An estimate.
-    pub vertices: u64,
     /// Of all edges, as they travel in the shuffle.
     pub chunk_bytes: u64,
 }
 
 /// Of some splits.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Findings {
     pub sample: Sample,
-    pub stride: u64,
     pub edges: u64,
     /// Ids in `--vertices`.
     pub listed: u64,
@@ -34,7 +32,6 @@ impl Findings {
         let sum = |field: fn(&Findings) -> u64| all.iter().map(|findings| field(findings)).sum();
         Findings {
             sample: Sample::merge(all.iter().map(|findings| &findings.sample)),
-            stride: all.iter().map(|findings| findings.stride).max().unwrap_or(0),
             edges: sum(|findings| findings.edges),
             listed: sum(|findings| findings.listed),
             chunk_bytes: sum(|findings| findings.chunk_bytes),
@@ -44,48 +41,91 @@ impl Findings {
 
 impl Survey {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let sizes =
-            postcard::to_stdvec(&(self.edges, self.vertices, self.chunk_bytes)).expect("plain numbers");
+        let sizes = postcard::to_stdvec(&(self.edges, self.chunk_bytes)).expect("plain numbers");
         [sizes, self.cuts.to_bytes()].concat()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Survey> {
-        let ((edges, vertices, chunk_bytes), cuts) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), edges, vertices, chunk_bytes })
+        let ((edges, chunk_bytes), cuts) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), edges, chunk_bytes })
     }
 }
 
-/// Gathers every member's findings at rank 0, which makes the survey for all.
-pub fn make(mesh: &Mesh, job: &JobSetup, own: Findings, split_hubs: bool) -> Result<Survey> {
-    let gathered: Mutex<Vec<Findings>> = Mutex::default();
-    let receive = |_, _, frame: Vec<u8>| -> Result<()> {
-        gathered.lock().push(postcard::from_bytes(&frame).map_err(|_| Error::malformed_frame())?);
-        Ok(())
-    };
-    let round = mesh.round(&receive);
-    round.send(Rank(0), 1, postcard::to_stdvec(&own).expect("findings are plain data"))?;
-    round.finish(&())?;
-    if mesh.rank() != Rank(0) {
-        return share(mesh, 0, None);
-    }
-    let Findings { sample, stride, edges, listed, chunk_bytes } =
-        Findings::merge(&gathered.into_inner().iter().collect::<Vec<_>>());
+/// All members make the same survey together, each from its `own` findings.
+pub fn make(mesh: &Mesh, job: &JobSetup, own: Findings, stride: u64, split_hubs: bool) -> Result<Survey> {
+    let counts = mesh.all_gather(&[own.edges, own.listed, own.chunk_bytes])?;
+    let [edges, listed, chunk_bytes] = [0, 1, 2].map(|field| counts.iter().map(|counts| counts[field]).sum());
     if edges + listed == 0 {
+        let input = &job.spec.input.edges;
         return Err(Error::fatal(format!(
-            "{} has no edges: its files hold only comments, headers or blank lines",
-            job.spec.input.edges
+            "{input} has no edges: its files hold only comments, headers or blank lines"
         )));
     }
-    let cuts = Arc::new(Cuts::choose(&sample, job.partitions, split_hubs));
-    share(
-        mesh,
-        0,
-        Some(&Survey { cuts, edges, vertices: sample.vertices.len() as u64 * stride, chunk_bytes }),
-    )
+    let cuts = Cuts::choose(&Members(mesh), &own.sample, stride, job.partitions, split_hubs)?;
+    Ok(Survey { cuts: Arc::new(cuts), edges, chunk_bytes })
+}
+
+struct Members<'a>(&'a Mesh);
+
+impl Team for Members<'_> {
+    type Error = Error;
+
+    fn own_index(&self) -> usize {
+        self.0.rank().index()
+    }
+
+    fn gather<T: Serialize + DeserializeOwned>(&self, note: T) -> Result<Vec<T>> {
+        Ok(self.0.all_gather(&note)?)
+    }
+
+    fn scatter<T: Serialize + DeserializeOwned + Send>(&self, parcels: Vec<T>) -> Result<Vec<T>> {
+        let received = Mutex::new(Vec::new());
+        let receive = |_, _, frame: Vec<u8>| -> Result<()> {
+            received.lock().push(postcard::from_bytes(&frame).map_err(|_| Error::malformed_frame())?);
+            Ok(())
+        };
+        let round = self.0.round(&receive);
+        for (member, parcel) in (0..).zip(parcels) {
+            round.send(Rank(member), 1, postcard::to_stdvec(&parcel).expect("parcels are plain data"))?;
+        }
+        round.finish(&())?;
+        Ok(received.into_inner())
+    }
 }
 
 /// Gives every member the survey of the member at rank `holder`.
 pub fn share(mesh: &Mesh, holder: usize, own: Option<&Survey>) -> Result<Survey> {
     let note = own.filter(|_| mesh.rank().index() == holder).map(Survey::to_bytes).unwrap_or_default();
     Survey::from_bytes(&mesh.all_gather(&note)?[holder]).ok_or_else(Error::malformed_frame)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lockstep_graph::Alone;
+
+    use super::*;
+
+    #[test]
+    fn the_cuts_do_not_depend_on_who_holds_which_samples() {
+        let edges: Vec<(u64, u64)> =
+            (0..5000).map(|nth| (if nth % 4 == 0 { 77 } else { nth * nth % 1009 }, nth % 2003)).collect();
+        let share = |edges: &[(u64, u64)]| Sample {
+            edges: edges.to_vec(),
+            vertices: edges.iter().map(|edge| edge.1).collect(),
+        };
+        let alone = Cuts::choose(&Alone, &share(&edges), 3, 48, true).unwrap();
+        assert_eq!((alone.hubs(), alone.vertices()), (&[77][..], 3 * 2003));
+
+        let meshes = Mesh::on_loopback(4, Duration::from_secs(60)).unwrap();
+        std::thread::scope(|scope| {
+            for (mesh, held) in meshes.iter().zip([0..0, 0..4000, 4000..4001, 4001..5000]) {
+                let (own, alone) = (share(&edges[held]), &alone);
+                scope.spawn(move || {
+                    assert_eq!(&Cuts::choose(&Members(mesh), &own, 3, 48, true).unwrap(), alone)
+                });
+            }
+        });
+    }
 }
