@@ -47,6 +47,8 @@ pub enum JobEvent {
         roster: Roster,
         reason: Option<String>,
     },
+    /// The attempt is over for this reason, and the job lacks the workers for the next.
+    Paused(String),
     GraphSaved(Vec<SavedFile>),
     CheckpointComplete(Checkpoint),
     CheckpointDamaged(CheckpointId),
@@ -155,6 +157,8 @@ pub struct AttemptRecord {
     pub seats: Vec<Seat>,
     /// Why the attempt before this one ended.
     pub reason: Option<String>,
+    /// Why this one ended, if the job has paused since.
+    pub paused_for: Option<String>,
     /// The job's age when this attempt began.
     pub began_after: Duration,
     /// By all workers, in all attempts before this one.
@@ -232,6 +236,10 @@ impl JobRecord {
         self.checkpoints.last().map(|checkpoint| checkpoint.id)
     }
 
+    pub fn paused_for(&self) -> Option<&String> {
+        self.attempt.as_ref()?.paused_for.as_ref()
+    }
+
     /// The workers that this job keeps from others, whether or not they are alive.
     pub fn seats(&self) -> &[Seat] {
         self.attempt.as_ref().filter(|_| self.stage == Stage::Active).map_or(&[], |attempt| &attempt.seats)
@@ -241,6 +249,7 @@ impl JobRecord {
         match event {
             JobEvent::Started(start) => self.start = Some(start),
             JobEvent::Attempt { roster, reason } => self.begin_attempt(roster, reason),
+            JobEvent::Paused(reason) => self.attempt_mut().paused_for = Some(reason),
             JobEvent::GraphSaved(files) => self.graph.extend(files),
             JobEvent::CheckpointComplete(checkpoint) => {
                 self.checkpoints.push(checkpoint);
@@ -258,6 +267,10 @@ impl JobRecord {
         }
     }
 
+    fn attempt_mut(&mut self) -> &mut AttemptRecord {
+        self.attempt.as_mut().expect("only a job with an attempt pauses")
+    }
+
     fn begin_attempt(&mut self, roster: Roster, reason: Option<String>) {
         let member =
             |seat: &Seat| Member { name: seat.worker.name.clone(), address: seat.worker.address.clone() };
@@ -272,6 +285,7 @@ impl JobRecord {
             plan: Arc::new(plan),
             seats: roster.seats,
             reason,
+            paused_for: None,
             began_after: Duration::from_secs_f64(self.tally.status.seconds.total),
             input_bytes_before: self.tally.status.input_bytes_read,
         });

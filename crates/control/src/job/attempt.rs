@@ -69,7 +69,11 @@ impl LiveAttempt {
             seats: logged.seats.clone(),
             ranks: logged.seats.iter().map(|seat| seat.worker.incarnation).zip((0..).map(Rank)).collect(),
             heard: logged.seats.iter().map(|_| None).collect(),
-            orders: Orders { attempt: logged.plan.attempt, ..Orders::default() },
+            orders: Orders {
+                attempt: logged.plan.attempt,
+                halt: logged.paused_for.is_some(),
+                ..Orders::default()
+            },
             known_since: io.now(),
             is_inherited,
         }

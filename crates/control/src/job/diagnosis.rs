@@ -94,6 +94,9 @@ impl Diagnosis {
         if let Some(verdict) = &self.verdict {
             return verdict.clone();
         }
+        if let Some(reason) = record.paused_for() {
+            return Health::Over(reason.clone());
+        }
         let evidence = Evidence::gather(attempt, context.membership);
         let Some(reason) = evidence.symptom(attempt) else {
             self.failing_since = None;

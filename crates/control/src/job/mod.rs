@@ -246,7 +246,7 @@ impl Job {
                     tracing::warn!("job {} is paused: {reason}; {need}", self.id);
                 }
                 self.meter.show(JobState::Paused, Some(format!("{reason}; {need}")));
-                None
+                record.paused_for().is_none().then_some(JobEvent::Paused(reason))
             }
             Staffing::Impossible(reason) => Some(failure(reason)),
         }

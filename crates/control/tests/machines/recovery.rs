@@ -120,6 +120,10 @@ fn a_late_report_does_not_show_a_paused_job_advancing() {
     world.run(MOMENT);
     world.advance_to(5);
     assert_eq!((world.status().state, world.status().superstep), (Paused, 4));
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(2 * TIMEOUT);
+    assert_eq!((world.status().state, world.status().superstep), (Paused, 4));
 }
 
 #[test]

@@ -136,7 +136,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.decided_at = Some(world.now());
             world.see(Seen::Stopping);
         }
-        JobEvent::Ended => {}
+        JobEvent::Paused(_) | JobEvent::Ended => {}
     }
     Ok(())
 }
