@@ -49,6 +49,9 @@ pub enum JobEvent {
     },
     /// The attempt is over for this reason, and the job lacks the workers for the next.
     Paused(String),
+    /// The paused job lets its workers go, since an older job is paused too and they might otherwise
+    /// wait for each other for ever.
+    Yielded,
     GraphSaved(Vec<SavedFile>),
     CheckpointComplete(Checkpoint),
     CheckpointDamaged(CheckpointId),
@@ -159,6 +162,7 @@ pub struct AttemptRecord {
     pub reason: Option<String>,
     /// Why this one ended, if the job has paused since.
     pub paused_for: Option<String>,
+    pub has_yielded: bool,
     /// The job's age when this attempt began.
     pub began_after: Duration,
     /// By all workers, in all attempts before this one.
@@ -242,7 +246,8 @@ impl JobRecord {
 
     /// The workers that this job keeps from others, whether or not they are alive.
     pub fn seats(&self) -> &[Seat] {
-        self.attempt.as_ref().filter(|_| self.stage == Stage::Active).map_or(&[], |attempt| &attempt.seats)
+        let keeps_them = |attempt: &&AttemptRecord| self.stage == Stage::Active && !attempt.has_yielded;
+        self.attempt.as_ref().filter(keeps_them).map_or(&[], |attempt| &attempt.seats)
     }
 
     fn apply(&mut self, event: JobEvent) {
@@ -250,6 +255,7 @@ impl JobRecord {
             JobEvent::Started(start) => self.start = Some(start),
             JobEvent::Attempt { roster, reason } => self.begin_attempt(roster, reason),
             JobEvent::Paused(reason) => self.attempt_mut().paused_for = Some(reason),
+            JobEvent::Yielded => self.attempt_mut().has_yielded = true,
             JobEvent::GraphSaved(files) => self.graph.extend(files),
             JobEvent::CheckpointComplete(checkpoint) => {
                 self.checkpoints.push(checkpoint);
@@ -286,6 +292,7 @@ impl JobRecord {
             seats: roster.seats,
             reason,
             paused_for: None,
+            has_yielded: false,
             began_after: Duration::from_secs_f64(self.tally.status.seconds.total),
             input_bytes_before: self.tally.status.input_bytes_read,
         });

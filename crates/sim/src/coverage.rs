@@ -26,7 +26,7 @@ sightings! {
     CheckpointLogged, OldCheckpointDeleted, MemberWriting, MemberFinished, Committed, PartPublished, Success,
     Done, OutputEmptied, UserLeft,
     // Recovery.
-    Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, OutOfMemory,
+    Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, Yielded, OutOfMemory,
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
     StaleFrameInItsRound, SleeperLeftFile,
     // Other answers and ends.

@@ -98,8 +98,14 @@ impl Leader {
         let free = membership.joined().filter(|worker| {
             !seated.contains(&worker.incarnation) && membership.standing(worker) == Standing::Present
         });
-        let mut context =
-            Context { config, membership, free: free.collect(), ahead: None, log_obstacle: log.obstacle() };
+        let mut context = Context {
+            config,
+            membership,
+            free: free.collect(),
+            ahead: None,
+            older_is_paused: false,
+            log_obstacle: log.obstacle(),
+        };
         let cancelled: BTreeSet<&JobId> = self.desk.cancellations().collect();
         let mut entries = Vec::new();
         for job in &mut self.jobs {

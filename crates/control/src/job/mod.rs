@@ -34,6 +34,9 @@ use crate::io::Io;
 use crate::ledger::{Entry, JobEvent, JobRecord, Roster, Stage};
 use crate::output::Output;
 
+/// Yielding costs a job what its members hold in memory, so restarting workers get this long to return.
+const YIELD_AFTER_TIMEOUTS: u32 = 4;
+
 /// What jobs share in one step. Each job in turn takes from it.
 pub(crate) struct Context<'a> {
     pub config: &'a Config,
@@ -42,6 +45,8 @@ pub(crate) struct Context<'a> {
     pub free: Vec<&'a WorkerInfo>,
     /// An older job that may want the free workers, so that no queued job may have them.
     pub ahead: Option<JobId>,
+    /// Whether an older job is paused, so that no other paused job may keep its workers for long.
+    pub older_is_paused: bool,
     pub log_obstacle: Option<String>,
 }
 
@@ -61,6 +66,7 @@ pub(crate) struct Job {
     is_cancelled: bool,
     preparation: Option<Preparation>,
     attempt: Option<LiveAttempt>,
+    keeps_workers: bool,
     diagnosis: Diagnosis,
     vacancies: Vacancies,
     pacer: Pacer,
@@ -80,6 +86,7 @@ impl Job {
             is_cancelled: false,
             preparation: None,
             attempt: None,
+            keeps_workers: false,
             diagnosis: Diagnosis::default(),
             vacancies: Vacancies::default(),
             pacer: Pacer::default(),
@@ -99,11 +106,11 @@ impl Job {
 
     /// `None` while the job wants no executors.
     pub fn live_attempt(&self) -> Option<&LiveAttempt> {
-        self.attempt.as_ref()
+        self.attempt.as_ref().filter(|_| self.keeps_workers)
     }
 
     pub fn status(&self, membership: &Membership) -> JobStatus {
-        self.meter.status(self.attempt.as_ref(), membership)
+        self.meter.status(self.live_attempt(), membership)
     }
 
     /// Has no effect once the commit is on its way to the log.
@@ -143,6 +150,7 @@ impl Job {
 
     /// Acts on whatever the log has decided since the last step, or before this leader's time.
     fn follow(&mut self, record: &JobRecord, config: &Config) {
+        self.keeps_workers = !record.seats().is_empty();
         if record.stage != Stage::Active {
             (self.preparation, self.attempt, self.precommit) = (None, None, None);
             self.sweeper = Sweeper::default();
@@ -246,7 +254,15 @@ impl Job {
                     tracing::warn!("job {} is paused: {reason}; {need}", self.id);
                 }
                 self.meter.show(JobState::Paused, Some(format!("{reason}; {need}")));
-                record.paused_for().is_none().then_some(JobEvent::Paused(reason))
+                let is_in_the_way = std::mem::replace(&mut context.older_is_paused, true)
+                    && self.keeps_workers
+                    && self
+                        .vacancies
+                        .have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * context.config.failure_timeout);
+                match record.paused_for() {
+                    None => Some(JobEvent::Paused(reason)),
+                    Some(_) => is_in_the_way.then_some(JobEvent::Yielded),
+                }
             }
             Staffing::Impossible(reason) => Some(failure(reason)),
         }

@@ -44,6 +44,10 @@ pub(super) struct Vacancies {
 }
 
 impl Vacancies {
+    pub fn have_lasted(&self, io: &Io, duration: Duration) -> bool {
+        self.paused_since.is_some_and(|since| io.has_reached(since + duration))
+    }
+
     pub fn fill(
         &mut self,
         io: &Io,
@@ -54,7 +58,7 @@ impl Vacancies {
         context: &Context,
     ) -> Staffing {
         let start = record.start.as_ref().expect("a job with an attempt has started");
-        let posts = posts(attempt, context);
+        let posts = posts(record, attempt, context);
         let assemble = |with_parole: bool| {
             let is_eligible = |worker: &WorkerInfo| {
                 bars.get(&worker.incarnation).is_none_or(|bar| with_parole && io.has_reached(bar.until))
@@ -64,8 +68,8 @@ impl Vacancies {
         let team = match assemble(false).or_else(|_| assemble(true)) {
             Ok(team) => team,
             Err(shortage) => {
-                let since = *self.paused_since.get_or_insert(io.now());
-                let is_patient = !io.has_reached(since + ABSENTEE_PATIENCE);
+                self.paused_since.get_or_insert(io.now());
+                let is_patient = !self.have_lasted(io, ABSENTEE_PATIENCE);
                 return explain(shortage, start, attempt, bars, context, is_patient);
             }
         };
@@ -85,17 +89,19 @@ impl Vacancies {
 /// A rank of the attempt that is over.
 struct Post<'a> {
     worker: &'a WorkerInfo,
-    is_alive: bool,
+    /// Whether that worker is alive, and the job has not let it go.
+    is_kept: bool,
     partitions: Vec<PartitionId>,
     /// Whether these partitions fitted this worker, whatever the job's largest footprint says.
     did_fit: bool,
 }
 
-fn posts<'a>(attempt: &'a LiveAttempt, context: &Context) -> Vec<Post<'a>> {
+fn posts<'a>(record: &JobRecord, attempt: &'a LiveAttempt, context: &Context) -> Vec<Post<'a>> {
     let all_did_fit = !ran_out_of_memory(attempt);
     let post = |(rank, seat): (_, &'a Seat)| Post {
         worker: &seat.worker,
-        is_alive: matches!(context.membership.standing(&seat.worker), Standing::Present | Standing::Quiet),
+        is_kept: !record.seats().is_empty()
+            && matches!(context.membership.standing(&seat.worker), Standing::Present | Standing::Quiet),
         partitions: Vec::new(),
         did_fit: all_did_fit
             || attempt
@@ -139,7 +145,7 @@ fn assemble<'a>(
     let mut namesakes: BTreeMap<&str, &WorkerInfo> =
         spares.iter().map(|spare| (&*spare.name, *spare)).collect();
     let keeper = |post: &Post<'a>| {
-        (post.is_alive && is_eligible(post.worker))
+        (post.is_kept && is_eligible(post.worker))
             .then_some(post.worker)
             .or(namesakes.remove(&*post.worker.name))
     };

@@ -127,6 +127,19 @@ fn a_late_report_does_not_show_a_paused_job_advancing() {
 }
 
 #[test]
+fn of_two_paused_jobs_the_younger_gives_its_workers_to_the_older() {
+    let both = |output| JobSpec { min_workers: Some(2), ..spec(output, 2) };
+    let mut world = World::running(4, both("out"));
+    world.submit("younger", both("younger"));
+    [0, 2].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.run(5 * TIMEOUT);
+    world.assert_job(Running, 2, "");
+    assert_eq!(world.status_of("younger").state, Paused);
+    world.finish();
+    assert_eq!(world.status_of("younger").state, Running);
+}
+
+#[test]
 fn a_reset_link_is_retried_once_and_then_costs_one_worker() {
     let mut world = World::running(4, spec("out", 4));
     for members in [4, 3] {

@@ -136,6 +136,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             job.decided_at = Some(world.now());
             world.see(Seen::Stopping);
         }
+        JobEvent::Yielded => world.see(Seen::Yielded),
         JobEvent::Paused(_) | JobEvent::Ended => {}
     }
     Ok(())
