@@ -112,7 +112,10 @@ impl Meter {
             return self.show_waiting("a new coordinator is waiting to hear from the workers".to_owned());
         }
         match (attempt.common_phase(), attempt.furthest_phase()) {
-            (Phase::Loading, _) => self.show_waiting(logged.reason.clone().unwrap_or_default()),
+            (Phase::Loading, _) => {
+                let unheard = || "waiting to hear from all workers".to_owned();
+                self.show_waiting(logged.reason.clone().unwrap_or_else(unheard));
+            }
             (_, Phase::Running | Phase::Halted) => self.show(JobState::Running, None),
             _ => self.show(JobState::Writing, None),
         }

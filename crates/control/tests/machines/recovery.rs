@@ -1,7 +1,7 @@
 //! Losing workers, executors and the links between them.
 
-use lockstep_protocol::JobState::{Done, Failed, Paused, Running};
-use lockstep_protocol::{AttemptPlan, Footprint, JobSpec, Rank, Trouble};
+use lockstep_protocol::JobState::{Done, Failed, Paused, Recovering, Running};
+use lockstep_protocol::{AttemptPlan, Footprint, JobSpec, Phase, Rank, Trouble};
 
 use crate::world::*;
 
@@ -137,6 +137,14 @@ fn of_two_paused_jobs_the_younger_gives_its_workers_to_the_older() {
     assert_eq!(world.status_of("younger").state, Paused);
     world.finish();
     assert_eq!(world.status_of("younger").state, Running);
+}
+
+#[test]
+fn a_first_attempt_that_is_shown_as_recovering_has_a_reason() {
+    let mut world = World::running(2, spec("out", 2));
+    world.executor(0).progress.phase = Phase::Loading;
+    world.run(MOMENT);
+    world.assert_job(Recovering, 1, "waiting to hear");
 }
 
 #[test]
