@@ -99,7 +99,14 @@ impl Log {
             self.wanted.0 > self.begun.0 || self.io.clock().real >= self.begun.1 + self.check_interval;
         if self.access.is_none() && is_due {
             let (url, from) = (self.store_url.clone(), self.next_position);
-            self.begin(|io| async move { io.persist(|| read(&io, &url, from)).await });
+            // Even a refusal is outlasted: credentials are renewed, and permissions restored.
+            let outlast = |error| match error {
+                Error::Corrupt(_) => error,
+                _ => Error::Unavailable(error.to_string()),
+            };
+            self.begin(|io| async move {
+                io.persist(|| async { read(&io, &url, from).await.map_err(outlast) }).await
+            });
         }
     }
 
@@ -164,8 +171,7 @@ async fn read(io: &Io, store_url: &str, from: u64) -> Result<Stretch, Error> {
             match get.await {
                 Ok(bytes) => stretch.push(verified(store_url, position, &bytes)?),
                 Err(Error::NotFound(_)) => return Ok(stretch),
-                // Even a refusal is outlasted: credentials are renewed, and permissions restored.
-                Err(error) => return Err(Error::Unavailable(error.to_string())),
+                Err(error) => return Err(error),
             }
         }
     }

@@ -18,6 +18,9 @@ use crate::log::read_ledger;
 const RACE_PATIENCE: Duration = Duration::from_secs(2);
 const RACE_RECHECK: Duration = Duration::from_millis(100);
 
+/// How long a claimant's store may be down before its claim is taken to stand.
+const CLAIMANT_PATIENCE: Duration = Duration::from_secs(75);
+
 /// Stored as JSON, for whoever finds one and wonders.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Claim {
@@ -105,7 +108,14 @@ async fn is_stale(io: &Io, key: JobKey, claim: &Claim) -> bool {
     {
         return true;
     }
-    read_ledger(io, &claim.store).await.is_ok_and(|ledger| {
+    let deadline = io.now() + CLAIMANT_PATIENCE;
+    let read = || async {
+        read_ledger(io, &claim.store).await.map_err(|error| match io.now() < deadline {
+            true => error,
+            false => Error::Refused(error.to_string()),
+        })
+    };
+    io.persist(read).await.is_ok_and(|ledger| {
         ledger.jobs.get(&claim.job).is_some_and(|job| job.key == key && job.stage == Stage::Ended)
     })
 }

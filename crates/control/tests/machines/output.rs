@@ -141,3 +141,19 @@ fn a_claim_is_broken_only_when_its_job_has_ended_or_its_passing_cluster_is_gone(
     assert_eq!([world.status_of("a").state, world.status_of("b").state], [Running, Running]);
     assert_eq!(world.storage.under("/data").len(), 2, "only the two new claims are left");
 }
+
+#[test]
+fn a_stale_claim_is_broken_even_if_its_clusters_store_is_down_at_first() {
+    let mut world = World::running(2, spec("out", 2));
+    let with_claim = world.storage.objects.clone();
+    world.finish();
+    world.storage.delete_under("/data/out");
+    world.storage.objects.extend(with_claim.into_iter().filter(|(path, _)| path.contains("/claim-")));
+    let other = add_other_cluster(&mut world);
+    world.storage.down_url = Some("/store");
+    world.send(other, Request::Submit(id("job"), spec("out", 2)));
+    world.run(60 * SECOND);
+    world.storage.down_url = None;
+    world.run(2 * SECOND);
+    world.assert_job(Running, 1, "");
+}

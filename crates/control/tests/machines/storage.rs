@@ -9,6 +9,8 @@ use lockstep_store::{Bytes, Error, Object};
 pub struct Storage {
     pub objects: BTreeMap<String, Bytes>,
     pub is_down: bool,
+    /// The URL of one store that is down alone.
+    pub down_url: Option<&'static str>,
     /// Creates and copies take effect, and are then reported as failed.
     pub loses_replies: bool,
     pub input_has_changed: bool,
@@ -30,7 +32,9 @@ impl Storage {
 
     pub fn perform(&mut self, operation: Operation) -> Outcome {
         match operation {
-            Operation::Store { .. } if self.is_down => Err(Error::Unavailable("the store is down".into())),
+            Operation::Store { url, .. } if self.is_down || self.down_url == Some(&url) => {
+                Err(Error::Unavailable("the store is down".into()))
+            }
             Operation::Store { url, path, call } => self.call(&url, &path, call),
             Operation::ListInput(input) if input.edges == "/missing" => {
                 Err(Error::Refused("no such input".into()))
