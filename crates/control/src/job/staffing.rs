@@ -16,6 +16,7 @@ use crate::Tick;
 use crate::coordinator::membership::Standing;
 use crate::io::Io;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
+use crate::time::beat_interval;
 
 /// When workers trickle back, a job that could go on short-handed waits until none has come for this long.
 const TRICKLE_GAP: Duration = Duration::from_secs(2);
@@ -220,7 +221,10 @@ fn explain(
         Shortage::Memory { footprint, room } => {
             let mut memories = known_memories(attempt, context);
             // One that is restarting, or has yet to find a new leader, may be larger than all of these.
-            let awaits_absentees = is_patient && memories.len() < context.membership.most_workers() as usize;
+            let membership = context.membership;
+            let awaits_absentees = is_patient
+                && (memories.len() < membership.most_workers() as usize
+                    || !membership.arrivals_have_stopped(beat_interval(context.config.failure_timeout)));
             // The best team that the job could hope for, if those that it lacks are as large as the largest.
             memories.resize(start.workers as usize, memories[0]);
             let need = memory_need(start, footprint, memories[0]);

@@ -248,7 +248,7 @@ fn a_job_fails_if_too_few_workers_could_hold_any_of_it() {
     let tiny = world.add_worker_with(|config| config.memory_bytes = 1);
     world.submit("job", JobSpec { min_workers: Some(3), ..spec("out", 3) });
     world.complain(tiny, Trouble::OutOfMemory(footprint(1)));
-    world.run(MOMENT);
+    world.run(SECOND);
     world.assert_job(Failed, 1, "needs 3 workers with --memory 16MiB");
 }
 
@@ -263,4 +263,17 @@ fn a_job_that_only_an_absent_worker_could_hold_waits_a_while_for_it() {
     world.assert_job(Paused, 1, "memory for 10 of 16 partitions");
     world.run(31 * SECOND);
     world.assert_job(Failed, 1, "does not fit in memory");
+}
+
+#[test]
+fn a_job_that_is_too_large_for_the_first_worker_to_arrive_waits_for_the_next() {
+    let mut world = World::with_workers(0);
+    world.submit("job", spec("out", 1));
+    world.add_worker();
+    world.run(MOMENT);
+    world.complain(0, Trouble::OutOfMemory(footprint(10)));
+    world.run(MOMENT);
+    world.add_worker_with(|config| config.memory_bytes = 1 << 30);
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
 }
