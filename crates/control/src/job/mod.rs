@@ -259,8 +259,10 @@ impl Job {
                     && self
                         .vacancies
                         .have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * context.config.failure_timeout);
+                // If no member hears the order to halt, a leader that reaches them can carry the attempt on.
+                let is_heard = attempt.ranks().any(|rank| !attempt.is_lost(rank, context.membership));
                 match record.paused_for() {
-                    None => Some(JobEvent::Paused(reason)),
+                    None => is_heard.then_some(JobEvent::Paused(reason)),
                     Some(_) => is_in_the_way.then_some(JobEvent::Yielded),
                 }
             }
