@@ -15,6 +15,9 @@ const MOST_LATE_ATTEMPTS: usize = 4;
 /// A job that has nothing to publish may stop waiting for its output's store after this long.
 const RELEASE_PATIENCE: Duration = seconds(60);
 
+/// A minute, by a clock that runs fast.
+const ABSENTEE_PATIENCE: Duration = seconds(54);
+
 /// The status is the one that is logged with the end.
 pub fn job_ended(world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
     match status.state {
@@ -44,7 +47,7 @@ fn excuse(world: &World, job: &JobFacts, reason: &str) -> Option<Seen> {
     let excuses = [
         ("has changed", world.storage.get(input).is_some(), Seen::FailedOnChangedInput),
         ("the output", scenario.has_rival(job.index), Seen::LostRaceForOutput),
-        ("does not fit in memory", !fits(world, job), Seen::FailedForMemory),
+        ("does not fit in memory", !fits(world, job) || lacks_absentees(world, job), Seen::FailedForMemory),
         ("has never had more than", scenario.theme != Theme::Calm, Seen::FailedForWorkers),
         ("broke down without progress", breakdowns >= 5, Seen::FailedOnBreakdowns),
     ];
@@ -59,6 +62,14 @@ fn fits(world: &World, job: &JobFacts) -> bool {
     capacities.sort_unstable();
     capacities.len() >= start.min_workers as usize
         && capacities.iter().rev().take(start.workers as usize).sum::<u64>() >= start.partitions.into()
+}
+
+/// A leader cannot count on a worker that the log has never counted, nor wait for one for ever.
+fn lacks_absentees(world: &World, job: &JobFacts) -> bool {
+    let (Some(start), Some(last)) = (&job.start, job.attempts.last()) else { return false };
+    let has_waited = job.decided_at > Some(last.logged_at + ABSENTEE_PATIENCE);
+    let is_uncounted = (start.cluster_workers as usize) < memories(world, job).len();
+    world.scenario.theme != Theme::Calm && (is_uncounted || has_waited)
 }
 
 fn memories<'a>(world: &'a World, job: &JobFacts) -> &'a [u64] {

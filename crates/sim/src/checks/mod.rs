@@ -25,6 +25,7 @@ mod ending;
 mod log;
 mod output;
 mod permits;
+mod reach;
 mod replies;
 
 use std::cell::{Cell, RefCell};
@@ -38,14 +39,16 @@ pub use self::ending::at_the_end;
 pub use self::replies::Witness;
 use crate::coverage::Seen;
 use crate::graph::{File, Vertex};
+use crate::node::Node;
 use crate::scenario::{OUTPUTS, STORES};
-use crate::world::{Process, World};
+use crate::world::{Host, Process, World};
 
 type Verdict = Result<(), String>;
 
 #[derive(Default)]
 pub struct Checks {
     pub permits: permits::Permits,
+    pub reach: reach::Reach,
     /// By cluster.
     logs: RefCell<[log::LogFacts; 2]>,
     /// By their index in the scenario.
@@ -88,6 +91,13 @@ struct AttemptFacts {
     roster: Roster,
     restore: Option<CheckpointId>,
     logged_at: Duration,
+}
+
+impl AttemptFacts {
+    /// By rank.
+    fn hosts(&self) -> impl Iterator<Item = Host> {
+        self.roster.seats.iter().map(|seat| Node::host_of(&seat.worker.name))
+    }
 }
 
 impl JobFacts {
@@ -167,7 +177,7 @@ pub fn attempt_begun(executor: &Process, key: JobKey, plan: &AttemptPlan, rank: 
     let logged = job.and_then(|job| job.attempts.get(plan.attempt.0 as usize - 1));
     let is_as_logged = logged.is_some_and(|logged| {
         logged.roster.owners == plan.owners
-            && logged.roster.seats[rank.index()].worker.name == format!("worker{}", executor.host.0)
+            && logged.hosts().nth(rank.index()) == Some(executor.host)
             && logged.restore == plan.restore.as_ref().map(|checkpoint| checkpoint.id)
     });
     if !is_as_logged {

@@ -1,27 +1,21 @@
 //! No more members move saved state at once, or faster, than the cluster allows.
 //!
 //! A leader cannot stop a worker that it has lost, and must not wait for it. So a transfer stops counting
-//! once its attempt is replaced, once the leader's connection to its worker ends, or if its worker takes
-//! most of a failure timeout to find a new leader.
+//! once its attempt is replaced, or its worker has been out of the leader's reach.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, JobKey, Permit, Term};
+use lockstep_protocol::{Attempt, JobKey, Permit};
 
-use super::{Verdict, judge};
+use super::{JobFacts, Verdict, judge};
 use crate::coverage::Seen;
 use crate::world::{Host, Process, World};
 
 #[derive(Default)]
 pub struct Permits {
     transfers: RefCell<Vec<Weak<Transfer>>>,
-    /// When a leader's connection to each worker last ended.
-    dropped_at: RefCell<BTreeMap<Host, Duration>>,
-    /// When each worker was first heard to follow the leader of each term.
-    followed_at: RefCell<BTreeMap<(Host, Term), Duration>>,
 }
 
 /// Lasts until it is dropped.
@@ -34,19 +28,6 @@ pub struct Transfer {
 }
 
 impl Permits {
-    pub fn dropped(&self, coordinator: &Process, worker: Host) {
-        if coordinator.world.checks.logs.borrow().iter().any(|log| log.leader == Some(coordinator.id)) {
-            self.dropped_at.borrow_mut().insert(worker, coordinator.world.now());
-        }
-    }
-
-    pub fn followed(&self, coordinator: &Process, worker: Host, term: Term) {
-        let logs = coordinator.world.checks.logs.borrow();
-        if logs.iter().any(|log| (log.leader, log.term) == (Some(coordinator.id), term)) {
-            self.followed_at.borrow_mut().entry((worker, term)).or_insert(coordinator.world.now());
-        }
-    }
-
     pub fn begin(
         &self,
         executor: &Process,
@@ -60,23 +41,19 @@ impl Permits {
         transfers.retain(|other| other.strong_count() > 0);
         transfers.push(Rc::downgrade(&transfer));
         let open = transfers.iter().filter_map(Weak::upgrade);
-        let counted: Vec<_> = open.filter(|it| self.counts(&executor.world, it)).collect();
+        let counted: Vec<_> = open.filter(|it| it.counts(&executor.world)).collect();
         judge(&executor.world, check_limits(&executor.world, &counted));
         transfer
     }
+}
 
-    /// Only the first cluster's are counted.
-    fn counts(&self, world: &World, transfer: &Transfer) -> bool {
-        let (jobs, log) = (world.checks.jobs.borrow(), &world.checks.logs.borrow()[0]);
-        let is_current = jobs.values().any(|job| {
-            (job.key, job.attempts.len()) == (transfer.job, transfer.attempt.0 as usize)
-                && job.is_active()
-                && world.scenario.jobs[job.index].cluster == 0
-        });
-        let in_time = transfer.wanted_at.max(log.term_began + world.scenario.failure_timeout * 3 / 4);
-        is_current
-            && self.dropped_at.borrow().get(&transfer.host).is_none_or(|time| *time < transfer.wanted_at)
-            && self.followed_at.borrow().get(&(transfer.host, log.term)).is_some_and(|time| *time <= in_time)
+impl Transfer {
+    fn counts(&self, world: &World) -> bool {
+        let is_current = |job: &JobFacts| {
+            job.is_active() && (job.key, job.attempts.len()) == (self.job, self.attempt.0 as usize)
+        };
+        world.checks.jobs.borrow().values().any(is_current)
+            && world.checks.reach.has_lasted_since(world, self.host, self.wanted_at)
     }
 }
 

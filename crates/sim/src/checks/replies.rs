@@ -83,7 +83,8 @@ impl Witness {
             && (last.state, last.attempt, &last.reason) == (status.state, status.attempt, &status.reason);
         if stays_paused {
             let is_halted = world.now() > *self.paused_since.get_or_insert(world.now()) + HALTING_TIME;
-            ensure!(!is_halted || status.superstep <= last.superstep, "a paused job advances");
+            let advances = is_halted && status.superstep > last.superstep;
+            ensure!(!advances || ran_unattended(world, job, status), "a paused job advances");
         } else {
             self.paused_since = None;
         }
@@ -94,4 +95,10 @@ impl Witness {
         }
         Ok(())
     }
+}
+
+/// Members that have all lost their leader go on computing, and what they have done shows when they return.
+fn ran_unattended(world: &World, job: &JobFacts, status: &JobStatus) -> bool {
+    let attempt = &job.attempts[status.attempt.0 as usize - 1];
+    !attempt.hosts().any(|host| world.checks.reach.has_lasted_since(world, host, attempt.logged_at))
 }

@@ -62,12 +62,12 @@ impl Driver {
         self.sockets.retain(|&id, socket| {
             while let Some(received) = socket.receive(process) {
                 let Received::Message(message) = received else {
-                    process.world.checks.permits.dropped(process, socket.peer);
+                    process.world.checks.reach.dropped(process, socket.peer);
                     self.machine.handle(now, Event::Closed(id));
                     return false;
                 };
                 if let ToCoordinator::Report(Report { following: Some(term), .. }) = message {
-                    process.world.checks.permits.followed(process, socket.peer, term);
+                    process.world.checks.reach.followed(process, socket.peer, term);
                 }
                 self.machine.handle(now, Event::Received(id, message));
             }
@@ -86,7 +86,7 @@ impl Driver {
                 }
                 Action::Close(id) => {
                     if let Some(socket) = self.sockets.remove(&id) {
-                        process.world.checks.permits.dropped(process, socket.peer);
+                        process.world.checks.reach.dropped(process, socket.peer);
                     }
                 }
                 Action::Perform(id, operation) => self.answers.ask(process, id, operation),
