@@ -54,7 +54,8 @@ def main(folder, output, iterations, dangling):
     computed = time.monotonic()
 
     Path(output).mkdir()
-    ranks = polars.DataFrame({"id": ids, "value": pagerank.scores(asarray=True)})
+    # The scores come as a memory view, which Polars would copy one Python object at a time.
+    ranks = polars.DataFrame({"id": ids, "value": numpy.asarray(pagerank.scores(asarray=True))})
     ranks.write_parquet(f"{output}/part-0.parquet", compression="snappy")
     written = time.monotonic()
     print(json.dumps({"load": loaded - began, "compute": computed - loaded, "write": written - computed}))
