@@ -16,5 +16,6 @@ mod local_cluster;
 mod partitions;
 mod rig;
 mod sleepers;
+mod storage;
 mod support;
 mod usage;

@@ -120,7 +120,10 @@ async fn flow(
             travel(direction, sent_at, chunk.as_ref().map_or(0, Vec::len), shared).await;
             match chunk?.as_slice() {
                 [] => writer.shutdown().await?,
-                bytes => writer.write_all(bytes).await?,
+                bytes => {
+                    shared.bytes_carried[direction as usize].fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                    writer.write_all(bytes).await?;
+                }
             }
         }
         Ok(())

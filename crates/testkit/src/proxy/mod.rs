@@ -7,6 +7,7 @@ mod connection;
 mod http;
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -46,6 +47,8 @@ struct Shared {
     faults: watch::Sender<Faults>,
     cuts: watch::Sender<()>,
     requests: Mutex<Vec<String>>,
+    /// Indexed by one-way [`Direction`].
+    bytes_carried: [AtomicU64; 2],
 }
 
 /// Listens on a free loopback port and forwards to one target, until dropped.
@@ -132,6 +135,11 @@ impl Proxy {
     /// The first line of every HTTP request so far, held ones included.
     pub fn requests(&self) -> Vec<String> {
         self.shared.requests.lock().unwrap().clone()
+    }
+
+    /// How many bytes have been delivered so far, in one direction.
+    pub fn bytes_carried(&self, direction: Direction) -> u64 {
+        self.shared.bytes_carried[direction as usize].load(Ordering::Relaxed)
     }
 
     fn set(&self, change: impl FnOnce(&mut Faults)) {

@@ -1,0 +1,140 @@
+//! Saved state that has gone bad is noticed, and got some other way.
+
+use lockstep_protocol::{JobState, JobStatus};
+
+use super::rig::*;
+use crate::support::graphs;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Damage {
+    FlippedBit,
+    Truncated,
+    Deleted,
+    /// Overwritten by a sound file of another worker.
+    Swapped,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Loss {
+    /// The member of rank 1, whose files are the ones damaged.
+    OneWorker,
+    /// All processes. One worker fewer comes back.
+    Everything,
+}
+
+const CASES: [(Damage, Loss); 4] = [
+    (Damage::FlippedBit, Loss::OneWorker),
+    (Damage::Truncated, Loss::Everything),
+    (Damage::Swapped, Loss::Everything),
+    (Damage::Deleted, Loss::OneWorker),
+];
+
+/// Damages the second file in a folder of the job's.
+pub fn damage(rig: &Rig, folder: &str, how: Damage) {
+    let files = rig.volume.list(&format!("store/jobs/job/{folder}")).unwrap();
+    let (path, content) = (&files[1].path, |nth: usize| rig.volume.get(&files[nth].path).unwrap().to_vec());
+    let mut bytes = content(1);
+    let middle = bytes.len() / 2;
+    match how {
+        Damage::FlippedBit => bytes[middle] ^= 1,
+        Damage::Truncated => bytes.truncate(middle),
+        Damage::Deleted => return rig.volume.delete(path).unwrap(),
+        Damage::Swapped => bytes = content(0),
+    }
+    rig.volume.put(path, bytes.into()).unwrap();
+}
+
+/// Starts a job on three workers, and keeps it at two checkpoints, whose supersteps it gives.
+pub fn start_and_freeze(rig: &mut Rig) -> (Job, [u64; 2]) {
+    rig.start("", 3);
+    let job = rig.submit("--workers 3 --checkpoint-every 2");
+    let checkpoints = rig.freeze_checkpoints(&job);
+    (job, checkpoints)
+}
+
+/// Gives the status from just before.
+pub fn lose(rig: &mut Rig, job: &Job, loss: Loss) -> JobStatus {
+    let before = rig.cluster.status(&job.id);
+    match loss {
+        Loss::OneWorker => rig.kill_worker(&before.workers[1].name),
+        Loss::Everything => {
+            rig.kill_everything();
+            rig.start("", 2);
+        }
+    }
+    before
+}
+
+/// Checks from which checkpoint the job goes on, and then its answer.
+#[track_caller]
+fn assert_resumes_from(rig: &mut Rig, job: &Job, loss: Loss, checkpoint: Option<u64>) -> JobStatus {
+    let before = lose(rig, job, loss);
+    let resumed = job.until_running_after(&before);
+    assert_eq!(resumed.checkpoint_superstep, checkpoint);
+    assert!(resumed.superstep >= checkpoint.unwrap_or(0));
+    rig.worker_tap.reset();
+    job.statuses
+        .until(|status| status.state == JobState::Running && status.checkpoint_superstep > checkpoint);
+    let report = rig.finish(job);
+    JobStatus { input_bytes_read: report.input_bytes_read - before.input_bytes_read, ..report }
+}
+
+#[test]
+fn a_damaged_checkpoint_falls_back_to_the_one_before() {
+    side_by_side(on_both_media(CASES), |rig, (how, loss)| {
+        let (job, [older, newer]) = start_and_freeze(rig);
+        damage(rig, &format!("checkpoints/1-{newer}"), how);
+        assert_eq!(assert_resumes_from(rig, &job, loss, Some(older)).input_bytes_read, 0);
+    });
+}
+
+#[test]
+fn with_both_checkpoints_damaged_the_job_starts_over() {
+    side_by_side(on_both_media([CASES[3], CASES[1]]), |rig, (how, loss)| {
+        let (job, [older, newer]) = start_and_freeze(rig);
+        damage(rig, &format!("checkpoints/1-{newer}"), how);
+        damage(rig, &format!("checkpoints/1-{older}"), Damage::FlippedBit);
+        assert_resumes_from(rig, &job, loss, None);
+    });
+}
+
+#[test]
+fn a_damaged_graph_file_is_rebuilt_from_the_input_and_the_checkpoint_is_kept() {
+    side_by_side(on_both_media(CASES), |rig, (how, loss)| {
+        let (job, [_, newer]) = start_and_freeze(rig);
+        damage(rig, "graph", how);
+        assert!(assert_resumes_from(rig, &job, loss, Some(newer)).input_bytes_read > 0);
+    });
+}
+
+#[test]
+fn a_checkpoint_still_fits_when_the_whole_saved_graph_is_lost() {
+    in_each([FOLDER], |rig| {
+        // So many edges that the cuts come from a sample, which fewer workers must draw alike.
+        rig.put_input(&graphs::random(2_000, 50_000).and(graphs::star(5_000)));
+        let (job, [_, newer]) = start_and_freeze(rig);
+        rig.volume.delete_folder("store/jobs/job/graph").unwrap();
+        assert!(assert_resumes_from(rig, &job, Loss::Everything, Some(newer)).input_bytes_read > 0);
+    });
+}
+
+#[test]
+fn a_damaged_or_missing_list_of_input_files_fails_a_rebuild_clearly() {
+    side_by_side([(FOLDER, Damage::FlippedBit), (FOLDER, Damage::Deleted)], |rig, how| {
+        let (job, _) = start_and_freeze(rig);
+        let name =
+            rig.paths_in("store/jobs/job").into_iter().find(|name| name.starts_with("input-")).unwrap();
+        let path = format!("store/jobs/job/{name}");
+        let mut listing = rig.volume.get(&path).unwrap().to_vec();
+        // The size of the file follows its name. Believing a smaller one would drop edges.
+        let size = listing.windows(9).rposition(|bytes| bytes == b"edges.tsv").unwrap() + 9;
+        listing[size] ^= 1 << listing[size].trailing_zeros().min(6);
+        match how {
+            Damage::Deleted => rig.volume.delete(&path).unwrap(),
+            _ => rig.volume.put(&path, listing.into()).unwrap(),
+        }
+        damage(rig, "graph", Damage::Deleted);
+        lose(rig, &job, Loss::Everything);
+        rig.assert_ends_without_output(&job, JobState::Failed, &["list of input files"]);
+    });
+}

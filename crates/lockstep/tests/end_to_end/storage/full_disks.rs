@@ -1,0 +1,130 @@
+//! A full disk holds a job up, and says so, until there is room.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+
+use lockstep_protocol::JobState;
+
+use super::admission::least_memory;
+use super::rig::*;
+use crate::support::{Process, eventually, graphs};
+
+const NO_SPACE: &str = "No space left on device";
+
+/// A folder of the volume that is a small file system of its own, in a mount namespace that needs no
+/// privileges. Where that is not allowed, the taps refuse new files instead.
+struct Disk {
+    folder: String,
+    mount: Option<(Process, PathBuf)>,
+}
+
+impl Disk {
+    fn at(rig: &Rig, name: &str) -> Disk {
+        let (site, folder) = (rig.cluster.site, format!("/volume/{name}"));
+        fs::create_dir(site.path("mount")).unwrap();
+        let mut unshare = site.program("sh");
+        let script = "mount -t tmpfs -o size=8m tmpfs mount && echo mounted >&2 && exec sleep 1000";
+        unshare.args(["-c", "exec unshare --map-root-user --mount sh -c \"$0\"", script]);
+        let holder = Process::spawn(unshare);
+        let said =
+            eventually(|| Some(holder.log()).filter(|log| log.ends_with('\n')).ok_or("silence".into()));
+        if said != "mounted\n" {
+            // Not through `eprintln!`, which a passing test hides.
+            write!(io::stderr(), "a full disk is only imitated, by failing to create files: {said}").unwrap();
+            return Disk { folder, mount: None };
+        }
+        let root = PathBuf::from(format!("/proc/{}/cwd/mount", holder.pid().as_raw_nonzero()));
+        symlink(&root, site.path(&folder[1..])).unwrap();
+        Disk { folder, mount: Some((holder, root.join("filler"))) }
+    }
+
+    fn fill(&self, rig: &Rig) {
+        let Some((_, filler)) = &self.mount else {
+            return rig.taps().iter().for_each(|tap| tap.refuse_space(&self.folder));
+        };
+        let error = io::copy(&mut io::repeat(1), &mut File::create(filler).unwrap()).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::StorageFull);
+    }
+
+    fn free(&self, rig: &Rig) {
+        match &self.mount {
+            Some((_, filler)) => fs::remove_file(filler).unwrap(),
+            None => rig.taps().iter().for_each(|tap| tap.heal()),
+        }
+    }
+}
+
+const FOLDERS: [Setting; 2] = [SETTINGS[0], SETTINGS[2]];
+
+#[test]
+fn a_full_store_stops_checkpoints_and_the_commit_but_not_the_computation() {
+    in_each(FOLDERS, |rig| {
+        let disk = Disk::at(rig, "store");
+        rig.start("", 2);
+        let job = rig.submit("--workers 2 --checkpoint-every 2");
+        // Otherwise the deletion of an old checkpoint could make room.
+        let [_, newest] = rig.freeze_checkpoints(&job);
+        disk.fill(rig);
+        rig.worker_tap.release_holds();
+        let later = job.statuses.until(|status| status.superstep > newest + 20);
+        assert_eq!((later.state, later.checkpoint_superstep), (JobState::Running, Some(newest)));
+        rig.release_brake();
+        job.until_reason(JobState::Paused, NO_SPACE);
+        disk.free(rig);
+        assert_eq!(rig.finish(&job).attempt.0, 1);
+    });
+}
+
+#[test]
+fn a_full_output_disk_holds_a_job_up_before_it_starts_and_when_it_writes() {
+    in_each(FOLDERS, |rig| {
+        let disk = Disk::at(rig, "results");
+        rig.start("", 2);
+        disk.fill(rig);
+        let job = rig.submit("--workers 2");
+        job.until_reason(JobState::Queued, NO_SPACE);
+        disk.free(rig);
+        job.until_state(JobState::Running);
+        disk.fill(rig);
+        rig.release_brake();
+        job.until_reason(JobState::Paused, NO_SPACE);
+        assert!(job.output.now().is_empty());
+        disk.free(rig);
+        assert_eq!(rig.finish(&job).attempt.0, 1);
+    });
+}
+
+#[test]
+fn loading_needs_no_scratch_space() {
+    in_each(FOLDERS, |rig| {
+        let disk = Disk::at(rig, "scratch");
+        disk.fill(rig);
+        rig.start("", 1);
+        rig.add_worker("cramped", &format!("--scratch {}/scratch", rig.volume.url()));
+        let job = rig.submit("--workers 2");
+        let report = rig.finish(&job);
+        assert_eq!(report.attempt.0, 1);
+        assert!(report.input_bytes_read > rig.volume.head(INPUT).unwrap().bytes, "nothing was read twice");
+    });
+}
+
+#[test]
+fn a_job_goes_on_without_a_worker_that_has_no_room_to_spill() {
+    in_each([FOLDER], |rig| {
+        rig.put_input(&graphs::random(1_000, 1_000_000));
+        rig.program = "checksum --iterations 2".into();
+        let options = "--workers 1 --no-combiner --checkpoint-every 0";
+        rig.start("", 0);
+        let memory = least_memory(rig, 1, options);
+        let disk = Disk::at(rig, "scratch");
+        disk.fill(rig);
+        rig.add_worker("w0", &format!("{memory} --scratch {}/scratch", rig.volume.url()));
+        let job = rig.submit(options);
+        job.until_reason(JobState::Paused, NO_SPACE);
+        rig.add_worker("roomy", &memory);
+        let report = rig.finish(&job);
+        assert!(report.workers[0].name == "roomy" && report.spilled_bytes > 0, "{report:?}");
+    });
+}

@@ -1,0 +1,13 @@
+//! Jobs whose storage, clocks or memory let them down, and the limits that a cluster sets itself.
+//!
+//! These tests mostly wait, so each runs its cases side by side.
+
+mod admission;
+mod cancelling;
+mod changed_input;
+mod checkpoints;
+mod clocks;
+mod damage;
+mod full_disks;
+mod outages;
+mod rig;

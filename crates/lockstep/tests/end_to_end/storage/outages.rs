@@ -1,0 +1,164 @@
+//! A store that is slow, down or forgetful costs time, and neither the answer nor a worker.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lockstep_protocol::{JobState, JobStatus};
+
+use super::rig::*;
+
+const OUTAGE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Moment {
+    Loading,
+    Iterating,
+    Recovering,
+    Writing,
+    Publishing,
+}
+
+/// Submits a job for two of three workers, and stops it at its first use of storage in that moment.
+fn bring_to(moment: Moment, rig: &mut Rig) -> Job {
+    rig.start("", 3);
+    if moment == Moment::Loading {
+        rig.worker_tap.hold_reads(INPUT);
+    }
+    let job = rig.submit("--workers 2 --checkpoint-every 3");
+    match moment {
+        Moment::Loading => rig.worker_tap.await_struck(INPUT),
+        Moment::Iterating => _ = rig.freeze_checkpoints(&job),
+        Moment::Recovering => rig.hold_recovery(&job),
+        Moment::Writing => rig.hold_writing(),
+        Moment::Publishing => rig.hold_publishing(),
+    }
+    job
+}
+
+#[test]
+fn a_store_that_is_down_for_a_minute_in_any_phase_costs_only_time() {
+    use Moment::*;
+    let outages = [Outage::Loud, Outage::Silent];
+    let cases = [Loading, Iterating, Recovering, Writing, Publishing].into_iter().enumerate();
+    let cases = cases.flat_map(|(nth, moment)| {
+        let folder = (SETTINGS[nth % 2 * 2], (moment, Outage::Loud));
+        let bucket = [0, 1].map(|turn| (SETTINGS[1 + (nth + turn) % 2 * 2], (moment, outages[turn])));
+        [folder].into_iter().chain(bucket)
+    });
+    side_by_side(cases, |rig, (moment, outage)| {
+        let job = bring_to(moment, rig);
+        rig.set_brake(Duration::from_millis(500));
+        let before = rig.cluster.status(&job.id);
+        rig.taps().iter().for_each(|tap| tap.take_down(outage));
+        thread::sleep(OUTAGE);
+
+        let during = rig.cluster.status(&job.id);
+        if moment == Iterating {
+            assert_eq!(
+                (during.state, during.checkpoint_superstep),
+                (JobState::Running, before.checkpoint_superstep)
+            );
+            assert!(during.superstep > before.superstep);
+        } else {
+            assert_eq!(during.state, JobState::Paused);
+            assert!(during.reason.as_ref().unwrap().contains(rig.volume.url()), "{during:?}");
+        }
+        rig.taps().iter().for_each(|tap| tap.heal());
+        if moment == Iterating {
+            job.statuses.until(|status| status.checkpoint_superstep > Some(during.superstep));
+        }
+        let report = rig.finish(&job);
+        assert_eq!(report.attempt.0, if moment == Recovering { 2 } else { 1 });
+        rig.cluster.await_workers(rig.cluster.workers.len());
+    });
+}
+
+#[test]
+fn a_slow_store_evicts_nobody_and_deposes_nobody() {
+    let delay = Duration::from_millis(300);
+    in_each(SETTINGS, |rig| {
+        rig.start("", 3);
+        let standby = rig.spawn("coordinator", &rig.coordinator_tap);
+        rig.taps().iter().for_each(|tap| tap.delay(delay));
+        let began = Instant::now();
+        let job = rig.submit("--workers 2 --checkpoint-every 3");
+        assert!(began.elapsed() > delay, "the store is not slow");
+        let before = job.until_checkpoint();
+        rig.kill_worker(&before.workers[0].name);
+        assert!(job.until_running_after(&before).superstep > 0);
+        assert_eq!(rig.finish(&job).attempt.0, 2);
+        assert!(!standby.log().contains("leading"), "{}", standby.log());
+    });
+}
+
+#[test]
+fn losing_the_reply_to_every_write_changes_nothing() {
+    in_each(SETTINGS, |rig| {
+        rig.start("", 2);
+        rig.taps().iter().for_each(|tap| tap.lose_replies());
+        let job = rig.submit("--workers 2 --checkpoint-every 3");
+        let before = job.until_checkpoint();
+        rig.add_worker("w0", "");
+        assert!(job.until_running_after(&before).superstep > 0);
+        let report = rig.finish(&job);
+        assert_eq!(report.workers.len(), 2);
+
+        for written in ["/log", "/.out.lockstep", STAGING, OUTPUT.trim_end_matches('/')] {
+            assert!(!rig.coordinator_tap.struck(written).is_empty(), "no reply for {written} was lost");
+        }
+        for written in [GRAPH.trim_end_matches('/'), CHECKPOINTS, STAGING] {
+            assert!(!rig.worker_tap.struck(written).is_empty(), "no reply for {written} was lost");
+        }
+        assert_eq!(rig.cluster.site.await_cluster(&rig.cluster.store, |status| Some(status.jobs.len())), 1);
+    });
+}
+
+#[test]
+fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_the_store() {
+    use Moment::*;
+    let cases =
+        [Loading, Iterating, Writing].map(|moment| [(moment, Outage::Loud), (moment, Outage::Silent)]);
+    side_by_side(on_both_media(cases.concat()), |rig, (moment, outage)| {
+        let tap = Tap::new(rig.medium);
+        rig.start("", 2);
+        rig.add_worker_through(&tap, "lonely");
+        rig.cluster.await_workers(3);
+        if moment == Loading {
+            tap.take_down(outage);
+        }
+        let job = rig.submit("--workers 3 --checkpoint-every 3");
+        if moment == Iterating {
+            job.until_checkpoint();
+            tap.take_down(outage);
+        } else if moment == Writing {
+            tap.hold_writes(STAGING);
+            rig.release_brake();
+            tap.await_struck(STAGING);
+            tap.take_down(outage);
+        }
+        let is_without = |status: &JobStatus| status.workers.iter().map(|it| &it.name).eq(["w0", "w1"]);
+        let resumed = job.statuses.until(is_without);
+        if moment != Writing {
+            job.statuses.until(|status| {
+                status.state == JobState::Running && status.checkpoint_superstep > Some(resumed.superstep)
+            });
+        }
+        let report = rig.finish(&job);
+        assert!(is_without(&report) && report.attempt.0 == 2, "{report:?}");
+    });
+}
+
+#[test]
+fn workers_that_are_all_cut_off_from_the_store_compute_on() {
+    in_each([FOLDER, BUCKET], |rig| {
+        rig.start("--failure-timeout 3s", 2);
+        let job = rig.submit("--workers 2 --checkpoint-every 3");
+        let [_, newest] = rig.freeze_checkpoints(&job);
+        rig.worker_tap.take_down(Outage::Loud);
+        // With the brake, at least six failure timeouts.
+        let later = job.statuses.until(|status| status.superstep > newest + 120 || status.attempt.0 > 1);
+        assert_eq!((later.attempt.0, later.checkpoint_superstep), (1, Some(newest)));
+        rig.worker_tap.heal();
+        assert_eq!(rig.finish(&job).attempt.0, 1);
+    });
+}

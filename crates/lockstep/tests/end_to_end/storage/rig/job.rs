@@ -1,0 +1,146 @@
+//! A job on a rig, whose statuses and output folder are watched from before its submission.
+
+use std::collections::BTreeSet;
+
+use lockstep_protocol::{JobState, JobStatus};
+
+use super::{CHECKPOINTS, GRAPH, INPUT, Medium, OUTPUT, Rig, STAGING};
+use crate::support::watcher::SUCCESS;
+use crate::support::{OutputWatcher, StatusRecorder, eventually};
+
+pub struct Job {
+    pub id: String,
+    pub statuses: StatusRecorder,
+    pub output: OutputWatcher,
+    /// The options that `submit` and `verify` share.
+    question: String,
+}
+
+impl Job {
+    #[track_caller]
+    pub fn until_state(&self, state: JobState) -> JobStatus {
+        self.statuses.until(|status| status.state == state)
+    }
+
+    #[track_caller]
+    pub fn until_checkpoint(&self) -> JobStatus {
+        self.statuses
+            .until(|status| status.state == JobState::Running && status.checkpoint_superstep.is_some())
+    }
+
+    #[track_caller]
+    pub fn until_running_after(&self, earlier: &JobStatus) -> JobStatus {
+        self.statuses.until(|status| status.state == JobState::Running && status.attempt > earlier.attempt)
+    }
+
+    #[track_caller]
+    pub fn until_reason(&self, state: JobState, phrase: &str) -> JobStatus {
+        let says_it = |status: &JobStatus| status.reason.as_ref().is_some_and(|it| it.contains(phrase));
+        self.statuses.until(|status| status.state == state && says_it(status))
+    }
+}
+
+impl Rig<'_> {
+    /// The program and the input, with an output of this name.
+    pub fn question(&self, output: &str) -> String {
+        format!("{} --input {1}/{INPUT} --output {1}/results/{output}", self.program, self.volume.url())
+    }
+
+    #[track_caller]
+    pub fn submit(&self, options: &str) -> Job {
+        self.submit_as("job", "out", options)
+    }
+
+    #[track_caller]
+    pub fn submit_as(&self, id: &str, output: &str, options: &str) -> Job {
+        let question = self.question(output);
+        let output =
+            OutputWatcher::start(self.cluster.site, &format!("{}/results/{output}", self.volume.url()));
+        let id = self.cluster.submit(&format!("{question} --job-id {id} {options}"));
+        Job { statuses: StatusRecorder::start(&self.cluster, &id), id, output, question }
+    }
+
+    /// Holds all further uploads of checkpoints, once two are complete. Gives the supersteps of those two.
+    #[track_caller]
+    pub fn freeze_checkpoints(&self, job: &Job) -> [u64; 2] {
+        let first = job.until_checkpoint().checkpoint_superstep;
+        job.statuses.until(|status| status.checkpoint_superstep > first);
+        self.worker_tap.hold_writes(CHECKPOINTS);
+        // No upload begins until the checkpoint before it is complete.
+        self.worker_tap.await_struck(CHECKPOINTS);
+        let newest = self.cluster.status(&job.id).checkpoint_superstep.unwrap();
+        eventually(|| {
+            let kept: Vec<u64> = self.checkpoints_in_store(job).range(..=newest).copied().collect();
+            kept.try_into().map_err(|kept| format!("the store has the checkpoints {kept:?}"))
+        })
+    }
+
+    /// Kills a member, and holds its successor's reading of the saved graph.
+    #[track_caller]
+    pub fn hold_recovery(&mut self, job: &Job) {
+        let member = job.until_checkpoint().workers.remove(0);
+        let graph = format!("{GRAPH}1-");
+        self.worker_tap.hold_reads(&graph);
+        self.kill_worker(&member.name);
+        self.worker_tap.await_struck(&graph);
+    }
+
+    /// Lets the job run until workers write their parts, and holds those.
+    #[track_caller]
+    pub fn hold_writing(&mut self) {
+        self.worker_tap.hold_writes(STAGING);
+        self.release_brake();
+        self.worker_tap.await_struck(STAGING);
+    }
+
+    /// Lets the job run until it is committed, and holds the copies into the output.
+    #[track_caller]
+    pub fn hold_publishing(&mut self) {
+        self.coordinator_tap.hold_writes(OUTPUT);
+        self.release_brake();
+        self.coordinator_tap.await_struck(OUTPUT);
+    }
+
+    /// The supersteps of those that have any file there.
+    pub fn checkpoints_in_store(&self, job: &Job) -> BTreeSet<u64> {
+        let paths = self.paths_in(&format!("store/jobs/{}/checkpoints", job.id));
+        paths.iter().map(|path| path.split(['-', '/']).nth(1).unwrap().parse().unwrap()).collect()
+    }
+
+    /// Lets the job run to its end, which must be the right answer, soundly published.
+    #[track_caller]
+    pub fn finish(&mut self, job: &Job) -> JobStatus {
+        self.release_brake();
+        job.until_state(JobState::Done);
+        assert!(job.output.now().contains_key(SUCCESS));
+        let report = self.cluster.await_done(&job.id);
+        self.cluster.site.lockstep(&format!("verify {}", job.question)).succeeded();
+        self.assert_nothing_left(job);
+        job.output.assert_sound();
+        report
+    }
+
+    /// The job must end in `state`, having published nothing, and `wait` must say each of the phrases.
+    #[track_caller]
+    pub fn assert_ends_without_output(&self, job: &Job, state: JobState, phrases: &[&str]) -> JobStatus {
+        let status = job.until_state(state);
+        self.cluster.lockstep(&format!("wait {}", job.id)).exited_with(1, phrases);
+        self.assert_nothing_left(job);
+        assert!(job.output.assert_sound().is_empty());
+        status
+    }
+
+    /// In the store, and beside the output. On a folder that includes empty directories.
+    #[track_caller]
+    fn assert_nothing_left(&self, job: &Job) {
+        let output = job.question.rsplit('/').next().unwrap();
+        for folder in [format!("store/jobs/{}", job.id), format!("results/.{output}.lockstep")] {
+            eventually(|| {
+                let left = self.paths_in(&folder);
+                let is_there =
+                    self.medium == Medium::Folder && self.cluster.site.path("volume").join(&folder).exists();
+                (left.is_empty() && !is_there).then_some(()).ok_or(format!("{folder} is left, with {left:?}"))
+            });
+        }
+    }
+}

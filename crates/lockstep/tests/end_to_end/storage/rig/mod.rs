@@ -1,0 +1,177 @@
+//! A cluster whose storage can be made to fail, and whose jobs can be kept from finishing.
+//!
+//! The input, the store and the output lie in one *volume*: a folder or a bucket. The coordinator and the
+//! workers each reach it through a [`Tap`], while the test and its clients go directly. Links between
+//! workers have a *brake*, a delay that makes a job last a minute at almost no cost until it is released.
+
+mod job;
+mod tap;
+
+use std::fmt::Debug;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use lockstep_store::Store;
+use lockstep_testkit::{Proxy, S3Server};
+
+pub use self::job::Job;
+pub use self::tap::{Outage, Tap};
+use crate::support::graphs::{self, Graph};
+use crate::support::{Cluster, Process, Site};
+
+const BRAKE: Duration = Duration::from_millis(150);
+const ITERATIONS: u32 = 400;
+
+pub const INPUT: &str = "input/edges.tsv";
+/// Fragments of paths in the volume.
+pub const GRAPH: &str = "/graph/";
+pub const CHECKPOINTS: &str = "/checkpoints/";
+pub const STAGING: &str = "/staging-";
+pub const OUTPUT: &str = "/results/out/";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Medium {
+    Folder,
+    Bucket,
+}
+
+/// A medium and a program.
+pub type Setting = (Medium, &'static str);
+
+pub const FOLDER: Setting = (Medium::Folder, "checksum");
+pub const BUCKET: Setting = (Medium::Bucket, "checksum");
+pub const SETTINGS: [Setting; 4] =
+    [FOLDER, BUCKET, (Medium::Folder, "pagerank"), (Medium::Bucket, "pagerank")];
+
+pub struct Rig<'a> {
+    pub cluster: Cluster<'a>,
+    pub volume: Store,
+    pub coordinator_tap: Tap,
+    pub worker_tap: Tap,
+    pub medium: Medium,
+    /// With its options.
+    pub program: String,
+    links: Vec<Proxy>,
+    brake: Duration,
+}
+
+/// Runs all cases at once, each with a rig that has no processes yet.
+pub fn side_by_side<Case: Debug + Send>(
+    cases: impl IntoIterator<Item = (Setting, Case)>,
+    test: impl Fn(&mut Rig, Case) + Sync,
+) {
+    let run = &|(medium, program): Setting, case| {
+        let (site, volume) = match medium {
+            Medium::Folder => (Site::new(), "volume".to_owned()),
+            Medium::Bucket => (Site::with_env(S3Server::shared().env()), S3Server::shared().new_bucket_url()),
+        };
+        let volume = site.store(&volume);
+        let mut rig = Rig {
+            cluster: Cluster::new(&site, &format!("{}/store", volume.url())),
+            coordinator_tap: Tap::new(medium),
+            worker_tap: Tap::new(medium),
+            program: format!("{program} --iterations {ITERATIONS}"),
+            links: Vec::new(),
+            brake: BRAKE,
+            volume,
+            medium,
+        };
+        rig.put_input(&graphs::random(700, 3_000));
+        test(&mut rig, case);
+    };
+    thread::scope(|scope| {
+        for (setting, case) in cases {
+            let thread = thread::Builder::new().name(format!("{setting:?} {case:?}"));
+            thread.spawn_scoped(scope, move || run(setting, case)).unwrap();
+        }
+    });
+}
+
+pub fn in_each(settings: impl IntoIterator<Item = Setting>, test: impl Fn(&mut Rig) + Sync) {
+    side_by_side(settings.into_iter().map(|setting| (setting, ())), |rig, ()| test(rig));
+}
+
+/// Each case on both media: `checksum` on one, and PageRank on the other, by turns.
+pub fn on_both_media<Case: Copy>(cases: impl IntoIterator<Item = Case>) -> Vec<(Setting, Case)> {
+    let turns = [[SETTINGS[0], SETTINGS[3]], [SETTINGS[1], SETTINGS[2]]].into_iter().cycle();
+    turns.zip(cases).flat_map(|(settings, case)| settings.map(|setting| (setting, case))).collect()
+}
+
+impl Rig<'_> {
+    pub fn put_input(&self, graph: &Graph) {
+        self.volume.put(INPUT, graph.tsv().into()).unwrap();
+    }
+
+    /// Adds a coordinator with these options, and workers `w0`, `w1`...
+    pub fn start(&mut self, policy: &str, workers: usize) {
+        let coordinator = self.spawn(&format!("coordinator {policy}"), &self.coordinator_tap);
+        self.cluster.coordinators.push(coordinator);
+        (0..workers).for_each(|number| self.add_worker(&format!("w{number}"), ""));
+        self.cluster.await_workers(workers);
+    }
+
+    /// Kills any earlier worker of this name.
+    pub fn add_worker(&mut self, name: &str, options: &str) {
+        let line = self.worker_line(name, options);
+        self.cluster.workers.insert(name.into(), self.spawn(&line, &self.worker_tap));
+    }
+
+    pub fn add_worker_through(&mut self, tap: &Tap, name: &str) {
+        let line = self.worker_line(name, "");
+        self.cluster.workers.insert(name.into(), self.spawn(&line, tap));
+    }
+
+    fn worker_line(&mut self, name: &str, options: &str) -> String {
+        let address = unused_address();
+        let link = Proxy::to(address);
+        link.delay(self.brake);
+        let line = format!("worker --name {name} --listen {address} --advertise {}", link.address());
+        self.links.push(link);
+        format!("{line} --threads 1 {options}")
+    }
+
+    pub fn spawn(&self, line: &str, tap: &Tap) -> Process {
+        let mut command = self.cluster.site.command(&format!("{line} --store {}", self.cluster.store));
+        tap.attach(&mut command);
+        Process::spawn(command)
+    }
+
+    pub fn kill_worker(&mut self, name: &str) {
+        self.cluster.workers.remove(name).unwrap();
+    }
+
+    pub fn kill_everything(&mut self) {
+        self.cluster.coordinators.clear();
+        self.cluster.workers.clear();
+    }
+
+    pub fn taps(&self) -> [&Tap; 2] {
+        [&self.coordinator_tap, &self.worker_tap]
+    }
+
+    /// The least time that a superstep takes from now on.
+    pub fn set_brake(&mut self, brake: Duration) {
+        self.brake = brake;
+        self.links.iter().for_each(|link| link.delay(brake));
+    }
+
+    pub fn release_brake(&mut self) {
+        self.set_brake(Duration::ZERO);
+    }
+
+    /// The objects under a folder of the volume, without that folder's name.
+    pub fn paths_in(&self, folder: &str) -> Vec<String> {
+        let objects = self.volume.list(folder).unwrap();
+        objects.iter().map(|object| object.path[folder.len() + 1..].to_owned()).collect()
+    }
+}
+
+/// On a loopback address of its own, where nothing else will take the port before the worker does.
+fn unused_address() -> SocketAddr {
+    static USED: AtomicU32 = AtomicU32::new(0);
+    let [_, _, high, low] = USED.fetch_add(1, Ordering::Relaxed).to_be_bytes();
+    let host = Ipv4Addr::new(127, 1 + (std::process::id() % 250) as u8, high, low);
+    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+}

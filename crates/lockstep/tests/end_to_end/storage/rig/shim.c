@@ -1,0 +1,120 @@
+// Preloaded into a process to give it a faulty file system and a wrong clock.
+//
+// Each call looks afresh at the file that FAULT_RULES names, whose lines are a fault and its argument.
+// Only paths under a folder named "volume" are affected, and each one struck is added to FAULT_LOG.
+
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <stdarg.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+#define REAL(name) ((__typeof__(&name))dlsym(RTLD_NEXT, #name))
+
+enum { RULES_BYTES = 1024, HOLD_CHECK_MICROSECONDS = 20000 };
+
+// Gives the argument of the first rule for `fault`, in `rules`, or NULL.
+static const char *argument(const char *fault, char rules[RULES_BYTES]) {
+    int file = syscall(SYS_openat, AT_FDCWD, getenv("FAULT_RULES"), O_RDONLY | O_CLOEXEC);
+    if (file < 0) return NULL;
+    ssize_t bytes = read(file, rules, RULES_BYTES - 1);
+    close(file);
+    rules[bytes > 0 ? bytes : 0] = 0;
+    size_t length = strlen(fault);
+    for (char *rest, *line = strtok_r(rules, "\n", &rest); line; line = strtok_r(NULL, "\n", &rest)) {
+        if (strncmp(line, fault, length) == 0 && line[length] == ' ') return line + length + 1;
+    }
+    return NULL;
+}
+
+static long number(const char *fault) {
+    char rules[RULES_BYTES];
+    const char *digits = argument(fault, rules);
+    return digits ? atol(digits) : 0;
+}
+
+static bool applies(const char *fault, const char *path) {
+    char rules[RULES_BYTES];
+    const char *fragment = argument(fault, rules);
+    return fragment && strstr(path, fragment);
+}
+
+static void record(const char *what) {
+    int flags = O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC;
+    int file = syscall(SYS_openat, AT_FDCWD, getenv("FAULT_LOG"), flags, 0666);
+    dprintf(file, "%s\n", what);
+    close(file);
+}
+
+static bool strike(const char *path, int error) {
+    record(path);
+    errno = error;
+    return true;
+}
+
+// Delays or holds a call, and says whether it must then fail.
+static bool fails(const char *path, bool writes) {
+    if (!strstr(path, "/volume/")) return false;
+    long delay_milliseconds = number("delay");
+    if (delay_milliseconds) usleep(delay_milliseconds * 1000);
+    const char *hold = writes ? "hold-writes" : "hold-reads";
+    if (applies(hold, path)) record(path);
+    while (applies(hold, path) && !applies("fail", path)) usleep(HOLD_CHECK_MICROSECONDS);
+    if (applies("fail", path)) return strike(path, EIO);
+    return writes && applies("full", path) && strike(path, ENOSPC);
+}
+
+int open64(const char *path, int flags, ...) {
+    bool creates = (flags & O_CREAT) || (flags & O_TMPFILE) == O_TMPFILE;
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = creates ? va_arg(rest, mode_t) : 0;
+    va_end(rest);
+    return fails(path, creates) ? -1 : REAL(open64)(path, flags, mode);
+}
+
+DIR *opendir(const char *path) { return fails(path, false) ? NULL : REAL(opendir)(path); }
+
+int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
+    return fails(to, true) ? -1 : REAL(linkat)(from_folder, from, to_folder, to, flags);
+}
+
+// A write ends by syncing its folder, so failing that is losing the reply to a write that happened.
+// It strikes the first write into a folder after each change in the number of names there.
+int fsync(int file) {
+    char link[32], path[PATH_MAX] = "", mark[PATH_MAX];
+    struct stat status;
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0 && applies("lose-replies", path) &&
+        fstat(file, &status) == 0 && S_ISDIR(status.st_mode)) {
+        int names = 0;
+        DIR *folder = REAL(opendir)(link);
+        for (struct dirent *entry; folder && (entry = readdir(folder));) names += entry->d_name[0] != '.';
+        if (folder) closedir(folder);
+        unsigned long hash = 0;
+        for (const char *letter = path; *letter; letter++) hash = hash * 131 + *letter;
+        snprintf(mark, sizeof mark, "%s-%lx-%d", getenv("FAULT_LOG"), hash, names);
+        bool holds_markers = strstr(path, "/staging-") && !strchr(strstr(path, "/staging-") + 1, '/');
+        // Each try at the marker for _SUCCESS adds a name, so that folder is struck only twice.
+        if (!(holds_markers && names > 2) && mkdir(mark, 0777) == 0 && strike(path, EIO)) return -1;
+    }
+    return REAL(fsync)(file);
+}
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    static __typeof__(&clock_gettime) real;
+    if (!real) real = REAL(clock_gettime);
+    int result = real(clock, time);
+    if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) time->tv_sec += number("clock");
+    return result;
+}

@@ -1,0 +1,172 @@
+//! Some processes' way to storage and to the time of day, with switches for faults.
+//!
+//! A bucket is reached through a [`Proxy`], and a folder and the clock through `shim.c`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use lockstep_testkit::{Direction, Proxy, S3Server};
+use parking_lot::Mutex;
+use tempfile::{NamedTempFile, TempDir};
+
+use super::Medium;
+use crate::support::eventually;
+
+static SHIM: LazyLock<PathBuf> = LazyLock::new(|| {
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    let built = NamedTempFile::new_in(folder).unwrap().into_temp_path();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/storage/rig/shim.c");
+    let mut cc = Command::new("cc");
+    assert!(
+        cc.args(["-shared", "-fPIC", "-O1", source, "-ldl", "-o"]).arg(&built).status().unwrap().success()
+    );
+    built.persist(folder.join("shim.so")).unwrap();
+    folder.join("shim.so")
+});
+
+/// Faults add up until [`Tap::heal`]. Each `fragment` chooses the paths that contain it.
+pub struct Tap {
+    folder: TempDir,
+    proxy: Option<Proxy>,
+    struck_requests: Arc<Mutex<BTreeSet<String>>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Outage {
+    /// Every call fails at once.
+    Loud,
+    /// No call is answered.
+    Silent,
+}
+
+impl Tap {
+    pub fn new(medium: Medium) -> Tap {
+        let proxy = (medium == Medium::Bucket).then(|| Proxy::to(S3Server::shared().address()));
+        Tap { folder: tempfile::tempdir().unwrap(), proxy, struck_requests: Arc::default() }
+    }
+
+    /// Sends a command and its children through this tap.
+    pub fn attach(&self, command: &mut Command) {
+        command.env("LD_PRELOAD", &*SHIM);
+        command.env("FAULT_RULES", self.file("rules")).env("FAULT_LOG", self.file("struck"));
+        command.envs(self.proxy.iter().flat_map(|proxy| S3Server::shared().env_through(proxy.address())));
+    }
+
+    pub fn proxy(&self) -> &Proxy {
+        self.proxy.as_ref().expect("the medium is a bucket")
+    }
+
+    /// Replaces any other hold.
+    pub fn hold_reads(&self, fragment: &str) {
+        self.hold("hold-reads", &["GET", "HEAD"], fragment);
+    }
+
+    /// Replaces any other hold.
+    pub fn hold_writes(&self, fragment: &str) {
+        self.hold("hold-writes", &["PUT"], fragment);
+    }
+
+    fn hold(&self, fault: &str, methods: &'static [&str], fragment: &str) {
+        let Some(proxy) = &self.proxy else {
+            return self.set_rules(&format!("{fault} {fragment}\n{}", self.rules_but_holds()));
+        };
+        let (struck, fragment) = (self.struck_requests.clone(), fragment.to_owned());
+        proxy.hold_requests(move |line| {
+            let is_held = methods.iter().any(|method| line.starts_with(method)) && line.contains(&fragment);
+            struck.lock().extend(is_held.then(|| line.to_owned()));
+            is_held
+        });
+    }
+
+    /// Of a folder, leaving its other faults.
+    pub fn release_holds(&self) {
+        self.set_rules(&self.rules_but_holds());
+    }
+
+    pub fn take_down(&self, outage: Outage) {
+        match (&self.proxy, outage) {
+            (Some(proxy), Outage::Loud) => proxy.refuse(),
+            (Some(proxy), Outage::Silent) => proxy.black_hole(Direction::Both),
+            (None, Outage::Loud) => self.add_rule("fail /"),
+            (None, Outage::Silent) => self.add_rule("hold-reads /\nhold-writes /"),
+        }
+    }
+
+    /// Adds about this much to each request, or to each opening of a file or folder.
+    pub fn delay(&self, delay: Duration) {
+        match &self.proxy {
+            Some(proxy) => proxy.delay(delay / 2),
+            None => self.add_rule(&format!("delay {}", delay.as_millis())),
+        }
+    }
+
+    /// The first try at each write takes effect, and is reported as failed.
+    pub fn lose_replies(&self) {
+        let Some(proxy) = &self.proxy else { return self.add_rule("lose-replies /volume/") };
+        let struck = self.struck_requests.clone();
+        proxy.swallow_replies(usize::MAX, move |line| {
+            // Each try at the marker for `_SUCCESS` has a name of its own.
+            let write = line.split("/success-").next().unwrap();
+            line.starts_with("PUT") && struck.lock().insert(write.to_owned())
+        });
+    }
+
+    /// Makes creating a file fail for want of space.
+    pub fn refuse_space(&self, fragment: &str) {
+        self.add_rule(&format!("full {fragment}"));
+    }
+
+    pub fn set_clock_ahead(&self, hours: i64) {
+        self.add_rule(&format!("clock {}", hours * 3600));
+    }
+
+    /// What was held goes ahead.
+    pub fn heal(&self) {
+        self.set_rules("");
+        self.proxy.iter().for_each(Proxy::heal);
+    }
+
+    /// What was held for a process that has ended never arrives.
+    pub fn reset(&self) {
+        self.proxy.iter().for_each(Proxy::cut);
+        self.heal();
+    }
+
+    /// The paths or requests, with this fragment, that were held or whose replies were lost.
+    pub fn struck(&self, fragment: &str) -> BTreeSet<String> {
+        let paths = fs::read_to_string(self.file("struck")).unwrap_or_default();
+        let requests = self.struck_requests.lock().clone();
+        paths.lines().map(str::to_owned).chain(requests).filter(|it| it.contains(fragment)).collect()
+    }
+
+    #[track_caller]
+    pub fn await_struck(&self, fragment: &str) {
+        eventually(|| self.struck(fragment).first().map(drop).ok_or(format!("no fault struck {fragment}")));
+    }
+
+    fn rules(&self) -> String {
+        fs::read_to_string(self.file("rules")).unwrap_or_default()
+    }
+
+    fn rules_but_holds(&self) -> String {
+        self.rules().split_inclusive('\n').filter(|rule| !rule.starts_with("hold-")).collect()
+    }
+
+    /// It overrides earlier rules for the same fault.
+    fn add_rule(&self, rule: &str) {
+        self.set_rules(&format!("{rule}\n{}", self.rules()));
+    }
+
+    fn set_rules(&self, rules: &str) {
+        fs::write(self.file("next"), rules).unwrap();
+        fs::rename(self.file("next"), self.file("rules")).unwrap();
+    }
+
+    fn file(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+}
