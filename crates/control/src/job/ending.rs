@@ -24,24 +24,30 @@ use crate::output::{Output, claim, commit};
 /// for the next job to find stale.
 const RELEASE_PATIENCE: Duration = Duration::from_secs(75);
 
-/// What must hold before the commit is logged. It runs while members write their parts.
+/// What must hold before the commit is logged. The marker is staged while members write their parts.
 pub(super) struct Precommit {
     marker: Task<Result<String, Error>>,
-    input: Task<Result<(), Error>>,
+    input: Option<Task<Result<(), Error>>>,
 }
 
 impl Precommit {
-    pub fn start(io: &Io, store_url: &str, record: &JobRecord, output: &Output) -> Precommit {
-        let listing = record.start.as_ref().expect("a job with an attempt has started").listing.clone();
+    pub fn start(io: &Io, record: &JobRecord, output: &Output) -> Precommit {
         Precommit {
             marker: Task::start(io, |io| commit::stage_marker(io, output.clone(), record.key)),
-            input: Task::start(io, |io| input::check_unchanged(io, store_url.to_owned(), listing)),
+            input: None,
         }
+    }
+
+    /// For when the parts are durable: writing can take long, and the input may change meanwhile.
+    pub fn check_input(&mut self, io: &Io, store_url: &str, record: &JobRecord) {
+        let listing = &record.start.as_ref().expect("a job with an attempt has started").listing;
+        let check = |io| input::check_unchanged(io, store_url.to_owned(), listing.clone());
+        self.input.get_or_insert_with(|| Task::start(io, check));
     }
 
     /// Gives the staged marker's name, or why the job must fail.
     pub fn poll(&mut self) -> Option<Result<String, String>> {
-        match (self.marker.poll(), self.input.poll()) {
+        match (self.marker.poll(), self.input.as_mut().and_then(Task::poll)) {
             (Some(Err(error)), _) | (_, Some(Err(error))) => Some(Err(error.to_string())),
             (Some(Ok(marker)), Some(Ok(()))) => Some(Ok(marker.clone())),
             _ => None,
@@ -49,7 +55,7 @@ impl Precommit {
     }
 
     pub fn obstacle(&self) -> Option<String> {
-        self.marker.obstacle().or(self.input.obstacle())
+        self.marker.obstacle().or(self.input.as_ref().and_then(Task::obstacle))
     }
 }
 

@@ -205,14 +205,18 @@ impl Job {
         }
 
         if attempt.furthest_phase() >= Phase::Halted {
-            let start = || Precommit::start(&self.io, &context.config.store_url, record, &self.output);
+            let start = || Precommit::start(&self.io, record, &self.output);
             let precommit = self.precommit.get_or_insert_with(start);
+            let parts = attempt.finished_parts();
+            if parts.is_some() {
+                precommit.check_input(&self.io, &context.config.store_url, record);
+            }
             let marker = match precommit.poll() {
                 Some(Err(reason)) => return vec![failure(reason)],
                 marker => marker.and_then(Result::ok),
             };
             // Durable parts need no worker, so no loss matters any more.
-            if let Some(parts) = attempt.finished_parts() {
+            if let Some(parts) = parts {
                 self.meter.show(JobState::Writing, None);
                 self.meter.obstruct(precommit.obstacle());
                 return Vec::from_iter(marker.map(|marker| ending::commit(parts, marker)));
