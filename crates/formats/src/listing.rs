@@ -5,6 +5,7 @@ use std::ops::Range;
 use lockstep_protocol::InputSpec;
 use lockstep_store::Object;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::batch::Content;
 use crate::encoding::Encoding;
@@ -45,6 +46,22 @@ impl Listing {
             )));
         }
         Ok(Listing { edges, vertices: input.vertices.as_deref().map(find_existing).transpose()? })
+    }
+
+    /// With a checksum, because a listing with one size wrong would silently leave edges out.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let body = postcard::to_stdvec(self).expect("a listing is plain data");
+        [&xxh3_64(&body).to_le_bytes(), &body[..]].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Listing> {
+        let intact =
+            bytes.split_first_chunk().filter(|(sum, body)| u64::from_le_bytes(**sum) == xxh3_64(body));
+        intact.and_then(|(_, body)| postcard::from_bytes(body).ok()).ok_or_else(|| {
+            Error::BadInput(
+                "the job's list of input files is damaged in the store; submit the job again".into(),
+            )
+        })
     }
 
     /// A rough guess from the files' sizes alone.

@@ -52,13 +52,13 @@ impl Operations {
             Operation::Store { url, path, call } => call_store(&self.store(&url)?, &path, call),
             Operation::ListInput(input) => {
                 let listing = Listing::list(&input).map_err(input_error)?;
-                let bytes = postcard::to_stdvec(&listing).expect("a listing is plain data");
-                Ok(Answer::Input { listing: bytes.into(), estimated_edges: listing.estimated_edges() })
+                Ok(Answer::Input {
+                    listing: listing.to_bytes().into(),
+                    estimated_edges: listing.estimated_edges(),
+                })
             }
             Operation::CheckInput(bytes) => {
-                let damaged =
-                    |error| Error::Corrupt(format!("the input's listing in the store is damaged: {error}"));
-                let listing: Listing = postcard::from_bytes(&bytes).map_err(damaged)?;
+                let listing = Listing::from_bytes(&bytes).map_err(input_error)?;
                 listing.check_unchanged().map(|()| Answer::Done).map_err(input_error)
             }
             Operation::CheckOutputFolder(url) => match self.store(&url)? {

@@ -81,11 +81,13 @@ impl Spools {
     }
 
     fn open_input(&self) -> Result<Input> {
-        let bytes = self.store.get(&self.job.listing).map_err(failure::of_store)?;
-        let unreadable = |error| {
-            Error::fatal(format!("the job's list of input files, {}, is damaged: {error}", self.job.listing))
-        };
-        let listing: Listing = postcard::from_bytes(&bytes).map_err(unreadable)?;
+        let bytes = self.store.get(&self.job.listing).map_err(|error| match error {
+            lockstep_store::Error::NotFound(_) => {
+                Error::fatal(format!("the job's list of input files is gone: {error}; submit the job again"))
+            }
+            _ => failure::of_store(error),
+        })?;
+        let listing = Listing::from_bytes(&bytes).map_err(failure::of_input)?;
         let weights = match self.weights {
             Weights::Ignored => lockstep_formats::Weights::Ignore,
             Weights::Any => lockstep_formats::Weights::Any,
