@@ -38,7 +38,13 @@ pub(super) enum Work {
 
 impl Remote {
     pub async fn head(&self) -> Result<ObjectMeta> {
-        self.ask("read", self.client.head(&self.key)).await
+        match self.ask("read", self.client.head(&self.key)).await {
+            // The reply to a HEAD has no body to say why, and a wrong clock, which may pass, looks the same.
+            Err(Error::Refused(_)) => {
+                self.ask("read", self.client.get(&self.key)).await.map(|unread| unread.meta)
+            }
+            outcome => outcome,
+        }
     }
 
     pub async fn put(&self, content: Bytes, existing: Existing) -> Result<()> {
