@@ -91,7 +91,14 @@ impl Assignment {
     }
 
     /// Tries `work` until it gives anything but [`Error::Unavailable`].
-    pub fn retry<T>(&self, need: Need, mut work: impl FnMut() -> Result<T>) -> Result<T> {
+    pub fn retry<T>(&self, need: Need, work: impl FnMut() -> Result<T>) -> Result<T> {
+        self.line.state.lock().storage_calls += 1;
+        let result = self.keep_trying(need, work);
+        self.line.state.lock().storage_calls -= 1;
+        result
+    }
+
+    fn keep_trying<T>(&self, need: Need, mut work: impl FnMut() -> Result<T>) -> Result<T> {
         let (began, mut pause, mut told) = (Instant::now(), Duration::from_millis(20), false);
         let show = |why: Option<String>| {
             if need == Need::Essential {

@@ -12,6 +12,7 @@ mod line;
 mod load;
 mod memory;
 mod output;
+mod probe;
 mod save;
 
 use std::io;
@@ -25,6 +26,7 @@ pub use lockstep_engine::AnyProgram;
 use lockstep_engine::{Error, erase, panic_message};
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{ProgramSpec, ToExecutor, Trouble, channel};
+use lockstep_store::Store;
 
 use crate::attempt::Executor;
 use crate::line::Line;
@@ -44,6 +46,10 @@ pub fn serve(
         return Err(io::Error::other("the worker did not begin with the job's setup"));
     };
     let line = Line::open(worker, job.clone())?;
+    // A store that cannot be opened is reported below, with the first attempt.
+    if let Ok(store) = Store::open(&resources.store_url) {
+        probe::start(line.clone(), store, &job)?;
+    }
     let pool = rayon::ThreadPoolBuilder::new().num_threads(resources.threads as usize).use_current_thread();
     pool.build_global().map_err(io::Error::other)?;
     let program = find_program(&job.spec.program).map_err(Error::fatal);

@@ -36,6 +36,8 @@ pub struct State {
     /// The progress has changed in a way that should not wait for the next regular report.
     pub urgent: bool,
     pub orders: Orders,
+    /// How many threads are using storage, or waiting to try again.
+    pub storage_calls: usize,
     current: Option<Arc<Assignment>>,
     /// Whether the computation has turned to `current`.
     taken: bool,

@@ -11,11 +11,11 @@ use super::desk::{Desk, View};
 use super::membership::{Membership, Standing};
 use super::permits::Permits;
 use super::{Config, Outbox};
-use crate::ConnectionId;
 use crate::io::{Io, Task};
 use crate::job::{Context, Job};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
+use crate::{ConnectionId, Tick};
 
 pub(super) struct Leader {
     io: Io,
@@ -23,6 +23,8 @@ pub(super) struct Leader {
     jobs: Vec<Job>,
     permits: Permits,
     desk: Desk,
+    /// When the store last seemed not to answer, or this leader began.
+    doubted_at: Tick,
     /// Deletions of what ended jobs leave in the store.
     cleanups: Vec<Task<()>>,
 }
@@ -36,6 +38,7 @@ impl Leader {
             jobs: ledger.open_records().map(|record| Job::new(io, record)).collect(),
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
             desk: Desk::new(io),
+            doubted_at: io.now(),
             cleanups: vec![Task::start(io, |io| delete_leftovers(io, config.store_url.clone(), ended))],
         }
     }
@@ -61,8 +64,11 @@ impl Leader {
 
     pub fn step(&mut self, config: &Config, log: &mut Log, membership: &mut Membership, outbox: &mut Outbox) {
         self.follow_ledger(config, log.ledger());
-        let mut entries = self.step_jobs(config, log, membership);
         let in_doubt = log.unconfirmed_for() > config.failure_timeout / 2;
+        if in_doubt {
+            self.doubted_at = self.io.now();
+        }
+        let mut entries = self.step_jobs(config, log, membership);
         self.direct_workers(in_doubt, membership, outbox);
         let peak_store_transfers = self.permits.peak_holders();
         let view = View { config, membership, jobs: &self.jobs, in_doubt, peak_store_transfers };
@@ -105,6 +111,7 @@ impl Leader {
             ahead: None,
             older_is_paused: false,
             log_obstacle: log.obstacle(),
+            store_contact: self.io.now() - self.doubted_at,
         };
         let cancelled: BTreeSet<&JobId> = self.desk.cancellations().collect();
         let mut entries = Vec::new();

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_protocol::{Incarnation, Phase, Rank, Trouble};
+use lockstep_protocol::{Incarnation, Phase, Progress, Rank, Trouble};
 
 use super::placement::needed_bytes;
 use super::vertex_cover::vertex_cover;
@@ -27,6 +27,7 @@ const LONG_SETTLE: Duration = Duration::from_millis(100);
 const MOST_BREAKDOWNS_WITHOUT_PROGRESS: u32 = 5;
 const MOST_LINK_RETRIES_WITHOUT_PROGRESS: u32 = 2;
 const LONGEST_BAR_TIMEOUTS: u32 = 8;
+const STORE_SILENCE_TIMEOUTS: u32 = 3;
 
 #[derive(Clone)]
 pub(super) enum Health {
@@ -97,7 +98,8 @@ impl Diagnosis {
         if let Some(reason) = record.paused_for() {
             return Health::Over(reason.clone());
         }
-        let evidence = Evidence::gather(attempt, context.membership);
+        let evidence =
+            Evidence::gather(attempt, &cut_off_from_store(record, attempt, context), context.membership);
         let Some(reason) = evidence.symptom(attempt) else {
             self.failing_since = None;
             return Health::Sound;
@@ -196,6 +198,21 @@ impl Diagnosis {
     }
 }
 
+/// The members to which the store has long been silent while it answered us, if the job can do without them.
+/// Otherwise they may as well compute on.
+fn cut_off_from_store(record: &JobRecord, attempt: &LiveAttempt, context: &Context) -> Vec<Rank> {
+    let timeout = context.config.failure_timeout;
+    let silent_for = |least: Duration| {
+        let is_silent = move |progress: &Progress| {
+            progress.phase != Phase::Finished && progress.store_silence.min(context.store_contact) > least
+        };
+        attempt.reports().filter(move |(_, work)| is_silent(&work.progress)).map(|(rank, _)| rank)
+    };
+    let others = attempt.seats().len() - silent_for(timeout).count() + context.free.len();
+    let are_enough = record.start.as_ref().is_some_and(|start| others >= start.min_workers as usize);
+    silent_for(timeout * STORE_SILENCE_TIMEOUTS).filter(|_| are_enough).collect()
+}
+
 fn ends(attempt: &LiveAttempt, (reporter, named): (Rank, Rank)) -> [Incarnation; 2] {
     let [a, b] = [reporter, named].map(|rank| attempt.seats()[rank.index()].worker.incarnation);
     [a.min(b), a.max(b)]
@@ -220,10 +237,13 @@ struct Evidence {
 }
 
 impl Evidence {
-    fn gather(attempt: &LiveAttempt, membership: &Membership) -> Evidence {
+    fn gather(attempt: &LiveAttempt, cut_off_from_store: &[Rank], membership: &Membership) -> Evidence {
         let mut evidence = Evidence::default();
         for (rank, trouble) in attempt.troubles().filter(|(rank, _)| !attempt.is_lost(*rank, membership)) {
             evidence.add_trouble(attempt, rank, trouble);
+        }
+        for &rank in cut_off_from_store {
+            evidence.add_trouble(attempt, rank, &Trouble::Unfit("it cannot reach the store".to_owned()));
         }
         if let Some((rank, progress)) = attempt.unreconciled() {
             let (sent, received) = (progress.totals.messages_sent, progress.totals.messages_received);

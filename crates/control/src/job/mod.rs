@@ -17,6 +17,7 @@ mod status;
 mod vertex_cover;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use lockstep_protocol::{Incarnation, JobId, JobKey, JobState, JobStatus, Phase, Work, WorkerInfo};
 
@@ -48,6 +49,8 @@ pub(crate) struct Context<'a> {
     /// Whether an older job is paused, so that no other paused job may keep its workers for long.
     pub older_is_paused: bool,
     pub log_obstacle: Option<String>,
+    /// For how long the store has answered this coordinator without a break.
+    pub store_contact: Duration,
 }
 
 impl Context<'_> {
