@@ -48,7 +48,7 @@ impl Listing {
         Ok(Listing { edges, vertices: input.vertices.as_deref().map(find_existing).transpose()? })
     }
 
-    /// With a checksum, because a listing with one size wrong would silently leave edges out.
+    /// With a checksum, because a listing with one size wrong would leave edges out.
     pub fn to_bytes(&self) -> Vec<u8> {
         let body = postcard::to_stdvec(self).expect("a listing is plain data");
         [&xxh3_64(&body).to_le_bytes(), &body[..]].concat()

@@ -44,7 +44,7 @@ fn an_input_that_changes_after_loading_fails_the_job() {
 
 #[test]
 fn a_rebuild_from_an_input_that_has_changed_or_gone_fails_the_job_at_once() {
-    side_by_side(on_both_media(["changed", "gone"]), |rig, fate| {
+    side_by_side(on_both_media(["changed", "vanished"]), |rig, fate| {
         let (job, _) = start_and_freeze(rig);
         damage(rig, "graph", Damage::Truncated);
         if fate == "changed" {

@@ -94,11 +94,11 @@ fn a_slow_store_evicts_nobody_and_deposes_nobody() {
 #[test]
 fn losing_the_reply_to_every_write_changes_nothing() {
     in_each(SETTINGS, |rig| {
-        rig.start("", 2);
+        rig.start("", 3);
         rig.taps().iter().for_each(|tap| tap.lose_replies());
         let job = rig.submit("--workers 2 --checkpoint-every 3");
         let before = job.until_checkpoint();
-        rig.add_worker("w0", "");
+        rig.kill_worker(&before.workers[0].name);
         assert!(job.until_running_after(&before).superstep > 0);
         let report = rig.finish(&job);
         assert_eq!(report.workers.len(), 2);
