@@ -55,6 +55,8 @@ pub(super) struct Diagnosis {
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
     setbacks: Setbacks,
+    /// When the store last answered too few workers for the job.
+    store_was_scarce_at: Tick,
 }
 
 /// Since the frontier last moved.
@@ -98,8 +100,8 @@ impl Diagnosis {
         if let Some(reason) = record.paused_for() {
             return Health::Over(reason.clone());
         }
-        let evidence =
-            Evidence::gather(attempt, &cut_off_from_store(record, attempt, context), context.membership);
+        let cut_off = self.cut_off_from_store(io.now(), record, attempt, context);
+        let evidence = Evidence::gather(attempt, &cut_off, context.membership);
         let Some(reason) = evidence.symptom(attempt) else {
             self.failing_since = None;
             return Health::Sound;
@@ -139,6 +141,30 @@ impl Diagnosis {
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
             self.setbacks = Setbacks::default();
         }
+    }
+
+    /// The members to which the store has long been silent, while it answered us and enough others to go
+    /// on without them. Short of that they may as well compute on.
+    fn cut_off_from_store(
+        &mut self,
+        now: Tick,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        context: &Context,
+    ) -> Vec<Rank> {
+        let timeout = context.config.failure_timeout;
+        let silent_for = |least: Duration| {
+            let is_silent = move |it: &Progress| it.phase != Phase::Finished && it.store_silence > least;
+            attempt.reports().filter(move |(_, work)| is_silent(&work.progress)).map(|(rank, _)| rank)
+        };
+        let others = attempt.seats().len() - silent_for(timeout).count() + context.free.len();
+        if record.start.as_ref().is_some_and(|start| others < start.min_workers as usize) {
+            self.store_was_scarce_at = now;
+        }
+        // When an outage ends, some learn of it before others.
+        let limit = timeout * STORE_SILENCE_TIMEOUTS;
+        let has_served_others = context.store_contact.min(now - self.store_was_scarce_at) > limit;
+        silent_for(limit).filter(|_| has_served_others).collect()
     }
 
     /// A link that was reset may well work at the next try. One that was silent has had its chance.
@@ -196,21 +222,6 @@ impl Diagnosis {
         tracing::warn!("evicted: {reason}");
         self.bars.insert(seat.worker.incarnation, Bar { until, reason });
     }
-}
-
-/// The members to which the store has long been silent while it answered us, if the job can do without them.
-/// Otherwise they may as well compute on.
-fn cut_off_from_store(record: &JobRecord, attempt: &LiveAttempt, context: &Context) -> Vec<Rank> {
-    let timeout = context.config.failure_timeout;
-    let silent_for = |least: Duration| {
-        let is_silent = move |progress: &Progress| {
-            progress.phase != Phase::Finished && progress.store_silence.min(context.store_contact) > least
-        };
-        attempt.reports().filter(move |(_, work)| is_silent(&work.progress)).map(|(rank, _)| rank)
-    };
-    let others = attempt.seats().len() - silent_for(timeout).count() + context.free.len();
-    let are_enough = record.start.as_ref().is_some_and(|start| others >= start.min_workers as usize);
-    silent_for(timeout * STORE_SILENCE_TIMEOUTS).filter(|_| are_enough).collect()
 }
 
 fn ends(attempt: &LiveAttempt, (reporter, named): (Rank, Rank)) -> [Incarnation; 2] {
