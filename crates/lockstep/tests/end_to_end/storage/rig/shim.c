@@ -89,24 +89,28 @@ int linkat(int from_folder, const char *from, int to_folder, const char *to, int
     return fails(to, true) ? -1 : REAL(linkat)(from_folder, from, to_folder, to, flags);
 }
 
+// Tells a new write into a folder from another try at the last one, by the number of names there.
+// In staging each try has a name of its own, so there it tells only parts from the marker for _SUCCESS.
+static unsigned long write_id(const char *folder) {
+    const char *staging = strstr(folder, "/staging-");
+    if (staging) return strchr(staging + 1, '/') != NULL;
+    unsigned long id = 0;
+    for (const char *letter = folder; *letter; letter++) id = id * 131 + *letter;
+    DIR *names = REAL(opendir)(folder);
+    for (struct dirent *entry; names && (entry = readdir(names));) id += (entry->d_name[0] != '.') * 1000003;
+    if (names) closedir(names);
+    return id;
+}
+
 // A write ends by syncing its folder, so failing that is losing the reply to a write that happened.
-// It strikes the first write into a folder after each change in the number of names there.
 int fsync(int file) {
     char link[32], path[PATH_MAX] = "", mark[PATH_MAX];
     struct stat status;
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     if (readlink(link, path, sizeof path - 1) > 0 && applies("lose-replies", path) &&
         fstat(file, &status) == 0 && S_ISDIR(status.st_mode)) {
-        int names = 0;
-        DIR *folder = REAL(opendir)(link);
-        for (struct dirent *entry; folder && (entry = readdir(folder));) names += entry->d_name[0] != '.';
-        if (folder) closedir(folder);
-        unsigned long hash = 0;
-        for (const char *letter = path; *letter; letter++) hash = hash * 131 + *letter;
-        snprintf(mark, sizeof mark, "%s-%lx-%d", getenv("FAULT_LOG"), hash, names);
-        bool holds_markers = strstr(path, "/staging-") && !strchr(strstr(path, "/staging-") + 1, '/');
-        // Each try at the marker for _SUCCESS adds a name, so that folder is struck only twice.
-        if (!(holds_markers && names > 2) && mkdir(mark, 0777) == 0 && strike(path, EIO)) return -1;
+        snprintf(mark, sizeof mark, "%s-%lx", getenv("FAULT_LOG"), write_id(path));
+        if (mkdir(mark, 0777) == 0 && strike(path, EIO)) return -1;
     }
     return REAL(fsync)(file);
 }

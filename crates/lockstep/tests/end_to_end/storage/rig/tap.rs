@@ -13,7 +13,7 @@ use lockstep_testkit::{Direction, Proxy, S3Server};
 use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempDir};
 
-use super::Medium;
+use super::{Medium, STAGING};
 use crate::support::eventually;
 
 static SHIM: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -109,9 +109,12 @@ impl Tap {
         let Some(proxy) = &self.proxy else { return self.add_rule("lose-replies /volume/") };
         let struck = self.struck_requests.clone();
         proxy.swallow_replies(usize::MAX, move |line| {
-            // Each try at the marker for `_SUCCESS` has a name of its own.
-            let write = line.split("/success-").next().unwrap();
-            line.starts_with("PUT") && struck.lock().insert(write.to_owned())
+            // In staging each try has a name of its own, but for the part's number.
+            let write = match line.split_once(STAGING) {
+                Some((_, name)) => STAGING.to_owned() + name.split_once("/part-").unwrap_or_default().1,
+                None => line.to_owned(),
+            };
+            line.starts_with("PUT") && struck.lock().insert(write)
         });
     }
 
