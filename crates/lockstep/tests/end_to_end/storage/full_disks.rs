@@ -32,7 +32,7 @@ impl Disk {
             eventually(|| Some(holder.log()).filter(|log| log.ends_with('\n')).ok_or("silence".into()));
         if said != "mounted\n" {
             // Not through `eprintln!`, which a passing test hides.
-            write!(io::stderr(), "a full disk is only imitated, by failing to create files: {said}").unwrap();
+            let _ = write!(io::stderr(), "a full disk is only imitated, by failing to create files: {said}");
             return Disk { folder, mount: None };
         }
         let root = PathBuf::from(format!("/proc/{}/cwd/mount", holder.pid().as_raw_nonzero()));
