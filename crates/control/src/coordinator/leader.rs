@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Incarnation, JobId, Request, Work};
+use lockstep_protocol::{Incarnation, JobId, JobKey, Request, Work};
 
 use super::desk::{Desk, View};
 use super::membership::{Membership, Standing};
@@ -15,6 +15,7 @@ use crate::io::{Io, Task};
 use crate::job::{Context, Job};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
+use crate::output::{Output, claim};
 use crate::{ConnectionId, Tick};
 
 pub(super) struct Leader {
@@ -82,14 +83,9 @@ impl Leader {
         for job in self.jobs.extract_if(.., |job| ledger.jobs[job.id()].stage == Stage::Ended) {
             let record = &ledger.jobs[job.id()];
             tracing::info!("job {} has ended: {:?}", record.id, record.tally.status.state);
-            let (url, folder) = (config.store_url.clone(), record.folder());
-            let failure_timeout = config.failure_timeout;
-            self.cleanups.push(Task::start(&self.io, |io| async move {
-                delete_folder(&io, &url, &folder).await;
-                // The job does not wait for its executors to stop, so their last uploads may come after.
-                io.sleep(failure_timeout).await;
-                delete_folder(&io, &url, &folder).await;
-            }));
+            let claim = (job.output().clone(), job.key());
+            self.cleanups
+                .push(Task::start(&self.io, |io| clean_up(io, config.clone(), record.folder(), claim)));
         }
         let submitted = ledger.open_records().skip(self.jobs.len());
         self.jobs.extend(submitted.map(|record| Job::new(&self.io, record)));
@@ -139,6 +135,15 @@ impl Leader {
             outbox,
         );
     }
+}
+
+/// An ended job's executors may not have stopped, and an upload may outlive its executor, so what they
+/// write to is deleted once more a little later.
+async fn clean_up(io: Io, config: Config, folder: String, (output, key): (Output, JobKey)) {
+    delete_folder(&io, &config.store_url, &folder).await;
+    io.sleep(config.failure_timeout).await;
+    delete_folder(&io, &config.store_url, &folder).await;
+    claim::release(&io, &output, key).await.ok();
 }
 
 /// Finishes the deletions of earlier leaders. A job's id is never used again, so this is always safe.

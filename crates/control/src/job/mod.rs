@@ -107,6 +107,10 @@ impl Job {
         self.key
     }
 
+    pub fn output(&self) -> &Output {
+        &self.output
+    }
+
     /// `None` while the job wants no executors.
     pub fn live_attempt(&self) -> Option<&LiveAttempt> {
         self.attempt.as_ref().filter(|_| self.keeps_workers)

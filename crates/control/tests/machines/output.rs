@@ -157,3 +157,13 @@ fn a_stale_claim_is_broken_even_if_its_clusters_store_is_down_at_first() {
     world.run(2 * SECOND);
     world.assert_job(Running, 1, "");
 }
+
+#[test]
+fn a_part_that_lands_just_after_a_cancel_is_deleted_too() {
+    let mut world = World::running(1, spec("out", 1));
+    let late_part = format!("{}/1/part-00000.tsv", world.executor(0).setup.as_ref().unwrap().staging_url);
+    world.ask(Request::Cancel(id("job")));
+    world.storage.objects.insert(late_part, "late".into());
+    world.run(TIMEOUT + MOMENT);
+    assert_eq!(world.storage.under("/data"), [""; 0]);
+}
