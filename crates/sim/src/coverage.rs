@@ -18,7 +18,7 @@ sightings! {
     WorkerKilled, CoordinatorKilled, ExecutorKilled, EverythingKilled, KilledInStorm, PowerLost,
     WorkerPaused, CoordinatorPaused, WokeIntoNextJob,
     CutOff, PartlyCutOff, ConnectionsReset, FrameGarbled,
-    WorkerCutOffForGood, LinksCutForGood, LeaderCutOffForGood,
+    WorkerCutOffForGood, WorkerCutFromStoresForGood, LinksCutForGood, LeaderCutOffForGood,
     StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, WriteSucceededWithError, WriteLandedLate,
     SavedFileDamaged, ScratchFull, InputChanged, FaultsPassed,
     // A job's usual course.

@@ -157,7 +157,7 @@ impl Scenario {
 impl ClusterPlan {
     fn draw(dice: &Dice, store_url: &'static str, theme: Theme) -> ClusterPlan {
         let workers =
-            if theme == Theme::Rift { dice.among(3..=6) } else { dice.pick(&[1, 2, 2, 3, 3, 4, 5]) };
+            if theme == Theme::Rift { dice.among(3..=9) } else { dice.pick(&[1, 2, 2, 3, 3, 4, 5]) };
         let is_tight = matches!(theme, Theme::Calm | Theme::Faults) && dice.one_in(4);
         let memory_bytes = |_| match is_tight {
             true => (dice.pick(&[0, 10, 16, 16, 20, 24, 32, 64]) + 1) << 20,

@@ -2,7 +2,7 @@
 
 use super::{MOMENTS, Saboteur, await_moment};
 use crate::coverage::Seen;
-use crate::scenario::STORES;
+use crate::scenario::{OUTPUTS, STORES};
 use crate::world::storage::{Ailment, Symptom};
 use crate::world::{millis, seconds};
 
@@ -10,6 +10,11 @@ impl Saboteur {
     /// Freezes a node and starts another in its place. It wakes at some point in the next job's life.
     pub(super) async fn sleep_into_next_job(&self) {
         let (world, dice) = (self.world(), self.dice());
+        // Writes that land late give a sleeper more to find.
+        if dice.one_in(4) {
+            let saboteur = self.clone();
+            self.process.spawn(async move { saboteur.afflict_outputs().await });
+        }
         let last = MOMENTS.iter().position(|it| *it == Seen::Success).expect("a moment");
         let moment = dice.pick(&MOMENTS[dice.pick(&[0, last - 4])..=last]);
         world.await_seeing(&self.process, moment, seconds(20)).await;
@@ -29,6 +34,11 @@ impl Saboteur {
         sleepers.iter().for_each(|process| process.kill());
     }
 
+    async fn afflict_outputs(&self) {
+        self.world().see(Seen::StoreFlaky);
+        self.afflict(Ailment { symptom: Symptom::Flaky(2), prefix: OUTPUTS, host: None }, seconds(5)).await;
+    }
+
     pub(super) async fn open_rift(&self) {
         await_moment(&self.process).await;
         if self.coordinators().len() > 1 && self.dice().one_in(4) {
@@ -40,7 +50,10 @@ impl Saboteur {
         });
         let to_spare = workers - needs.max().expect("there is a job");
         let first = self.dice().among(0..=workers - 1);
-        for nth in 0..to_spare.min(self.dice().among(1..=2)) {
+        if to_spare > 0 && self.world().scenario.jobs.len() == 1 && self.dice().one_in(6) {
+            return self.cut_from_stores(first);
+        }
+        for nth in 0..to_spare.min(self.dice().among(1..=3)) {
             self.cast_out((first + nth) % workers);
         }
     }
@@ -55,6 +68,13 @@ impl Saboteur {
         } else {
             self.cut(&self.links(host, self.workers().iter().map(|worker| worker.host)));
         }
+    }
+
+    fn cut_from_stores(&self, worker: usize) {
+        let (world, host) = (self.world(), Some(self.workers()[worker].host));
+        world.see(Seen::WorkerCutFromStoresForGood);
+        world.storage.ailments.borrow_mut().push(Ailment { symptom: Symptom::Down, prefix: "/", host });
+        world.checks.evictions_allowed.set(1);
     }
 
     /// The other workers are left whole, so this is the only one that a job has to do without.

@@ -1,6 +1,7 @@
 //! Faults that end by themselves.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use super::{Saboteur, await_moment};
 use crate::coverage::Seen;
@@ -26,7 +27,7 @@ impl Saboteur {
             24..=25 => self.reset_connections(),
             26..=33 => self.afflict_store().await,
             34..=36 => self.damage_saved_files().await,
-            37 => self.kill_executor(),
+            37 => self.crash_executors().await,
             38 => {
                 world.see(Seen::FrameGarbled);
                 self.worker().garbles_a_frame.set(true);
@@ -101,6 +102,11 @@ impl Saboteur {
         let prefix = dice.pick(&["/", "/", STORES[0], STORES[0], OUTPUTS, OUTPUTS, INPUTS]);
         let ailment = Ailment { symptom, prefix, host: dice.one_in(3).then(|| self.victim().host) };
         world.see(seen);
+        self.afflict(ailment, duration).await;
+    }
+
+    pub(super) async fn afflict(&self, ailment: Ailment, duration: Duration) {
+        let world = self.world();
         self.process.trace(format_args!("begins {ailment:?} for {duration:?}"));
         world.storage.ailments.borrow_mut().push(ailment.clone());
         self.process.sleep(duration).await;
@@ -123,10 +129,17 @@ impl Saboteur {
         self.kill(vec![self.worker()]).await;
     }
 
-    fn kill_executor(&self) {
-        if let Some(executor) = self.worker().executor() {
-            self.world().see(Seen::ExecutorKilled);
-            executor.kill();
+    /// Once, or in each of several attempts before it gets anywhere.
+    async fn crash_executors(&self) {
+        for _ in 0..self.dice().pick(&[1, 1, 8]) {
+            if let Some(executor) = self.workers().iter().find_map(|worker| worker.executor()) {
+                self.world().see(Seen::ExecutorKilled);
+                executor.kill();
+            }
+            self.world().await_seeing(&self.process, Seen::Rollback, seconds(1)).await;
+            self.process
+                .sleep(3 * self.world().scenario.network_delay + self.world().scenario.store_delay)
+                .await;
         }
     }
 

@@ -200,10 +200,7 @@ impl Request {
             Operation::ProbeAddress(address) => {
                 Ok(Answer::Gone(world.network.coordinators.refuses(&self.caller, address)))
             }
-            Operation::ProbeProcess(name) => {
-                let processes = world.processes.borrow();
-                Ok(Answer::Gone(!processes.iter().any(|it| it.id == name.pid && it.is_alive())))
-            }
+            Operation::ProbeProcess(_) => unreachable!("no simulated cluster is ephemeral"),
         }
     }
 

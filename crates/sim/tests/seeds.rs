@@ -1,0 +1,49 @@
+//! The simulator's own run in the test suite. `scripts/planted-bugs` shows that it can fail.
+
+use std::cell::RefCell;
+use std::fs;
+use std::path::Path;
+use std::rc::Rc;
+
+use lockstep_sim::{Seen, run, run_all};
+use xxhash_rust::xxh3::Xxh3;
+
+#[test]
+fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
+    let summary = run_all(0..10_000);
+    println!("{}", summary.coverage);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let unseen: Vec<_> = Seen::ALL.iter().filter(|&&event| summary.coverage.count(event) == 0).collect();
+    assert!(unseen.is_empty(), "no run had {unseen:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly_and_no_two_are_alike() {
+    let hash_of_trace = |seed| {
+        let hasher = Rc::new(RefCell::new(Xxh3::new()));
+        let sink = hasher.clone();
+        run(seed, Some(Box::new(move |line| sink.borrow_mut().update(line.as_bytes())))).ok();
+        hasher.borrow().digest()
+    };
+    let mut hashes: Vec<u64> = (0..100).map(hash_of_trace).collect();
+    assert_eq!(hashes, Vec::from_iter((0..100).map(hash_of_trace)));
+    hashes.sort_unstable();
+    hashes.dedup();
+    assert_eq!(hashes.len(), 100);
+}
+
+#[test]
+fn each_planted_bug_still_has_exactly_one_place_in_the_code() {
+    let this_crate = Path::new(env!("CARGO_MANIFEST_DIR"));
+    for bug in fs::read_dir(this_crate.join("planted")).unwrap() {
+        let bug = fs::read_to_string(bug.unwrap().path()).unwrap();
+        for substitution in bug.split("\n\n") {
+            let [path, sound, _buggy] = substitution.lines().collect::<Vec<_>>()[..] else {
+                panic!("a substitution is a path, the sound text and the buggy text: {substitution}")
+            };
+            let code = fs::read_to_string(this_crate.join("../..").join(path)).unwrap();
+            assert_eq!(code.matches(sound).count(), 1, "{path} should have this once: {sound}");
+        }
+    }
+}
