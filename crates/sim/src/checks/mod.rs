@@ -36,12 +36,12 @@ use lockstep_control::ledger::{Commit, Roster, Start};
 use lockstep_protocol::{AttemptPlan, Checkpoint, CheckpointId, JobKey, JobState, Rank, SavedFile};
 
 pub use self::ending::at_the_end;
+pub use self::permits::Transfer;
 pub use self::replies::Witness;
 use crate::coverage::Seen;
 use crate::graph::{File, Vertex};
-use crate::node::Node;
 use crate::scenario::{OUTPUTS, STORES};
-use crate::world::{Host, Process, World};
+use crate::world::{Process, World};
 
 type Verdict = Result<(), String>;
 
@@ -91,13 +91,6 @@ struct AttemptFacts {
     roster: Roster,
     restore: Option<CheckpointId>,
     logged_at: Duration,
-}
-
-impl AttemptFacts {
-    /// By rank.
-    fn hosts(&self) -> impl Iterator<Item = Host> {
-        self.roster.seats.iter().map(|seat| Node::host_of(&seat.worker.name))
-    }
 }
 
 impl JobFacts {
@@ -177,7 +170,7 @@ pub fn attempt_begun(executor: &Process, key: JobKey, plan: &AttemptPlan, rank: 
     let logged = job.and_then(|job| job.attempts.get(plan.attempt.0 as usize - 1));
     let is_as_logged = logged.is_some_and(|logged| {
         logged.roster.owners == plan.owners
-            && logged.hosts().nth(rank.index()) == Some(executor.host)
+            && logged.roster.seats[rank.index()].worker.name == format!("worker{}", executor.host.0)
             && logged.restore == plan.restore.as_ref().map(|checkpoint| checkpoint.id)
     });
     if !is_as_logged {

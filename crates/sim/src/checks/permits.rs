@@ -7,36 +7,29 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, JobKey, Permit};
+use lockstep_protocol::{Attempt, JobKey, Permit, Rank};
 
 use super::{JobFacts, Verdict, judge};
 use crate::coverage::Seen;
-use crate::world::{Host, Process, World};
+use crate::world::{Process, World};
 
 #[derive(Default)]
 pub struct Permits {
     transfers: RefCell<Vec<Weak<Transfer>>>,
 }
 
-/// Lasts until it is dropped.
 pub struct Transfer {
-    host: Host,
-    job: JobKey,
-    attempt: Attempt,
-    permit: Permit,
-    wanted_at: Duration,
+    pub job: JobKey,
+    pub attempt: Attempt,
+    pub rank: Rank,
+    pub permit: Permit,
+    pub wanted_at: Duration,
 }
 
 impl Permits {
-    pub fn begin(
-        &self,
-        executor: &Process,
-        job: JobKey,
-        attempt: Attempt,
-        permit: Permit,
-        wanted_at: Duration,
-    ) -> Rc<Transfer> {
-        let transfer = Rc::new(Transfer { host: executor.host, job, attempt, permit, wanted_at });
+    /// The transfer lasts until the result is dropped.
+    pub fn begin(&self, executor: &Process, transfer: Transfer) -> Rc<Transfer> {
+        let transfer = Rc::new(transfer);
         let mut transfers = self.transfers.borrow_mut();
         transfers.retain(|other| other.strong_count() > 0);
         transfers.push(Rc::downgrade(&transfer));
@@ -49,11 +42,14 @@ impl Permits {
 
 impl Transfer {
     fn counts(&self, world: &World) -> bool {
-        let is_current = |job: &JobFacts| {
+        let jobs = world.checks.jobs.borrow();
+        let is_current = |job: &&JobFacts| {
             job.is_active() && (job.key, job.attempts.len()) == (self.job, self.attempt.0 as usize)
         };
-        world.checks.jobs.borrow().values().any(is_current)
-            && world.checks.reach.has_lasted_since(world, self.host, self.wanted_at)
+        jobs.values().find(is_current).and_then(|job| job.attempts.last()).is_some_and(|attempt| {
+            let worker = attempt.roster.seats[self.rank.index()].worker.incarnation;
+            world.checks.reach.has_lasted_since(world, worker, self.wanted_at)
+        })
     }
 }
 

@@ -100,5 +100,6 @@ impl Witness {
 /// Members that have all lost their leader go on computing, and what they have done shows when they return.
 fn ran_unattended(world: &World, job: &JobFacts, status: &JobStatus) -> bool {
     let attempt = &job.attempts[status.attempt.0 as usize - 1];
-    !attempt.hosts().any(|host| world.checks.reach.has_lasted_since(world, host, attempt.logged_at))
+    let mut members = attempt.roster.seats.iter().map(|seat| seat.worker.incarnation);
+    !members.any(|member| world.checks.reach.has_lasted_since(world, member, attempt.logged_at))
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use lockstep_protocol::{AttemptPlan, Orders, PartitionId, Progress, Rank};
 
 use super::{Error, Line, Link, REPORT_EVERY, Result};
+use crate::checks::Transfer;
 use crate::world::{millis, seconds, until};
 
 const PATIENCE: Duration = seconds(2);
@@ -92,8 +93,12 @@ impl Assignment {
         let wanted_at = process.world.now();
         let result = async {
             let permit = self.wait_for(|| self.orders().permit).await?;
-            let (job, attempt) = (self.line.job.key, self.plan.attempt);
-            let _in_progress = process.world.checks.permits.begin(process, job, attempt, permit, wanted_at);
+            let (job, attempt, rank) = (self.line.job.key, self.plan.attempt, self.rank);
+            let _in_progress = process
+                .world
+                .checks
+                .permits
+                .begin(process, Transfer { job, attempt, rank, permit, wanted_at });
             transfer().await
         };
         let result = result.await;

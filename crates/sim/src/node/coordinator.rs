@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lockstep_control::coordinator::{Action, Config, Coordinator, Event};
 use lockstep_control::{ConnectionId, Machine};
-use lockstep_protocol::{FromCoordinator, Report, ToCoordinator};
+use lockstep_protocol::{FromCoordinator, Incarnation, Report, ToCoordinator};
 
 use super::{Answers, Clock, Node};
 use crate::world::network::{Listener, Received, Socket};
@@ -19,6 +19,8 @@ struct Driver {
     listener: Rc<Listener<ToCoordinator, FromCoordinator>>,
     sockets: BTreeMap<ConnectionId, Socket<FromCoordinator, ToCoordinator>>,
     accepted: u64,
+    /// Who has said hello on which connection.
+    workers: BTreeMap<ConnectionId, Incarnation>,
 }
 
 pub fn start(node: &Node, process: &Rc<Process>, address: String) {
@@ -41,6 +43,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         listener,
         sockets: BTreeMap::new(),
         accepted: 0,
+        workers: BTreeMap::new(),
     };
     process.spawn(until(move || {
         driver.hand_over_events();
@@ -59,15 +62,20 @@ impl Driver {
         while let Some((id, outcome)) = self.answers.next() {
             self.machine.handle(now, Event::Answered(id, outcome));
         }
+        let reach = &process.world.checks.reach;
         self.sockets.retain(|&id, socket| {
             while let Some(received) = socket.receive(process) {
                 let Received::Message(message) = received else {
-                    process.world.checks.reach.dropped(process, socket.peer);
+                    self.workers.remove(&id).inspect(|&worker| reach.dropped(process, worker));
                     self.machine.handle(now, Event::Closed(id));
                     return false;
                 };
-                if let ToCoordinator::Report(Report { following: Some(term), .. }) = message {
-                    process.world.checks.reach.followed(process, socket.peer, term);
+                match &message {
+                    ToCoordinator::Hello(_, worker) => drop(self.workers.insert(id, worker.incarnation)),
+                    ToCoordinator::Report(Report { following: Some(term), .. }) => {
+                        reach.followed(process, self.workers[&id], *term)
+                    }
+                    _ => {}
                 }
                 self.machine.handle(now, Event::Received(id, message));
             }
@@ -85,9 +93,10 @@ impl Driver {
                     }
                 }
                 Action::Close(id) => {
-                    if let Some(socket) = self.sockets.remove(&id) {
-                        process.world.checks.reach.dropped(process, socket.peer);
-                    }
+                    self.sockets.remove(&id);
+                    self.workers
+                        .remove(&id)
+                        .inspect(|&worker| process.world.checks.reach.dropped(process, worker));
                 }
                 Action::Perform(id, operation) => self.answers.ask(process, id, operation),
                 Action::Exit(reason) => {

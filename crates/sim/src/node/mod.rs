@@ -54,10 +54,6 @@ pub fn cluster(world: &Rc<World>, plan: &ClusterPlan, first_host: usize) -> Vec<
 }
 
 impl Node {
-    pub fn host_of(name: &str) -> Host {
-        Host(name.trim_start_matches(char::is_alphabetic).parse().expect("a name ends in its host"))
-    }
-
     /// Does nothing if it is running. It comes back at its old port or at a new one.
     pub fn start(self: &Rc<Self>) {
         if self.process().is_some() {

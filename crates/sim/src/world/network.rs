@@ -71,7 +71,7 @@ pub struct Socket<Out, In> {
     world: Rc<World>,
     connection: Rc<Connection>,
     host: Host,
-    pub peer: Host,
+    peer: Host,
     outgoing: Rc<Pipe<Out>>,
     incoming: Rc<Pipe<In>>,
 }
