@@ -22,6 +22,8 @@ pub struct Scenario {
     /// The longest that a message, or each way of a store's operation, takes when all is well.
     pub network_delay: Duration,
     pub store_delay: Duration,
+    /// The longest that a member holds a permit for, besides the time that the store takes.
+    pub transfer_time: Duration,
     pub stores_are_remote: bool,
     pub max_queued_jobs: u32,
     pub max_store_transfers: u32,
@@ -75,6 +77,7 @@ impl Scenario {
             failure_timeout: dice.pick(&[seconds(1), seconds(2), seconds(5)]),
             network_delay: dice.pick(&[Duration::from_micros(200), millis(2), millis(20)]),
             store_delay: if is_storm { millis(2) } else { dice.pick(&[millis(1), millis(8), millis(40)]) },
+            transfer_time: if !is_storm && dice.one_in(5) { seconds(2) } else { millis(1) },
             stores_are_remote: dice.one_in(2),
             max_queued_jobs: dice.pick(&[1, 8, 8]),
             max_store_transfers: dice.among(1..=3) as u32,

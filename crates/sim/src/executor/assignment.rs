@@ -99,6 +99,7 @@ impl Assignment {
                 .checks
                 .permits
                 .begin(process, Transfer { job, attempt, rank, permit, wanted_at });
+            self.sleep(process.world.dice.up_to(process.world.scenario.transfer_time)).await?;
             transfer().await
         };
         let result = result.await;
