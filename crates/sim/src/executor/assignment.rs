@@ -108,6 +108,13 @@ impl Assignment {
     }
 
     pub async fn retry<T>(&self, need: Need, work: impl AsyncFn() -> Result<T>) -> Result<T> {
+        self.line.storage_calls.update(|calls| calls + 1);
+        let result = self.keep_trying(need, work).await;
+        self.line.storage_calls.update(|calls| calls - 1);
+        result
+    }
+
+    async fn keep_trying<T>(&self, need: Need, work: impl AsyncFn() -> Result<T>) -> Result<T> {
         let process = &self.line.process;
         let (began, mut pause) = (process.now(), millis(20));
         let show = |why: Option<String>| {

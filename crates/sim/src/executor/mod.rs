@@ -5,6 +5,7 @@
 mod assignment;
 mod attempt;
 mod mesh;
+mod probe;
 mod save;
 
 use std::cell::{Cell, RefCell};
@@ -48,6 +49,8 @@ struct Line {
     /// When the next report goes out, at the latest.
     report_by: Cell<Duration>,
     orders: Cell<Orders>,
+    /// How many threads are using storage, or waiting to try again.
+    storage_calls: Cell<usize>,
     /// From earlier attempts. See [`mesh`].
     stale_links: RefCell<Vec<(Rank, Link)>>,
 }
@@ -79,8 +82,10 @@ async fn serve(node: Rc<Node>, process: Rc<Process>, worker: Socket<Progress, Fr
         progress: RefCell::default(),
         report_by: Cell::default(),
         orders: Cell::default(),
+        storage_calls: Cell::default(),
         stale_links: RefCell::default(),
     });
+    process.spawn(probe::watch(line.clone()));
     let next = Rc::default();
     process.spawn(run_attempts(Executor::new(&line), Rc::clone(&next)));
     let mut listener = Listener { line, worker, current: None, next, early_calls: Vec::new() };
