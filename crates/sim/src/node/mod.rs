@@ -20,8 +20,9 @@ pub struct Node {
     pub host: Host,
     pub role: Role,
     store_url: &'static str,
-    /// The coordinator or worker, and then a worker's executors.
-    processes: RefCell<Vec<Rc<Process>>>,
+    process: RefCell<Option<Rc<Process>>>,
+    /// The newest on this host.
+    executor: RefCell<Option<Rc<Process>>>,
     port: Cell<u32>,
     /// How many faults now fill the scratch disk.
     pub scratch_faults: Cell<u32>,
@@ -45,7 +46,8 @@ pub fn cluster(world: &Rc<World>, plan: &ClusterPlan, first_host: usize) -> Vec<
         host: Host(host),
         role,
         store_url: plan.store_url,
-        processes: RefCell::default(),
+        process: RefCell::default(),
+        executor: RefCell::default(),
         port: Cell::default(),
         scratch_faults: Cell::default(),
         garbles_a_frame: Cell::default(),
@@ -63,7 +65,7 @@ impl Node {
         let address = format!("{}:{}", self.name, self.port.get());
         let process = self.world.start_process(&self.name, self.host);
         process.trace(format_args!("starts at {address}"));
-        self.processes.replace(vec![process.clone()]);
+        self.process.replace(Some(process.clone()));
         match self.role {
             Role::Coordinator => coordinator::start(self, &process, address),
             Role::Worker { memory_bytes } => worker::start(self, &process, address, memory_bytes),
@@ -76,11 +78,11 @@ impl Node {
     }
 
     pub fn process(&self) -> Option<Rc<Process>> {
-        self.processes.borrow().first().filter(|process| process.is_alive()).cloned()
+        self.process.borrow().clone().filter(|process| process.is_alive())
     }
 
     pub fn executor(&self) -> Option<Rc<Process>> {
-        self.processes.borrow().iter().skip(1).find(|process| process.is_alive()).cloned()
+        self.executor.borrow().clone().filter(|process| process.is_alive())
     }
 
     /// An executor ends by itself, when it next runs and finds its worker gone.
@@ -90,7 +92,7 @@ impl Node {
 
     /// Pauses its processes and disowns them. Nothing is closed, so peers hear only silence.
     pub fn freeze(&self) -> Vec<Rc<Process>> {
-        let mut processes = self.processes.take();
+        let mut processes = Vec::from_iter(self.process.take().into_iter().chain(self.executor.take()));
         processes.retain(|process| process.is_alive());
         processes.iter().for_each(|process| process.pause());
         processes

@@ -117,7 +117,7 @@ impl Driver {
         let process = world.start_process(format!("executor{}", host.0), host);
         let (channel, to_worker) = socket_pair(world, host, host);
         executor::start(&self.node, &process, to_worker);
-        self.node.processes.borrow_mut().push(process.clone());
+        self.node.executor.replace(Some(process.clone()));
         self.executors.insert(id, Executor { process, channel });
         self.process.wake();
     }
