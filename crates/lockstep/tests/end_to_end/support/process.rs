@@ -10,8 +10,8 @@ use serde::de::DeserializeOwned;
 
 use super::eventually;
 
-/// It leads a process group, as a shell's job does. It is killed when this is dropped, or when the
-/// thread that started it ends. A failing test prints its log.
+/// It leads a process group, as a shell's job does, and is killed when this is dropped. A failing test
+/// prints its log.
 pub struct Process {
     child: Child,
     description: String,
@@ -31,8 +31,6 @@ impl Process {
     pub fn spawn(mut command: Command) -> Process {
         let (stdout, stderr) = (tempfile::tempfile().unwrap(), tempfile::tempfile().unwrap());
         command.stdin(Stdio::null()).stdout(stdout.try_clone().unwrap()).stderr(stderr.try_clone().unwrap());
-        // SAFETY: between fork and exec the closure makes one system call, and neither allocates nor locks.
-        unsafe { command.pre_exec(|| Ok(process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
         let description = format!("{:?}", command.get_args().collect::<Vec<_>>()).replace("\", \"", " ");
         Process { child: command.process_group(0).spawn().unwrap(), description, stdout, stderr }
     }

@@ -66,8 +66,11 @@ impl Site {
         serde_json::from_slice(&fs::read(self.path(name)).unwrap()).unwrap()
     }
 
+    /// A command that is killed when the thread that starts it ends, even if the tests themselves are killed.
     pub fn program(&self, executable: impl AsRef<OsStr>) -> Command {
-        let mut command = Command::new(executable);
+        // Asking for that in `pre_exec` would take a fork, which stalls every proxy in this process.
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig", "KILL"]).arg(executable);
         command.current_dir(self.folder.path()).envs(self.env.clone()).env("TMPDIR", self.path("tmp"));
         // Tests already fill the cores, so `verify` and `generate` should not each take them all.
         command.env("RAYON_NUM_THREADS", "2");
