@@ -19,7 +19,8 @@ use crate::outbox::{Outbox, Sent};
 use crate::state::{Broadcast, Computed, State};
 use crate::stripe::Sending;
 use crate::{
-    Computation, Error, Plan, Position, ReadPieces, Result, Settings, Snapshot, Step, parallel_map, snapshot,
+    Computation, Error, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map,
+    snapshot,
 };
 
 /// What a call of the program, and an addressed message, cost in edges.
@@ -76,12 +77,7 @@ impl<P: Program> Computation for Engine<P> {
 
         let shards = self.compute(mesh, &round)?;
         self.send_by_slot(&shards, &round)?;
-        let work = shards
-            .iter()
-            .map(|Outcome { computed, sent, .. }| {
-                computed.calls * CALL_WORK + computed.by_slot + sent.addressed * ADDRESSED_WORK
-            })
-            .sum();
+        let work = self.work(&shards);
         let note = self.note(shards, round.sent_bytes(), vote());
         let notes = round.finish(&note)?;
         self.advance(&notes.by_rank)?;
@@ -170,6 +166,17 @@ impl<P: Program> Engine<P> {
             false => parallel_map(&plan.stripes, |totals, stripe| stripe.send_masked(&sending, totals)),
         }
         .map(drop)
+    }
+
+    /// Roughly what the superstep took, in edges. A shard that goes by slot passes over all its edges,
+    /// whoever sent. Messages that are read singly are as dear to receive as to send.
+    fn work(&self, shards: &[Outcome<P>]) -> u64 {
+        let work = |(Outcome { received, computed, sent }, shard): (&Outcome<P>, &Shard)| {
+            let passed_over = if computed.by_slot > 0 { shard.partition.block_edges() } else { 0 };
+            let singly = sent.addressed + if self.settings.combine { 0 } else { *received };
+            computed.calls * CALL_WORK + passed_over + singly * ADDRESSED_WORK
+        };
+        shards.iter().zip(&self.plan.shards).map(work).sum()
     }
 
     fn note(&self, shards: Vec<Outcome<P>>, network_bytes: u64, vote: bool) -> Note {

@@ -12,6 +12,7 @@ use lockstep_protocol::{
     Rank, Trouble, Work,
 };
 
+use super::stragglers::Effort;
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::membership::{Membership, Standing};
@@ -216,6 +217,16 @@ impl LiveAttempt {
         let computing =
             self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase >= Phase::Running);
         computing.max_by_key(|progress| (progress.phase, progress.superstep))
+    }
+
+    /// Every member's, if all are computing.
+    pub(super) fn efforts(&self) -> Option<Vec<Effort>> {
+        let effort = |rank| {
+            let Progress { superstep, own, .. } =
+                self.progress(rank).filter(|it| it.phase == Phase::Running)?;
+            Some(Effort { superstep: *superstep, busy: own.busy, work: own.work })
+        };
+        self.ranks().map(effort).collect()
     }
 
     /// A member that has finished, by its own account with more or fewer messages read than sent.

@@ -134,6 +134,13 @@ impl Diagnosis {
         self.verdict.insert(verdict).clone()
     }
 
+    /// Ends an attempt that is sound, to be rid of one of its members.
+    pub fn evict(&mut self, io: &Io, seat: &Seat, why: &str, context: &Context) {
+        self.bar(seat, why, io.now(), context.config.failure_timeout);
+        self.verdict = Some(Health::Over(format!("worker {} {why}", seat.worker.name)));
+        io.step_soon();
+    }
+
     fn note_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         let reached = attempt.furthest().map(|progress| progress.superstep);
         let saved = record.newest_checkpoint().map(|id| id.superstep);

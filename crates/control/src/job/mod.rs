@@ -14,6 +14,7 @@ mod interval;
 mod placement;
 mod staffing;
 mod status;
+mod stragglers;
 mod vertex_cover;
 
 use std::collections::BTreeSet;
@@ -29,6 +30,7 @@ use self::ending::{Ending, Precommit};
 use self::interval::Pacer;
 use self::staffing::{Staffing, Vacancies};
 use self::status::Meter;
+use self::stragglers::Stragglers;
 use crate::coordinator::Config;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
@@ -71,6 +73,8 @@ pub(crate) struct Job {
     attempt: Option<LiveAttempt>,
     keeps_workers: bool,
     diagnosis: Diagnosis,
+    stragglers: Stragglers,
+    stragglers_evicted: usize,
     vacancies: Vacancies,
     pacer: Pacer,
     sweeper: Sweeper,
@@ -91,6 +95,8 @@ impl Job {
             attempt: None,
             keeps_workers: false,
             diagnosis: Diagnosis::default(),
+            stragglers: Stragglers::default(),
+            stragglers_evicted: 0,
             vacancies: Vacancies::default(),
             pacer: Pacer::default(),
             sweeper: Sweeper::default(),
@@ -175,6 +181,7 @@ impl Job {
         self.meter.begin_attempt(&logged.plan);
         self.diagnosis.begin_attempt(&logged.seats);
         self.pacer.begin_attempt();
+        self.stragglers = Stragglers::default();
         self.vacancies = Vacancies::default();
         self.precommit = None;
     }
@@ -237,9 +244,31 @@ impl Job {
                 self.meter.show_recovery(attempt, reason);
             }
             Health::Over(reason) => events.extend(self.replace_attempt(record, reason, context)),
-            _ => self.meter.show_progress(record, attempt),
+            _ => {
+                self.meter.show_progress(record, attempt);
+                self.shed_straggler(record, context);
+            }
         }
         events
+    }
+
+    /// Only if the job can go on at once without it, and the rollback costs less than it has so far.
+    fn shed_straggler(&mut self, record: &JobRecord, context: &Context) {
+        let attempt = self.attempt.as_ref().expect("the caller has checked");
+        let Some(straggler) = self.stragglers.observe(self.io.now(), || attempt.efforts()) else { return };
+        let reached = attempt.furthest().map_or(0, |progress| progress.superstep);
+        let to_redo = reached.saturating_sub(record.newest_checkpoint().map_or(0, |id| id.superstep));
+        // If ever more members turn out slow, the cause is more likely in their partitions.
+        let is_worthwhile = self.stragglers_evicted < attempt.seats().len().div_ceil(4)
+            && to_redo as f64 <= straggler.supersteps as f64 * straggler.slowdown;
+        let (bars, footprint) = (self.diagnosis.bars(), self.meter.footprint());
+        if is_worthwhile
+            && staffing::can_do_without(straggler.rank, record, attempt, bars, footprint, context)
+        {
+            let why = format!("is {:.1} times as slow as the others", straggler.slowdown);
+            self.diagnosis.evict(&self.io, &attempt.seats()[straggler.rank.index()], &why, context);
+            self.stragglers_evicted += 1;
+        }
     }
 
     fn replace_attempt(

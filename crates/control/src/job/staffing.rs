@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, Footprint, Incarnation, PartitionId, Trouble, WorkerInfo};
+use lockstep_protocol::{Attempt, Footprint, Incarnation, PartitionId, Rank, Trouble, WorkerInfo};
 
 use super::diagnosis::Bar;
 use super::placement::{self, Holder, capacity, have_room, needed_bytes};
@@ -85,6 +85,22 @@ impl Vacancies {
         }
         Staffing::Ready(roster(start, &team, |worker| next_seat(attempt, record.next_attempt(), worker)))
     }
+}
+
+/// Whether a next attempt could begin now without the member at `rank`.
+pub(super) fn can_do_without(
+    rank: Rank,
+    record: &JobRecord,
+    attempt: &LiveAttempt,
+    bars: &BTreeMap<Incarnation, Bar>,
+    footprint: Option<Footprint>,
+    context: &Context,
+) -> bool {
+    let start = record.start.as_ref().expect("a job with an attempt has started");
+    let unwanted = attempt.seats()[rank.index()].worker.incarnation;
+    let is_eligible =
+        |worker: &WorkerInfo| worker.incarnation != unwanted && !bars.contains_key(&worker.incarnation);
+    assemble(start, footprint, &posts(attempt, context), context.free.clone(), is_eligible).is_ok()
 }
 
 /// A rank of the attempt that is over.
