@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lockstep_net::Mesh;
 use lockstep_program::{Column, Combiner, Edges, Program, VertexId, Weights};
-use lockstep_protocol::Totals;
+use lockstep_protocol::{Footprint, Totals};
 use serde::{Deserialize, Serialize};
 
 use crate::superstep::Engine;
@@ -34,6 +34,8 @@ pub struct Traits {
 pub struct Settings {
     /// Only for a program with a combiner, on a plan that has slots.
     pub combine: bool,
+    /// Whether there is memory to index edges by sender, and if not, what that would take.
+    pub index: Result<(), Footprint>,
     pub spill: Arc<Spill>,
 }
 

@@ -33,7 +33,7 @@ mod superstep;
 
 pub use computation::{AnyProgram, Computation, Position, Settings, Step, Traits, erase};
 pub use error::{Error, Result, panic_message};
-pub use parallel::parallel_map;
+pub use parallel::{parallel_map, parallel_map_on};
 pub use plan::Plan;
 pub use scratch::{Extent, Scratch};
 pub use shard::Shard;

@@ -3,10 +3,11 @@
 use lockstep_net::Round;
 use lockstep_program::host::Host;
 use lockstep_program::{Edge, Program, VertexId, combine_all};
+use lockstep_protocol::Trouble;
 
 use crate::rows::along;
 use crate::shard::{HUB, Shard};
-use crate::{Error, Plan, Result, frames};
+use crate::{Error, Plan, Result, Settings, frames};
 
 /// Addressed messages leave in batches of this size. It is a constant because messages are combined
 /// within a batch, so the batches' borders show in the rounding.
@@ -17,7 +18,7 @@ pub(crate) struct Outbox<'a, P: Program> {
     plan: &'a Plan,
     shard: &'a Shard,
     round: &'a Round<'a, Error>,
-    combine: bool,
+    pub settings: &'a Settings,
     batch: Vec<(VertexId, P::Message)>,
     batch_bytes: usize,
     sent: Sent<P::Message>,
@@ -41,14 +42,14 @@ impl<'a, P: Program> Outbox<'a, P> {
         plan: &'a Plan,
         shard: &'a Shard,
         round: &'a Round<'a, Error>,
-        combine: bool,
+        settings: &'a Settings,
     ) -> Self {
         Outbox {
             program,
             plan,
             shard,
             round,
-            combine,
+            settings,
             batch: Vec::new(),
             batch_bytes: 0,
             sent: Sent::default(),
@@ -78,7 +79,7 @@ impl<'a, P: Program> Outbox<'a, P> {
             let partition = cuts.partition_of(first);
             let count = rest.partition_point(|&(id, _)| cuts.partition_of(id) == partition);
             let group = rest.split_off_mut(..count).expect("a part of the rest");
-            for same in group.chunk_by_mut(|a, b| self.combine && a.0 == b.0) {
+            for same in group.chunk_by_mut(|a, b| self.settings.combine && a.0 == b.0) {
                 ids.push(same[0].0);
                 messages.push(match same {
                     [(_, only)] => std::mem::take(only),
@@ -125,6 +126,10 @@ impl<P: Program> Host<P::Message> for Outbox<'_, P> {
             self.sent.from_hubs.push((hub.number, message));
             self.sent.along_hub_edges += hub.degree;
         } else if outlet.degree > 0 && self.failure.is_none() {
+            if let Err(footprint) = self.settings.index {
+                self.failure = Some(Error::Trouble(Trouble::OutOfMemory(footprint)));
+                return;
+            }
             for (target, weight) in shard.partition.out_edges(outlet.place as usize) {
                 self.send(target, along(self.program, &message, &[weight], 0));
             }

@@ -11,6 +11,15 @@ pub fn parallel_map<T: Send, U: Send, W: Default>(
     items: impl IntoIterator<Item = T, IntoIter: Send>,
     map: impl Fn(&mut W, T) -> Result<U> + Sync,
 ) -> Result<Vec<U>> {
+    parallel_map_on(usize::MAX, items, map)
+}
+
+/// As [`parallel_map`], on no more than so many threads.
+pub fn parallel_map_on<T: Send, U: Send, W: Default>(
+    threads: usize,
+    items: impl IntoIterator<Item = T, IntoIter: Send>,
+    map: impl Fn(&mut W, T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
     let queue = Mutex::new(items.into_iter().enumerate());
     let work = |_| {
         let (mut memory, mut done) = (W::default(), Vec::new());
@@ -21,7 +30,7 @@ pub fn parallel_map<T: Send, U: Send, W: Default>(
         Ok(done)
     };
     let by_thread: Vec<Vec<(usize, U)>> =
-        (0..rayon::current_num_threads()).into_par_iter().map(work).collect::<Result<_>>()?;
+        (0..threads.min(rayon::current_num_threads())).into_par_iter().map(work).collect::<Result<_>>()?;
     let mut done: Vec<(usize, U)> = by_thread.into_iter().flatten().collect();
     done.sort_by_key(|&(index, _)| index);
     Ok(done.into_iter().map(|(_, result)| result).collect())

@@ -90,7 +90,6 @@ impl<P: Program> State<P> {
             current: &current,
         };
         let waiting = &mut self.inbox.messages;
-        let by_slot = matches!(waiting, Waiting::Combined(_));
         let outcome = catch_unwind(AssertUnwindSafe(|| match waiting {
             Waiting::Combined(combined) => {
                 let combined = &mut combined[..];
@@ -127,11 +126,13 @@ impl<P: Program> State<P> {
             )))
         })?;
 
+        let is_busy = computed.by_slot.saturating_mul(BUSY_SHARE) >= shard.partition.block_edges();
+        let by_slot = outbox.settings.combine && (is_busy || outbox.settings.index.is_err());
         let mut send = |vertex: usize| {
             let message = broadcast.messages[shard.outlets[vertex].place as usize].clone();
             outbox.send_to_neighbours(vertex, message);
         };
-        if by_slot && computed.by_slot.saturating_mul(BUSY_SHARE) >= shard.partition.block_edges() {
+        if by_slot {
             let hubs = shard.hubs.iter().map(|hub| hub.vertex as usize);
             hubs.filter(|&vertex| bits::contains(&computed.senders, vertex)).for_each(send);
         } else {

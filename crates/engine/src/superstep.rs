@@ -129,7 +129,7 @@ impl<P: Program> Engine<P> {
     }
 
     fn compute(&mut self, mesh: &Mesh, round: &Round<Error>) -> Result<Vec<Outcome<P>>> {
-        let (program, plan, combine) = (&*self.program, &*self.plan, self.settings.combine);
+        let (program, plan) = (&*self.program, &*self.plan);
         let superstep = Superstep {
             number: self.position.superstep,
             vertex_count: plan.vertices,
@@ -139,7 +139,7 @@ impl<P: Program> Engine<P> {
         parallel_map(shards, |(), ((shard, state), broadcast)| {
             mesh.interrupt().check()?;
             let received = state.inbox.open(program, shard, &self.from_hubs, &self.trays)?;
-            let mut outbox = Outbox::new(program, plan, shard, round, combine);
+            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings);
             let computed = state.compute(program, &superstep, shard, broadcast, &mut outbox)?;
             state.inbox.close(&self.trays);
             Ok(Outcome { received, computed, sent: outbox.finish()? })

@@ -12,7 +12,7 @@ use lockstep_store::Store;
 
 use crate::assignment::Assignment;
 use crate::load::Loader;
-use crate::memory::{self, Budget};
+use crate::memory::{self, Budget, Room};
 use crate::save::{self, Saver};
 use crate::{Cadence, failure, output};
 
@@ -57,9 +57,10 @@ impl Executor {
         assignment.mesh.wait_until_linked()?;
         tracing::debug!(elapsed = ?began.elapsed(), "linked");
         let plan = self.plan(assignment)?;
+        let room = self.budget.admit_planned(assignment, &plan)?;
         tracing::debug!(elapsed = ?began.elapsed(), "planned");
         memory::keep_freed_memory();
-        let mut computation = self.restore(assignment, &plan)?;
+        let mut computation = self.restore(assignment, &plan, room)?;
         tracing::debug!(elapsed = ?began.elapsed(), "restored");
 
         let saver = self.snapshots.saves_anything().then(|| {
@@ -90,7 +91,6 @@ impl Executor {
                 "{program} was given {id}, which is not a vertex; choose an id that occurs in an edge or in --vertices"
             )));
         }
-        self.spill.allow(self.budget.admit_planned(assignment, &plan)?);
         assignment.report(|progress| {
             (progress.own.vertices, progress.own.edges) =
                 (plan.own_vertices(), plan.own_edges() / self.copies_of_edge());
@@ -105,10 +105,16 @@ impl Executor {
         if self.traits.edges == Edges::Both && !self.job.spec.input.undirected { 2 } else { 1 }
     }
 
-    fn restore(&mut self, assignment: &Assignment, plan: &Arc<Plan>) -> Result<Box<dyn Computation>> {
+    fn restore(
+        &mut self,
+        assignment: &Assignment,
+        plan: &Arc<Plan>,
+        room: Room,
+    ) -> Result<Box<dyn Computation>> {
         let checkpoint = assignment.plan.restore.as_ref();
         let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id));
-        let settings = Settings { combine: self.combine, spill: self.spill.clone() };
+        self.spill.allow(room.message_bytes);
+        let settings = Settings { combine: self.combine, index: room.for_index, spill: self.spill.clone() };
         let mut computation = self.program.clone().start(plan.clone(), settings);
         if let Some(checkpoint) = checkpoint {
             save::restore(

@@ -50,7 +50,9 @@ pub fn serve(
     if let Ok(store) = Store::open(&resources.store_url) {
         probe::start(line.clone(), store, &job)?;
     }
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(resources.threads as usize).use_current_thread();
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(memory::threads(&resources) as usize)
+        .use_current_thread();
     pool.build_global().map_err(io::Error::other)?;
     let program = find_program(&job.spec.program).map_err(Error::fatal);
     let mut executor = program.and_then(|program| Executor::new(job.clone(), resources, program));

@@ -1,10 +1,11 @@
 //! Keeps a worker within its memory limit, by working out what each stage will take before it begins.
 //!
-//! Only addressed messages can go to disk. They are allowed what the graph and its state leave over.
+//! The graph and its state must fit. What they leave over goes first to an index of edges by sender,
+//! without which quiet supersteps are slower, and then to addressed messages, which can go to disk.
 
 use lockstep_engine::{Error, Plan, Result, Traits};
 use lockstep_graph::Partition;
-use lockstep_program::Weights;
+use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
 
 use crate::assignment::Assignment;
@@ -13,25 +14,38 @@ use crate::load::Survey;
 const MIB: u64 = 1 << 20;
 /// The worker, the executor's code, and the queues of the mesh and of the store.
 const BASE_BYTES: u64 = 32 * MIB;
-/// What a thread reads, routes, merges or encodes with.
+/// What a thread reads, routes, plans, merges or encodes with.
 const THREAD_BYTES: u64 = 8 * MIB;
 const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
-/// A builder's working memory for each edge of its partition, without and for weights.
-const BUILDER_BYTES: (u64, u64) = (40, 16);
+/// A builder's working memory for each edge of its partition, at worst; weights take two more copies.
+const BUILDER_BYTES: u64 = 64;
+
+/// No more than leave most of the memory to the graph.
+pub fn threads(resources: &Resources) -> u64 {
+    (resources.memory_bytes / (8 * THREAD_BYTES)).clamp(1, resources.threads.into())
+}
 
 #[derive(Clone, Copy)]
 pub struct Budget {
     limit_bytes: u64,
     threads: u64,
-    weighted: bool,
+    weight_bytes: u64,
     combine: bool,
-    /// The state itself, and its snapshots.
-    copies: u64,
+    needs_index: bool,
+    snapshots: bool,
     value_bytes: u64,
     message_bytes: u64,
 }
 
+/// What a plan leaves room for.
+pub struct Room {
+    pub message_bytes: usize,
+    /// Or what it would take.
+    pub for_index: Result<(), Footprint>,
+}
+
 /// Of some partitions together.
+#[derive(Clone, Copy, Default)]
 struct Sizes {
     partitions: u64,
     partition_bytes: u64,
@@ -45,41 +59,46 @@ impl Budget {
     pub fn new(resources: &Resources, spec: &JobSpec, traits: &Traits, combine: bool) -> Budget {
         Budget {
             limit_bytes: resources.memory_bytes,
-            threads: resources.threads.into(),
-            weighted: traits.weights != Weights::Ignored,
+            threads: threads(resources),
+            weight_bytes: if traits.weights == Weights::Ignored { 0 } else { 8 },
             combine,
-            copies: if spec.checkpoint_every == Some(0) { 1 } else { 3 },
+            needs_index: !combine || traits.edges == Edges::Own,
+            snapshots: spec.checkpoint_every != Some(0),
             value_bytes: traits.value_bytes,
             message_bytes: traits.message_bytes,
         }
     }
 
     /// Before the shuffle. Rows and slots are not known yet, and are taken to be as few as in a web crawl.
-    pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<()> {
-        let partitions = survey.cuts.partitions() as u64;
+    /// Gives how many partitions can be built at once.
+    pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<usize> {
+        let (partitions, vertices) = (survey.cuts.partitions() as u64, survey.cuts.vertices());
         let (edges, rows) = (survey.edges, survey.edges / 6);
-        let partition_bytes = edges * (2 + self.weight_bytes()) + rows * 4 + survey.cuts.vertices() * 6;
-        let computing = self.computing(Sizes {
-            partitions,
-            partition_bytes,
-            vertices: survey.cuts.vertices(),
-            edges,
-            rows,
-            inflow_slots: rows / 2,
-        });
-        let builder_bytes =
-            edges / partitions * (BUILDER_BYTES.0 + if self.weighted { BUILDER_BYTES.1 } else { 0 });
+        let partition_bytes = edges * (2 + self.weight_bytes) + rows * 4 + vertices * 6;
+        let sizes = Sizes { partitions, partition_bytes, vertices, edges, rows, inflow_slots: rows / 2 };
+        let computing = self.computing(sizes, self.needs_index);
+        let builder_bytes = (edges / partitions * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1);
+        // A tenth more, as the cuts come from a sample.
         let loading = Footprint {
-            fixed_bytes: BASE_BYTES + self.threads * builder_bytes.max(THREAD_BYTES),
-            partition_bytes: survey.chunk_bytes.max(partition_bytes) / partitions,
+            fixed_bytes: BASE_BYTES + self.threads * THREAD_BYTES + builder_bytes,
+            partition_bytes: survey.chunk_bytes.max(partition_bytes) / 10 * 11 / partitions,
         };
         let owned = assignment.partitions().count() as u64;
-        let larger =
-            if need_bytes(loading, owned) > need_bytes(computing, owned) { loading } else { computing };
-        self.admit(assignment, larger).map(drop)
+        self.admit(assignment, std::cmp::max_by_key(loading, computing, |&it| need_bytes(it, owned)))?;
+        Ok(1 + ((self.limit_bytes - need_bytes(loading, owned)) / builder_bytes) as usize)
     }
 
-    /// Before the plan. At worst every row has a slot of its own.
+    /// During the shuffle, in case this member's edges are far from what the sample promised.
+    pub fn admit_received(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
+        let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
+        if fixed_bytes + bytes <= self.limit_bytes {
+            return Ok(());
+        }
+        let partition_bytes = bytes / assignment.partitions().count() as u64 * 2;
+        self.admit(assignment, Footprint { fixed_bytes, partition_bytes }).map(drop)
+    }
+
+    /// Before the plan, taking this member to receive a value for most of its rows.
     pub fn admit_built<'a>(
         &self,
         assignment: &Assignment,
@@ -87,38 +106,44 @@ impl Budget {
         partitions: impl Iterator<Item = &'a Partition>,
     ) -> Result<()> {
         let mut sizes = Sizes::of(partitions);
-        sizes.vertices = survey.cuts.vertices() * sizes.partitions / survey.cuts.partitions() as u64;
-        sizes.inflow_slots = sizes.rows / 3;
-        self.admit(assignment, self.computing(sizes)).map(drop)
+        sizes.vertices = survey.cuts.vertices_each() * sizes.partitions;
+        sizes.inflow_slots = (sizes.rows * 2 / 3).min(sizes.vertices * assignment.mesh.members() as u64);
+        self.admit(assignment, self.computing(sizes, self.needs_index)).map(drop)
     }
 
-    /// Before the first superstep. Gives the allowance for addressed messages.
-    pub fn admit_planned(&self, assignment: &Assignment, plan: &Plan) -> Result<usize> {
+    /// Before the first superstep.
+    pub fn admit_planned(&self, assignment: &Assignment, plan: &Plan) -> Result<Room> {
         let sizes = Sizes::of(plan.shards.iter().map(|shard| &*shard.partition));
         let sizes = Sizes { vertices: plan.own_vertices(), inflow_slots: plan.inflow_slots(), ..sizes };
+        let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index))?;
+        let indexed = self.computing(sizes, true);
+        let (spare_bytes, for_index) =
+            match self.limit_bytes.checked_sub(need_bytes(indexed, sizes.partitions)) {
+                Some(spare_bytes) => (spare_bytes, Ok(())),
+                None => (spare_bytes, Err(indexed)),
+            };
         // The quarter that is held back is for what the allocator cannot reuse.
-        Ok((LEAST_MESSAGE_BYTES + self.admit(assignment, self.computing(sizes))? / 4 * 3) as usize)
+        Ok(Room { message_bytes: (LEAST_MESSAGE_BYTES + spare_bytes / 4 * 3) as usize, for_index })
     }
 
-    fn computing(&self, sizes: Sizes) -> Footprint {
-        // An id, an outlet, and the bounds of its edges by sender; its message out; its state.
-        let inbox_bytes = if self.combine { self.message_bytes } else { 0 };
-        let vertex_bytes = 20 + self.message_bytes + self.copies * (self.value_bytes + inbox_bytes);
-        let slot_bytes =
-            if self.combine { sizes.rows * 4 + sizes.inflow_slots * (4 + self.message_bytes) } else { 0 };
-        let by_sender_bytes = sizes.edges * (4 + self.weight_bytes());
+    fn computing(&self, sizes: Sizes, indexed: bool) -> Footprint {
+        // An id, an outlet, a message out and a value.
+        let mut vertex_bytes = 16 + self.message_bytes + self.value_bytes;
+        if self.snapshots {
+            // Two snapshots, and the open inbox that one is made from or the values of a last one.
+            let inbox_bytes = if self.combine { self.message_bytes } else { 0 };
+            vertex_bytes += 2 * (self.value_bytes + inbox_bytes) + inbox_bytes.max(self.value_bytes);
+        }
+        // A slot has its vertex, and an entry in a frame, perhaps with its number.
+        let slot_bytes = sizes.rows * 4 + sizes.inflow_slots * (8 + self.message_bytes);
+        let index_bytes = sizes.edges * (4 + self.weight_bytes) + sizes.vertices * 4;
+        let bytes = sizes.partition_bytes
+            + sizes.vertices * vertex_bytes
+            + (slot_bytes * u64::from(self.combine) + index_bytes * u64::from(indexed));
         Footprint {
             fixed_bytes: BASE_BYTES + self.threads * THREAD_BYTES + LEAST_MESSAGE_BYTES,
-            partition_bytes: (sizes.partition_bytes
-                + sizes.vertices * vertex_bytes
-                + slot_bytes
-                + by_sender_bytes)
-                / sizes.partitions,
+            partition_bytes: bytes / sizes.partitions,
         }
-    }
-
-    fn weight_bytes(&self) -> u64 {
-        if self.weighted { 8 } else { 0 }
     }
 
     /// Gives the bytes left over.
@@ -136,8 +161,7 @@ fn need_bytes(footprint: Footprint, partitions: u64) -> u64 {
 
 impl Sizes {
     fn of<'a>(partitions: impl Iterator<Item = &'a Partition>) -> Sizes {
-        let mut sizes =
-            Sizes { partitions: 0, partition_bytes: 0, vertices: 0, edges: 0, rows: 0, inflow_slots: 0 };
+        let mut sizes = Sizes::default();
         for partition in partitions {
             sizes.partitions += 1;
             sizes.partition_bytes += partition.heap_bytes() as u64;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lockstep_graph::{Alone, Builder, Chunk, Cuts, Partition, Router, Sampler};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Program, Weights};
-use lockstep_protocol::{PartitionId, Rank, Totals};
+use lockstep_protocol::{Footprint, PartitionId, Rank, Totals};
 
 use crate::{Plan, Result, Settings, Snapshot, Spill, erase};
 
@@ -21,6 +21,7 @@ pub struct Cluster<'a> {
     pub members: usize,
     pub threads: usize,
     pub combine: bool,
+    pub index: Result<(), Footprint>,
     pub allowance_bytes: usize,
     pub stop_at: Option<u64>,
     pub resume_from: &'a [Snapshot],
@@ -30,6 +31,7 @@ pub const THREE: Cluster = Cluster {
     members: 3,
     threads: 1,
     combine: true,
+    index: Ok(()),
     allowance_bytes: 1 << 30,
     stop_at: None,
     resume_from: &[],
@@ -58,7 +60,8 @@ impl Cluster<'_> {
             let plan = Arc::new(Plan::agree(mesh, cuts.clone(), owners.clone(), own, combine)?);
             let spill = Arc::new(Spill::new(scratch.path().into()));
             spill.allow(self.allowance_bytes);
-            let mut computation = program.clone().start(plan.clone(), Settings { combine, spill });
+            let mut computation =
+                program.clone().start(plan.clone(), Settings { combine, index: self.index, spill });
             if let Some(any) = self.resume_from.first() {
                 let holder = |partition| {
                     self.resume_from.iter().find(|snapshot| snapshot.partitions().any(|id| id == partition))

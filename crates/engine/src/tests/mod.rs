@@ -5,7 +5,7 @@ use lockstep_program::{
     Column, Edges, Max, Messages, NoCombiner, Output, Parameters, Program, Sum, Vertex, Weights,
 };
 use lockstep_programs::{Checksum, Components, PageRank, ShortestPaths};
-use lockstep_protocol::Trouble;
+use lockstep_protocol::{Footprint, Trouble};
 
 use self::cluster::{Cluster, Edge, THREE};
 use crate::Error;
@@ -184,6 +184,18 @@ fn rounding_depends_on_neither_threads_nor_spilling_nor_a_rollback() {
         let varied = Cluster { threads: 4, allowance_bytes: 0, resume_from: &stopped.snapshots, ..plain };
         assert!(ranks(plain).values == ranks(varied).values);
     }
+}
+
+#[test]
+fn without_room_for_the_index_quiet_supersteps_go_by_slot() {
+    let cramped = Cluster { index: Err(Footprint::default()), ..THREE };
+    let new = || program::<ShortestPaths>(&[("source", "2")]);
+    assert!(cramped.run(new(), &graph()).unwrap().values == serial::run(new(), &graph()).0);
+    // A second message to all neighbours has no slot to go by.
+    assert_eq!(
+        cramped.run(Erratic, &graph()).err(),
+        Some(Error::Trouble(Trouble::OutOfMemory(Footprint::default())))
+    );
 }
 
 #[test]

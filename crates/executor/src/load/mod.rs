@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use lockstep_engine::{Error, Result, Traits, parallel_map};
+use lockstep_engine::{Error, Result, Traits, parallel_map_on};
 use lockstep_graph::{BuildError, Builder, Cuts, Partition};
 use lockstep_program::Edges;
 use lockstep_protocol::{JobSetup, PartitionId};
@@ -158,7 +158,7 @@ impl Loader {
             )?,
         };
         let survey = self.survey.insert(Arc::new(survey)).clone();
-        self.budget.admit_surveyed(assignment, &survey)?;
+        let builders = self.budget.admit_surveyed(assignment, &survey)?;
         tracing::debug!(elapsed = ?began.elapsed(), "surveyed");
 
         let mut wanted = vec![false; survey.cuts.partitions()];
@@ -167,12 +167,13 @@ impl Loader {
             .flat_map(|inventory| &inventory.missing)
             .for_each(|partition| wanted[partition.index()] = true);
         let missing = self.missing(assignment);
-        let pages = shuffle::run(assignment, &self.spools, &splits, &survey.cuts, &wanted, &missing)?;
+        let pages =
+            shuffle::run(assignment, &self.budget, &self.spools, &splits, &survey.cuts, &wanted, &missing)?;
         tracing::debug!(elapsed = ?began.elapsed(), "shuffled");
 
         // Building is not interrupted: the edges are here now, and the next attempt will want them too.
         let (stage, held) = (Stage::new(assignment, BUILDING, missing.len()), Mutex::new(&mut self.held));
-        parallel_map(missing.into_iter().zip(pages), |builder: &mut Builder, (id, pages)| {
+        parallel_map_on(builders, missing.into_iter().zip(pages), |builder: &mut Builder, (id, pages)| {
             let partition = builder.build(&survey.cuts, pages).map_err(|error| match error {
                 BuildError::Malformed => Error::malformed_frame(),
                 BuildError::TooManyEdges => {

@@ -2,6 +2,8 @@
 //!
 //! A frame is a series of `partition, length, chunk`. The receiver keeps the chunks packed as they come.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_graph::bytes::{put_count, take_bytes, take_count};
 use lockstep_graph::{Chunk, Cuts, Router};
@@ -12,6 +14,7 @@ use parking_lot::Mutex;
 use super::spool::Spools;
 use super::{SHUFFLING, Stage};
 use crate::assignment::Assignment;
+use crate::memory::Budget;
 
 /// Large enough to go straight back to the system when the builder frees it.
 const PAGE_BYTES: usize = 256 << 10;
@@ -23,6 +26,7 @@ type Pages = Vec<Vec<u8>>;
 /// Gives the pages of each of this member's `missing` partitions.
 pub fn run(
     assignment: &Assignment,
+    budget: &Budget,
     spools: &Spools,
     splits: &[usize],
     cuts: &Cuts,
@@ -36,7 +40,9 @@ pub fn run(
         append(&mut received[index].lock(), take_bytes(input, length)?);
         Some(())
     };
+    let received_bytes = AtomicU64::new(0);
     let receive = |_, _, frame: Vec<u8>| -> Result<()> {
+        budget.admit_received(assignment, received_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed))?;
         let mut input = &frame[..];
         while !input.is_empty() {
             take_chunk(&mut input).ok_or_else(Error::malformed_frame)?;
