@@ -65,6 +65,27 @@ fn members_that_all_send_far_more_than_buffers_hold_do_not_deadlock() {
 }
 
 #[test]
+fn a_stalled_receiver_stops_its_sender_instead_of_making_it_grow() {
+    let megabytes_sent = AtomicU64::new(0);
+    on_each(2, Duration::from_secs(60), |mesh| {
+        if mesh.rank() != A {
+            thread::sleep(Duration::from_secs(1));
+            // What has left the sender is in the kernel's buffers, which are a few megabytes.
+            let held_up_at = megabytes_sent.load(Ordering::SeqCst);
+            return (held_up_at, mesh.round(&|_, _, _| Ok::<_, Error>(())).finish(&()).is_ok());
+        }
+        let round = mesh.round(&|_, _, _| Ok::<_, Error>(()));
+        for _ in 0..300 {
+            round.send(Rank(1), 1, vec![0; 1 << 20]).unwrap();
+            megabytes_sent.fetch_add(1, Ordering::SeqCst);
+        }
+        (0, round.finish(&()).is_ok())
+    })
+    .into_iter()
+    .for_each(|(held_up_at, finished)| assert!(finished && held_up_at < 64, "{held_up_at} MB were taken"));
+}
+
+#[test]
 fn a_peer_that_is_only_slow_is_waited_for() {
     let gathered = on_each(2, Duration::from_secs(1), |mesh| {
         thread::sleep(Duration::from_secs(3) * mesh.rank().0);

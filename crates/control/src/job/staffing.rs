@@ -100,7 +100,7 @@ pub(super) fn can_do_without(
     let unwanted = attempt.seats()[rank.index()].worker.incarnation;
     let is_eligible =
         |worker: &WorkerInfo| worker.incarnation != unwanted && !bars.contains_key(&worker.incarnation);
-    assemble(start, footprint, &posts(attempt, context), context.free.clone(), is_eligible).is_ok()
+    assemble(start, footprint, &posts(record, attempt, context), context.free.clone(), is_eligible).is_ok()
 }
 
 /// A rank of the attempt that is over.

@@ -16,8 +16,9 @@ const WINDOW: Duration = Duration::from_secs(1);
 const WINDOW_SUPERSTEPS: u64 = 3;
 const WINDOWS_IN_A_ROW: u32 = 3;
 const SLOWDOWN: f64 = 2.5;
-/// Of the window, for which the straggler is busy.
-const BUSY_SHARE: f64 = 0.6;
+/// Of the window, for which the straggler is busy. One that is stopped now and then counts as waiting
+/// whenever it was stopped at a barrier.
+const BUSY_SHARE: f64 = 0.4;
 
 /// One member's counters for this attempt.
 #[derive(Clone, Copy)]

@@ -15,6 +15,7 @@ mod jobs;
 mod local_cluster;
 mod partitions;
 mod rig;
+mod skew;
 mod sleepers;
 mod storage;
 mod support;

@@ -1,0 +1,74 @@
+//! Hubs, awkward ids and slow workers cost neither balance nor memory.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use lockstep_protocol::{JobState, JobStatus, MemberStatus};
+
+use crate::support::{Cluster, ENDLESS, Signal, Site, graphs};
+
+fn busiest_over_mean(report: &JobStatus, figure: fn(&MemberStatus) -> u64) -> f64 {
+    let figures = || report.workers.iter().map(figure);
+    (figures().max().unwrap() * report.workers.len() as u64) as f64 / figures().sum::<u64>() as f64
+}
+
+#[test]
+fn hubs_and_awkward_ids_leave_the_workers_even() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 7);
+    let renamings: [fn(u64) -> u64; 3] = [|id| id, |id| id * 7 * 16, |id| ((id % 3) << 60) | id];
+    for (number, renaming) in renamings.into_iter().enumerate() {
+        let hubs = graphs::star(40_000).and(graphs::star(40_000).reversed());
+        site.write(
+            &format!("{number}.tsv"),
+            graphs::random(40_000, 120_000).and(hubs).renamed(renaming).tsv(),
+        );
+        let report = cluster.check(&format!("pagerank --iterations 3 --input {number}.tsv"), "");
+        assert!(busiest_over_mean(&report, |worker| worker.edges) < 1.2, "{report:?}");
+        assert!(busiest_over_mean(&report, |worker| worker.network_bytes) < 1.5, "{report:?}");
+    }
+}
+
+#[test]
+fn an_inbox_that_does_not_fit_spills_and_leaves_nothing_behind() {
+    const LIMIT_MIB: u64 = 72;
+    let site = Site::new();
+    // Held whole, one vertex's messages would be 64 MB, besides the process itself.
+    site.write("edges.tsv", graphs::star(1000).reversed().tsv().repeat(4000));
+    let options = format!("--threads 1 --memory {LIMIT_MIB}MiB --scratch scratch");
+    let cluster = Cluster::new(&site, "store").with_processes(4, &options);
+    let report = cluster.check("checksum --iterations 2 --input edges.tsv", "--no-combiner");
+    assert!(report.spilled_bytes > 0, "{report:?}");
+    assert!(report.workers.iter().all(|worker| worker.peak_memory_bytes <= LIMIT_MIB << 20), "{report:?}");
+    assert_eq!(site.names_in("scratch"), [""; 0]);
+}
+
+#[test]
+fn a_worker_that_stays_slow_is_left_behind() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::random(50_000, 500_000).tsv());
+    let cluster = Cluster::start(&site, 3);
+    let job = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output out"));
+    cluster.await_status(&job, |status| status.checkpoint_superstep.is_some());
+
+    let (straggler, done) = (&cluster.workers["w1"], AtomicBool::new(false));
+    let status = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Ordering::SeqCst) {
+                for (signal, milliseconds) in [(Signal::STOP, 60), (Signal::CONT, 2)] {
+                    straggler.signal_group(signal);
+                    thread::sleep(Duration::from_millis(milliseconds));
+                }
+            }
+        });
+        let went_on = |status: &JobStatus| status.attempt.0 > 1 && status.state == JobState::Running;
+        let status =
+            std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| cluster.await_status(&job, went_on)));
+        done.store(true, Ordering::SeqCst);
+        status.unwrap()
+    });
+    assert_eq!(status.workers.iter().map(|worker| &*worker.name).filter(|&name| name != "w1").count(), 2);
+    assert_eq!(status.workers.len(), 2);
+    assert!(cluster.coordinators[0].log().contains("times as slow"));
+}
