@@ -124,7 +124,10 @@ impl Meter {
             let attempt_age = attempt.reports().map(|(_, work)| work.attempt_age).max().unwrap_or_default();
             self.spend((logged.began_after + attempt_age).saturating_sub(self.age()));
         }
-        self.obstruct(attempt.reports().find_map(|(rank, work)| {
+        // Nobody computes until all have loaded, so an older report from before then is out of date.
+        let least_phase = attempt.furthest_phase().min(Phase::Running);
+        let mut current = attempt.reports().filter(|(_, work)| work.progress.phase >= least_phase);
+        self.obstruct(current.find_map(|(rank, work)| {
             Some(format!("worker {} is waiting: {}", attempt.name(rank), work.progress.waiting_for.as_ref()?))
         }));
     }

@@ -148,6 +148,15 @@ fn a_first_attempt_that_is_shown_as_recovering_has_a_reason() {
 }
 
 #[test]
+fn a_silent_members_old_wait_for_the_store_does_not_show_an_advancing_job_as_paused() {
+    let mut world = World::running(2, spec("out", 2));
+    let progress = &mut world.executor(0).progress;
+    (progress.phase, progress.waiting_for) = (Phase::Loading, Some("the store is down".into()));
+    world.advance_to(3);
+    assert_ne!(world.status().state, Paused);
+}
+
+#[test]
 fn a_reset_link_is_retried_once_and_then_costs_one_worker() {
     let mut world = World::running(4, spec("out", 4));
     for members in [4, 3] {
