@@ -89,7 +89,8 @@ fn check_attempts(world: &World, job: &JobFacts, calm_since: Duration) -> Verdic
     let late = job.attempts.iter().skip(1).filter(|attempt| attempt.logged_at > calm_since).count();
     let is_ample = memories(world, job).iter().all(|bytes| *bytes == AMPLE_MEMORY_BYTES);
     let most = if theme == Theme::Calm && is_ample { 0 } else { MOST_LATE_ATTEMPTS + 2 * evictions };
-    ensure!(late <= most, "{late} attempts are rolled back with no new fault");
+    let garbled = world.checks.garbled_at.borrow().iter().filter(|time| **time > calm_since).count();
+    ensure!(late <= most + garbled, "{late} attempts are rolled back with no new fault");
 
     if let (Theme::Rift, Some(start), Some(last)) = (theme, &job.start, job.attempts.last())
         && world.scenario.jobs.len() == 1

@@ -55,6 +55,8 @@ pub struct Checks {
     jobs: RefCell<BTreeMap<usize, JobFacts>>,
     /// The saved files that a fault has spoilt.
     pub damaged: RefCell<BTreeSet<String>>,
+    /// A frame is garbled when it is sent, which may be long after the other faults.
+    pub garbled_at: RefCell<Vec<Duration>>,
     /// The jobs that a client has asked to cancel.
     pub cancelled: RefCell<BTreeSet<usize>>,
     /// The workers that a job may lose to partitions that never heal.

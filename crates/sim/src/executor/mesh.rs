@@ -171,7 +171,10 @@ impl Assignment {
         let Some(link) = &links[to.index()] else { return exchange.take(to, frame) };
         let is_data = matches!(frame, PeerMessage::Frame(Header { kind: Kind::Data, .. }, ..));
         if is_data && self.line.node.garbles_a_frame.take() {
-            if self.line.process.world.dice.one_in(2) {
+            let world = &self.line.process.world;
+            world.see(Seen::FrameGarbled);
+            world.checks.garbled_at.borrow_mut().push(world.now());
+            if world.dice.one_in(2) {
                 return Ok(());
             }
             link.send(frame.clone());

@@ -28,10 +28,7 @@ impl Saboteur {
             26..=33 => self.afflict_store().await,
             34..=36 => self.damage_saved_files().await,
             37 => self.crash_executors().await,
-            38 => {
-                world.see(Seen::FrameGarbled);
-                self.worker().garbles_a_frame.set(true);
-            }
+            38 => self.worker().garbles_a_frame.set(true),
             39 => self.fill_scratch().await,
             _ => self.change_input(),
         }
