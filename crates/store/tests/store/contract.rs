@@ -49,8 +49,9 @@ fn what_is_absent_is_not_found(store: &Store) {
     store.remove_folder_if_empty("missing").unwrap();
 }
 
-/// Races `write(racer, path)`, which must write the racer's number, for each of ten paths. The rounds
-/// overlap because SeaweedFS takes over 20 s to answer the losers of one.
+/// Races `write(racer, path)`, which must write the racer's number, for each of ten paths. On a folder
+/// the rounds take turns, which makes for closer races. On SeaweedFS they overlap, because it takes over
+/// 20 s to answer the losers of one.
 fn assert_one_winner(store: &Store, write: impl Fn(usize, &str) -> Result<()> + Sync) {
     // Each racer has a connection or two, which is more than many systems allow by default.
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -74,7 +75,8 @@ fn assert_one_winner(store: &Store, write: impl Fn(usize, &str) -> Result<()> + 
     };
     thread::scope(|scope| {
         for number in 0..10 {
-            scope.spawn(move || round(format!("round-{number}/prize")));
+            let play = move || round(format!("round-{number}/prize"));
+            if store.is_local() { play() } else { drop(scope.spawn(play)) }
         }
     });
 }
