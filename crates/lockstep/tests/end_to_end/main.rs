@@ -11,6 +11,7 @@ mod campaign;
 mod coordinator_faults;
 mod crashes;
 mod formats;
+mod guarantees;
 mod jobs;
 mod local_cluster;
 mod partitions;
