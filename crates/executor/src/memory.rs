@@ -4,7 +4,7 @@
 //! without which quiet supersteps are slower, and then to addressed messages, which can go to disk.
 
 use lockstep_engine::{Error, Plan, Result, Traits};
-use lockstep_graph::Partition;
+use lockstep_graph::{Partition, Router};
 use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
 
@@ -78,9 +78,10 @@ impl Budget {
         let sizes = Sizes { partitions, partition_bytes, vertices, edges, rows, inflow_slots: rows / 2 };
         let computing = self.computing(sizes, self.needs_index);
         let builder_bytes = (edges / partitions * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1);
+        let thread_bytes = THREAD_BYTES.max(2 * Router::heap_bytes(partitions as usize) as u64);
         // A tenth more, as the cuts come from a sample.
         let loading = Footprint {
-            fixed_bytes: BASE_BYTES + self.threads * THREAD_BYTES + builder_bytes,
+            fixed_bytes: BASE_BYTES + self.threads * thread_bytes + builder_bytes,
             partition_bytes: survey.chunk_bytes.max(partition_bytes) / 10 * 11 / partitions,
         };
         let owned = assignment.partitions().count() as u64;

@@ -13,16 +13,17 @@ pub struct Numbering {
     pub distinct: Vec<u64>,
     /// For each id of the last call, its index in `distinct`.
     pub numbers: Vec<u32>,
-    bitmap: Bitmap,
+    bitmap: Vec<Word>,
     /// The buckets of each level of dealing.
     levels: Vec<Level>,
 }
 
-#[derive(Default)]
-struct Bitmap {
-    words: Vec<u64>,
-    /// The number of each word's first id.
-    before: Vec<u32>,
+/// 64 ids of a bitmap, side by side with the number of their first, so that both come in one fetch.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
+struct Word {
+    bits: u64,
+    first: u32,
 }
 
 #[derive(Default)]
@@ -86,26 +87,36 @@ impl Numbering {
 
     #[inline(always)]
     fn by_bitmap(&mut self, entries: impl Iterator<Item = Entry> + Clone, least: u64, most: u64) {
-        let Bitmap { words, before } = &mut self.bitmap;
-        words.clear();
-        words.resize(((most - least) / 64) as usize + 1, 0);
-        before.resize(words.len(), 0);
-        let (before, words, numbers) = (&mut before[..words.len()], &mut words[..], &mut self.numbers[..]);
+        self.bitmap.clear();
+        self.bitmap.resize(((most - least) / 64) as usize + 1, Word::default());
+        let (words, numbers) = (&mut self.bitmap[..], &mut self.numbers[..]);
         for Entry { id, .. } in entries.clone() {
-            words[((id - least) / 64) as usize] |= 1 << ((id - least) % 64);
+            words[((id - least) / 64) as usize].bits |= 1 << ((id - least) % 64);
         }
         let mut count = self.distinct.len() as u32;
-        for (word, before) in words.iter().zip(&mut *before) {
-            *before = count;
-            count += word.count_ones();
+        for word in &mut *words {
+            word.first = count;
+            count += word.bits.count_ones();
         }
-        self.distinct.resize(count as usize, 0);
+        // Ids are listed four at a time, as a loop of exact length would mispredict for every word.
+        // The surplus is overwritten by the next word's, or cut off.
+        self.distinct.resize(count as usize + 4, 0);
         let distinct = &mut self.distinct[..];
+        for (index, &Word { mut bits, first }) in words.iter().enumerate() {
+            for four in distinct[first as usize..].chunks_exact_mut(4) {
+                for id in four {
+                    *id = (least + index as u64 * 64).wrapping_add(bits.trailing_zeros().into());
+                    bits &= bits.wrapping_sub(1);
+                }
+                if bits == 0 {
+                    break;
+                }
+            }
+        }
+        self.distinct.truncate(count as usize);
         for Entry { id, place } in entries {
-            let (word, bit) = (((id - least) / 64) as usize, (id - least) % 64);
-            let number = before[word] + (words[word] & ((1 << bit) - 1)).count_ones();
-            numbers[place as usize] = number;
-            distinct[number as usize] = id;
+            let Word { bits, first } = words[((id - least) / 64) as usize];
+            numbers[place as usize] = first + (bits & ((1 << ((id - least) % 64)) - 1)).count_ones();
         }
     }
 

@@ -33,7 +33,7 @@ fn build_all(cuts: &Cuts, chunk: &Chunk) -> Vec<Partition> {
     };
     let mut router = Router::new(cuts, &wanted);
     router.route(chunk, &mut keep).unwrap();
-    router.finish().for_each(|(partition, chunk)| keep(partition, &chunk).unwrap());
+    router.finish(keep).unwrap();
     let mut builder = Builder::default();
     pages.into_iter().map(|page| builder.build(cuts, vec![page]).unwrap()).collect()
 }

@@ -131,7 +131,7 @@ fn partition<P: Program>(edges: &[Edge]) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Pa
     };
     let mut router = Router::new(&cuts, &wanted);
     router.route(&chunk, &mut keep).unwrap();
-    router.finish().for_each(|(partition, chunk)| keep(partition, &chunk).unwrap());
+    router.finish(keep).unwrap();
     let build =
         |(id, page)| (PartitionId(id), Arc::new(Builder::default().build(&cuts, vec![page]).unwrap()));
     let partitions = (0..).zip(pages).map(build).collect();

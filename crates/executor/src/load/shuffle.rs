@@ -63,7 +63,7 @@ pub fn run(
             })?;
             stage.step();
         }
-        router.finish().try_for_each(|(partition, chunk)| sender.add(partition, &chunk))?;
+        router.finish(|partition, chunk| sender.add(partition, chunk))?;
         (0..assignment.mesh.members() as u32).try_for_each(|member| sender.flush(Rank(member)))
     })?;
     round.finish(&())?;
