@@ -2,7 +2,8 @@
 //!
 //! Ids that lie close together are marked in a bitmap, and an id's number is the count of bits before
 //! its own. Others are dealt into buckets by their leading bits, again and again, until each bucket is
-//! close together or tiny. Real ids are both: dense in clusters, with voids between.
+//! close together or tiny. Real ids are both: dense in clusters, with voids between. Dealing is the
+//! dearer way, so repeats are first weeded out, as far as a small cache notices them.
 
 use multiversion::multiversion;
 
@@ -16,6 +17,16 @@ pub struct Numbering {
     bitmap: Vec<Word>,
     /// The buckets of each level of dealing.
     levels: Vec<Level>,
+    weeder: Weeder,
+}
+
+#[derive(Default)]
+struct Weeder {
+    /// By a hash of the id, the last one seen, with its place in `kept`.
+    seen: Vec<Entry>,
+    kept: Vec<u64>,
+    /// For each id, its place in `kept`.
+    places: Vec<u32>,
 }
 
 /// 64 ids of a bitmap, side by side with the number of their first, so that both come in one fetch.
@@ -44,26 +55,28 @@ struct Entry {
 const TINY: usize = 20;
 /// More buckets than this at once would outrun the cache and the address translation.
 const MOST_BUCKET_BITS: u32 = 10;
+const SEEN_BITS: u32 = 16;
 
 impl Numbering {
     /// There must be fewer than 2^32 ids.
     pub fn number(&mut self, ids: &[u64]) {
         assert!(ids.len() <= u32::MAX as usize);
         self.distinct.clear();
-        self.numbers.resize(ids.len(), 0);
-        if !ids.is_empty() {
-            number_all(self, ids);
+        if ids.is_empty() {
+            return self.numbers.clear();
         }
+        number_all(self, ids);
     }
 
-    /// Numbers some entries, at least one, whose ids are above all numbered so far.
+    /// Numbers some entries, at least one, whose ids are within `bounds` and above all numbered so far.
     #[inline(always)]
-    fn number_entries(&mut self, entries: impl ExactSizeIterator<Item = Entry> + Clone, depth: usize) {
-        let (mut least, mut most) = (u64::MAX, 0);
-        for Entry { id, .. } in entries.clone() {
-            (least, most) = (least.min(id), most.max(id));
-        }
-        if (most - least) / 64 < entries.len() as u64 {
+    fn number_entries(
+        &mut self,
+        entries: impl ExactSizeIterator<Item = Entry> + Clone,
+        (least, most): (u64, u64),
+        depth: usize,
+    ) {
+        if is_dense(entries.len(), (least, most)) {
             return self.by_bitmap(entries, least, most);
         }
         if self.levels.len() == depth {
@@ -167,15 +180,67 @@ impl Level {
     }
 }
 
+impl Weeder {
+    /// Has no branch that depends on an id, as repeats come without pattern.
+    #[inline(always)]
+    fn weed(&mut self, ids: &[u64]) {
+        self.seen.clear();
+        self.seen.resize(1 << SEEN_BITS, Entry { id: ids[0], place: 0 });
+        self.kept.resize(ids.len() + 1, 0);
+        self.places.resize(ids.len(), 0);
+        let (seen, kept, mut count) = (&mut self.seen[..1 << SEEN_BITS], &mut self.kept[..], 1);
+        kept[0] = ids[0];
+        for (&id, place) in ids.iter().zip(&mut self.places) {
+            let last = &mut seen[(id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - SEEN_BITS)) as usize];
+            let is_new = last.id != id;
+            *place = std::hint::select_unpredictable(is_new, count, last.place);
+            (*last, kept[count as usize]) = (Entry { id, place: *place }, id);
+            count += u32::from(is_new);
+        }
+        self.kept.truncate(count as usize);
+    }
+}
+
+#[inline(always)]
+fn bounds(ids: impl Iterator<Item = u64>) -> (u64, u64) {
+    let (mut least, mut most) = (u64::MAX, 0);
+    for id in ids {
+        (least, most) = (least.min(id), most.max(id));
+    }
+    (least, most)
+}
+
+/// Whether a bitmap would have fewer words than there are ids.
+fn is_dense(count: usize, (least, most): (u64, u64)) -> bool {
+    (most - least) / 64 < count as u64
+}
+
 #[multiversion(targets(
     "x86_64+avx512f+avx512vl+bmi1+bmi2+popcnt+lzcnt",
     "x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"
 ))]
 fn number_all(numbering: &mut Numbering, ids: &[u64]) {
-    numbering.number_entries(ids.iter().enumerate().map(|(place, &id)| Entry { id, place: place as u32 }), 0);
+    let bounds = bounds(ids.iter().copied());
+    let mut weeder = std::mem::take(&mut numbering.weeder);
+    let is_weeded = !is_dense(ids.len(), bounds) && ids.len() > 1 << SEEN_BITS;
+    if is_weeded {
+        weeder.weed(ids);
+    }
+    let ids = if is_weeded { &weeder.kept } else { ids };
+    numbering.numbers.resize(ids.len(), 0);
+    numbering.number_entries(
+        ids.iter().enumerate().map(|(place, &id)| Entry { id, place: place as u32 }),
+        bounds,
+        0,
+    );
+    if is_weeded {
+        weeder.places.iter_mut().for_each(|place| *place = numbering.numbers[*place as usize]);
+        std::mem::swap(&mut weeder.places, &mut numbering.numbers);
+    }
+    numbering.weeder = weeder;
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
 fn number_bucket(numbering: &mut Numbering, entries: &[Entry], depth: usize) {
-    numbering.number_entries(entries.iter().copied(), depth);
+    numbering.number_entries(entries.iter().copied(), bounds(entries.iter().map(|entry| entry.id)), depth);
 }

@@ -118,6 +118,17 @@ proptest! {
 }
 
 #[test]
+fn many_sparse_ids_with_repeats_near_and_far_are_numbered_in_order() {
+    let ids: Vec<u64> = (0..300_000u64)
+        .map(|nth| (nth * nth % 150_001 / (1 + nth % 3)).wrapping_mul(0xd6e8_feb8_6659_fd93))
+        .collect();
+    let mut numbering = Numbering::default();
+    numbering.number(&ids);
+    assert!(numbering.distinct.iter().eq(&ids.iter().copied().collect::<std::collections::BTreeSet<_>>()));
+    assert!(numbering.numbers.iter().map(|&number| numbering.distinct[number as usize]).eq(ids));
+}
+
+#[test]
 fn a_partition_may_have_more_senders_than_one_block() {
     let edges: Vec<_> = (0..2 * BLOCK_SENDERS as u64 + 5).map(|id| (id * 3, id % 1000, id as f64)).collect();
     let cuts = cut(&chunk_of(&edges), 16, 1);
