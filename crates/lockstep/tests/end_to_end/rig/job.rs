@@ -100,7 +100,7 @@ impl Job {
         self.statuses.until_while(tick, wanted)
     }
 
-    /// Like [`Job::advance_until`], but with only `bytes` of a status for each link and tick.
+    /// Like [`Job::advance_until`], but slower: `bytes` says how much each link delivers in a tick.
     #[track_caller]
     pub fn creep_until(
         &self,
@@ -118,15 +118,9 @@ impl Job {
     /// The job must take one every 10 supersteps.
     #[track_caller]
     pub fn advance_past_checkpoint(&self, superstep: u64) -> JobStatus {
-        let is_saved = |status: &JobStatus| status.checkpoint_superstep >= Some(superstep);
-        // A snapshot is skipped while the last is still on its way to the store.
-        let mut status = self.advance_until(|status| status.superstep >= superstep);
-        while !is_saved(&status) {
-            let saved = status.checkpoint_superstep;
-            self.advance_until(|now| now.superstep > status.superstep + 10);
-            status = self.until(|now| now.checkpoint_superstep > saved);
-        }
-        status
+        self.advance_until(|status| status.superstep >= superstep);
+        // A snapshot is skipped while the last is still on its way to the store, so more may be needed.
+        self.creep_until(|_| 256, |status| status.checkpoint_superstep >= Some(superstep))
     }
 
     /// Waits, with the job standing still, for a later attempt than that of `before`, and lets it run.
