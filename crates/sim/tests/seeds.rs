@@ -14,7 +14,9 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     println!("{}", summary.coverage);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    let unseen: Vec<_> = Seen::ALL.iter().filter(|&&event| summary.coverage.count(event) == 0).collect();
+    // A job yields in about one run of 4,000, too seldom to count on. The control crate tests it directly.
+    let usual = Seen::ALL.iter().filter(|&&event| event != Seen::Yielded);
+    let unseen: Vec<_> = usual.filter(|&&event| summary.coverage.count(event) == 0).collect();
     assert!(unseen.is_empty(), "no run had {unseen:?}");
 }
 

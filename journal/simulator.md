@@ -1,0 +1,110 @@
+# The simulator
+
+**Problem.** The failures that could change an answer need several things at once: a write that lands
+late, a coordinator that sleeps past its job's end, a folder that is used again. Tests on real processes
+reach the combinations that someone thought of.
+
+```sh
+cargo test -p lockstep-sim -- --nocapture                  # 10,000 seeds, and how often each path was taken
+cargo run --release -p lockstep-sim -- --seeds 1000000     # on all cores
+cargo run -p lockstep-sim -- --trace 19                    # all that happens in one seed
+scripts/planted-bugs
+```
+
+## Design
+
+The coordinator, the worker, the log, the claim, the commit, `Barrier` and `Cadence` are the code that
+ships. Time, connections and stores are simulated. The executor and the client block on real I/O, so they
+are models, and **a change to how either talks to `control` needs the same change in its model**.
+
+- **Threads are futures,** polled by one loop in the order of their processes' alarms. The executor's model
+  then reads like the executor, and a fault like its description: strike, sleep, undo. Only this was built.
+- **The answer is real.** Each job runs `checksum` on a graph of its own, with a vertex for each partition.
+  Every member's state after every superstep, every logged checkpoint and every output is compared with a
+  serial run.
+- **The checks keep their own account,** from the log's entries as they land and from what clients hear.
+- **Faults wait for a moment of the job,** such as a commit or a rollback, and then for a delay drawn on a
+  logarithmic scale.
+- **The mesh is weaker than the real one.** It goes on reading an old attempt's links, and holds each stale
+  frame until the new attempt is in the same round. Otherwise the attempt number on a frame is never needed.
+
+A seed has one of five themes: no faults, so nothing may be redone; up to 12 passing faults, four at a time; a
+sleeper that wakes into the next job in its output folder; partitions that never heal; or kills that come
+faster than the job's checkpoint interval. Clusters have 1 to 3 coordinators and 1 to 9 workers.
+
+## Figures
+
+At commit `39ff9df`, **seeds 0 to 999,999 all pass**, in 307 s on 12 threads of a busy machine (3.1 ms of
+processor time each). The test's 10,000 take 22 s on two cores. The million had:
+
+| | | | |
+|---|--:|---|--:|
+| Jobs | 1,868,734 | Rollbacks | 923,064 |
+| Workers killed | 1,385,913 | Changes of leader | 610,567 |
+| Coordinators killed | 422,641 | Stale frames in their very round | 439,122 |
+| Pauses | 395,668 | Sleepers woken into the next job | 200,135 |
+| Partitions that heal | 331,365 | Writes that landed after their error | 740,872 |
+| Partitions that never heal | 147,250 | Falls back past a damaged checkpoint | 23,094 |
+
+## Bugs found
+
+The seeds are those of the simulator at the time; any change to the code or the model deals them anew. So
+each fix has a test in `crates/control/tests`, except the first, which the simulator checks directly.
+
+| Seed | Bug | Fix |
+|--:|---|---|
+| 34009 | **A part appeared in a later job's output.** Its first put had failed, and landed after the staging was deleted; a stale copy then published it | Each try has its own name |
+| 593 | A worker that reached nobody stayed, while each partner in turn was evicted | Broken links are judged together |
+| 5428 | Two paused jobs each kept what the other lacked, for ever | The younger yields its workers |
+| 1030 | A job paused for ever if too few workers could hold any partition | It fails |
+| 265, 848 | A job failed for memory while the worker that could hold it was restarting or yet to arrive | It waits up to a minute |
+| 121703 | One failed read of a claimant's log made a stale claim refuse the next job | The read is retried for 75 s |
+| 337, 301476 | An upload that landed just after the end stayed, in the store or in staging | Both are deleted again |
+| 5296, 113353 | A paused job's superstep rose, on a late report or under a new leader | It is held, and the pause is logged |
+| 351737 | An advancing job showed as paused, by a silent member's old report | That report is ignored |
+| 363, 4307 | `queued` or `recovering` without a reason | There is always one |
+
+The first came in 2 seeds of 100,000. Logging every pause was a mistake: a leader cut off from all workers
+then ended an attempt that its successor could have carried on. A pause is logged only if a member can hear.
+
+## Checks that were wrong
+
+- *A paused job never advances.* Members that have all lost their leader compute on, by design, and it shows
+  when they return (192845). A rise is now allowed only if every member has been out of the leader's reach.
+- *A job fails for memory only if the whole cluster is too small.* No leader can count on a worker that it
+  has never seen (2296). With faults, it may now also fail if the log has not counted all workers, or after
+  the minute's wait.
+- *Permits.* A frozen worker was mistaken for its restarted namesake (11378). Workers now go by incarnation.
+- *At most four rollbacks after the last fault.* A garbled frame counted as a fault when it was planned, not
+  when it was sent (604450). Each that is sent later now allows one more.
+
+## Planted bugs
+
+At `39ff9df`, in 10,000 seeds:
+
+| Bug | Seeds that fail | The first, and what it found |
+|---|--:|---|
+| No attempt check on frames | 829 | 19: a vertex has a wrong value |
+| A checkpoint logged a part early | 5,183 | 1: it lacks a partition |
+| `_SUCCESS` before the last part | 6,120 | 0: it appears without the whole answer |
+| The log is not create-only | 7,605 | 0: an entry is replaced |
+| Staging is not deleted | 9,458 | 0: a part is published after its job's end |
+| A checkpoint logged before the graph | 6,741 | 2: the graph lacks a partition |
+| One checkpoint is kept | 6,149 | 2: a needed file is deleted |
+| No hurry after failures | 406 | 11: the job never ends |
+| The marker keeps its name over tries | 387 | 61: it is written after its commit |
+| A claim ignores its rivals | 36 | 108: two jobs' parts in one folder |
+| A new leader forgets permits | 5 | 0: three transfers with two permits |
+| A report of an older attempt counts | 4 | 6807: the committed parts are not the answer |
+
+Two were missed at first. Transfers were too short to span a change of leader, so some now take up to 2 s. And
+dropping the test for the graph alone changes nothing, since each member saves its graph before any snapshot;
+that bug now also holds back the graph's entry.
+
+## What it does not cover
+
+- The real executor, sockets and stores; clusters that end with their `run`; stragglers; uneven partitions.
+- A copy is taken to read its source and write its target at one moment, and a listing to be of one moment.
+- A write that reports success is taken to have no duplicate still on its way, although the bucket client
+  repeats a request by itself.
+- A leader that reaches only half of the workers keeps the lead, though a standby may reach them all.
