@@ -1,0 +1,99 @@
+# Faults on real processes, and the random campaign
+
+`scripts/campaign [ROUNDS [FIRST_SEED [ROUNDS_AT_ONCE]]]` repeats it. The list of promises was taken from the
+requirements and the documents, by someone who had written none of the engine.
+
+## What a round is
+
+Six workers and two coordinators, with a failure timeout of 1 s, on a folder (odd seeds) or on SeaweedFS (even
+ones). Three clients run four jobs; the fourth reuses the first one's output folder after emptying it. Each job
+is first run without faults, and then draws two to five faults, set off by its state or its superstep and undone
+0 to 4 s later. One round in five runs larger graphs (up to 2^17 vertices) at full speed; the rest are paced.
+What clients send and get back is kept: each `submit`, each changed status, `wait`'s exit code and report, each
+changed listing of the output with its files' hashes, and `verify`'s verdict. A program checks that record.
+
+## The promises, and the check of each
+
+The first table is checked for every job, in the campaign and in the fixed tests (`rig/promises.rs`).
+
+| Promise | Check on the record |
+|---|---|
+| A job finishes without an operator, and `wait` rides through | One `wait`, started before the faults, exits 0; its report and the last status say `done` |
+| The answer is the reference's | `lockstep verify` passes |
+| No message is lost or applied twice | Half of the jobs are `checksum`; sent = received = those of the run without faults |
+| `done` only when the output is written | `_SUCCESS` is there when `wait` returns, and the answer is read at that moment |
+| No partial output is labelled complete; no sleeper changes it | Every listing holds only parts and an empty `_SUCCESS`; no file changes or goes; none follows `_SUCCESS`, up to when all sleepers have woken and rejoined |
+| Replacements one for one keep the bits | With `--min-workers` equal to `--workers`, the files hash as those of the run without faults |
+| A job resumes from its last complete checkpoint | The checkpoint never goes back, and no superstep is shown below it |
+| Two coordinators never both decide | The attempt never goes back, an ended job never changes state, and the output's checks hold |
+| Too few workers do not advance | Never `running` below the minimum; while `paused` for that, the superstep stands still |
+| A job says what it waits for | `queued`, `recovering`, `paused` and `failed` have a reason |
+| A retried `submit` makes one job | Each is sent twice and gives one id; in the campaign, the cluster lists those jobs and no others |
+
+The others need a fault at one exact place, so each has tests of its own in `crates/lockstep/tests/end_to_end`.
+
+| Promise | Tests |
+|---|---|
+| A kill in each phase; several at once; during recovery; the whole cluster; old and empty disks | `crashes` |
+| A spare takes over, or the part is spread; a pause ends by itself; frequent failures bring checkpoints sooner | `crashes` |
+| A loss while loading reads only its share again; one while writing repeats no superstep | `crashes` |
+| Partitions that never heal cost one worker and never hang; saturated cores cost none | `partitions` |
+| A sleeper wakes after 30 s into its very superstep, after `_SUCCESS`, or into a reused folder | `sleepers` |
+| A standby or a restart takes over in any phase; a `submit` that lost its reply makes one job | `coordinator_faults` |
+| Outages, damage, full disks, clocks, changed input, admission, `cancel` | `storage`, and see `docs/guarantees.md` |
+
+Not checked here: the costs in time, which belong to the benchmark; and durability across a loss of power.
+
+## Results
+
+| Commit | Command | Jobs | Faulted, folder + S3 | Rolled back | Compared byte for byte | Faults | Violations | Time |
+|---|---|---|---|---|---|---|---|---|
+| `66daa04` | `campaign 150 1000 12` | 600 | 295 + 300 | 474 | 313 | 1,833 | 0 | 305 s, 12 cores |
+| `d02dbba` | `campaign 100 2000 16` | 400 | 198 + 197 | 306 | 194 | 1,145 | 0 | 156 s, 16 cores |
+
+A job is faulted if at least one of its own faults struck. The two runs checked 63,599 statuses and 3,561
+listings. By the state last seen, 614 faults struck while loading, 1,434 while running (checkpoints included),
+410 while recovering, 518 while writing and 2 while paused. A status can be a few tens of milliseconds old.
+
+| Workers | | Network | | Coordinators and store | |
+|---|---|---|---|---|---|
+| One killed | 342 | A worker cut off | 159 | The leader killed | 168 |
+| Two killed | 175 | Peers, one way | 155 | The leader frozen | 145 |
+| An executor killed | 137 | Peers, both ways | 174 | The leader cut off | 172 |
+| One frozen | 291 | Peers, for good | 113 | Store down; silent | 94; 81 |
+| An executor frozen | 163 | Worker and leader, one way | 150 | Store slow | 88 |
+| Every process killed | 139 | Connections closed | 133 | Store loses replies | 99 |
+
+## Can it fail?
+
+A test doctors a real record in 20 ways, at least one for each check, and each is rejected. Four bugs were also
+planted together in the engine. All of 12 rounds then failed, with these counts of jobs:
+
+| Planted bug | Check that failed |
+|---|---|
+| `_SUCCESS` published first | The output only grows (13) |
+| The older of two checkpoints restored | Resumes from the last checkpoint (9) |
+| One message of each partition dropped in a restore | The answer (11), the bits (8), the message count (2) |
+| `--min-workers` ignored | Too few do not advance (6) |
+
+## What was found
+
+- **A worker that hears nobody got a sound one evicted** (found by a fixed test). An executor names only the first
+  peer that it misses, and of a link's two ends the named one went. A job on four workers ended on two. Now a
+  complaint that no other member bears out counts against the one that made it, and it ends on three.
+- **Not mended:** a fenced worker that writes after its job has ended leaves files in `.<output>.lockstep/` beside
+  the output. Nothing publishes them, and nothing deletes them.
+- **A limit:** workers that lose the coordinator but not each other compute on until they hear from one. They can
+  commit nothing meanwhile.
+
+## How a job is held until its fault lands
+
+A job on a small graph is over in a fraction of a second, and one on a large graph costs too much on two cores.
+So links between executors pass a gate that trickles a byte every 150 ms: no link is silent, and the job stands
+still at no cost. The test moves it on a round at a time. Writes to a bucket are held by path in a proxy. On a
+folder, a limit on file size makes the kernel kill an executor in the middle of a checkpoint or a part.
+
+A wrong guess: the first long campaign (160 rounds, 20 at once on 16 cores) took 477 s and, with the 24 rounds
+before it, evicted 776 workers as unreachable, and a round that we read was full of sound ones.
+It looked like the engine's fault under load, but came from the test process, whose forks stall its proxies.
+Without forks, 40 of the same rounds took 62 s and evicted 40. The 629 faulted jobs of that campaign were right.
