@@ -15,6 +15,7 @@ mod guarantees;
 mod jobs;
 mod local_cluster;
 mod partitions;
+mod readme;
 mod rig;
 mod skew;
 mod sleepers;

@@ -1,0 +1,43 @@
+//! The README's examples, run as they are written but for their bucket and ports.
+
+use lockstep_testkit::S3Server;
+
+use crate::support::{Process, Site, graphs};
+
+const README: &str = include_str!("../../../../README.md");
+
+/// The lines of the fenced block that has `phrase`.
+fn example(phrase: &str) -> impl Iterator<Item = &'static str> {
+    let block = README.split("```").skip(1).step_by(2).find(|block| block.contains(phrase)).unwrap();
+    block.lines().skip(1).map(|line| line.trim_start_matches("$ "))
+}
+
+fn shell(site: &Site, script: &str) -> Process {
+    let binaries = std::path::Path::new(env!("CARGO_BIN_EXE_lockstep")).parent().unwrap();
+    let mut command = site.program("sh");
+    command.args(["-ec", script]).env("PATH", format!("{}:{}", binaries.display(), env!("PATH")));
+    Process::spawn(command)
+}
+
+#[test]
+fn a_graph_is_generated_ranked_and_verified() {
+    let site = Site::new();
+    shell(&site, &example("lockstep run").collect::<Vec<_>>().join("\n")).finish().succeeded();
+    assert!(site.names_in("ranks").contains(&"_SUCCESS".into()));
+}
+
+#[test]
+fn a_cluster_on_a_bucket_runs_a_job() {
+    let (site, bucket) = (Site::with_env(S3Server::shared().env()), S3Server::shared().new_bucket_url());
+    site.store(&bucket).put("links/edges.tsv", graphs::chain(100).tsv().into()).unwrap();
+    let local = |line: &str| {
+        line.replace("s3://bucket", &bucket)
+            .replace("0.0.0.0:7000", "127.0.0.1:0")
+            .replace("0.0.0.0:7001", "127.0.0.1:0")
+    };
+    let (servers, client): (Vec<String>, Vec<String>) =
+        example("lockstep submit").map(local).partition(|line| line.contains("--listen"));
+    let _servers: Vec<Process> = servers.iter().map(|line| shell(&site, line)).collect();
+    shell(&site, &client.join("\n")).finish().succeeded();
+    site.lockstep(&format!("verify pagerank --input {bucket}/links --output {bucket}/ranks")).succeeded();
+}
