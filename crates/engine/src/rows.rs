@@ -17,7 +17,7 @@ pub fn along<P: Program>(program: &P, message: &P::Message, weights: &[f64], edg
 pub fn fold<T, C: Combiner<T>>(
     block: &Block,
     rows: Rows,
-    slots: &[u32],
+    slots: &[u16],
     totals: &mut [T],
     term: impl Fn(usize, u16) -> T,
 ) {
@@ -43,7 +43,7 @@ pub fn fold<T, C: Combiner<T>>(
 fn fold_short<T, C: Combiner<T>, const LENGTH: usize>(
     senders: &[u16],
     first_edge: usize,
-    slots: &[u32],
+    slots: &[u16],
     totals: &mut [T],
     term: impl Fn(usize, u16) -> T,
 ) {
@@ -62,7 +62,7 @@ fn fold_short<T, C: Combiner<T>, const LENGTH: usize>(
 fn fold_long<T, C: Combiner<T>>(
     senders: &[u16],
     bounds: &[u32],
-    slots: &[u32],
+    slots: &[u16],
     totals: &mut [T],
     term: impl Fn(usize, u16) -> T,
 ) {

@@ -27,9 +27,10 @@ const STRIPE_SLOTS: u64 = 160_000;
 const STRIPES_A_THREAD: u64 = 4;
 
 pub(crate) struct Stripe {
-    pieces: Vec<Piece>,
-    /// The slot of each row, piece after piece.
-    slots: Vec<u32>,
+    /// Each with the first of the 65,536 slots among which those of its rows lie.
+    pieces: Vec<(Piece, u32)>,
+    /// The slot of each row, counted from its piece's first, piece after piece.
+    slots: Vec<u16>,
     /// The slots in order, grouped by the partition of their vertices. There is at least one.
     outflows: Vec<Outflow>,
 }
@@ -128,12 +129,18 @@ impl Layout<'_> {
         numbering.number(ids);
 
         let mut edges = vec![0u64; numbering.distinct.len()];
-        let mut slots = numbering.numbers.iter();
-        for piece in &pieces {
-            self.block(piece)
-                .lengths(piece.rows)
-                .zip(slots.by_ref())
-                .for_each(|(length, &slot)| edges[slot as usize] += length as u64);
+        let (mut later_slots, mut paged) = (&numbering.numbers[..], Vec::new());
+        for mut piece in pieces {
+            let mut slots = later_slots.split_off(..piece.rows.range().len()).expect("a slot for each row");
+            for (length, &slot) in self.block(&piece).lengths(piece.rows).zip(slots) {
+                edges[slot as usize] += length as u64;
+            }
+            // Slots ascend within a piece, as targets do.
+            while let Some(page) = slots.first().map(|slot| slot >> 16) {
+                let count = slots.partition_point(|slot| slot >> 16 == page);
+                paged.push((Piece { rows: piece.rows.take_first(count), ..piece }, page << 16));
+                slots = &slots[count..];
+            }
         }
         let (mut outflows, mut first) = (Vec::new(), 0);
         while let Some(&id) = numbering.distinct.get(first) {
@@ -144,7 +151,7 @@ impl Layout<'_> {
             outflows.push(Outflow { owner, partition, slots: first..end, edges });
             first = end;
         }
-        Stripe { pieces, slots: numbering.numbers.clone(), outflows }
+        Stripe { pieces: paged, slots: numbering.numbers.iter().map(|&slot| slot as u16).collect(), outflows }
     }
 }
 
@@ -235,16 +242,16 @@ impl Stripe {
         totals.clear();
         totals.resize(self.outflows.last().map_or(0, |outflow| outflow.slots.end), C::empty());
         let mut later_slots = &self.slots[..];
-        for pieces in self.pieces.chunk_by(|a, b| (a.shard, a.block) == (b.shard, b.block)) {
-            let (shard, block) = (pieces[0].shard as usize, pieces[0].block as usize);
+        for pieces in self.pieces.chunk_by(|(a, _), (b, _)| (a.shard, a.block) == (b.shard, b.block)) {
+            let (shard, block) = (pieces[0].0.shard as usize, pieces[0].0.block as usize);
             let partition = &*shards[shard].partition;
             let senders = block * BLOCK_SENDERS..partition.senders.len().min((block + 1) * BLOCK_SENDERS);
             let block = &partition.blocks[block];
             let term = terms_of(shard, senders, block);
-            for piece in pieces {
+            for &(piece, first_slot) in pieces {
                 let slots = later_slots.split_off(..piece.rows.range().len()).expect("a slot for each row");
                 if let Some(term) = term {
-                    rows::fold::<T, C>(block, piece.rows, slots, totals, term);
+                    rows::fold::<T, C>(block, piece.rows, slots, &mut totals[first_slot as usize..], term);
                 }
             }
         }

@@ -136,7 +136,7 @@ impl Budget {
             vertex_bytes += 2 * (self.value_bytes + inbox_bytes) + inbox_bytes.max(self.value_bytes);
         }
         // A slot has its vertex, and an entry in a frame, perhaps with its number.
-        let slot_bytes = sizes.rows * 4 + sizes.inflow_slots * (8 + self.message_bytes);
+        let slot_bytes = sizes.rows * 2 + sizes.inflow_slots * (8 + self.message_bytes);
         let index_bytes = sizes.edges * (4 + self.weight_bytes) + sizes.vertices * 4;
         let bytes = sizes.partition_bytes
             + sizes.vertices * vertex_bytes
@@ -183,7 +183,7 @@ pub fn peak_resident_bytes() -> u64 {
 
 /// For loading, which frees the raw edges bit by bit: they must leave the process as they go.
 pub fn free_eagerly() {
-    tune_allocator(128 << 10, 4 << 20);
+    tune_allocator(512 << 10, 4 << 20);
 }
 
 /// For supersteps, which each allocate the same frames again: fresh pages would cost a fault apiece.

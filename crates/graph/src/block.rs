@@ -43,6 +43,14 @@ impl Rows {
     pub fn range(self) -> Range<usize> {
         self.first as usize..self.end as usize
     }
+
+    /// Removes the first `count` rows, and gives them.
+    pub fn take_first(&mut self, count: usize) -> Rows {
+        assert!(count <= self.range().len());
+        let first = self.first;
+        self.first += count as u32;
+        Rows { first, end: self.first, ..*self }
+    }
 }
 
 /// Where the edges of some [`Rows`] are.

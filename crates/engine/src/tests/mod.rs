@@ -187,6 +187,15 @@ fn rounding_depends_on_neither_threads_nor_spilling_nor_a_rollback() {
 }
 
 #[test]
+fn a_stripe_may_have_more_slots_than_16_bits_count() {
+    let edges: Vec<Edge> = (0..200_000).map(|edge| (edge % 5000, edge / 2 * 3, 1.0)).collect();
+    let new = || program::<Checksum>(&[("iterations", "2")]);
+    assert!(
+        Cluster { members: 1, ..THREE }.run(new(), &edges).unwrap().values == serial::run(new(), &edges).0
+    );
+}
+
+#[test]
 fn without_room_for_the_index_quiet_supersteps_go_by_slot() {
     let cramped = Cluster { index: Err(Footprint::default()), ..THREE };
     let new = || program::<ShortestPaths>(&[("source", "2")]);

@@ -16,8 +16,9 @@ use super::{SHUFFLING, Stage};
 use crate::assignment::Assignment;
 use crate::memory::Budget;
 
-/// Large enough to go straight back to the system when the builder frees it.
-const PAGE_BYTES: usize = 256 << 10;
+/// Large enough to go straight back to the system when the builder frees it, and for threads seldom to
+/// queue for the address space. What is not written takes no memory.
+const PAGE_BYTES: usize = 4 << 20;
 /// Of all the frames that one thread is filling.
 const FILLING_BYTES: usize = 1 << 20;
 
