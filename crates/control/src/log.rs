@@ -186,9 +186,10 @@ async fn append(io: &Io, store_url: &str, position: u64, entries: Vec<Entry>) ->
         let Err(error) = store.create(&path, bytes.clone()).await else { return Ok(entries) };
         // No error says who holds the position: a put whose reply was lost collides with itself.
         match store.get(&path).await {
-            Ok(found) if found == bytes => return Ok(entries),
-            Ok(found) => return verified(store_url, position, &found),
-            Err(_) => retries.after(&error).await,
+            Ok(found) if found != bytes => return verified(store_url, position, &found),
+            // In a folder an entry shows before it is synced. Only a collision vouches that it has been.
+            Ok(_) if matches!(error, Error::AlreadyExists(_)) => return Ok(entries),
+            _ => retries.after(&error).await,
         }
     }
 }

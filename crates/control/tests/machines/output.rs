@@ -35,6 +35,17 @@ fn the_commit_waits_for_every_part_and_publishes_the_marker_last_even_if_replies
 }
 
 #[test]
+fn a_write_that_failed_is_not_taken_for_durable_because_it_shows() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.loses_replies = true;
+    world.finish();
+    world.run(SECOND);
+    world.assert_job(Done, 1, "");
+    let unsynced = |folder| world.storage.unsynced.iter().filter(|url| url.starts_with(folder)).count();
+    assert_eq!(unsynced("/store/log/"), 0);
+}
+
+#[test]
 fn a_message_that_went_astray_is_never_committed() {
     let mut world = World::running(2, spec("out", 2));
     while !world.executors.is_empty() {

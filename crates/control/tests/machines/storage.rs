@@ -1,6 +1,6 @@
 //! Every store of a test's world, as one map from URLs to contents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_store::{Bytes, Error, Object};
@@ -13,6 +13,8 @@ pub struct Storage {
     pub down_url: Option<&'static str>,
     /// Creates and copies take effect, and are then reported as failed.
     pub loses_replies: bool,
+    /// What those left behind, which may not outlast a power cut until a second try has collided with it.
+    pub unsynced: BTreeSet<String>,
     pub input_has_changed: bool,
     pub dead_pids: Vec<u32>,
     /// The targets of all copies that took effect, in order.
@@ -83,10 +85,12 @@ impl Storage {
 
     fn create(&mut self, url: String, content: Bytes) -> Outcome {
         if self.objects.contains_key(&url) {
+            self.unsynced.remove(&url);
             return Err(Error::AlreadyExists(url));
         }
-        self.objects.insert(url, content);
+        self.objects.insert(url.clone(), content);
         if self.loses_replies {
+            self.unsynced.insert(url);
             Err(Error::Unavailable("the reply was lost".into()))
         } else {
             Ok(Answer::Done)
