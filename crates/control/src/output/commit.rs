@@ -104,6 +104,8 @@ fn still_missing(
                 return hopeless(&copy.to, "was written by something else");
             }
             (Some(_), None) => missing.push((copy, error)),
+            // In a folder a copy shows before it is synced, which the next try's collision will do.
+            (Some(_), Some(_)) if matches!(error, Error::Unavailable(_)) => missing.push((copy, error)),
             (_, Some(_)) => {}
         }
     }

@@ -43,6 +43,7 @@ fn a_write_that_failed_is_not_taken_for_durable_because_it_shows() {
     world.assert_job(Done, 1, "");
     let unsynced = |folder| world.storage.unsynced.iter().filter(|url| url.starts_with(folder)).count();
     assert_eq!(unsynced("/store/log/"), 0);
+    assert_eq!(unsynced("/data/out/"), 0);
 }
 
 #[test]
