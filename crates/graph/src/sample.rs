@@ -59,7 +59,9 @@ impl Sampler {
         }
     }
 
-    pub fn observe(&mut self, chunk: &Chunk) {
+    /// Gives how many edges and vertices that added to the sample.
+    pub fn observe(&mut self, chunk: &Chunk) -> usize {
+        let before = self.sample.edges.len() + self.sample.vertices.len();
         loop {
             let mixed = (self.seed + self.window + 1).wrapping_mul(GOLDEN);
             let offset = ((mixed ^ (mixed >> 29)).wrapping_mul(GOLDEN) >> 16) % self.stride;
@@ -78,6 +80,7 @@ impl Sampler {
                 }
             }
         }
+        self.sample.edges.len() + self.sample.vertices.len() - before
     }
 
     pub fn finish(self) -> Sample {

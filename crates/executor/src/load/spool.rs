@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lockstep_engine::{Error, Extent, Result, Scratch, Traits, parallel_map};
 use lockstep_formats::{Batch, Listing, Reader, Split};
@@ -17,10 +18,13 @@ use lockstep_protocol::JobSetup;
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
-use super::survey::Findings;
+use super::survey::Counts;
 use super::{READING, Stage};
 use crate::assignment::{Assignment, Need};
 use crate::failure;
+
+/// The most that a member samples before the size of the input is known.
+const MOST_GUESSED_SAMPLES: usize = 1 << 19;
 
 pub struct Spools {
     job: Arc<JobSetup>,
@@ -36,11 +40,14 @@ pub struct Spools {
 struct Input {
     reader: Reader,
     splits: Vec<Split>,
-    stride: u64,
+    /// From the sizes of the files.
+    guessed_stride: u64,
 }
 
 struct Spool {
-    findings: Findings,
+    counts: Counts,
+    /// At the guessed stride, unless that took too much.
+    sample: Option<Sample>,
     /// The first chunks of the split: all of them, unless scratch ran out.
     extents: Vec<Extent>,
     chunks: usize,
@@ -96,7 +103,7 @@ impl Spools {
         Ok(Input {
             reader: Reader::new(&listing, &self.job.spec.input, weights).map_err(failure::of_input)?,
             splits: listing.splits(self.job.partitions as usize),
-            stride: Sample::stride(
+            guessed_stride: Sample::stride(
                 listing.estimated_edges() << u32::from(self.both_ways),
                 self.job.partitions,
             ),
@@ -113,20 +120,23 @@ impl Spools {
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
         let stage = Stage::new(assignment, READING, unread.len());
+        let sampled = AtomicUsize::new(0);
         parallel_map(unread, |(scratch, bytes): &mut (Option<Scratch>, Vec<u8>), split| {
             assignment.check()?;
             if scratch.is_none() {
                 *scratch = Scratch::create(&self.scratch).ok();
             }
-            let mut sampler = Sampler::new(self.stride(), split);
-            let mut spool = Spool { findings: Findings::default(), extents: Vec::new(), chunks: 0 };
+            let mut sampler = Some(Sampler::new(self.input().guessed_stride, split));
+            let mut spool = Spool { counts: Counts::default(), sample: None, extents: Vec::new(), chunks: 0 };
             self.read_input(assignment, split, 0, &mut |chunk| {
-                sampler.observe(chunk);
+                sampler.take_if(|sampler| {
+                    sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
+                });
                 bytes.clear();
                 chunk.put(bytes);
-                spool.findings.edges += chunk.sources.len() as u64;
-                spool.findings.listed += chunk.vertices.len() as u64;
-                spool.findings.chunk_bytes += bytes.len() as u64;
+                spool.counts.edges += chunk.sources.len() as u64;
+                spool.counts.listed += chunk.vertices.len() as u64;
+                spool.counts.chunk_bytes += bytes.len() as u64;
                 if spool.extents.len() == spool.chunks {
                     spool.extents.extend(scratch.as_mut().and_then(|scratch| scratch.append(bytes).ok()));
                 }
@@ -136,7 +146,7 @@ impl Spools {
             if spool.extents.len() < spool.chunks {
                 tracing::warn!("no room in {}, so some input will be read twice", self.scratch.display());
             }
-            spool.findings.sample = sampler.finish();
+            spool.sample = sampler.map(Sampler::finish);
             self.by_split.lock().insert(split, Arc::new(spool));
             stage.step();
             Ok(())
@@ -144,15 +154,31 @@ impl Spools {
         Ok(())
     }
 
-    /// How many edges or vertices each one in a sample stands for.
-    pub fn stride(&self) -> u64 {
-        self.input().stride
+    /// Of some spooled `splits` together.
+    pub fn counts(&self, splits: &[usize]) -> Counts {
+        let by_split = self.by_split.lock();
+        splits.iter().map(|split| by_split[split].counts).sum()
     }
 
-    /// Of some spooled `splits` together.
-    pub fn findings(&self, splits: &[usize]) -> Findings {
-        let by_split = self.by_split.lock();
-        Findings::merge(&splits.iter().map(|split| &by_split[split].findings).collect::<Vec<_>>())
+    /// Samples some spooled `splits` of an input that has `all` these, and gives the stride too. Files
+    /// that compress well, or a long `--vertices`, make the guess far too short, and are sampled again.
+    pub fn sample(&self, assignment: &Assignment, splits: &[usize], all: Counts) -> Result<(Sample, u64)> {
+        let guessed = self.input().guessed_stride;
+        let fitting = Sample::stride(all.edges + all.listed, self.job.partitions);
+        let stride = if fitting > 4 * guessed { fitting } else { guessed };
+        let samples = parallel_map(splits, |(), &split| {
+            let spool = self.by_split.lock()[&split].clone();
+            if let Some(sample) = spool.sample.as_ref().filter(|_| stride == guessed) {
+                return Ok(sample.clone());
+            }
+            let mut sampler = Sampler::new(stride, split);
+            self.replay(assignment, split, &mut |chunk| {
+                sampler.observe(chunk);
+                assignment.check()
+            })?;
+            Ok(sampler.finish())
+        })?;
+        Ok((Sample::merge(&samples), stride))
     }
 
     /// Hands each chunk of a spooled split to `take`.

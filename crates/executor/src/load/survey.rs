@@ -1,14 +1,18 @@
 //! What one pass over the input tells: where to cut it, and how large it is.
 
+use std::iter::Sum;
 use std::sync::Arc;
 
 use lockstep_engine::{Error, Result};
-use lockstep_graph::{Cuts, Sample, Team};
+use lockstep_graph::{Cuts, Team};
 use lockstep_net::Mesh;
 use lockstep_protocol::{JobSetup, Rank};
 use parking_lot::Mutex;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::spool::Spools;
+use crate::assignment::Assignment;
 
 pub struct Survey {
     pub cuts: Arc<Cuts>,
@@ -18,24 +22,21 @@ pub struct Survey {
 }
 
 /// Of some splits.
-#[derive(Default)]
-pub struct Findings {
-    pub sample: Sample,
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Counts {
     pub edges: u64,
     /// Ids in `--vertices`.
     pub listed: u64,
     pub chunk_bytes: u64,
 }
 
-impl Findings {
-    pub fn merge(all: &[&Findings]) -> Findings {
-        let sum = |field: fn(&Findings) -> u64| all.iter().map(|findings| field(findings)).sum();
-        Findings {
-            sample: Sample::merge(all.iter().map(|findings| &findings.sample)),
-            edges: sum(|findings| findings.edges),
-            listed: sum(|findings| findings.listed),
-            chunk_bytes: sum(|findings| findings.chunk_bytes),
-        }
+impl Sum for Counts {
+    fn sum<I: Iterator<Item = Counts>>(all: I) -> Counts {
+        all.fold(Counts::default(), |a, b| Counts {
+            edges: a.edges + b.edges,
+            listed: a.listed + b.listed,
+            chunk_bytes: a.chunk_bytes + b.chunk_bytes,
+        })
     }
 }
 
@@ -51,18 +52,25 @@ impl Survey {
     }
 }
 
-/// All members make the same survey together, each from its `own` findings.
-pub fn make(mesh: &Mesh, job: &JobSetup, own: Findings, stride: u64, split_hubs: bool) -> Result<Survey> {
-    let counts = mesh.all_gather(&[own.edges, own.listed, own.chunk_bytes])?;
-    let [edges, listed, chunk_bytes] = [0, 1, 2].map(|field| counts.iter().map(|counts| counts[field]).sum());
-    if edges + listed == 0 {
+/// All members make the same survey together, each from the spooled `splits` that it answers for.
+pub fn make(
+    assignment: &Assignment,
+    job: &JobSetup,
+    spools: &Spools,
+    splits: &[usize],
+    split_hubs: bool,
+) -> Result<Survey> {
+    let mesh = &assignment.mesh;
+    let all: Counts = mesh.all_gather(&spools.counts(splits))?.into_iter().sum();
+    if all.edges + all.listed == 0 {
         let input = &job.spec.input.edges;
         return Err(Error::fatal(format!(
             "{input} has no edges: its files hold only comments, headers or blank lines"
         )));
     }
-    let cuts = Cuts::choose(&Members(mesh), &own.sample, stride, job.partitions, split_hubs)?;
-    Ok(Survey { cuts: Arc::new(cuts), edges, chunk_bytes })
+    let (sample, stride) = spools.sample(assignment, splits, all)?;
+    let cuts = Cuts::choose(&Members(mesh), &sample, stride, job.partitions, split_hubs)?;
+    Ok(Survey { cuts: Arc::new(cuts), edges: all.edges, chunk_bytes: all.chunk_bytes })
 }
 
 struct Members<'a>(&'a Mesh);
@@ -103,7 +111,7 @@ pub fn share(mesh: &Mesh, holder: usize, own: Option<&Survey>) -> Result<Survey>
 mod tests {
     use std::time::Duration;
 
-    use lockstep_graph::Alone;
+    use lockstep_graph::{Alone, Sample};
 
     use super::*;
 

@@ -45,6 +45,25 @@ fn an_inbox_that_does_not_fit_spills_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn an_input_that_is_far_larger_than_its_edge_files_is_sampled_within_the_limit() {
+    const LIMIT_MIB: u64 = 96;
+    let site = Site::new();
+    let edges = graphs::random(300, 1000).tsv().repeat(2500);
+    site.write("edges.tsv.zst", zstd::encode_all(edges.as_bytes(), 3).unwrap());
+    site.write("chain.tsv", graphs::chain(3).tsv());
+    site.write("vertices.txt", (0..1_200_000).map(|id| format!("{id}\n")).collect::<String>());
+    let cluster =
+        Cluster::new(&site, "store").with_processes(2, &format!("--threads 1 --memory {LIMIT_MIB}MiB"));
+    for input in ["edges.tsv.zst", "chain.tsv --vertices vertices.txt"] {
+        let report = cluster.check(&format!("checksum --iterations 2 --input {input}"), "");
+        assert!(
+            report.workers.iter().all(|worker| worker.peak_memory_bytes <= LIMIT_MIB << 20),
+            "{report:?}"
+        );
+    }
+}
+
+#[test]
 fn a_worker_that_stays_slow_is_left_behind() {
     let site = Site::new();
     site.write("edges.tsv", graphs::random(50_000, 500_000).tsv());
