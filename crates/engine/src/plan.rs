@@ -13,7 +13,10 @@ use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
 use crate::stripe::{Layout, Stripe};
-use crate::{Error, Result, Shard, parallel_map};
+use crate::{Error, Result, Shard, parallel_map_on};
+
+/// The working memory for each id that is numbered, at worst.
+const NUMBERING_BYTES: u64 = 56;
 
 pub struct Plan {
     pub(crate) cuts: Arc<Cuts>,
@@ -29,14 +32,19 @@ pub struct Plan {
 
 impl Plan {
     /// All members call this together, each with the partitions that `owners` gives it, ascending.
-    /// Unless `by_slot`, no slots are kept: every message will be addressed.
+    /// Unless `by_slot`, no slots are kept: every message will be addressed. No more threads work at once
+    /// than `working_bytes` allow.
     pub fn agree(
         mesh: &Mesh,
         cuts: Arc<Cuts>,
         owners: Vec<Rank>,
         partitions: Vec<(PartitionId, Arc<Partition>)>,
         by_slot: bool,
+        working_bytes: u64,
     ) -> Result<Plan> {
+        let threads_for = |most_ids: Option<u64>| {
+            (working_bytes / (most_ids.unwrap_or(0) * NUMBERING_BYTES + 1)).max(1) as usize
+        };
         let slots: Vec<Mutex<Vec<(Rank, Packed)>>> = partitions.iter().map(|_| Mutex::default()).collect();
         let take_slots = |from, input: &mut &[u8]| {
             let partition = take_count(input)?;
@@ -55,7 +63,9 @@ impl Plan {
         let round = mesh.round(&receive);
         let own: Vec<&Partition> = partitions.iter().map(|(_, partition)| &**partition).collect();
         let layout = Layout { own: &own, cuts: &cuts, owners: &owners };
-        let stripes = parallel_map(layout.outline(mesh.rank()), |(ids, numbering), outline| {
+        let outlines = layout.outline(mesh.rank());
+        let threads = threads_for(outlines.iter().map(|outline| outline.rows).max());
+        let stripes = parallel_map_on(threads, outlines, |(ids, numbering), outline| {
             let stripe = layout.stripe(outline, ids, numbering);
             for (owner, outflows) in stripe.by_owner() {
                 let mut frame = Vec::new();
@@ -75,11 +85,20 @@ impl Plan {
             hub_degrees[hub as usize] += edges;
         }
 
-        let shards = parallel_map(partitions.into_iter().zip(slots), |memory, ((id, partition), slots)| {
-            let mut shard = Shard::new(id, partition, slots.into_inner(), (&cuts, &hub_degrees), memory);
-            shard.inflows.retain(|_| by_slot);
-            Ok(shard)
-        })?;
+        let named_ids = |(partition, slots): (&&Partition, &Mutex<Vec<(Rank, Packed)>>)| {
+            let own = partition.senders.len() + partition.hub_edges.targets.len() + partition.listed.len();
+            (own + slots.lock().iter().map(|(_, ids)| ids.len()).sum::<usize>()) as u64
+        };
+        let threads = threads_for(own.iter().zip(&slots).map(named_ids).max());
+        let shards = parallel_map_on(
+            threads,
+            partitions.into_iter().zip(slots),
+            |memory, ((id, partition), slots)| {
+                let mut shard = Shard::new(id, partition, slots.into_inner(), (&cuts, &hub_degrees), memory);
+                shard.inflows.retain(|_| by_slot);
+                Ok(shard)
+            },
+        )?;
         let mut plan = Plan {
             cuts,
             owners,

@@ -52,6 +52,7 @@ pub(crate) struct Outflow {
 /// A stripe that has no slots yet.
 pub(crate) struct Outline {
     first_target: usize,
+    pub rows: u64,
     edges: u64,
     pieces: Vec<Piece>,
 }
@@ -92,10 +93,11 @@ impl Layout<'_> {
         let rows: u64 = pieces.iter().map(|piece| piece.rows.range().len() as u64).sum();
         let edges: u64 = pieces.iter().map(|piece| self.block(piece).edges(piece.rows).len() as u64).sum();
         // Slots are not known yet. They are no more than the vertices, and seldom more than half the rows.
-        let slots = (rows / 2).min(targets.len() as u64 * self.cuts.vertices_each());
+        let slots = (rows / 2).min(self.cuts.vertices()[targets.clone()].iter().sum());
         if targets.len() == 1 || (slots <= STRIPE_SLOTS && edges <= most_edges) {
             return Vec::from_iter((rows > 0).then_some(Outline {
                 first_target: targets.start,
+                rows,
                 edges,
                 pieces,
             }));

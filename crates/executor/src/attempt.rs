@@ -82,9 +82,11 @@ impl Executor {
     }
 
     fn plan(&mut self, assignment: &Assignment) -> Result<Arc<Plan>> {
-        let (cuts, partitions) = self.loader.acquire(assignment)?;
-        let plan =
-            Plan::agree(&assignment.mesh, cuts, assignment.plan.owners.clone(), partitions, self.combine)?;
+        let (survey, partitions) = self.loader.acquire(assignment)?;
+        let working_bytes =
+            self.budget.admit_built(assignment, &survey, partitions.iter().map(|(_, it)| &**it))?;
+        let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.clone());
+        let plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, self.combine, working_bytes)?;
         if let Some(id) = self.traits.required_vertices.iter().find(|&&id| plan.lacks(id)) {
             let program = &self.job.spec.program.name;
             return Err(Error::fatal(format!(

@@ -17,7 +17,7 @@ const BASE_BYTES: u64 = 32 * MIB;
 /// What a thread reads, routes, plans, merges or encodes with.
 const THREAD_BYTES: u64 = 8 * MIB;
 const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
-/// A builder's working memory for each edge of its partition, at worst; weights take two more copies.
+/// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
 const BUILDER_BYTES: u64 = 64;
 
 /// No more than leave most of the memory to the graph.
@@ -72,19 +72,22 @@ impl Budget {
     /// Before the shuffle. Rows and slots are not known yet, and are taken to be as few as in a web crawl.
     /// Gives how many partitions can be built at once.
     pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<usize> {
-        let (partitions, vertices) = (survey.cuts.partitions() as u64, survey.cuts.vertices());
-        let (edges, rows) = (survey.edges, survey.edges / 6);
+        let (cuts, owned) = (&survey.cuts, assignment.partitions().count() as u64);
+        let (edges, vertices) = (own_sum(assignment, cuts.edges()), own_sum(assignment, cuts.vertices()));
+        let rows = edges / 6;
         let partition_bytes = edges * (2 + self.weight_bytes) + rows * 4 + vertices * 6;
-        let sizes = Sizes { partitions, partition_bytes, vertices, edges, rows, inflow_slots: rows / 2 };
+        let sizes =
+            Sizes { partitions: owned, partition_bytes, vertices, edges, rows, inflow_slots: rows / 2 };
         let computing = self.computing(sizes, self.needs_index);
-        let builder_bytes = (edges / partitions * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1);
-        let thread_bytes = THREAD_BYTES.max(2 * Router::heap_bytes(partitions as usize) as u64);
+        let largest = cuts.edges().iter().chain(cuts.vertices()).max().expect("there is a partition");
+        let builder_bytes = (largest * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1);
+        let chunk_bytes = survey.chunk_bytes / cuts.partitions() as u64;
+        let thread_bytes = THREAD_BYTES.max(2 * Router::heap_bytes(cuts.partitions()) as u64);
         // A tenth more, as the cuts come from a sample.
         let loading = Footprint {
             fixed_bytes: BASE_BYTES + self.threads * thread_bytes + builder_bytes,
-            partition_bytes: survey.chunk_bytes.max(partition_bytes) / 10 * 11 / partitions,
+            partition_bytes: chunk_bytes.max(partition_bytes / owned) / 10 * 11,
         };
-        let owned = assignment.partitions().count() as u64;
         self.admit(assignment, std::cmp::max_by_key(loading, computing, |&it| need_bytes(it, owned)))?;
         Ok(1 + ((self.limit_bytes - need_bytes(loading, owned)) / builder_bytes) as usize)
     }
@@ -100,16 +103,21 @@ impl Budget {
     }
 
     /// Before the plan, taking this member to receive a value for most of its rows.
+    /// Gives the working memory that the plan may use.
     pub fn admit_built<'a>(
         &self,
         assignment: &Assignment,
         survey: &Survey,
         partitions: impl Iterator<Item = &'a Partition>,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let mut sizes = Sizes::of(partitions);
-        sizes.vertices = survey.cuts.vertices_each() * sizes.partitions;
+        sizes.vertices = own_sum(assignment, survey.cuts.vertices());
         sizes.inflow_slots = (sizes.rows * 2 / 3).min(sizes.vertices * assignment.mesh.members() as u64);
-        self.admit(assignment, self.computing(sizes, self.needs_index)).map(drop)
+        let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index))?;
+        // Values and messages do not exist yet.
+        Ok(spare_bytes
+            + self.threads * THREAD_BYTES
+            + sizes.vertices * (self.value_bytes + self.message_bytes))
     }
 
     /// Before the first superstep.
@@ -154,6 +162,11 @@ impl Budget {
             self.limit_bytes.checked_sub(need_bytes(footprint, assignment.partitions().count() as u64));
         spare.ok_or(Error::Trouble(Trouble::OutOfMemory(footprint)))
     }
+}
+
+/// Of this member's partitions.
+fn own_sum(assignment: &Assignment, by_partition: &[u64]) -> u64 {
+    assignment.partitions().map(|partition| by_partition[partition.index()]).sum()
 }
 
 fn need_bytes(footprint: Footprint, partitions: u64) -> u64 {

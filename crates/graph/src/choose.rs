@@ -64,6 +64,15 @@ impl Mark {
     }
 }
 
+/// The marks of one member that fall in one partition.
+#[derive(Serialize, Deserialize)]
+struct Share {
+    partition: usize,
+    first_id: u64,
+    edges: u64,
+    vertices: u64,
+}
+
 impl Cuts {
     /// Cuts so that all partitions cost about the same. Each item of a sample stands for `stride`.
     pub fn choose<T: Team>(
@@ -81,22 +90,30 @@ impl Cuts {
         let marks =
             sort_together(team, own.edges.iter().map(holder).map(Mark::edge).chain(vertices).collect())?;
 
-        let own_vertices = marks.iter().filter(|mark| mark.is_vertex).count() as u64;
-        let (costs, vertices): (Vec<u64>, Vec<u64>) =
-            team.gather((marks.iter().map(Mark::cost).sum::<u64>(), own_vertices))?.into_iter().unzip();
+        let costs = team.gather(marks.iter().map(Mark::cost).sum::<u64>())?;
         let (total, mut before): (u64, u64) = (costs.iter().sum(), costs[..team.own_index()].iter().sum());
-        // An id joins the partition in which the middle of its cost falls.
-        let place = |mark: &Mark| {
+        let mut shares: Vec<Share> = Vec::new();
+        for mark in &marks {
             before += mark.cost();
-            (((before - mark.cost().div_ceil(2)) * u64::from(partitions) / total) as usize, mark.id)
-        };
-        let mut firsts: Vec<(usize, u64)> = marks.iter().map(place).collect();
-        firsts.dedup_by_key(|&mut (partition, _)| partition);
+            // An id joins the partition in which the middle of its cost falls.
+            let partition = ((before - mark.cost().div_ceil(2)) * u64::from(partitions) / total) as usize;
+            if shares.last().is_none_or(|share| share.partition != partition) {
+                shares.push(Share { partition, first_id: mark.id, edges: 0, vertices: 0 });
+            }
+            let share = shares.last_mut().expect("just made sure");
+            share.edges += mark.edges;
+            share.vertices += u64::from(mark.is_vertex);
+        }
 
-        let mut starts = Vec::new();
-        team.gather(firsts)?.into_iter().flatten().for_each(|(partition, id)| starts.resize(partition, id));
+        let (mut starts, mut edges, mut vertices) =
+            (Vec::new(), vec![0; partitions as usize], vec![0; partitions as usize]);
+        for share in team.gather(shares)?.into_iter().flatten() {
+            starts.resize(share.partition, share.first_id);
+            edges[share.partition] += share.edges * stride;
+            vertices[share.partition] += share.vertices * stride;
+        }
         starts.resize(partitions as usize - 1, u64::MAX);
-        Ok(Cuts::new(starts, hubs, vertices.iter().sum::<u64>() * stride))
+        Ok(Cuts::new(starts, hubs, edges, vertices))
     }
 }
 

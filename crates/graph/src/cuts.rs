@@ -6,7 +6,7 @@
 
 use lockstep_protocol::PartitionId;
 
-use crate::bytes::{put_array, put_count, take_array, take_count};
+use crate::bytes::{put_array, take_array};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cuts {
@@ -14,8 +14,9 @@ pub struct Cuts {
     starts: Vec<u64>,
     /// Ascending. A hub's number is its index here.
     hubs: Vec<u64>,
-    /// Of the whole graph; an estimate.
-    vertices: u64,
+    /// Of each partition, as the sample suggests.
+    edges: Vec<u64>,
+    vertices: Vec<u64>,
     /// The span of `starts` is divided into cells of `1 << cell_shift` ids, and this counts the
     /// starts below each cell. Most cells hold none, so most ids need no search.
     starts_below: Vec<u32>,
@@ -24,28 +25,28 @@ pub struct Cuts {
 }
 
 impl Cuts {
-    pub(crate) fn new(starts: Vec<u64>, hubs: Vec<u64>, vertices: u64) -> Cuts {
+    pub(crate) fn new(starts: Vec<u64>, hubs: Vec<u64>, edges: Vec<u64>, vertices: Vec<u64>) -> Cuts {
         let origin = starts.first().copied().unwrap_or(0);
         let span = starts.last().map_or(0, |last| last - origin);
         let cell_shift = (span / (32 * starts.len() as u64 + 2)).checked_ilog2().map_or(0, |bits| bits + 1);
         let starts_below = (0..(span >> cell_shift) + 2)
             .map(|cell| starts.partition_point(|start| (start - origin) >> cell_shift < cell) as u32)
             .collect();
-        Cuts { starts, hubs, vertices, starts_below, cell_shift, origin }
+        Cuts { starts, hubs, edges, vertices, starts_below, cell_shift, origin }
     }
 
     pub fn partitions(&self) -> usize {
         self.starts.len() + 1
     }
 
-    /// About how many vertices the graph has.
-    pub fn vertices(&self) -> u64 {
-        self.vertices
+    /// About how many edges each partition has. Duplicates of one edge cannot be cut apart.
+    pub fn edges(&self) -> &[u64] {
+        &self.edges
     }
 
-    /// About how many vertices a partition has.
-    pub fn vertices_each(&self) -> u64 {
-        self.vertices / self.partitions() as u64
+    /// About how many vertices each partition has.
+    pub fn vertices(&self) -> &[u64] {
+        &self.vertices
     }
 
     /// The least id that `partition` could hold, or `None` past the last partition.
@@ -84,15 +85,17 @@ impl Cuts {
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = Vec::new();
-        put_array(&mut out, &self.starts);
-        put_array(&mut out, &self.hubs);
-        put_count(&mut out, self.vertices);
+        for array in [&self.starts, &self.hubs, &self.edges, &self.vertices] {
+            put_array(&mut out, array);
+        }
         out
     }
 
     pub fn from_bytes(mut input: &[u8]) -> Option<Cuts> {
-        let (starts, hubs, vertices) =
-            (take_array(&mut input)?, take_array(&mut input)?, take_count(&mut input)?);
-        (starts.is_sorted() && hubs.is_sorted()).then(|| Cuts::new(starts, hubs, vertices))
+        let mut next = || take_array::<u64>(&mut input);
+        let (starts, hubs, edges, vertices) = (next()?, next()?, next()?, next()?);
+        let is_sound =
+            starts.is_sorted() && hubs.is_sorted() && [edges.len(), vertices.len()] == [starts.len() + 1; 2];
+        is_sound.then(|| Cuts::new(starts, hubs, edges, vertices))
     }
 }

@@ -81,6 +81,7 @@ impl<'a> Router<'a> {
 
         let mut vertices = input.vertices.clone();
         vertices.sort_unstable();
+        vertices.dedup();
         for ids in vertices.chunk_by(|&a, &b| self.cuts.partition_of(a) == self.cuts.partition_of(b)) {
             let partition = self.cuts.partition_of(ids[0]);
             if self.wanted[partition.index()] {

@@ -57,7 +57,7 @@ impl Cluster<'_> {
         let member = |mesh: &Mesh| {
             let own =
                 partitions.iter().filter(|(id, _)| owners[id.index()] == mesh.rank()).cloned().collect();
-            let plan = Arc::new(Plan::agree(mesh, cuts.clone(), owners.clone(), own, combine)?);
+            let plan = Arc::new(Plan::agree(mesh, cuts.clone(), owners.clone(), own, combine, 1 << 30)?);
             let spill = Arc::new(Spill::new(scratch.path().into()));
             spill.allow(self.allowance_bytes);
             let mut computation =

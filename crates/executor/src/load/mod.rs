@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use lockstep_engine::{Error, Result, Traits, parallel_map_on};
-use lockstep_graph::{BuildError, Builder, Cuts, Partition};
+use lockstep_graph::{BuildError, Builder, Partition};
 use lockstep_program::Edges;
 use lockstep_protocol::{JobSetup, PartitionId};
 use lockstep_store::Store;
@@ -99,7 +99,7 @@ impl Loader {
     }
 
     /// All members call this together.
-    pub fn acquire(&mut self, assignment: &Assignment) -> Result<(Arc<Cuts>, Partitions)> {
+    pub fn acquire(&mut self, assignment: &Assignment) -> Result<(Arc<Survey>, Partitions)> {
         self.held.retain(|partition, _| assignment.plan.owners[partition.index()] == assignment.mesh.rank());
         if let Some((survey, partitions)) =
             save::read_graph(assignment, &self.store, &self.missing(assignment))?
@@ -117,8 +117,7 @@ impl Loader {
             self.build_missing(assignment, &inventories)?;
         }
         let survey = self.survey.as_ref().expect("it comes with any partition");
-        self.budget.admit_built(assignment, survey, self.held.values().map(|held| &*held.partition))?;
-        Ok((survey.cuts.clone(), self.held.iter().map(|(&id, held)| (id, held.partition.clone())).collect()))
+        Ok((survey.clone(), self.held.iter().map(|(&id, held)| (id, held.partition.clone())).collect()))
     }
 
     /// What has been built here and is not in the store yet.

@@ -16,7 +16,6 @@ use crate::assignment::Assignment;
 
 pub struct Survey {
     pub cuts: Arc<Cuts>,
-    pub edges: u64,
     /// Of all edges, as they travel in the shuffle.
     pub chunk_bytes: u64,
 }
@@ -42,13 +41,13 @@ impl Sum for Counts {
 
 impl Survey {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let sizes = postcard::to_stdvec(&(self.edges, self.chunk_bytes)).expect("plain numbers");
-        [sizes, self.cuts.to_bytes()].concat()
+        let size = postcard::to_stdvec(&self.chunk_bytes).expect("a plain number");
+        [size, self.cuts.to_bytes()].concat()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Survey> {
-        let ((edges, chunk_bytes), cuts) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), edges, chunk_bytes })
+        let (chunk_bytes, cuts) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), chunk_bytes })
     }
 }
 
@@ -70,7 +69,7 @@ pub fn make(
     }
     let (sample, stride) = spools.sample(assignment, splits, all)?;
     let cuts = Cuts::choose(&Members(mesh), &sample, stride, job.partitions, split_hubs)?;
-    Ok(Survey { cuts: Arc::new(cuts), edges: all.edges, chunk_bytes: all.chunk_bytes })
+    Ok(Survey { cuts: Arc::new(cuts), chunk_bytes: all.chunk_bytes })
 }
 
 struct Members<'a>(&'a Mesh);
@@ -124,7 +123,7 @@ mod tests {
             vertices: edges.iter().map(|edge| edge.1).collect(),
         };
         let alone = Cuts::choose(&Alone, &share(&edges), 3, 48, true).unwrap();
-        assert_eq!((alone.hubs(), alone.vertices()), (&[77][..], 3 * 2003));
+        assert_eq!((alone.hubs(), alone.vertices().iter().sum::<u64>()), (&[77][..], 3 * 2003));
 
         let meshes = Mesh::on_loopback(4, Duration::from_secs(60)).unwrap();
         std::thread::scope(|scope| {

@@ -64,6 +64,16 @@ fn an_input_that_is_far_larger_than_its_edge_files_is_sampled_within_the_limit()
 }
 
 #[test]
+fn duplicates_that_cannot_be_cut_apart_are_refused_rather_than_built_beyond_the_limit() {
+    let site = Site::new();
+    site.write("edges.tsv", "1 2\n".repeat(3_000_000));
+    let cluster = Cluster::new(&site, "store").with_processes(2, "--threads 1 --memory 96MiB");
+    let job = cluster.submit("checksum --input edges.tsv --output out");
+    let status = cluster.await_status(&job, |status| status.state.has_ended());
+    assert!(status.reason.as_ref().is_some_and(|reason| reason.contains("--memory")), "{status:?}");
+}
+
+#[test]
 fn a_worker_that_stays_slow_is_left_behind() {
     let site = Site::new();
     site.write("edges.tsv", graphs::random(50_000, 500_000).tsv());
