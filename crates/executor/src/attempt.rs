@@ -23,6 +23,7 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 pub struct Executor {
     job: Arc<JobSetup>,
     store: Store,
+    staging: Store,
     program: Arc<dyn AnyProgram>,
     traits: Traits,
     combine: bool,
@@ -35,15 +36,18 @@ pub struct Executor {
 impl Executor {
     pub fn new(job: Arc<JobSetup>, resources: Resources, program: Arc<dyn AnyProgram>) -> Result<Executor> {
         let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
+        let staging = Store::open(&job.staging_url).map_err(failure::of_store)?;
         let traits = program.traits();
         let combine = job.spec.combine && traits.has_combiner;
-        let budget = Budget::new(&resources, &job.spec, &traits, combine);
+        let uploads = !store.is_local() || !staging.is_local();
+        let budget = Budget::new(&resources, &job.spec, &traits, combine, uploads);
         Ok(Executor {
             loader: Loader::new(job.clone(), store.clone(), resources.scratch.clone(), &traits, budget),
             spill: Arc::new(Spill::new(resources.scratch)),
             snapshots: Cadence::new(job.spec.checkpoint_every),
             job,
             store,
+            staging,
             program,
             traits,
             combine,
@@ -60,7 +64,7 @@ impl Executor {
         let room = self.budget.admit_planned(assignment, &plan)?;
         tracing::debug!(elapsed = ?began.elapsed(), "planned");
         memory::keep_freed_memory();
-        let mut computation = self.restore(assignment, &plan, room)?;
+        let mut computation = self.restore(assignment, &plan, &room)?;
         tracing::debug!(elapsed = ?began.elapsed(), "restored");
 
         let saver = self.snapshots.saves_anything().then(|| {
@@ -75,7 +79,14 @@ impl Executor {
         tracing::debug!(elapsed = ?began.elapsed(), "computed");
 
         assignment.announce(|progress| progress.phase = Phase::Writing);
-        let parts = output::write(assignment, &self.job, &plan, &*computation)?;
+        let parts = output::write(
+            assignment,
+            &self.staging,
+            self.job.spec.output_format,
+            &plan,
+            &*computation,
+            &room,
+        )?;
         tracing::debug!(elapsed = ?began.elapsed(), "written");
         assignment.announce(|progress| (progress.phase, progress.parts) = (Phase::Finished, parts));
         Ok(())
@@ -111,7 +122,7 @@ impl Executor {
         &mut self,
         assignment: &Assignment,
         plan: &Arc<Plan>,
-        room: Room,
+        room: &Room,
     ) -> Result<Box<dyn Computation>> {
         let checkpoint = assignment.plan.restore.as_ref();
         let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id));

@@ -7,6 +7,7 @@ use lockstep_engine::{Error, Plan, Result, Traits};
 use lockstep_graph::{Partition, Router};
 use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
+use lockstep_store::BUCKET_WRITER_BYTES;
 
 use crate::assignment::Assignment;
 use crate::load::Survey;
@@ -33,6 +34,8 @@ pub struct Budget {
     combine: bool,
     needs_index: bool,
     snapshots: bool,
+    /// Whether snapshots or results go to a bucket.
+    uploads: bool,
     value_bytes: u64,
     message_bytes: u64,
 }
@@ -40,6 +43,8 @@ pub struct Budget {
 /// What a plan leaves room for.
 pub struct Room {
     pub message_bytes: usize,
+    /// How many parts of the output can go to a bucket at once.
+    pub uploads: usize,
     /// Or what it would take.
     pub for_index: Result<(), Footprint>,
 }
@@ -56,7 +61,13 @@ struct Sizes {
 }
 
 impl Budget {
-    pub fn new(resources: &Resources, spec: &JobSpec, traits: &Traits, combine: bool) -> Budget {
+    pub fn new(
+        resources: &Resources,
+        spec: &JobSpec,
+        traits: &Traits,
+        combine: bool,
+        uploads: bool,
+    ) -> Budget {
         Budget {
             limit_bytes: resources.memory_bytes,
             threads: threads(resources),
@@ -64,6 +75,7 @@ impl Budget {
             combine,
             needs_index: !combine || traits.edges == Edges::Own,
             snapshots: spec.checkpoint_every != Some(0),
+            uploads,
             value_bytes: traits.value_bytes,
             message_bytes: traits.message_bytes,
         }
@@ -132,7 +144,12 @@ impl Budget {
                 None => (spare_bytes, Err(indexed)),
             };
         // The quarter that is held back is for what the allocator cannot reuse.
-        Ok(Room { message_bytes: (LEAST_MESSAGE_BYTES + spare_bytes / 4 * 3) as usize, for_index })
+        let spare_bytes = spare_bytes / 4 * 3;
+        Ok(Room {
+            message_bytes: (LEAST_MESSAGE_BYTES + spare_bytes) as usize,
+            uploads: 1 + (spare_bytes / BUCKET_WRITER_BYTES) as usize,
+            for_index,
+        })
     }
 
     fn computing(&self, sizes: Sizes, indexed: bool) -> Footprint {
@@ -149,8 +166,9 @@ impl Budget {
         let bytes = sizes.partition_bytes
             + sizes.vertices * vertex_bytes
             + (slot_bytes * u64::from(self.combine) + index_bytes * u64::from(indexed));
+        let upload_bytes = bytes.min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
         Footprint {
-            fixed_bytes: BASE_BYTES + self.threads * THREAD_BYTES + LEAST_MESSAGE_BYTES,
+            fixed_bytes: BASE_BYTES + self.threads * THREAD_BYTES + LEAST_MESSAGE_BYTES + upload_bytes,
             partition_bytes: bytes / sizes.partitions,
         }
     }

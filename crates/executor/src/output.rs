@@ -3,14 +3,15 @@
 use std::io;
 use std::ops::Range;
 
-use lockstep_engine::{Computation, Error, Plan, Result, parallel_map};
+use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
 use lockstep_formats::{ColumnKind, PartWriter};
 use lockstep_program::Column;
-use lockstep_protocol::{JobSetup, OutputFormat};
+use lockstep_protocol::OutputFormat;
 use lockstep_store::{Store, Writer};
 
 use crate::assignment::{Assignment, Need};
 use crate::failure;
+use crate::memory::{self, Room};
 
 /// Keeps a part far below the 5 GiB that a bucket copies in one request.
 const PART_VERTICES: u64 = 1 << 23;
@@ -19,18 +20,22 @@ const BATCH_VERTICES: usize = 1 << 14;
 /// Gives the names of the parts in the staging folder, once all are durable.
 pub fn write(
     assignment: &Assignment,
-    job: &JobSetup,
+    staging: &Store,
+    format: OutputFormat,
     plan: &Plan,
     computation: &dyn Computation,
+    room: &Room,
 ) -> Result<Vec<String>> {
-    let staging = Store::open(&job.staging_url).map_err(failure::of_store)?;
-    let format = job.spec.output_format;
+    let mut threads = rayon::current_num_threads();
+    if !staging.is_local() {
+        memory::free_eagerly();
+        threads = threads.min(room.uploads);
+    }
     let shards = plan.shards.len();
-    let parts =
-        (plan.own_vertices().div_ceil(PART_VERTICES) as usize).max(rayon::current_num_threads()).min(shards);
+    let parts = (plan.own_vertices().div_ceil(PART_VERTICES) as usize).max(threads).min(shards);
     let groups = (0..parts).map(|part| part * shards / parts..(part + 1) * shards / parts);
     let groups = groups.filter(|group| plan.shards[group.clone()].iter().any(|shard| !shard.ids.is_empty()));
-    parallel_map(groups, |(), group| {
+    parallel_map_on(threads, groups, |(), group| {
         let mut tries = 0;
         assignment.retry(Need::Essential, || {
             // A write that failed may still land, even after the staging is deleted. Under the committed

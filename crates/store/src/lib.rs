@@ -27,6 +27,7 @@ mod store;
 mod url;
 mod writer;
 
+pub use bucket::BUCKET_WRITER_BYTES;
 pub use bytes::Bytes;
 pub use error::{Error, Result};
 pub use store::{Object, Store};

@@ -38,6 +38,18 @@ fn each_of_store_input_and_output_may_be_the_only_one_in_a_bucket() {
 }
 
 #[test]
+fn many_threads_write_to_a_bucket_within_the_memory_limit() {
+    let server = S3Server::shared();
+    let (site, bucket) = (Site::with_env(server.env()), server.new_bucket_url());
+    site.write("edges.tsv", (1..5_000_000).map(|id| format!("{id} 0\n")).collect::<String>());
+    let job = "pagerank --iterations 1 --input edges.tsv --output-format tsv --checkpoint-every 0";
+    let how = "--workers 1 --threads 8 --memory 320MiB --report report.json";
+    site.lockstep(&format!("run {job} {how} --output {bucket}/out")).succeeded();
+    let report = site.report("report.json");
+    assert!(report.workers[0].peak_memory_bytes <= 320 << 20, "{report:?}");
+}
+
+#[test]
 fn a_store_without_atomic_conditional_puts_is_refused_at_start_up() {
     let server = S3Server::shared();
     let proxy = Proxy::to(server.address());

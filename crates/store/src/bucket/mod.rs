@@ -21,6 +21,7 @@ use crate::backend::{Backend, Existing, Upload};
 use crate::url::{Provider, join};
 use crate::{Error, Object, Result};
 use remote::{Remote, Work};
+pub use upload::BUCKET_WRITER_BYTES;
 use upload::BucketUpload;
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {

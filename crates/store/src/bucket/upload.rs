@@ -15,6 +15,8 @@ use crate::{Error, Result};
 /// S3 allows 10,000 parts, so this bounds an object at 78 GiB.
 const PART_BYTES: usize = 8 << 20;
 const PARTS_IN_FLIGHT: usize = 2;
+/// The most memory that one writer into a bucket holds.
+pub const BUCKET_WRITER_BYTES: u64 = ((1 + PARTS_IN_FLIGHT) * PART_BYTES) as u64;
 
 pub(super) struct BucketUpload {
     remote: Remote,
