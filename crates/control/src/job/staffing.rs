@@ -246,7 +246,10 @@ fn explain(
             let need = memory_need(start, footprint, memories[0]);
             let capacities = memories.iter().map(|bytes| capacity(Some(footprint), *bytes));
             if ran_out_of_memory(attempt) && !are_enough(start, capacities) && !awaits_absentees {
-                return Staffing::Impossible(format!("the graph does not fit in memory: it needs {need}"));
+                // Each stage of loading knows more than the last, and the first to find no room ends it.
+                return Staffing::Impossible(format!(
+                    "the graph does not fit in memory: it needs {need}; that is the least, so allow half as much again"
+                ));
             }
             let partitions = u64::from(start.partitions);
             match room < partitions {
