@@ -51,11 +51,12 @@ fn an_input_that_is_far_larger_than_its_edge_files_is_sampled_within_the_limit()
     let edges = graphs::random(300, 1000).tsv().repeat(2500);
     site.write("edges.tsv.zst", zstd::encode_all(edges.as_bytes(), 3).unwrap());
     site.write("chain.tsv", graphs::chain(3).tsv());
-    site.write("vertices.txt", (0..1_200_000).map(|id| format!("{id}\n")).collect::<String>());
+    site.write("vertices.txt", (0..2_000_000).map(|id| format!("{id}\n")).collect::<String>());
     let cluster =
         Cluster::new(&site, "store").with_processes(2, &format!("--threads 1 --memory {LIMIT_MIB}MiB"));
     for input in ["edges.tsv.zst", "chain.tsv --vertices vertices.txt"] {
-        let report = cluster.check(&format!("checksum --iterations 2 --input {input}"), "");
+        let report =
+            cluster.check(&format!("checksum --iterations 2 --input {input}"), "--checkpoint-every 0");
         assert!(
             report.workers.iter().all(|worker| worker.peak_memory_bytes <= LIMIT_MIB << 20),
             "{report:?}"
