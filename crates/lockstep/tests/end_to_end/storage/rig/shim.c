@@ -90,10 +90,11 @@ int linkat(int from_folder, const char *from, int to_folder, const char *to, int
 }
 
 // Tells a new write into a folder from another try at the last one, by the number of names there.
-// In staging each try has a name of its own, so there it tells only parts from the marker for _SUCCESS.
+// In staging each try has a name of its own, so there only the parts' first tries are told apart.
 static unsigned long write_id(const char *folder) {
     const char *staging = strstr(folder, "/staging-");
-    if (staging) return strchr(staging + 1, '/') != NULL;
+    const char *try = staging ? strchr(staging + 1, '/') : NULL;
+    if (staging && !(try && strcmp(strrchr(folder, '-'), "-1") == 0)) return try != NULL;
     unsigned long id = 0;
     for (const char *letter = folder; *letter; letter++) id = id * 131 + *letter;
     DIR *names = REAL(opendir)(folder);
