@@ -23,13 +23,9 @@ impl StatusRecorder {
     }
 
     pub fn of(store: Store, job: &str) -> StatusRecorder {
-        StatusRecorder::every(Duration::from_millis(15), store, job)
-    }
-
-    pub fn every(interval: Duration, store: Store, job: &str) -> StatusRecorder {
         let (mut client, job) = (Client::of(store), JobId(job.into()));
         let timeless = |status: &JobStatus| JobStatus { seconds: Seconds::default(), ..status.clone() };
-        let poller = Poller::start(interval, move |last: Option<JobStatus>| {
+        let poller = Poller::start(Duration::from_millis(15), move |last: Option<JobStatus>| {
             client.status(&job).ok().filter(|new| Some(timeless(new)) != last.as_ref().map(timeless))
         });
         StatusRecorder { poller, awaited: Cell::new(0) }

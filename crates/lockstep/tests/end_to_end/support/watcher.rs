@@ -36,10 +36,7 @@ impl OutputWatcher {
     }
 
     pub fn of(folder: Store) -> OutputWatcher {
-        OutputWatcher::every(Duration::from_millis(if folder.is_local() { 5 } else { 100 }), folder)
-    }
-
-    pub fn every(interval: Duration, folder: Store) -> OutputWatcher {
+        let interval = Duration::from_millis(if folder.is_local() { 5 } else { 100 });
         let watched = folder.clone();
         let poller = Poller::start(interval, move |last: Option<Listing>| {
             look(&watched, last.as_ref()).ok().filter(|listing| Some(listing) != last.as_ref())

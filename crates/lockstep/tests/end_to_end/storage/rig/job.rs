@@ -1,16 +1,12 @@
 //! A job on a rig, whose statuses and output folder are watched from before its submission.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus};
 
 use super::{CHECKPOINTS, GRAPH, INPUT, Medium, OUTPUT, Rig, STAGING};
 use crate::support::watcher::SUCCESS;
 use crate::support::{OutputWatcher, StatusRecorder, eventually};
-
-/// Dozens of jobs are watched at once, some for over a minute.
-const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Job {
     pub id: String,
@@ -58,14 +54,10 @@ impl Rig<'_> {
     #[track_caller]
     pub fn submit_as(&self, id: &str, output: &str, options: &str) -> Job {
         let question = self.question(output);
-        let folder = self.cluster.site.store(&format!("{}/results/{output}", self.volume.url()));
-        let output = OutputWatcher::every(
-            if folder.is_local() { LOOK_INTERVAL / 4 } else { LOOK_INTERVAL * 4 },
-            folder,
-        );
+        let output =
+            OutputWatcher::start(self.cluster.site, &format!("{}/results/{output}", self.volume.url()));
         let id = self.cluster.submit(&format!("{question} --job-id {id} {options}"));
-        let store = self.cluster.site.store(&self.cluster.store);
-        Job { statuses: StatusRecorder::every(LOOK_INTERVAL, store, &id), id, output, question }
+        Job { statuses: StatusRecorder::start(&self.cluster, &id), id, output, question }
     }
 
     /// Holds all further uploads of checkpoints, once two are complete. Gives the supersteps of those two.
