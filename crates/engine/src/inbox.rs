@@ -12,7 +12,7 @@ use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
 use crate::frames::{self, BY_SLOT, Parcel};
-use crate::rows::along;
+use crate::hubs::FromHubs;
 use crate::shard::Shard;
 use crate::sorter::{Merge, Run, Sorter};
 use crate::{Error, Plan, Result, Spill, bits, parallel_map};
@@ -47,7 +47,7 @@ impl<M: Datum> Inbox<M> {
         &mut self,
         program: &P,
         shard: &Shard,
-        from_hubs: &[(u32, M)],
+        from_hubs: &FromHubs<M>,
         trays: &Trays<M>,
     ) -> Result<u64> {
         if let Waiting::Combined(tray) = &mut self.messages
@@ -138,43 +138,24 @@ impl<M: Datum> Arrived<M> {
     }
 
     /// Fills the shard's empty `inbox`, and counts the messages as they were before combining.
-    /// The order of folding is: parcels by rank, hubs as given, addressed messages as sorted.
+    /// The order of folding is: parcels by rank, hubs by number, addressed messages as sorted.
     fn deliver<P: Program<Message = M>>(
         mut self,
         program: &P,
         shard: &Shard,
-        from_hubs: &[(u32, M)],
+        from_hubs: &FromHubs<M>,
         inbox: &mut Inbox<M>,
     ) -> Result<u64> {
         let mut received = self.addressed;
-        if let Waiting::Combined(combined) = &mut inbox.messages {
-            received += self
-                .fold_parcels::<P>(shard, combined, &mut inbox.mail)
-                .ok_or_else(Error::malformed_frame)?;
-        }
-
-        let hub_edges = &shard.partition.hub_edges;
-        for (hub, message) in from_hubs {
-            let mut edges = hub_edges.of(*hub);
-            received += edges.len() as u64;
-            for duplicates in shard.hub_targets[edges.clone()].chunk_by(u32::eq) {
-                let vertex = duplicates[0];
-                let mut messages = edges
-                    .by_ref()
-                    .take(duplicates.len())
-                    .map(|edge| along(program, message, &hub_edges.weights, edge));
-                match &mut inbox.messages {
-                    Waiting::Combined(combined) => {
-                        P::Combiner::combine(
-                            &mut combined[vertex as usize],
-                            combine_all::<_, P::Combiner>(messages),
-                        );
-                        bits::insert(&mut inbox.mail, vertex as usize);
-                    }
-                    Waiting::Singly(_) => {
-                        messages.try_for_each(|message| self.push(shard, vertex, message))?
-                    }
-                }
+        match &mut inbox.messages {
+            Waiting::Combined(combined) => {
+                let by_slot = self.fold_parcels::<P>(shard, combined, &mut inbox.mail);
+                received += by_slot.ok_or_else(Error::malformed_frame)?;
+                received += from_hubs.fold(program, shard, combined, &mut inbox.mail);
+            }
+            Waiting::Singly(_) => {
+                received +=
+                    from_hubs.spread(program, shard, |vertex, message| self.push(shard, vertex, message))?
             }
         }
 

@@ -6,7 +6,8 @@
 //! A message takes one of three ways:
 //! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`rows.rs`),
 //!   and travel as arrays whose meaning the plan fixed.
-//! - *From a hub.* The one message goes to everyone at the barrier, and is spread where it lands.
+//! - *From a hub.* The one message goes to everyone at the barrier, and is spread where it lands
+//!   (`hubs.rs`).
 //! - *Addressed.* All others travel with their target's id (`outbox.rs`), and are sorted on arrival
 //!   (`sorter.rs`), on disk if need be.
 //!
@@ -18,6 +19,7 @@ mod cache;
 mod computation;
 mod error;
 mod frames;
+mod hubs;
 mod inbox;
 mod outbox;
 mod parallel;

@@ -78,15 +78,11 @@ impl Plan {
             Ok(by_slot.then_some(stripe))
         })?;
 
-        let own_hub_edges: Vec<(u32, u64)> =
-            own.iter().flat_map(|partition| partition.hub_edges.degrees()).collect();
-        let mut hub_degrees = vec![0; cuts.hubs().len()];
-        for (hub, edges) in round.finish(&own_hub_edges)?.by_rank.into_iter().flatten() {
-            hub_degrees[hub as usize] += edges;
-        }
+        round.finish(&())?;
+        let hub_degrees = hub_degrees(mesh, &cuts, &owners, &own)?;
 
         let named_ids = |(partition, slots): (&&Partition, &Mutex<Vec<(Rank, Packed)>>)| {
-            let own = partition.senders.len() + partition.hub_edges.targets.len() + partition.listed.len();
+            let own = partition.senders.len() + partition.hub_rows() as usize + partition.listed.len();
             (own + slots.lock().iter().map(|(_, ids)| ids.len()).sum::<usize>()) as u64
         };
         let threads = threads_for(own.iter().zip(&slots).map(named_ids).max());
@@ -136,4 +132,33 @@ impl Plan {
     pub(crate) fn shard_index(&self, partition: PartitionId) -> Option<usize> {
         self.shards.binary_search_by_key(&partition, |shard| shard.id).ok()
     }
+}
+
+/// By hub number, the degree of each hub that is this member's, from all members' counts of its edges.
+fn hub_degrees(mesh: &Mesh, cuts: &Cuts, owners: &[Rank], own: &[&Partition]) -> Result<Vec<u64>> {
+    let hubs = cuts.hubs().ids();
+    let add = |degrees: &mut [u64], more: &Packed| {
+        degrees.iter_mut().zip(more.iter()).for_each(|(degree, more)| *degree += more)
+    };
+    let (mut counted, degrees) = (vec![0; hubs.len()], Mutex::new(vec![0; hubs.len()]));
+    if hubs.is_empty() {
+        return Ok(counted);
+    }
+    own.iter().for_each(|partition| add(&mut counted, &partition.hub_degrees));
+    let take = |mut input: &[u8]| {
+        let (first, more) = (take_count(&mut input)? as usize, Packed::take(&mut input)?);
+        degrees.lock().get_mut(first..).map(|degrees| add(degrees, &more))
+    };
+    let receive = |_, _, frame: Vec<u8>| take(&frame).ok_or_else(Error::malformed_frame);
+    let round = mesh.round(&receive);
+    let (owner_of, mut first) = (|&hub: &u64| owners[cuts.partition_of(hub).index()], 0);
+    for same in hubs.chunk_by(|a, b| owner_of(a) == owner_of(b)) {
+        let mut frame = Vec::new();
+        put_count(&mut frame, first as u64);
+        Packed::put_ids(&counted[first..first + same.len()], &mut frame);
+        round.send(owner_of(&same[0]), same.len() as u64, frame)?;
+        first += same.len();
+    }
+    round.finish(&())?;
+    Ok(degrees.into_inner())
 }

@@ -1,7 +1,115 @@
 //! The edge loop: folds what a block's edges carry along its rows, and each row into its slot.
 
-use lockstep_graph::{Block, RowShape, Rows};
-use lockstep_program::{Combiner, Program, Weights};
+use std::marker::PhantomData;
+
+use lockstep_graph::{BLOCK_SENDERS, Block, RowShape, Rows};
+use lockstep_program::{Combiner, Fold, Program, Weights};
+
+/// The messages to all neighbours of one superstep, by sender.
+pub struct Broadcast<M> {
+    pub messages: Vec<M>,
+    /// Which of them were sent; empty for none. Not kept up in a superstep in which all were.
+    pub mask: Vec<bool>,
+}
+
+/// A run of rows of one block.
+#[derive(Clone, Copy)]
+pub struct Piece {
+    pub shard: u32,
+    pub block: u32,
+    pub rows: Rows,
+}
+
+/// Some rows, each with the slot that it is folded into.
+pub struct RowMap {
+    /// Each with the first of the 65,536 slots among which those of its rows lie.
+    pieces: Vec<(Piece, u32)>,
+    /// The slot of each row, counted from its piece's first, piece after piece.
+    slots: Vec<u16>,
+}
+
+impl RowMap {
+    /// `slots` has one for each row, piece after piece. They ascend within a piece, as targets do.
+    pub fn new(pieces: impl IntoIterator<Item = Piece>, slots: &[u32]) -> RowMap {
+        let (mut later_slots, mut paged) = (slots, Vec::new());
+        for mut piece in pieces {
+            let mut slots = later_slots.split_off(..piece.rows.range().len()).expect("a slot for each row");
+            while let Some(page) = slots.first().map(|slot| slot >> 16) {
+                let count = slots.partition_point(|slot| slot >> 16 == page);
+                paged.push((Piece { rows: piece.rows.take_first(count), ..piece }, page << 16));
+                slots = &slots[count..];
+            }
+        }
+        RowMap { pieces: paged, slots: slots.iter().map(|&slot| slot as u16).collect() }
+    }
+
+    /// Each piece, a first slot, and its rows' slots counted from that.
+    pub fn iter(&self) -> impl Iterator<Item = (&Piece, u32, &[u16])> {
+        let mut later_slots = &self.slots[..];
+        self.pieces.iter().map(move |(piece, first)| {
+            (piece, *first, later_slots.split_off(..piece.rows.range().len()).expect("a slot for each row"))
+        })
+    }
+}
+
+/// For a superstep in which every sender sent. `source` gives a piece's block, and what its senders sent.
+pub fn fold_all<'a, P: Program>(
+    program: &P,
+    rows: &RowMap,
+    source: impl Fn(&Piece) -> (&'a Block, &'a Broadcast<P::Message>),
+    totals: &mut [P::Message],
+) {
+    for (piece, first_slot, slots) in rows.iter() {
+        let (block, broadcast) = source(piece);
+        let messages = &broadcast.messages[piece.block as usize * BLOCK_SENDERS..];
+        fold_plain(program, block, piece.rows, messages, slots, &mut totals[first_slot as usize..]);
+    }
+}
+
+/// As [`fold_all`], for only those senders that the masks name, and counting the messages too.
+pub fn fold_masked<'a, P: Program>(
+    program: &P,
+    rows: &RowMap,
+    source: impl Fn(&Piece) -> (&'a Block, &'a Broadcast<P::Message>),
+    totals: &mut [(P::Message, u64)],
+) {
+    for (piece, first_slot, slots) in rows.iter() {
+        let ((block, Broadcast { messages, mask }), first) =
+            (source(piece), piece.block as usize * BLOCK_SENDERS);
+        if !mask.is_empty() {
+            let sent = (&messages[first..], &mask[first..]);
+            fold_counted(program, block, piece.rows, sent, slots, &mut totals[first_slot as usize..]);
+        }
+    }
+}
+
+fn fold_plain<P: Program>(
+    program: &P,
+    block: &Block,
+    rows: Rows,
+    messages: &[P::Message],
+    slots: &[u16],
+    totals: &mut [P::Message],
+) {
+    let term =
+        move |edge: usize, sender: u16| along(program, &messages[usize::from(sender)], &block.weights, edge);
+    fold::<_, P::Combiner>(block, rows, slots, totals, term);
+}
+
+fn fold_counted<P: Program>(
+    program: &P,
+    block: &Block,
+    rows: Rows,
+    (messages, mask): (&[P::Message], &[bool]),
+    slots: &[u16],
+    totals: &mut [(P::Message, u64)],
+) {
+    let term = move |edge: usize, sender: u16| match mask[usize::from(sender)] {
+        true => (along(program, &messages[usize::from(sender)], &block.weights, edge), 1),
+        false => Counting::<P>::identity(),
+    };
+    fold::<_, Counting<P>>(block, rows, slots, totals, term);
+}
 
 /// What a message to all neighbours is on one edge.
 #[inline(always)]
@@ -14,7 +122,7 @@ pub fn along<P: Program>(program: &P, message: &P::Message, weights: &[f64], edg
 
 /// `slots` has one for each row. `term` gives what an edge carries, from its index and its sender.
 #[inline(always)]
-pub fn fold<T, C: Combiner<T>>(
+fn fold<T, C: Combiner<T>>(
     block: &Block,
     rows: Rows,
     slots: &[u16],
@@ -68,17 +176,40 @@ fn fold_long<T, C: Combiner<T>>(
 ) {
     for (bounds, &slot) in bounds.windows(2).zip(slots) {
         let mut edge = bounds[0] as usize;
-        let (fours, rest) = senders[edge..bounds[1] as usize].as_chunks::<4>();
-        let mut lanes = [C::empty(), C::empty(), C::empty(), C::empty()];
-        for four in fours {
-            (0..4).for_each(|lane| C::combine(&mut lanes[lane], term(edge + lane, four[lane])));
-            edge += 4;
+        // In stretches, so that millions of duplicates of one edge do not make a sum drift.
+        for stretch in senders[edge..bounds[1] as usize].chunks(1 << 14) {
+            let (fours, rest) = stretch.as_chunks::<4>();
+            let mut lanes = [C::empty(), C::empty(), C::empty(), C::empty()];
+            for four in fours {
+                (0..4).for_each(|lane| C::combine(&mut lanes[lane], term(edge + lane, four[lane])));
+                edge += 4;
+            }
+            let [mut total, second, mut third, fourth] = lanes;
+            C::combine(&mut total, second);
+            C::combine(&mut third, fourth);
+            rest.iter()
+                .enumerate()
+                .for_each(|(nth, &sender)| C::combine(&mut third, term(edge + nth, sender)));
+            C::combine(&mut total, third);
+            C::combine(&mut totals[slot as usize], total);
         }
-        let [mut total, second, mut third, fourth] = lanes;
-        C::combine(&mut total, second);
-        C::combine(&mut third, fourth);
-        rest.iter().enumerate().for_each(|(nth, &sender)| C::combine(&mut third, term(edge + nth, sender)));
-        C::combine(&mut total, third);
-        C::combine(&mut totals[slot as usize], total);
+    }
+}
+
+/// The program's combiner, together with a count of the messages combined.
+struct Counting<P>(PhantomData<P>);
+
+impl<P: Program> Fold for Counting<P> {
+    type Item = (P::Message, u64);
+
+    #[inline]
+    fn identity() -> Self::Item {
+        (P::Combiner::empty(), 0)
+    }
+
+    #[inline]
+    fn fold(into: &mut Self::Item, (message, count): Self::Item) {
+        P::Combiner::combine(&mut into.0, message);
+        into.1 += count;
     }
 }

@@ -6,6 +6,7 @@ use lockstep_graph::{Cuts, Numbering, Packed, Partition};
 use lockstep_protocol::{PartitionId, Rank};
 
 use crate::bits;
+use crate::rows::{Piece, RowMap};
 
 pub struct Shard {
     pub id: PartitionId,
@@ -20,8 +21,9 @@ pub struct Shard {
     pub(crate) inflows: Vec<Inflow>,
     /// The vertices of all inflows together.
     pub(crate) reached: Vec<u64>,
-    /// The vertex that each hub edge leads to.
-    pub(crate) hub_targets: Vec<u32>,
+    /// The rows of the edges from hubs, whose slots are the vertices themselves.
+    pub(crate) hub_rows: RowMap,
+    pub(crate) reached_by_hubs: Vec<u64>,
 }
 
 /// Where a vertex leaves its message to all neighbours. Senders have their own numbers, hubs follow,
@@ -61,8 +63,8 @@ impl Shard {
         let hub_numbers = cuts.hubs_in(id);
         ids.clear();
         ids.extend(partition.senders.iter());
-        ids.extend(&cuts.hubs()[hub_numbers.clone()]);
-        ids.extend(partition.hub_edges.targets.iter());
+        ids.extend(&cuts.hubs().ids()[hub_numbers.clone()]);
+        partition.hub_blocks.iter().for_each(|block| ids.extend(block.targets.iter()));
         slots.iter().for_each(|(_, targets)| ids.extend(targets.iter()));
         ids.extend(partition.listed.iter());
         numbering.number(ids);
@@ -70,7 +72,7 @@ impl Shard {
         let mut numbers = &numbering.numbers[..];
         let mut next = |count: usize| numbers.split_off(..count).expect("a number for each id");
         let (senders, hub_vertices) = (next(partition.senders.len()), next(hub_numbers.len()));
-        let hub_targets = next(partition.hub_edges.targets.len()).to_vec();
+        let hub_targets = next(partition.hub_rows() as usize);
         let inflows: Vec<Inflow> = slots
             .into_iter()
             .map(|(from, targets)| Inflow { from, vertices: next(targets.len()).to_vec() })
@@ -90,11 +92,15 @@ impl Shard {
         };
         let hubs = hub_numbers.zip(hub_vertices).map(hub).collect();
 
-        let mut reached = bits::none(outlets.len());
-        inflows
-            .iter()
-            .flat_map(|inflow| &inflow.vertices)
-            .for_each(|&vertex| bits::insert(&mut reached, vertex as usize));
+        let (mut reached, mut reached_by_hubs) = (bits::none(outlets.len()), bits::none(outlets.len()));
+        for &vertex in inflows.iter().flat_map(|inflow| &inflow.vertices) {
+            bits::insert(&mut reached, vertex as usize);
+        }
+        hub_targets.iter().for_each(|&vertex| bits::insert(&mut reached_by_hubs, vertex as usize));
+        let pieces = (0..)
+            .zip(&partition.hub_blocks)
+            .flat_map(|(block, edges)| edges.classes().map(move |rows| Piece { shard: 0, block, rows }));
+        let hub_rows = RowMap::new(pieces, hub_targets);
         Shard {
             id,
             partition,
@@ -103,7 +109,8 @@ impl Shard {
             hubs,
             inflows,
             reached,
-            hub_targets,
+            hub_rows,
+            reached_by_hubs,
         }
     }
 
@@ -112,7 +119,7 @@ impl Shard {
     }
 
     /// For an outlet whose degree is [`HUB`].
-    #[cold]
+    #[inline]
     pub(crate) fn hub_at(&self, outlet: Outlet) -> &Hub {
         &self.hubs[outlet.place as usize - self.partition.senders.len()]
     }

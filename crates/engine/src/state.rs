@@ -10,6 +10,7 @@ use multiversion::multiversion;
 use crate::cache::prefetch_past;
 use crate::inbox::{Inbox, Waiting};
 use crate::outbox::Outbox;
+use crate::rows::Broadcast;
 use crate::shard::{HUB, Shard};
 use crate::sorter::Merge;
 use crate::{Error, Result, bits, panic_message};
@@ -26,14 +27,6 @@ pub(crate) struct State<P: Program> {
     pub inbox: Inbox<P::Message>,
 }
 
-/// The messages to all neighbours of one superstep, which mean nothing after it.
-pub(crate) struct Broadcast<M> {
-    /// By outlet.
-    pub messages: Vec<M>,
-    /// By outlet, which of them are to go by slot; `None` for none. Set only if not all of them are.
-    pub mask: Option<Vec<bool>>,
-}
-
 /// What computing one shard came to.
 pub(crate) struct Computed<P: Program> {
     pub aggregate: Aggregate<P>,
@@ -45,19 +38,15 @@ pub(crate) struct Computed<P: Program> {
     pub by_slot: u64,
 }
 
-impl<M: Default + Clone> Broadcast<M> {
-    pub fn new(shard: &Shard) -> Self {
-        Broadcast { messages: vec![M::default(); shard.outlet_places()], mask: None }
-    }
-}
-
 impl<P: Program> Computed<P> {
-    pub fn mask(&self, shard: &Shard) -> Option<Vec<bool>> {
-        (self.by_slot > 0).then(|| {
-            let mut mask = vec![false; shard.outlet_places()];
-            bits::members(&self.senders).for_each(|vertex| mask[shard.outlets[vertex].place as usize] = true);
-            mask
-        })
+    /// By outlet, the messages that are to go by slot; empty for none.
+    pub fn mask(&self, shard: &Shard) -> Vec<bool> {
+        if self.by_slot == 0 {
+            return Vec::new();
+        }
+        let mut mask = vec![false; shard.outlet_places()];
+        bits::members(&self.senders).for_each(|vertex| mask[shard.outlets[vertex].place as usize] = true);
+        mask
     }
 }
 

@@ -6,18 +6,16 @@
 //! on the result.
 
 use std::cmp::Reverse;
-use std::marker::PhantomData;
 use std::ops::Range;
 
-use lockstep_graph::{BLOCK_SENDERS, Block, Cuts, Numbering, Partition, Rows};
+use lockstep_graph::{Block, Cuts, Numbering, Partition};
 use lockstep_net::Round;
-use lockstep_program::{Combiner, Datum, Fold, Program};
+use lockstep_program::{Combiner, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
 use crate::frames::{BY_SLOT, put_parcel};
-use crate::rows::{self, along};
+use crate::rows::{self, Broadcast, Piece, RowMap};
 use crate::shard::Shard;
-use crate::state::Broadcast;
 use crate::{Error, Result};
 
 /// With 8-byte messages, this many slots and one block's messages fill a 2 MiB cache. Fewer would mean
@@ -27,19 +25,9 @@ const STRIPE_SLOTS: u64 = 160_000;
 const STRIPES_A_THREAD: u64 = 4;
 
 pub(crate) struct Stripe {
-    /// Each with the first of the 65,536 slots among which those of its rows lie.
-    pieces: Vec<(Piece, u32)>,
-    /// The slot of each row, counted from its piece's first, piece after piece.
-    slots: Vec<u16>,
+    rows: RowMap,
     /// The slots in order, grouped by the partition of their vertices. There is at least one.
     outflows: Vec<Outflow>,
-}
-
-#[derive(Clone, Copy)]
-struct Piece {
-    shard: u32,
-    block: u32,
-    rows: Rows,
 }
 
 pub(crate) struct Outflow {
@@ -131,17 +119,10 @@ impl Layout<'_> {
         numbering.number(ids);
 
         let mut edges = vec![0u64; numbering.distinct.len()];
-        let (mut later_slots, mut paged) = (&numbering.numbers[..], Vec::new());
-        for mut piece in pieces {
-            let mut slots = later_slots.split_off(..piece.rows.range().len()).expect("a slot for each row");
-            for (length, &slot) in self.block(&piece).lengths(piece.rows).zip(slots) {
+        let mut slots = numbering.numbers.iter();
+        for piece in &pieces {
+            for (length, &slot) in self.block(piece).lengths(piece.rows).zip(slots.by_ref()) {
                 edges[slot as usize] += length as u64;
-            }
-            // Slots ascend within a piece, as targets do.
-            while let Some(page) = slots.first().map(|slot| slot >> 16) {
-                let count = slots.partition_point(|slot| slot >> 16 == page);
-                paged.push((Piece { rows: piece.rows.take_first(count), ..piece }, page << 16));
-                slots = &slots[count..];
             }
         }
         let (mut outflows, mut first) = (Vec::new(), 0);
@@ -153,7 +134,7 @@ impl Layout<'_> {
             outflows.push(Outflow { owner, partition, slots: first..end, edges });
             first = end;
         }
-        Stripe { pieces: paged, slots: numbering.numbers.iter().map(|&slot| slot as u16).collect(), outflows }
+        Stripe { rows: RowMap::new(pieces, &numbering.numbers), outflows }
     }
 }
 
@@ -165,6 +146,13 @@ pub(crate) struct Sending<'a, P: Program> {
     pub round: &'a Round<'a, Error>,
 }
 
+impl<'a, P: Program> Sending<'a, P> {
+    fn source(&self, piece: &Piece) -> (&'a Block, &'a Broadcast<P::Message>) {
+        let shard = piece.shard as usize;
+        (&self.shards[shard].partition.blocks[piece.block as usize], &self.broadcasts[shard])
+    }
+}
+
 impl Stripe {
     /// Runs of outflows, each with one owner.
     pub fn by_owner(&self) -> impl Iterator<Item = (Rank, &[Outflow])> {
@@ -173,12 +161,8 @@ impl Stripe {
 
     /// For a superstep in which every sender sent. `totals` is working memory.
     pub fn send_all<P: Program>(&self, sending: &Sending<P>, totals: &mut Vec<P::Message>) -> Result<()> {
-        self.fold::<_, P::Combiner, _>(sending.shards, totals, |shard, senders, block| {
-            let messages = &sending.broadcasts[shard].messages[senders];
-            Some(move |edge: usize, sender: u16| {
-                along(sending.program, &messages[usize::from(sender)], &block.weights, edge)
-            })
-        });
+        self.reset(totals, P::Combiner::empty());
+        rows::fold_all(sending.program, &self.rows, |piece| sending.source(piece), totals);
         for (owner, outflows) in self.by_owner() {
             let slots = outflows[0].slots.start..outflows[outflows.len() - 1].slots.end;
             let mut frame = Vec::with_capacity(1 + 32 * outflows.len() + size_of_val(&totals[slots]));
@@ -197,14 +181,8 @@ impl Stripe {
         sending: &Sending<P>,
         totals: &mut Vec<(P::Message, u64)>,
     ) -> Result<()> {
-        self.fold::<_, Counting<P>, _>(sending.shards, totals, |shard, senders, block| {
-            let Broadcast { messages, mask } = &sending.broadcasts[shard];
-            let (messages, mask) = (&messages[senders.clone()], &mask.as_ref()?[senders]);
-            Some(move |edge: usize, sender: u16| match mask[usize::from(sender)] {
-                true => (along(sending.program, &messages[usize::from(sender)], &block.weights, edge), 1),
-                false => Counting::<P>::identity(),
-            })
-        });
+        self.reset(totals, (P::Combiner::empty(), 0));
+        rows::fold_masked(sending.program, &self.rows, |piece| sending.source(piece), totals);
         let (mut slots, mut entries) = (Vec::new(), Vec::new());
         for (owner, outflows) in self.by_owner() {
             let (mut frame, mut frame_messages) = (vec![BY_SLOT], 0);
@@ -232,48 +210,8 @@ impl Stripe {
         Ok(())
     }
 
-    /// `terms_of(shard, senders, block)` gives what each edge of that block carries, as a function
-    /// of the edge's index and its sender, or `None` to pass the block over.
-    #[inline(always)]
-    fn fold<'a, T: Datum, C: Combiner<T>, F: Fn(usize, u16) -> T + Copy>(
-        &self,
-        shards: &'a [Shard],
-        totals: &mut Vec<T>,
-        terms_of: impl Fn(usize, Range<usize>, &'a Block) -> Option<F>,
-    ) {
+    fn reset<T: Clone>(&self, totals: &mut Vec<T>, empty: T) {
         totals.clear();
-        totals.resize(self.outflows.last().map_or(0, |outflow| outflow.slots.end), C::empty());
-        let mut later_slots = &self.slots[..];
-        for pieces in self.pieces.chunk_by(|(a, _), (b, _)| (a.shard, a.block) == (b.shard, b.block)) {
-            let (shard, block) = (pieces[0].0.shard as usize, pieces[0].0.block as usize);
-            let partition = &*shards[shard].partition;
-            let senders = block * BLOCK_SENDERS..partition.senders.len().min((block + 1) * BLOCK_SENDERS);
-            let block = &partition.blocks[block];
-            let term = terms_of(shard, senders, block);
-            for &(piece, first_slot) in pieces {
-                let slots = later_slots.split_off(..piece.rows.range().len()).expect("a slot for each row");
-                if let Some(term) = term {
-                    rows::fold::<T, C>(block, piece.rows, slots, &mut totals[first_slot as usize..], term);
-                }
-            }
-        }
-    }
-}
-
-/// The program's combiner, together with a count of the messages combined.
-struct Counting<P>(PhantomData<P>);
-
-impl<P: Program> Fold for Counting<P> {
-    type Item = (P::Message, u64);
-
-    #[inline]
-    fn identity() -> Self::Item {
-        (P::Combiner::empty(), 0)
-    }
-
-    #[inline]
-    fn fold(into: &mut Self::Item, (message, count): Self::Item) {
-        P::Combiner::combine(&mut into.0, message);
-        into.1 += count;
+        totals.resize(self.outflows.last().map_or(0, |outflow| outflow.slots.end), empty);
     }
 }

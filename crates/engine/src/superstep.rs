@@ -14,9 +14,11 @@ use lockstep_program::{Aggregate, Column, Datum, Fold, Output, Program};
 use lockstep_protocol::Totals;
 use serde::{Deserialize, Serialize};
 
+use crate::hubs::FromHubs;
 use crate::inbox::{Arrivals, Trays};
 use crate::outbox::{Outbox, Sent};
-use crate::state::{Broadcast, Computed, State};
+use crate::rows::Broadcast;
+use crate::state::{Computed, State};
 use crate::stripe::Sending;
 use crate::{
     Computation, Error, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map,
@@ -36,8 +38,8 @@ pub(crate) struct Engine<P: Program> {
     /// For each shard.
     states: Vec<State<P>>,
     broadcasts: Vec<Broadcast<P::Message>>,
-    /// The last superstep's, with the hubs' numbers.
-    from_hubs: Vec<(u32, P::Message)>,
+    /// The last superstep's.
+    from_hubs: FromHubs<P::Message>,
     trays: Trays<P::Message>,
 }
 
@@ -51,6 +53,7 @@ struct Note {
     spilled_bytes: u64,
     vote: bool,
     /// An encoded [`Contribution`].
+    #[serde(with = "serde_bytes")]
     contribution: Vec<u8>,
 }
 
@@ -78,7 +81,8 @@ impl<P: Program> Computation for Engine<P> {
         let shards = self.compute(mesh, &round)?;
         self.send_by_slot(&shards, &round)?;
         let work = self.work(&shards);
-        let note = self.note(shards, round.sent_bytes(), vote());
+        let mut note = self.note(shards, round.sent_bytes(), vote());
+        note.network_bytes += (note.contribution.len() * (mesh.members() - 1)) as u64;
         let notes = round.finish(&note)?;
         self.advance(&notes.by_rank)?;
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
@@ -110,7 +114,8 @@ impl<P: Program> Computation for Engine<P> {
 impl<P: Program> Engine<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Self {
         let fresh = parallel_map(&plan.shards, |(), shard| {
-            Ok((State::new(shard, settings.combine), Broadcast::new(shard)))
+            let messages = vec![P::Message::default(); shard.outlet_places()];
+            Ok((State::new(shard, settings.combine), Broadcast { messages, mask: Vec::new() }))
         });
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
         let totals = Totals { vertices: plan.vertices, edges: plan.edges, ..Totals::default() };
@@ -123,7 +128,7 @@ impl<P: Program> Engine<P> {
             aggregated: P::Aggregator::identity(),
             states,
             broadcasts,
-            from_hubs: Vec::new(),
+            from_hubs: FromHubs::default(),
             trays: Trays::default(),
         }
     }
@@ -174,7 +179,7 @@ impl<P: Program> Engine<P> {
         let work = |(Outcome { received, computed, sent }, shard): (&Outcome<P>, &Shard)| {
             let passed_over = if computed.by_slot > 0 { shard.partition.block_edges() } else { 0 };
             let singly = sent.addressed + if self.settings.combine { 0 } else { *received };
-            computed.calls * CALL_WORK + passed_over + singly * ADDRESSED_WORK
+            computed.calls * CALL_WORK + passed_over + shard.partition.hub_edges() + singly * ADDRESSED_WORK
         };
         shards.iter().zip(&self.plan.shards).map(work).sum()
     }
@@ -205,13 +210,14 @@ impl<P: Program> Engine<P> {
     /// Moves on to the next superstep by all members' notes.
     fn advance(&mut self, notes: &[Note]) -> Result<()> {
         self.reconcile(notes.iter().map(|note| note.received_before).sum())?;
-        self.from_hubs.clear();
+        self.from_hubs = FromHubs::default();
+        let hubs = self.plan.cuts.hubs().ids().len();
         self.aggregated = P::Aggregator::identity();
         for note in notes {
             let (aggregate, messages) =
                 Contribution::<P>::decode(&mut &note.contribution[..]).ok_or_else(Error::malformed_frame)?;
             P::Aggregator::fold(&mut self.aggregated, aggregate);
-            self.from_hubs.extend(messages);
+            messages.into_iter().for_each(|(hub, message)| self.from_hubs.add(hubs, hub, message));
             let totals = &mut self.position.totals;
             totals.messages_sent += note.sent;
             totals.network_bytes += note.network_bytes;

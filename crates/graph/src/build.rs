@@ -6,7 +6,7 @@
 use std::sync::OnceLock;
 
 use crate::partition::bounds_of;
-use crate::{BLOCK_SENDERS, Block, Chunk, Cuts, HubEdges, Numbering, Packed, Partition};
+use crate::{BLOCK_SENDERS, Block, Chunk, Cuts, Numbering, Packed, Partition};
 
 #[derive(Debug, PartialEq)]
 pub enum BuildError {
@@ -28,8 +28,42 @@ pub struct Builder {
 }
 
 impl Builder {
-    /// Each of `pages` holds whole encoded chunks, and is freed as soon as it has been read.
-    pub fn build(&mut self, cuts: &Cuts, pages: Vec<Vec<u8>>) -> Result<Partition, BuildError> {
+    /// Takes the pages of the partition's two [bins](crate::Bin). Each holds whole encoded chunks, and is
+    /// freed as soon as it has been read.
+    pub fn build(
+        &mut self,
+        cuts: &Cuts,
+        [own, from_hubs]: [Vec<Vec<u8>>; 2],
+    ) -> Result<Partition, BuildError> {
+        self.read(own)?;
+        self.numbering.number(&self.edges.vertices);
+        let listed = Packed::new(&self.numbering.distinct);
+        self.numbering.number(&self.edges.sources);
+        std::mem::swap(&mut self.sender_numbers, &mut self.numbering.numbers);
+        let (senders, degrees) = self.order_senders();
+        let blocks = self.blocks(&degrees);
+
+        let mut hub_degrees = vec![0; if from_hubs.is_empty() { 0 } else { cuts.hubs().ids().len() }];
+        self.read(from_hubs)?;
+        self.sender_numbers.clear();
+        self.sender_numbers.extend(self.edges.sources.iter().map(|&hub| hub as u32));
+        for &hub in &self.sender_numbers {
+            *hub_degrees.get_mut(hub as usize).ok_or(BuildError::Malformed)? += 1;
+        }
+        let hub_blocks = self.blocks(&hub_degrees);
+        let hub_degrees = Packed::new(&hub_degrees.into_iter().map(u64::from).collect::<Vec<_>>());
+        Ok(Partition {
+            senders,
+            degrees,
+            blocks,
+            hub_degrees,
+            hub_blocks,
+            listed,
+            by_sender: OnceLock::new(),
+        })
+    }
+
+    fn read(&mut self, pages: Vec<Vec<u8>>) -> Result<(), BuildError> {
         self.edges.clear();
         for page in pages {
             let mut input = &page[..];
@@ -37,40 +71,20 @@ impl Builder {
                 self.edges.take_more(&mut input).ok_or(BuildError::Malformed)?;
             }
         }
-        if self.edges.len() >= u32::MAX as usize {
-            return Err(BuildError::TooManyEdges);
-        }
-        self.numbering.number(&self.edges.vertices);
-        let listed = Packed::new(&self.numbering.distinct);
-        let hub_edges = self.extract_hub_edges(cuts);
+        if self.edges.len() < u32::MAX as usize { Ok(()) } else { Err(BuildError::TooManyEdges) }
+    }
 
-        self.numbering.number(&self.edges.sources);
-        std::mem::swap(&mut self.sender_numbers, &mut self.numbering.numbers);
-        let (senders, degrees) = self.order_senders();
-
+    /// Lays out the edges that were read, once their senders are numbered.
+    fn blocks(&mut self, degrees: &[u32]) -> Vec<Block> {
         self.numbering.number(&self.edges.targets);
-        let bounds = bounds_of(&degrees);
+        let bounds = bounds_of(degrees);
         self.group_by_sender(&bounds);
-        let blocks =
-            (0..).step_by(BLOCK_SENDERS).zip(degrees.chunks(BLOCK_SENDERS)).map(|(first, degrees)| {
-                let edges = bounds[first] as usize..bounds[first + degrees.len()] as usize;
-                let weights = self.weights.get(edges.clone()).unwrap_or_default();
-                Block::new(
-                    degrees,
-                    &self.numbers[edges],
-                    weights,
-                    &self.numbering.distinct,
-                    &mut self.cursors,
-                )
-            });
-        Ok(Partition {
-            senders,
-            blocks: blocks.collect(),
-            degrees,
-            hub_edges,
-            listed,
-            by_sender: OnceLock::new(),
-        })
+        let block = |(first, degrees): (usize, &[u32])| {
+            let edges = bounds[first] as usize..bounds[first + degrees.len()] as usize;
+            let weights = self.weights.get(edges.clone()).unwrap_or_default();
+            Block::new(degrees, &self.numbers[edges], weights, &self.numbering.distinct, &mut self.cursors)
+        };
+        (0..).step_by(BLOCK_SENDERS).zip(degrees.chunks(BLOCK_SENDERS)).map(block).collect()
     }
 
     /// Renumbers each block's senders by falling degree, roughly, so that the messages that are read most
@@ -89,36 +103,6 @@ impl Builder {
         let (ids, degrees): (Vec<u64>, _) =
             order.iter().map(|&sender| (ids[sender as usize], degrees[sender as usize])).unzip();
         (Packed::new(&ids), degrees)
-    }
-
-    fn extract_hub_edges(&mut self, cuts: &Cuts) -> HubEdges {
-        let Chunk { sources, targets, weights, .. } = &mut self.edges;
-        let weighted = !weights.is_empty();
-        let mut extracted = Vec::new();
-        if !cuts.hubs().is_empty() {
-            // Backwards, so that each edge swapped in has been looked at already.
-            for edge in (0..sources.len()).rev() {
-                if let Some(hub) = cuts.hub_number(sources[edge]) {
-                    sources.swap_remove(edge);
-                    let weight_bits = if weighted { weights.swap_remove(edge).to_bits() } else { 0 };
-                    extracted.push((hub, targets.swap_remove(edge), weight_bits));
-                }
-            }
-        }
-        extracted.sort_unstable();
-        let by_hub = extracted.chunk_by(|a, b| a.0 == b.0);
-        let (hubs, degrees): (Vec<u32>, Vec<u32>) =
-            by_hub.map(|edges| (edges[0].0, edges.len() as u32)).unzip();
-        HubEdges {
-            hubs,
-            bounds: bounds_of(&degrees),
-            targets: Packed::new(&extracted.iter().map(|&(_, target, _)| target).collect::<Vec<_>>()),
-            weights: extracted
-                .iter()
-                .filter(|_| weighted)
-                .map(|&(_, _, bits)| f64::from_bits(bits))
-                .collect(),
-        }
     }
 
     /// A counting sort. Order within a sender matters only between duplicate edges of unlike weight.

@@ -1,19 +1,19 @@
 //! Which partition holds which vertex, and which edge.
 //!
 //! Partitions are ranges of ids, which keeps whatever locality the ids have. An edge lies with its
-//! source, unless that is a hub: a vertex whose out-edges alone would unbalance a partition. Those
-//! lie with their targets.
+//! source, unless that is a hub: a vertex with so many out-edges that they are better kept with their
+//! targets. `choose.rs` says when that is.
 
 use lockstep_protocol::PartitionId;
 
+use crate::Hubs;
 use crate::bytes::{put_array, take_array};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cuts {
     /// The least id of each partition but the first. Equal neighbours leave a partition empty.
     starts: Vec<u64>,
-    /// Ascending. A hub's number is its index here.
-    hubs: Vec<u64>,
+    hubs: Hubs,
     /// Of each partition, as the sample suggests.
     edges: Vec<u64>,
     vertices: Vec<u64>,
@@ -25,7 +25,7 @@ pub struct Cuts {
 }
 
 impl Cuts {
-    pub(crate) fn new(starts: Vec<u64>, hubs: Vec<u64>, edges: Vec<u64>, vertices: Vec<u64>) -> Cuts {
+    pub(crate) fn new(starts: Vec<u64>, hubs: Hubs, edges: Vec<u64>, vertices: Vec<u64>) -> Cuts {
         let origin = starts.first().copied().unwrap_or(0);
         let span = starts.last().map_or(0, |last| last - origin);
         let cell_shift = (span / (32 * starts.len() as u64 + 2)).checked_ilog2().map_or(0, |bits| bits + 1);
@@ -68,24 +68,19 @@ impl Cuts {
         )
     }
 
-    pub fn hubs(&self) -> &[u64] {
+    pub fn hubs(&self) -> &Hubs {
         &self.hubs
-    }
-
-    #[inline]
-    pub fn hub_number(&self, id: u64) -> Option<u32> {
-        self.hubs.binary_search(&id).ok().map(|number| number as u32)
     }
 
     /// The numbers of the hubs that are vertices of `partition`.
     pub fn hubs_in(&self, partition: PartitionId) -> std::ops::Range<usize> {
-        let first = self.hubs.partition_point(|&hub| self.partition_of(hub) < partition);
-        first..self.hubs.partition_point(|&hub| self.partition_of(hub) <= partition)
+        let first = self.hubs.ids().partition_point(|&hub| self.partition_of(hub) < partition);
+        first..self.hubs.ids().partition_point(|&hub| self.partition_of(hub) <= partition)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = Vec::new();
-        for array in [&self.starts, &self.hubs, &self.edges, &self.vertices] {
+        for array in [&self.starts[..], self.hubs.ids(), &self.edges, &self.vertices] {
             put_array(&mut out, array);
         }
         out
@@ -96,6 +91,6 @@ impl Cuts {
         let (starts, hubs, edges, vertices) = (next()?, next()?, next()?, next()?);
         let is_sound =
             starts.is_sorted() && hubs.is_sorted() && [edges.len(), vertices.len()] == [starts.len() + 1; 2];
-        is_sound.then(|| Cuts::new(starts, hubs, edges, vertices))
+        is_sound.then(|| Cuts::new(starts, Hubs::new(hubs), edges, vertices))
     }
 }

@@ -3,27 +3,31 @@
 //! [`Sample`]s of the input give the [`Cuts`]. A [`Router`] sorts edges into chunks for their
 //! partitions, and a [`Builder`] turns a partition's chunks, in any order, into the same [`Partition`].
 
+mod alone;
 mod block;
 mod build;
 pub mod bytes;
 mod choose;
 mod chunk;
 mod cuts;
+mod hubs;
 mod numbering;
 mod packed;
 mod partition;
 mod router;
 mod sample;
 
+pub use alone::Alone;
 pub use block::{BLOCK_SENDERS, Block, RowShape, Rows};
 pub use build::{BuildError, Builder};
-pub use choose::{Alone, Team};
+pub use choose::{Resample, Team};
 pub use chunk::Chunk;
 pub use cuts::Cuts;
+pub use hubs::Hubs;
 pub use numbering::Numbering;
 pub use packed::Packed;
-pub use partition::{HubEdges, Partition};
-pub use router::Router;
+pub use partition::Partition;
+pub use router::{Bin, Router};
 pub use sample::{Sample, Sampler};
 
 #[cfg(test)]

@@ -30,11 +30,18 @@ struct Weeder {
 }
 
 /// 64 ids of a bitmap, side by side with the number of their first, so that both come in one fetch.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 #[repr(C, packed(4))]
-struct Word {
-    bits: u64,
-    first: u32,
+pub(crate) struct Word {
+    pub bits: u64,
+    pub first: u32,
+}
+
+impl Word {
+    #[inline(always)]
+    pub fn number(self, bit: u64) -> u32 {
+        self.first + (self.bits & ((1 << bit) - 1)).count_ones()
+    }
 }
 
 #[derive(Default)]
@@ -128,8 +135,7 @@ impl Numbering {
         }
         self.distinct.truncate(count as usize);
         for Entry { id, place } in entries {
-            let Word { bits, first } = words[((id - least) / 64) as usize];
-            numbers[place as usize] = first + (bits & ((1 << ((id - least) % 64)) - 1)).count_ones();
+            numbers[place as usize] = words[((id - least) / 64) as usize].number((id - least) % 64);
         }
     }
 

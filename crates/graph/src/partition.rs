@@ -3,7 +3,6 @@
 //! Invariant: a partition names vertices only by id, and never changes once built. So it is valid on
 //! any worker and in any attempt, and can be saved while supersteps read it.
 
-use std::ops::Range;
 use std::sync::OnceLock;
 
 use crate::bytes::{put_array, put_count, take_array, take_count};
@@ -17,36 +16,14 @@ pub struct Partition {
     pub degrees: Vec<u32>,
     /// Block `b` has the edges of the senders from `b * BLOCK_SENDERS` on.
     pub blocks: Vec<Block>,
-    pub hub_edges: HubEdges,
+    /// For each hub of the graph, its edges to this partition's vertices; empty if none has any.
+    pub hub_degrees: Packed,
+    /// Those edges, with the hubs' numbers for senders.
+    pub hub_blocks: Vec<Block>,
     /// The ids in this range that the job lists as vertices.
     pub listed: Packed,
     /// Built on first use, as a program whose supersteps are all busy never needs it.
     pub(crate) by_sender: OnceLock<BySender>,
-}
-
-/// The edges from hubs anywhere to this partition's vertices, ordered by hub and then by target.
-#[derive(Debug, PartialEq)]
-pub struct HubEdges {
-    /// The numbers of the hubs that have edges here, ascending.
-    pub(crate) hubs: Vec<u32>,
-    /// The first edge of each of those, and the end of the last.
-    pub(crate) bounds: Vec<u32>,
-    pub targets: Packed,
-    /// One for each edge, or none.
-    pub weights: Vec<f64>,
-}
-
-impl HubEdges {
-    pub fn of(&self, hub: u32) -> Range<usize> {
-        self.hubs
-            .binary_search(&hub)
-            .map_or(0..0, |index| self.bounds[index] as usize..self.bounds[index + 1] as usize)
-    }
-
-    /// Each hub that has edges here, with their number.
-    pub fn degrees(&self) -> impl Iterator<Item = (u32, u64)> {
-        self.hubs.iter().map(|&hub| (hub, self.of(hub).len() as u64))
-    }
 }
 
 /// The blocks' edges again, grouped by sender.
@@ -59,27 +36,34 @@ pub(crate) struct BySender {
 }
 
 impl Partition {
-    /// Those in blocks; hub edges are not counted.
+    /// Those of its own senders.
     pub fn block_edges(&self) -> u64 {
         self.blocks.iter().map(|block| block.senders.len() as u64).sum()
     }
 
-    pub fn edges(&self) -> u64 {
-        self.block_edges() + self.hub_edges.targets.len() as u64
+    pub fn hub_edges(&self) -> u64 {
+        self.hub_blocks.iter().map(|block| block.senders.len() as u64).sum()
     }
 
+    pub fn edges(&self) -> u64 {
+        self.block_edges() + self.hub_edges()
+    }
+
+    /// Those of hubs' edges are not counted.
     pub fn rows(&self) -> u64 {
         self.blocks.iter().map(|block| block.targets.len() as u64).sum()
     }
 
+    pub fn hub_rows(&self) -> u64 {
+        self.hub_blocks.iter().map(|block| block.targets.len() as u64).sum()
+    }
+
     /// Without the edges by sender.
     pub fn heap_bytes(&self) -> usize {
-        let ids = [&self.senders, &self.listed, &self.hub_edges.targets]
-            .map(Packed::heap_bytes)
-            .iter()
-            .sum::<usize>();
-        let blocks = self.blocks.iter().map(Block::heap_bytes).sum::<usize>();
-        ids + blocks + size_of_val(&*self.degrees) + size_of_val(&*self.hub_edges.weights)
+        let ids =
+            [&self.senders, &self.listed, &self.hub_degrees].map(Packed::heap_bytes).iter().sum::<usize>();
+        let blocks = self.blocks.iter().chain(&self.hub_blocks).map(Block::heap_bytes).sum::<usize>();
+        ids + blocks + size_of_val(&*self.degrees)
     }
 
     /// The target and weight of each of a sender's edges.
@@ -116,29 +100,24 @@ impl Partition {
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {
-        self.senders.put(out);
+        [&self.senders, &self.hub_degrees, &self.listed].iter().for_each(|list| list.put(out));
         put_array(out, &self.degrees);
-        put_count(out, self.blocks.len() as u64);
-        self.blocks.iter().for_each(|block| block.put(out));
-        put_array(out, &self.hub_edges.hubs);
-        put_array(out, &self.hub_edges.bounds);
-        self.hub_edges.targets.put(out);
-        put_array(out, &self.hub_edges.weights);
-        self.listed.put(out);
+        for blocks in [&self.blocks, &self.hub_blocks] {
+            put_count(out, blocks.len() as u64);
+            blocks.iter().for_each(|block| block.put(out));
+        }
     }
 
     pub fn take(input: &mut &[u8]) -> Option<Partition> {
+        let take_blocks =
+            |input: &mut &[u8]| (0..take_count(input)?).map(|_| Block::take(input)).collect::<Option<_>>();
         Some(Partition {
             senders: Packed::take(input)?,
-            degrees: take_array(input)?,
-            blocks: (0..take_count(input)?).map(|_| Block::take(input)).collect::<Option<_>>()?,
-            hub_edges: HubEdges {
-                hubs: take_array(input)?,
-                bounds: take_array(input)?,
-                targets: Packed::take(input)?,
-                weights: take_array(input)?,
-            },
+            hub_degrees: Packed::take(input)?,
             listed: Packed::take(input)?,
+            degrees: take_array(input)?,
+            blocks: take_blocks(input)?,
+            hub_blocks: take_blocks(input)?,
             by_sender: OnceLock::new(),
         })
     }

@@ -18,26 +18,6 @@ fn chunk_of(edges: &[(u64, u64, f64)]) -> Chunk {
     Chunk { sources, targets, weights, vertices: Vec::new() }
 }
 
-fn cut(chunk: &Chunk, stride: u64, partitions: u32) -> Cuts {
-    let mut sampler = Sampler::new(stride, 0);
-    sampler.observe(chunk);
-    Cuts::choose(&Alone, &sampler.finish(), stride, partitions, true).unwrap()
-}
-
-fn build_all(cuts: &Cuts, chunk: &Chunk) -> Vec<Partition> {
-    let wanted = vec![true; cuts.partitions()];
-    let mut pages = vec![Vec::new(); cuts.partitions()];
-    let mut keep = |partition: PartitionId, chunk: &Chunk| {
-        chunk.put(&mut pages[partition.index()]);
-        Ok::<_, ()>(())
-    };
-    let mut router = Router::new(cuts, &wanted);
-    router.route(chunk, &mut keep).unwrap();
-    router.finish(keep).unwrap();
-    let mut builder = Builder::default();
-    pages.into_iter().map(|page| builder.build(cuts, vec![page]).unwrap()).collect()
-}
-
 fn sorted(mut edges: Vec<(u64, u64, f64)>) -> Vec<(u64, u64, f64)> {
     edges.sort_by_key(|&(source, target, weight)| (source, target, weight.to_bits()));
     edges
@@ -49,11 +29,14 @@ fn edges_of(cuts: &Cuts, partitions: &[Partition]) -> Vec<(u64, u64, f64)> {
         for (sender, id) in partition.senders.iter().enumerate() {
             edges.extend(partition.out_edges(sender).map(|(target, weight)| (id, target, weight)));
         }
-        let from_hubs = &partition.hub_edges;
-        for (hub, &id) in (0..).zip(cuts.hubs()) {
-            edges.extend(
-                from_hubs.of(hub).map(|edge| (id, from_hubs.targets.get(edge), from_hubs.weights[edge])),
-            );
+        for (hubs, block) in cuts.hubs().ids().chunks(BLOCK_SENDERS).zip(&partition.hub_blocks) {
+            for (row, its_edges) in block.rows() {
+                let target = block.targets.get(row as usize);
+                edges.extend(
+                    its_edges
+                        .map(|edge| (hubs[usize::from(block.senders[edge])], target, block.weights[edge])),
+                );
+            }
         }
     }
     sorted(edges)
@@ -90,8 +73,19 @@ proptest! {
     }
 
     #[test]
+    fn hubs_are_found_among_any_ids(mut hubs in ids(), others in ids()) {
+        hubs.sort_unstable();
+        hubs.dedup();
+        let near = hubs.iter().flat_map(|hub| [*hub, hub.wrapping_add(1), hub.wrapping_sub(64)]);
+        let (ids, mut numbers): (Vec<u64>, _) = (near.chain(others).collect(), vec![7; 5]);
+        Hubs::new(hubs.clone()).number(&ids, &mut numbers);
+        let expected = ids.iter().map(|id| hubs.binary_search(id).map_or(Hubs::NONE, |number| number as u32));
+        prop_assert_eq!(numbers, expected.collect::<Vec<_>>());
+    }
+
+    #[test]
     fn every_id_lies_in_the_range_of_its_partition(vertices in ids(), id in id(), partitions in 1..50u32) {
-        let cuts = cut(&Chunk { vertices: vertices.clone(), ..Chunk::default() }, 1, partitions);
+        let cuts = Alone::cut(&Chunk { vertices: vertices.clone(), ..Chunk::default() }, 1, partitions, true);
         for id in vertices.into_iter().chain([id]) {
             let partition = cuts.partition_of(id);
             prop_assert!(cuts.start_of(partition).unwrap() <= id);
@@ -104,10 +98,10 @@ proptest! {
         mut edges in prop::collection::vec((prop_oneof![Just(7), id()], id(), (0..3u8).prop_map(f64::from)), 1..600),
         partitions in 1..9u32,
     ) {
-        let cuts = cut(&chunk_of(&edges), 1, partitions);
-        let built = build_all(&cuts, &chunk_of(&edges));
+        let cuts = Alone::cut(&chunk_of(&edges), 1, partitions, true);
+        let built = Alone::build(&chunk_of(&edges), &cuts);
         edges.reverse();
-        prop_assert_eq!(&built, &build_all(&cuts, &chunk_of(&edges)));
+        prop_assert_eq!(&built, &Alone::build(&chunk_of(&edges), &cuts));
         let saved_and_read: Vec<Partition> = built.iter().map(|partition| {
             let mut bytes = Vec::new();
             partition.put(&mut bytes);
@@ -131,8 +125,8 @@ fn many_sparse_ids_with_repeats_near_and_far_are_numbered_in_order() {
 #[test]
 fn a_partition_may_have_more_senders_than_one_block() {
     let edges: Vec<_> = (0..2 * BLOCK_SENDERS as u64 + 5).map(|id| (id * 3, id % 1000, id as f64)).collect();
-    let cuts = cut(&chunk_of(&edges), 16, 1);
-    let built = build_all(&cuts, &chunk_of(&edges));
+    let cuts = Alone::cut(&chunk_of(&edges), 16, 1, true);
+    let built = Alone::build(&chunk_of(&edges), &cuts);
     assert_eq!(built[0].blocks.len(), 3);
     assert_eq!(edges_of(&cuts, &built), edges);
 }
@@ -142,8 +136,33 @@ fn neither_a_hub_nor_clustered_ids_unbalance_partitions() {
     let id = |page: u64| ((page / 1000) << 50) | ((page % 1000) * 16);
     let links = (0..400_000).map(|link| (id(link / 8), id(link * 7919 % 50_000), 1.0));
     let edges: Vec<_> = links.chain((0..200_000).map(|link| (id(5), id(link / 4), 1.0))).collect();
-    let cuts = cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16);
-    assert_eq!(cuts.hubs(), [id(5)]);
-    let most = build_all(&cuts, &chunk_of(&edges)).iter().map(Partition::edges).max().unwrap();
+    let cuts = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
+    assert_eq!(cuts.hubs().ids(), [id(5)]);
+    let most = Alone::build(&chunk_of(&edges), &cuts).iter().map(Partition::edges).max().unwrap();
     assert!(most < edges.len() as u64 / 16 * 6 / 5, "the largest partition has {most} edges");
+}
+
+/// Each bit of each end is 1 with a chance of a quarter, so degrees are skewed; then ids are shuffled.
+fn skewed_without_locality(edges: u64) -> Vec<(u64, u64, f64)> {
+    let bits = |seed: u64| {
+        (seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ (seed >> 7)).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 30
+    };
+    let end = |seed: u64| (bits(seed) & (bits(seed) >> 16) & 0xffff) * 40_503 % 65_537;
+    (0..edges).map(|edge| (end(2 * edge), end(2 * edge + 1), 1.0)).collect()
+}
+
+#[test]
+fn a_skewed_graph_without_locality_has_many_hubs_and_keeps_every_edge() {
+    let edges = skewed_without_locality(1_000_000);
+    let cuts = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
+    assert!(cuts.hubs().ids().len() > 100, "{} hubs", cuts.hubs().ids().len());
+    assert_eq!(edges_of(&cuts, &Alone::build(&chunk_of(&edges), &cuts)), sorted(edges));
+}
+
+#[test]
+fn lesser_hubs_are_done_without_if_their_edges_would_pile_up_at_one_target() {
+    let mut edges = skewed_without_locality(1_000_000);
+    edges.iter_mut().step_by(2).for_each(|edge| edge.1 = 12_345);
+    let cuts = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
+    assert_eq!(cuts.hubs().ids(), []);
 }

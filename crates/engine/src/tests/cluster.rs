@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use lockstep_graph::{Alone, Builder, Chunk, Cuts, Partition, Router, Sampler};
+use lockstep_graph::{Alone, Chunk, Cuts, Partition};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Program, Weights};
 use lockstep_protocol::{Footprint, PartitionId, Rank, Totals};
@@ -120,20 +120,8 @@ fn partition<P: Program>(edges: &[Edge]) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Pa
     if P::EDGES == Edges::Both {
         chunk.add_reversed();
     }
-    let mut sampler = Sampler::new(1, 0);
-    sampler.observe(&chunk);
-    let cuts = Cuts::choose(&Alone, &sampler.finish(), 1, PARTITIONS, P::EDGES != Edges::Own).unwrap();
-
-    let (wanted, mut pages) = ([true; PARTITIONS as usize], vec![Vec::new(); PARTITIONS as usize]);
-    let mut keep = |partition: PartitionId, chunk: &Chunk| -> Result<()> {
-        chunk.put(&mut pages[partition.index()]);
-        Ok(())
-    };
-    let mut router = Router::new(&cuts, &wanted);
-    router.route(&chunk, &mut keep).unwrap();
-    router.finish(keep).unwrap();
-    let build =
-        |(id, page)| (PartitionId(id), Arc::new(Builder::default().build(&cuts, vec![page]).unwrap()));
-    let partitions = (0..).zip(pages).map(build).collect();
+    let cuts = Alone::cut(&chunk, 1, PARTITIONS, P::EDGES != Edges::Own);
+    let partitions =
+        (0..).map(PartitionId).zip(Alone::build(&chunk, &cuts).into_iter().map(Arc::new)).collect();
     (Arc::new(cuts), partitions)
 }

@@ -17,11 +17,12 @@ fn scramble(bits: u64) -> u64 {
     (product ^ (product >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 8
 }
 
-/// Ids `0..VERTICES`: a long chain, random edges in its first half, and a hub each way, with duplicates.
+/// Ids `0..VERTICES`: a long chain, random edges in its first half, three hubs out and one in, with duplicates.
 fn graph() -> Vec<Edge> {
     let chain = (1..VERTICES).map(|id| (id - 1, id));
     let random = (0..9000).map(|edge| (scramble(edge) % 1500, scramble(!edge) % 1500));
-    let hubs = (0..2000).flat_map(|edge| [(7, scramble(edge) % 2900), (scramble(edge) % 2900, 1400)]);
+    let hubs = (0..4500).map(|edge| ([7, 8, 2500][edge as usize % 3], scramble(edge) % 2900));
+    let hubs = hubs.chain((0..2000).map(|edge| (scramble(edge) % 2900, 1400)));
     chain
         .chain(random)
         .chain(hubs)

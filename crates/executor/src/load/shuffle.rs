@@ -1,12 +1,12 @@
 //! Sends each spooled edge of a wanted partition to that partition's owner.
 //!
-//! A frame is a series of `partition, length, chunk`. The receiver keeps the chunks packed as they come.
+//! A frame is a series of `bin, length, chunk`. The receiver keeps the chunks packed as they come.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_graph::bytes::{put_count, take_bytes, take_count};
-use lockstep_graph::{Chunk, Cuts, Router};
+use lockstep_graph::{Bin, Chunk, Cuts, Router};
 use lockstep_net::Round;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
@@ -33,12 +33,12 @@ pub fn run(
     cuts: &Cuts,
     wanted: &[bool],
     missing: &[PartitionId],
-) -> Result<Vec<Pages>> {
-    let received: Vec<Mutex<Pages>> = missing.iter().map(|_| Mutex::default()).collect();
+) -> Result<Vec<[Pages; 2]>> {
+    let received: Vec<Mutex<[Pages; 2]>> = missing.iter().map(|_| Mutex::default()).collect();
     let take_chunk = |input: &mut &[u8]| {
-        let (partition, length) = (take_count(input)?, take_count(input)? as usize);
-        let index = missing.binary_search_by_key(&partition, |id| id.0.into()).ok()?;
-        append(&mut received[index].lock(), take_bytes(input, length)?);
+        let (bin, length) = (Bin(take_count(input)?), take_count(input)? as usize);
+        let index = missing.binary_search(&bin.partition()).ok()?;
+        append(&mut received[index].lock()[bin.side()], take_bytes(input, length)?);
         Some(())
     };
     let received_bytes = AtomicU64::new(0);
@@ -60,11 +60,11 @@ pub fn run(
         while let Some(split) = next_split() {
             assignment.check()?;
             spools.replay(assignment, split, &mut |chunk| {
-                router.route(chunk, |partition, chunk| sender.add(partition, chunk))
+                router.route(chunk, |bin, chunk| sender.add(bin, chunk))
             })?;
             stage.step();
         }
-        router.finish(|partition, chunk| sender.add(partition, chunk))?;
+        router.finish(|bin, chunk| sender.add(bin, chunk))?;
         (0..assignment.mesh.members() as u32).try_for_each(|member| sender.flush(Rank(member)))
     })?;
     round.finish(&())?;
@@ -100,15 +100,15 @@ impl<'a> Sender<'a> {
         }
     }
 
-    fn add(&mut self, partition: PartitionId, chunk: &Chunk) -> Result<()> {
+    fn add(&mut self, bin: Bin, chunk: &Chunk) -> Result<()> {
         self.encoded.clear();
         chunk.put(&mut self.encoded);
-        let owner = self.owners[partition.index()];
+        let owner = self.owners[bin.partition().index()];
         let (frame, items) = &mut self.filling[owner.index()];
         if frame.is_empty() {
             frame.reserve(self.frame_bytes + self.encoded.len() + 64);
         }
-        put_count(frame, partition.0.into());
+        put_count(frame, bin.0);
         put_count(frame, self.encoded.len() as u64);
         frame.extend_from_slice(&self.encoded);
         *items += chunk.len() as u64;

@@ -166,9 +166,13 @@ impl Spools {
         let guessed = self.input().guessed_stride;
         let fitting = Sample::stride(all.edges + all.listed, self.job.partitions);
         let stride = if fitting > 4 * guessed { fitting } else { guessed };
+        Ok((self.sample_at(assignment, splits, stride)?, stride))
+    }
+
+    pub fn sample_at(&self, assignment: &Assignment, splits: &[usize], stride: u64) -> Result<Sample> {
         let samples = parallel_map(splits, |(), &split| {
             let spool = self.by_split.lock()[&split].clone();
-            if let Some(sample) = spool.sample.as_ref().filter(|_| stride == guessed) {
+            if let Some(sample) = spool.sample.as_ref().filter(|_| stride == self.input().guessed_stride) {
                 return Ok(sample.clone());
             }
             let mut sampler = Sampler::new(stride, split);
@@ -178,7 +182,7 @@ impl Spools {
             })?;
             Ok(sampler.finish())
         })?;
-        Ok((Sample::merge(&samples), stride))
+        Ok(Sample::merge(&samples))
     }
 
     /// Hands each chunk of a spooled split to `take`.

@@ -4,7 +4,7 @@ use std::iter::Sum;
 use std::sync::Arc;
 
 use lockstep_engine::{Error, Result};
-use lockstep_graph::{Cuts, Team};
+use lockstep_graph::{Cuts, Resample, Team};
 use lockstep_net::Mesh;
 use lockstep_protocol::{JobSetup, Rank};
 use parking_lot::Mutex;
@@ -68,7 +68,8 @@ pub fn make(
         )));
     }
     let (sample, stride) = spools.sample(assignment, splits, all)?;
-    let cuts = Cuts::choose(&Members(mesh), &sample, stride, job.partitions, split_hubs)?;
+    let resample: Resample<Error> = &|stride| spools.sample_at(assignment, splits, stride);
+    let cuts = Cuts::choose(&Members(mesh), &sample, stride, job.partitions, split_hubs.then_some(resample))?;
     Ok(Survey { cuts: Arc::new(cuts), chunk_bytes: all.chunk_bytes })
 }
 
@@ -122,15 +123,18 @@ mod tests {
             edges: edges.to_vec(),
             vertices: edges.iter().map(|edge| edge.1).collect(),
         };
-        let alone = Cuts::choose(&Alone, &share(&edges), 3, 48, true).unwrap();
-        assert_eq!((alone.hubs(), alone.vertices().iter().sum::<u64>()), (&[77][..], 3 * 2003));
+        let alone = Cuts::choose(&Alone, &share(&edges), 3, 48, Some(&|_| unreachable!())).unwrap();
+        assert_eq!((alone.hubs().ids(), alone.vertices().iter().sum::<u64>()), (&[77][..], 3 * 2003));
 
         let meshes = Mesh::on_loopback(4, Duration::from_secs(60)).unwrap();
         std::thread::scope(|scope| {
             for (mesh, held) in meshes.iter().zip([0..0, 0..4000, 4000..4001, 4001..5000]) {
                 let (own, alone) = (share(&edges[held]), &alone);
                 scope.spawn(move || {
-                    assert_eq!(&Cuts::choose(&Members(mesh), &own, 3, 48, true).unwrap(), alone)
+                    assert_eq!(
+                        &Cuts::choose(&Members(mesh), &own, 3, 48, Some(&|_| unreachable!())).unwrap(),
+                        alone
+                    )
                 });
             }
         });
