@@ -19,7 +19,7 @@ use crate::{Error, Result, Shard, parallel_map_on};
 const NUMBERING_BYTES: u64 = 56;
 
 pub struct Plan {
-    pub(crate) cuts: Arc<Cuts>,
+    pub cuts: Arc<Cuts>,
     /// By partition.
     pub(crate) owners: Vec<Rank>,
     /// This member's, ascending.

@@ -4,7 +4,7 @@
 //! without which quiet supersteps are slower, and then to addressed messages, which can go to disk.
 
 use lockstep_engine::{Error, Plan, Result, Traits};
-use lockstep_graph::{Partition, Router};
+use lockstep_graph::{Cuts, Partition, Router};
 use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
 use lockstep_store::BUCKET_WRITER_BYTES;
@@ -20,6 +20,9 @@ const THREAD_BYTES: u64 = 8 * MIB;
 const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
 const BUILDER_BYTES: u64 = 64;
+
+/// Every worker keeps each hub's id and its place in an index, and handles its degree and its message.
+const HUB_BYTES: u64 = 96;
 
 /// No more than leave most of the memory to the graph.
 pub fn threads(resources: &Resources) -> u64 {
@@ -57,7 +60,10 @@ struct Sizes {
     vertices: u64,
     edges: u64,
     rows: u64,
+    hub_rows: u64,
     inflow_slots: u64,
+    /// Of the whole graph.
+    hubs: u64,
 }
 
 impl Budget {
@@ -88,8 +94,15 @@ impl Budget {
         let (edges, vertices) = (own_sum(assignment, cuts.edges()), own_sum(assignment, cuts.vertices()));
         let rows = edges / 6;
         let partition_bytes = edges * (2 + self.weight_bytes) + rows * 4 + vertices * 6;
-        let sizes =
-            Sizes { partitions: owned, partition_bytes, vertices, edges, rows, inflow_slots: rows / 2 };
+        let sizes = Sizes {
+            partitions: owned,
+            partition_bytes,
+            vertices,
+            edges,
+            rows,
+            inflow_slots: rows / 2,
+            ..Sizes::of(cuts, [])
+        };
         let computing = self.computing(sizes, self.needs_index);
         let largest = cuts.edges().iter().chain(cuts.vertices()).max().expect("there is a partition");
         let builder_bytes = (largest * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1);
@@ -97,15 +110,16 @@ impl Budget {
         let thread_bytes = THREAD_BYTES.max(2 * Router::heap_bytes(cuts.partitions()) as u64);
         // A tenth more, as the cuts come from a sample.
         let loading = Footprint {
-            fixed_bytes: BASE_BYTES + self.threads * thread_bytes + builder_bytes,
+            fixed_bytes: BASE_BYTES + self.threads * thread_bytes + builder_bytes + sizes.hubs * HUB_BYTES,
             partition_bytes: chunk_bytes.max(partition_bytes / owned) / 10 * 11,
         };
         self.admit(assignment, std::cmp::max_by_key(loading, computing, |&it| need_bytes(it, owned)))?;
         Ok(1 + ((self.limit_bytes - need_bytes(loading, owned)) / builder_bytes) as usize)
     }
 
-    /// During the shuffle, in case this member's edges are far from what the sample promised.
-    pub fn admit_received(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
+    /// For this member's edges as they travel: before a fine sample, which is large only if they are,
+    /// and during the shuffle, in case they are far from what the sample promised.
+    pub fn admit_chunks(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
         let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
         if fixed_bytes + bytes <= self.limit_bytes {
             return Ok(());
@@ -122,7 +136,7 @@ impl Budget {
         survey: &Survey,
         partitions: impl Iterator<Item = &'a Partition>,
     ) -> Result<u64> {
-        let mut sizes = Sizes::of(partitions);
+        let mut sizes = Sizes::of(&survey.cuts, partitions);
         sizes.vertices = own_sum(assignment, survey.cuts.vertices());
         sizes.inflow_slots = (sizes.rows * 2 / 3).min(sizes.vertices * assignment.mesh.members() as u64);
         let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index))?;
@@ -134,7 +148,7 @@ impl Budget {
 
     /// Before the first superstep.
     pub fn admit_planned(&self, assignment: &Assignment, plan: &Plan) -> Result<Room> {
-        let sizes = Sizes::of(plan.shards.iter().map(|shard| &*shard.partition));
+        let sizes = Sizes::of(&plan.cuts, plan.shards.iter().map(|shard| &*shard.partition));
         let sizes = Sizes { vertices: plan.own_vertices(), inflow_slots: plan.inflow_slots(), ..sizes };
         let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index))?;
         let indexed = self.computing(sizes, true);
@@ -164,11 +178,16 @@ impl Budget {
         let slot_bytes = sizes.rows * 2 + sizes.inflow_slots * (8 + self.message_bytes);
         let index_bytes = sizes.edges * (4 + self.weight_bytes) + sizes.vertices * 4;
         let bytes = sizes.partition_bytes
+            + sizes.hub_rows * 2
             + sizes.vertices * vertex_bytes
             + (slot_bytes * u64::from(self.combine) + index_bytes * u64::from(indexed));
         let upload_bytes = bytes.min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
         Footprint {
-            fixed_bytes: BASE_BYTES + self.threads * THREAD_BYTES + LEAST_MESSAGE_BYTES + upload_bytes,
+            fixed_bytes: BASE_BYTES
+                + self.threads * THREAD_BYTES
+                + LEAST_MESSAGE_BYTES
+                + upload_bytes
+                + sizes.hubs * HUB_BYTES,
             partition_bytes: bytes / sizes.partitions,
         }
     }
@@ -192,13 +211,14 @@ fn need_bytes(footprint: Footprint, partitions: u64) -> u64 {
 }
 
 impl Sizes {
-    fn of<'a>(partitions: impl Iterator<Item = &'a Partition>) -> Sizes {
-        let mut sizes = Sizes::default();
+    fn of<'a>(cuts: &Cuts, partitions: impl IntoIterator<Item = &'a Partition>) -> Sizes {
+        let mut sizes = Sizes { hubs: cuts.hubs().ids().len() as u64, ..Sizes::default() };
         for partition in partitions {
             sizes.partitions += 1;
             sizes.partition_bytes += partition.heap_bytes() as u64;
             sizes.edges += partition.edges();
             sizes.rows += partition.rows();
+            sizes.hub_rows += partition.hub_rows();
         }
         sizes
     }

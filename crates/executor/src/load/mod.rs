@@ -148,7 +148,9 @@ impl Loader {
 
         let survey = match inventories.iter().position(|inventory| inventory.has_survey) {
             Some(holder) => survey::share(&assignment.mesh, holder, self.survey.as_deref())?,
-            None => survey::make(assignment, &self.job, &self.spools, &splits, self.split_hubs)?,
+            None => {
+                survey::make(assignment, &self.job, &self.budget, &self.spools, &splits, self.split_hubs)?
+            }
         };
         let survey = self.survey.insert(Arc::new(survey)).clone();
         let builders = self.budget.admit_surveyed(assignment, &survey)?;

@@ -43,7 +43,7 @@ pub fn run(
     };
     let received_bytes = AtomicU64::new(0);
     let receive = |_, _, frame: Vec<u8>| -> Result<()> {
-        budget.admit_received(assignment, received_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed))?;
+        budget.admit_chunks(assignment, received_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed))?;
         let mut input = &frame[..];
         while !input.is_empty() {
             take_chunk(&mut input).ok_or_else(Error::malformed_frame)?;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::spool::Spools;
 use crate::assignment::Assignment;
+use crate::memory::Budget;
 
 pub struct Survey {
     pub cuts: Arc<Cuts>,
@@ -55,6 +56,7 @@ impl Survey {
 pub fn make(
     assignment: &Assignment,
     job: &JobSetup,
+    budget: &Budget,
     spools: &Spools,
     splits: &[usize],
     split_hubs: bool,
@@ -68,7 +70,11 @@ pub fn make(
         )));
     }
     let (sample, stride) = spools.sample(assignment, splits, all)?;
-    let resample: Resample<Error> = &|stride| spools.sample_at(assignment, splits, stride);
+    let resample: Resample<Error> = &|stride| {
+        let own_bytes = all.chunk_bytes / u64::from(job.partitions) * assignment.partitions().count() as u64;
+        budget.admit_chunks(assignment, own_bytes)?;
+        spools.sample_at(assignment, splits, stride)
+    };
     let cuts = Cuts::choose(&Members(mesh), &sample, stride, job.partitions, split_hubs.then_some(resample))?;
     Ok(Survey { cuts: Arc::new(cuts), chunk_bytes: all.chunk_bytes })
 }

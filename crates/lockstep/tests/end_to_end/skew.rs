@@ -31,6 +31,20 @@ fn hubs_and_awkward_ids_leave_the_workers_even() {
 }
 
 #[test]
+fn a_skewed_graph_without_locality_gives_the_right_answers() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 3);
+    for ids in ["scrambled", "random"] {
+        let made: serde_json::Value =
+            site.lockstep(&format!("generate power-law --scale 15 --ids {ids} --output {ids}")).json();
+        for program in graphs::programs(made["source"].as_u64().unwrap()) {
+            cluster.check(&format!("{program} --input {ids}"), "");
+        }
+        cluster.check(&format!("checksum --iterations 2 --input {ids}"), "--no-combiner");
+    }
+}
+
+#[test]
 fn an_inbox_that_does_not_fit_spills_and_leaves_nothing_behind() {
     const LIMIT_MIB: u64 = 72;
     let site = Site::new();
