@@ -1,6 +1,6 @@
 //! The units of a busy superstep's work.
 //!
-//! A *stripe* is all of this member's rows whose targets lie in some consecutive partitions. One thread
+//! A *stripe* is all of this member's rows whose targets lie in some neighbouring partitions. One thread
 //! folds its rows into its slots, which are few enough to stay in cache, and sends them, a frame to each
 //! owner. A slot receives its rows in the order of their blocks, so where stripes are cut has no effect
 //! on the result.
@@ -39,7 +39,7 @@ pub(crate) struct Outflow {
 
 /// A stripe that has no slots yet.
 pub(crate) struct Outline {
-    first_target: usize,
+    first_target: PartitionId,
     pub rows: u64,
     edges: u64,
     pieces: Vec<Piece>,
@@ -68,30 +68,30 @@ impl Layout<'_> {
         let threads = rayon::current_num_threads() as u64;
         let edges: u64 = self.own.iter().map(|partition| partition.block_edges()).sum();
         let most_edges = if threads == 1 { edges } else { edges / (threads * STRIPES_A_THREAD) };
-        let mut outlines = self.divide(pieces, 0..self.owners.len(), most_edges);
+        let mut outlines = self.divide(pieces, self.cuts.in_id_order(), most_edges);
         // Peers first, from the next rank on, so that the network works while this member does its own.
-        outlines.sort_by_key(|outline| self.owners[outline.first_target].0.wrapping_sub(rank.0 + 1));
+        outlines.sort_by_key(|outline| self.owners[outline.first_target.index()].0.wrapping_sub(rank.0 + 1));
         if threads > 1 {
             outlines.sort_by_key(|outline| Reverse(outline.edges.ilog2()));
         }
         outlines
     }
 
-    fn divide(&self, pieces: Vec<Piece>, targets: Range<usize>, most_edges: u64) -> Vec<Outline> {
+    fn divide(&self, pieces: Vec<Piece>, targets: &[PartitionId], most_edges: u64) -> Vec<Outline> {
         let rows: u64 = pieces.iter().map(|piece| piece.rows.range().len() as u64).sum();
         let edges: u64 = pieces.iter().map(|piece| self.block(piece).edges(piece.rows).len() as u64).sum();
         // Slots are not known yet. They are no more than the vertices, and seldom more than half the rows.
-        let slots = (rows / 2).min(self.cuts.vertices()[targets.clone()].iter().sum());
+        let slots = (rows / 2).min(targets.iter().map(|target| self.cuts.vertices()[target.index()]).sum());
         if targets.len() == 1 || (slots <= STRIPE_SLOTS && edges <= most_edges) {
             return Vec::from_iter((rows > 0).then_some(Outline {
-                first_target: targets.start,
+                first_target: targets[0],
                 rows,
                 edges,
                 pieces,
             }));
         }
-        let middle = targets.start.midpoint(targets.end);
-        let id = self.cuts.start_of(PartitionId(middle as u32)).expect("the middle is a partition");
+        let (lower, upper) = targets.split_at(targets.len() / 2);
+        let id = self.cuts.start_of(upper[0]);
         let (mut below, mut above) = (Vec::new(), Vec::new());
         for piece in pieces {
             let (low, high) = self.block(&piece).split(piece.rows, id);
@@ -99,10 +99,8 @@ impl Layout<'_> {
                 side.extend((!rows.range().is_empty()).then_some(Piece { rows, ..piece }));
             }
         }
-        let (mut outlines, more) = rayon::join(
-            || self.divide(below, targets.start..middle, most_edges),
-            || self.divide(above, middle..targets.end, most_edges),
-        );
+        let (mut outlines, more) =
+            rayon::join(|| self.divide(below, lower, most_edges), || self.divide(above, upper, most_edges));
         outlines.extend(more);
         outlines
     }
@@ -128,7 +126,7 @@ impl Layout<'_> {
         let (mut outflows, mut first) = (Vec::new(), 0);
         while let Some(&id) = numbering.distinct.get(first) {
             let partition = self.cuts.partition_of(id);
-            let next_start = self.cuts.start_of(PartitionId(partition.0 + 1));
+            let next_start = self.cuts.end_of(partition);
             let end = numbering.distinct.partition_point(|&id| next_start.is_none_or(|start| id < start));
             let (owner, edges) = (self.owners[partition.index()], edges[first..end].iter().sum());
             outflows.push(Outflow { owner, partition, slots: first..end, edges });

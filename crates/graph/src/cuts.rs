@@ -6,13 +6,16 @@
 
 use lockstep_protocol::PartitionId;
 
-use crate::Hubs;
 use crate::bytes::{put_array, take_array};
+use crate::{Hubs, mix};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cuts {
-    /// The least id of each partition but the first. Equal neighbours leave a partition empty.
+    /// The least id of each range but the first. Equal neighbours leave a range empty.
     starts: Vec<u64>,
+    /// The partition that each range is, and the other way round.
+    in_id_order: Vec<PartitionId>,
+    ranges: Vec<usize>,
     hubs: Hubs,
     /// Of each partition, as the sample suggests.
     edges: Vec<u64>,
@@ -25,6 +28,7 @@ pub struct Cuts {
 }
 
 impl Cuts {
+    /// `edges` and `vertices` are of each range.
     pub(crate) fn new(starts: Vec<u64>, hubs: Hubs, edges: Vec<u64>, vertices: Vec<u64>) -> Cuts {
         let origin = starts.first().copied().unwrap_or(0);
         let span = starts.last().map_or(0, |last| last - origin);
@@ -32,7 +36,12 @@ impl Cuts {
         let starts_below = (0..(span >> cell_shift) + 2)
             .map(|cell| starts.partition_point(|start| (start - origin) >> cell_shift < cell) as u32)
             .collect();
-        Cuts { starts, hubs, edges, vertices, starts_below, cell_shift, origin }
+        let ranges = mix::order(&edges, &vertices);
+        let mut in_id_order = vec![PartitionId(0); ranges.len()];
+        (0..).zip(&ranges).for_each(|(partition, &range)| in_id_order[range] = PartitionId(partition));
+        let [edges, vertices] =
+            [edges, vertices].map(|counts| ranges.iter().map(|&range| counts[range]).collect());
+        Cuts { starts, in_id_order, ranges, hubs, edges, vertices, starts_below, cell_shift, origin }
     }
 
     pub fn partitions(&self) -> usize {
@@ -49,23 +58,29 @@ impl Cuts {
         &self.vertices
     }
 
-    /// The least id that `partition` could hold, or `None` past the last partition.
-    pub fn start_of(&self, partition: PartitionId) -> Option<u64> {
-        partition.index().checked_sub(1).map_or(Some(0), |index| self.starts.get(index).copied())
+    pub fn in_id_order(&self) -> &[PartitionId] {
+        &self.in_id_order
+    }
+
+    /// The least id that `partition` could hold.
+    pub fn start_of(&self, partition: PartitionId) -> u64 {
+        self.ranges[partition.index()].checked_sub(1).map_or(0, |index| self.starts[index])
+    }
+
+    /// The least id above all that `partition` could hold, if there is one.
+    pub fn end_of(&self, partition: PartitionId) -> Option<u64> {
+        self.starts.get(self.ranges[partition.index()]).copied()
     }
 
     #[inline]
     pub fn partition_of(&self, id: u64) -> PartitionId {
         let cell =
             ((id.saturating_sub(self.origin) >> self.cell_shift) as usize).min(self.starts_below.len() - 2);
-        let (below, through) = (self.starts_below[cell], self.starts_below[cell + 1]);
-        if below == through {
-            return PartitionId(below);
+        let (mut range, through) = (self.starts_below[cell] as usize, self.starts_below[cell + 1] as usize);
+        if range != through {
+            range += self.starts[range..through].partition_point(|&start| start <= id);
         }
-        PartitionId(
-            below
-                + self.starts[below as usize..through as usize].partition_point(|&start| start <= id) as u32,
-        )
+        self.in_id_order[range]
     }
 
     pub fn hubs(&self) -> &Hubs {
@@ -74,13 +89,16 @@ impl Cuts {
 
     /// The numbers of the hubs that are vertices of `partition`.
     pub fn hubs_in(&self, partition: PartitionId) -> std::ops::Range<usize> {
-        let first = self.hubs.ids().partition_point(|&hub| self.partition_of(hub) < partition);
-        first..self.hubs.ids().partition_point(|&hub| self.partition_of(hub) <= partition)
+        let below = |id: u64| self.hubs.ids().partition_point(|&hub| hub < id);
+        below(self.start_of(partition))..self.end_of(partition).map_or(self.hubs.ids().len(), below)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
+        let by_range = |counts: &[u64]| {
+            self.in_id_order.iter().map(|partition| counts[partition.index()]).collect::<Vec<_>>()
+        };
         let mut out = Vec::new();
-        for array in [&self.starts[..], self.hubs.ids(), &self.edges, &self.vertices] {
+        for array in [&self.starts[..], self.hubs.ids(), &by_range(&self.edges), &by_range(&self.vertices)] {
             put_array(&mut out, array);
         }
         out

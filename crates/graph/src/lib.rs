@@ -11,6 +11,7 @@ mod choose;
 mod chunk;
 mod cuts;
 mod hubs;
+mod mix;
 mod numbering;
 mod packed;
 mod partition;

@@ -120,8 +120,8 @@ impl<'a> Router<'a> {
     /// Input that is sorted by source, as crawls are, mostly comes in chunks for a single partition.
     fn only_partition(&self, input: &Chunk) -> Option<PartitionId> {
         let partition = self.cuts.partition_of(*input.sources.first()?);
-        let start = self.cuts.start_of(partition)?;
-        let span = self.cuts.start_of(PartitionId(partition.0 + 1)).unwrap_or(u64::MAX) - start;
+        let start = self.cuts.start_of(partition);
+        let span = self.cuts.end_of(partition).unwrap_or(u64::MAX) - start;
         let all_within = || input.sources.iter().all(|source| source.wrapping_sub(start) < span);
         (input.vertices.is_empty() && all_within() && self.cuts.hubs_in(partition).is_empty())
             .then_some(partition)

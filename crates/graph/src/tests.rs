@@ -1,4 +1,3 @@
-use lockstep_protocol::PartitionId;
 use proptest::prelude::*;
 
 use super::*;
@@ -88,8 +87,8 @@ proptest! {
         let cuts = Alone::cut(&Chunk { vertices: vertices.clone(), ..Chunk::default() }, 1, partitions, true);
         for id in vertices.into_iter().chain([id]) {
             let partition = cuts.partition_of(id);
-            prop_assert!(cuts.start_of(partition).unwrap() <= id);
-            prop_assert!(cuts.start_of(PartitionId(partition.0 + 1)).is_none_or(|next| id < next));
+            prop_assert!(cuts.start_of(partition) <= id);
+            prop_assert!(cuts.end_of(partition).is_none_or(|next| id < next));
         }
     }
 
@@ -129,6 +128,16 @@ fn a_partition_may_have_more_senders_than_one_block() {
     let built = Alone::build(&chunk_of(&edges), &cuts);
     assert_eq!(built[0].blocks.len(), 3);
     assert_eq!(edges_of(&cuts, &built), edges);
+}
+
+#[test]
+fn cuts_whose_ranges_are_mixed_read_back_the_same_and_keep_every_edge() {
+    let links = (0..100_000).map(|link| (link / 10, link * 7919 % 10_000, 1.0));
+    let edges: Vec<_> = links.chain((0..20_000).map(|page| (page % 10_000, 50_000 + page, 1.0))).collect();
+    let cuts = Alone::cut(&chunk_of(&edges), 1, 64, true);
+    assert!(!cuts.in_id_order().is_sorted());
+    assert_eq!(Cuts::from_bytes(&cuts.to_bytes()).as_ref(), Some(&cuts));
+    assert_eq!(edges_of(&cuts, &Alone::build(&chunk_of(&edges), &cuts)), sorted(edges));
 }
 
 #[test]

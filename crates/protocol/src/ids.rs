@@ -41,7 +41,7 @@ identifier! {
 }
 identifier! {
     /// A range of vertex ids with their out-edges: the unit that is placed, saved and moved.
-    /// A job's partitions are numbered in id order, and cut so that all cost about the same.
+    /// All of a job's partitions cost about the same, and those with close numbers are best kept together.
     #[derive(Copy)]
     PartitionId(u32)
 }

@@ -31,6 +31,21 @@ fn hubs_and_awkward_ids_leave_the_workers_even() {
 }
 
 #[test]
+fn hubs_whose_neighbours_are_new_ids_leave_the_workers_even() {
+    let site = Site::new();
+    let linked = graphs::star(15_000).renamed(|id| id + 100_000);
+    let linking = graphs::star(30_000).reversed().renamed(|id| id + 200_000);
+    site.write("edges.tsv", graphs::random(20_000, 300_000).and(linked).and(linking).tsv());
+    let cluster = Cluster::start(&site, 7);
+    for (program, how) in [("pagerank", ""), ("checksum", "--no-combiner")] {
+        let report = cluster.check(&format!("{program} --iterations 3 --input edges.tsv"), how);
+        assert!(busiest_over_mean(&report, |worker| worker.edges) < 1.2, "{report:?}");
+        assert!(busiest_over_mean(&report, |worker| worker.vertices) < 1.5, "{report:?}");
+        assert!(busiest_over_mean(&report, |worker| worker.network_bytes) < 1.5, "{report:?}");
+    }
+}
+
+#[test]
 fn a_skewed_graph_without_locality_gives_the_right_answers() {
     let site = Site::new();
     let cluster = Cluster::start(&site, 3);
