@@ -45,6 +45,7 @@ pub fn serve(
     let (ToExecutor::Setup(job, resources), _) = channel::receive_with_socket(&worker)? else {
         return Err(io::Error::other("the worker did not begin with the job's setup"));
     };
+    memory::decline_huge_pages();
     let line = Line::open(worker, job.clone())?;
     // A store that cannot be opened is reported below, with the first attempt.
     if let Ok(store) = Store::open(&resources.store_url) {

@@ -232,6 +232,12 @@ pub fn peak_resident_bytes() -> u64 {
     kibibytes.unwrap_or(0) << 10
 }
 
+/// Where the system hands out huge pages unasked, every half-filled buffer could hold 2 MiB more than
+/// is reckoned here. They made no measurable difference to speed.
+pub fn decline_huge_pages() {
+    let _not_supported = rustix::thread::disable_transparent_huge_pages(true);
+}
+
 /// For loading, which frees the raw edges bit by bit: they must leave the process as they go.
 pub fn free_eagerly() {
     tune_allocator(512 << 10, 4 << 20);
