@@ -59,18 +59,9 @@ pub fn fold_all<'a, P: Program>(
     source: impl Fn(&Piece) -> (&'a Block, &'a Broadcast<P::Message>),
     totals: &mut [P::Message],
 ) {
-    let [w, pf, _] = *KNOBS;
-    let mut last = (u32::MAX, 0);
     for (piece, first_slot, slots) in rows.iter() {
         let (block, broadcast) = source(piece);
         let messages = &broadcast.messages[piece.block as usize * BLOCK_SENDERS..];
-        if w > 0 && last != (piece.shard, piece.block) && slots.len() * 32 > messages.len().min(BLOCK_SENDERS) { last = (piece.shard, piece.block); warm(&messages[..messages.len().min(BLOCK_SENDERS)]); }
-        if pf > 0 && let RowShape::Short { edges, length: length @ 1..=4 } = block.shape(piece.rows) {
-            let (s, t) = (&block.senders[edges], &mut totals[first_slot as usize..]);
-            if pf == 1 { match length { 1 => fold_split::<P, 1>(s, messages, slots, t), 2 => fold_split::<P, 2>(s, messages, slots, t), 3 => fold_split::<P, 3>(s, messages, slots, t), _ => fold_split::<P, 4>(s, messages, slots, t) } }
-            else { match length { 1 => fold_pf::<P, 1>(s, messages, slots, t, pf), 2 => fold_pf::<P, 2>(s, messages, slots, t, pf), 3 => fold_pf::<P, 3>(s, messages, slots, t, pf), _ => fold_pf::<P, 4>(s, messages, slots, t, pf) } }
-            continue;
-        }
         fold_plain(program, block, piece.rows, messages, slots, &mut totals[first_slot as usize..]);
     }
 }
@@ -220,36 +211,5 @@ impl<P: Program> Fold for Counting<P> {
     fn fold(into: &mut Self::Item, (message, count): Self::Item) {
         P::Combiner::combine(&mut into.0, message);
         into.1 += count;
-    }
-}
-
-pub static KNOBS: std::sync::LazyLock<[usize; 3]> = std::sync::LazyLock::new(|| [("WARM",0),("PF",0),("SLOTS",160000)].map(|(n,d)| std::env::var(n).map_or(d, |v| v.parse().unwrap())));
-#[inline(always)]
-fn pf0<T>(p: *const T) { unsafe { std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(p.cast()) } }
-#[inline(never)]
-fn warm<T>(m: &[T]) { for o in (0..size_of_val(m)).step_by(64) { crate::cache::prefetch_past(&m[0], o); } }
-#[inline(never)]
-fn fold_pf<P: Program, const L: usize>(senders: &[u16], messages: &[P::Message], slots: &[u16], totals: &mut [P::Message], d: usize) {
-    let rows = senders.as_chunks::<L>().0;
-    let n = rows.len().min(slots.len());
-    for row in 0..n {
-        let a = (row + d).min(n - 1);
-        for &s in &rows[a] { pf0(messages.as_ptr().wrapping_add(s as usize)); }
-        pf0(totals.as_ptr().wrapping_add(slots[a] as usize));
-        let mut total = messages[rows[row][0] as usize].clone();
-        for &s in &rows[row][1..] { P::Combiner::combine(&mut total, messages[s as usize].clone()); }
-        P::Combiner::combine(&mut totals[slots[row] as usize], total);
-    }
-}
-#[inline(never)]
-fn fold_split<P: Program, const L: usize>(senders: &[u16], messages: &[P::Message], slots: &[u16], totals: &mut [P::Message]) {
-    let mut buf: [P::Message; 256] = std::array::from_fn(|_| Default::default());
-    for (rows, slots) in senders.as_chunks::<L>().0.chunks(256).zip(slots.chunks(256)) {
-        for (b, row) in buf.iter_mut().zip(rows) {
-            let mut total = messages[row[0] as usize].clone();
-            for &s in &row[1..] { P::Combiner::combine(&mut total, messages[s as usize].clone()); }
-            *b = total;
-        }
-        for (b, &slot) in buf.iter().zip(slots) { P::Combiner::combine(&mut totals[slot as usize], b.clone()); }
     }
 }

@@ -82,7 +82,7 @@ impl Layout<'_> {
         let edges: u64 = pieces.iter().map(|piece| self.block(piece).edges(piece.rows).len() as u64).sum();
         // Slots are not known yet. They are no more than the vertices, and seldom more than half the rows.
         let slots = (rows / 2).min(targets.iter().map(|target| self.cuts.vertices()[target.index()]).sum());
-        if targets.len() == 1 || (slots <= rows::KNOBS[2] as u64 && edges <= most_edges) {
+        if targets.len() == 1 || (slots <= STRIPE_SLOTS && edges <= most_edges) {
             return Vec::from_iter((rows > 0).then_some(Outline {
                 first_target: targets[0],
                 rows,

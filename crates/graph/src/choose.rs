@@ -84,7 +84,7 @@ impl Cuts {
             |&&(source, target): &&(u64, u64)| cuts.partition_of(source) == cuts.partition_of(target);
         let local = sum(team, own.edges.iter().filter(is_local).count() as u64)?;
         let repeated = sum(team, sources.iter().map(|mark| mark.edges - 1).sum())?;
-        if std::env::var("NOHUB").is_ok() || local * 4 > samples || repeated * 10 < samples {
+        if local * 4 > samples || repeated * 10 < samples {
             return Ok(cuts);
         }
         let fine_stride = (u64::from(partitions).max(256) / LESSER_HUB_SAMPLES).min(stride);
