@@ -20,4 +20,9 @@ partitions; slots still do, so the traffic is the same. Only this one was built.
 **Checkpoints** hold values, flags and the inbox, by partition. Members vote at the barrier, so all
 snapshot the same superstep without the coordinator on the path. The bytes that are uploaded are the
 bytes that a survivor rolls back from, so both ways run the same code. One more is taken after the last
-superstep, alongside the writing, so that a loss while writing usually redoes nothing.
+superstep, so that a loss while writing redoes nothing.
+
+**A wrong guess** was to take that last checkpoint alongside the writing. A worker killed as soon as the
+job showed `writing` always beat it, and 13 of 50 supersteps were redone; with one early checkpoint it
+would have been the job. Writing now waits for it (`e65cdf8`), but no longer than half the time that it
+protects, or half a second. The figures for recovery are in `docs/performance.md`.

@@ -1,0 +1,17 @@
+# Workers that are slow but alive
+
+**Problem.** Every barrier waits for the slowest worker, so one that is five times slower makes the job so.
+
+**Options.** Moving some of its partitions away would keep its remaining strength, a fifth of one worker.
+Evicting it uses the recovery that exists, and takes a spare if there is one. Only eviction was built.
+
+**Telling slow from busy.** Time alone would evict the owner of a hub's uncombined inbox. Members report
+work in units of about an edge, and a straggler must be 2.5 times slower both in time and for its work, for
+three windows of a second, while it is busy for 40% of the time. That share began at 60%; it was lowered
+on the argument that a process which is stopped while at a barrier counts that time as waiting.
+
+It is evicted only if the job can go on at once, if the rollback is cheaper than the delay so far, and for
+a quarter of the members at most, since a cause that lies in the partitions would move with them.
+
+**What is left.** A slow link is not noticed, nor a worker that is slow only while loading. With
+`--min-workers` equal to `--workers` and no spare, a straggler stays. Figures are in `docs/performance.md`.
