@@ -17,7 +17,10 @@ fn main_job(options: &str) -> Vec<Value> {
 
 #[test]
 fn every_trial_is_reported_with_its_phases_and_memory() {
-    let trials = main_job("--kind power-law --scale 10 --workers 2 --trials 2 -- --output-format tsv");
+    // A few iterations could fall between two reports to the coordinator, and be counted as no time.
+    let trials = main_job(
+        "--kind power-law --scale 10 --workers 2 --iterations 2000 --trials 2 -- --output-format tsv",
+    );
     assert_eq!(trials.len(), 2);
     for trial in trials {
         assert_eq!(trial["edges"], 16 << 10);
