@@ -44,32 +44,34 @@ fn excuse(world: &World, job: &JobFacts, reason: &str) -> Option<Seen> {
     let scenario = &world.scenario;
     let input = &scenario.jobs[job.index].spec.input.edges;
     let breakdowns = world.times_seen(Seen::ExecutorKilled) + world.times_seen(Seen::FrameGarbled);
+    let lacks_memory = !fits(job, memories(world, job)) || lacks_absentees(world, job);
     let excuses = [
         ("has changed", world.storage.get(input).is_some(), Seen::FailedOnChangedInput),
         ("the output", scenario.has_rival(job.index), Seen::LostRaceForOutput),
-        ("does not fit in memory", !fits(world, job) || lacks_absentees(world, job), Seen::FailedForMemory),
+        ("does not fit in memory", lacks_memory, Seen::FailedForMemory),
         ("has never had more than", scenario.theme != Theme::Calm, Seen::FailedForWorkers),
         ("broke down without progress", breakdowns >= 5, Seen::FailedOnBreakdowns),
     ];
     excuses.into_iter().find(|(words, holds, _)| *holds && reason.contains(words)).map(|(_, _, seen)| seen)
 }
 
-/// Whether the cluster's largest workers could hold the job.
-fn fits(world: &World, job: &JobFacts) -> bool {
+/// Whether the largest of the workers with these memories could hold the job.
+fn fits(job: &JobFacts, memories: &[u64]) -> bool {
     let Some(start) = &job.start else { return true };
     let capacity = |bytes: &u64| (bytes - FOOTPRINT.fixed_bytes) / FOOTPRINT.partition_bytes;
-    let mut capacities: Vec<u64> = memories(world, job).iter().map(capacity).filter(|it| *it > 0).collect();
+    let mut capacities: Vec<u64> = memories.iter().map(capacity).filter(|it| *it > 0).collect();
     capacities.sort_unstable();
     capacities.len() >= start.min_workers as usize
         && capacities.iter().rev().take(start.workers as usize).sum::<u64>() >= start.partitions.into()
 }
 
 /// A leader cannot count on a worker that the log has never counted, nor wait for one for ever.
+/// That excuses nothing if the workers that it did have were enough.
 fn lacks_absentees(world: &World, job: &JobFacts) -> bool {
     let (Some(start), Some(last)) = (&job.start, job.attempts.last()) else { return false };
     let has_waited = job.decided_at > Some(last.logged_at + ABSENTEE_PATIENCE);
     let is_uncounted = (start.cluster_workers as usize) < memories(world, job).len();
-    world.scenario.theme != Theme::Calm && (is_uncounted || has_waited)
+    world.scenario.theme != Theme::Calm && (is_uncounted || has_waited) && !fits(job, &job.memories_in_sight)
 }
 
 fn memories<'a>(world: &'a World, job: &JobFacts) -> &'a [u64] {

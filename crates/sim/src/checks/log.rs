@@ -32,6 +32,7 @@ pub fn before_write(writer: &Process, cluster: usize, path: &str, bytes: Option<
     ensure!(path.ends_with(&log::path(facts.positions)), "{path} leaves a gap in the log");
     let entries =
         bytes.and_then(|bytes| log::decode(facts.positions, bytes)).ok_or("an entry is unreadable")?;
+    let in_sight = world.checks.reach.memories_in_sight(facts.term, &log::path(facts.positions));
     facts.positions += 1;
     for entry in entries {
         if let Entry::Leader(leadership) = &entry {
@@ -44,12 +45,12 @@ pub fn before_write(writer: &Process, cluster: usize, path: &str, bytes: Option<
             (facts.term, facts.term_began) = (leadership.term, world.now());
         }
         ensure!(facts.leader == Some(writer.id), "{} adds to the log but does not lead", writer.name);
-        apply(world, cluster, entry)?;
+        apply(world, cluster, entry, &in_sight)?;
     }
     Ok(())
 }
 
-fn apply(world: &World, cluster: usize, entry: Entry) -> Verdict {
+fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64]) -> Verdict {
     let mut jobs = world.checks.jobs.borrow_mut();
     match entry {
         Entry::Leader(_) => {}
@@ -70,6 +71,9 @@ fn apply(world: &World, cluster: usize, entry: Entry) -> Verdict {
             let job = index.and_then(|index| jobs.get_mut(&index)).ok_or("an entry names no job")?;
             for event in events {
                 let is_end = event == JobEvent::Ended;
+                if job.is_active() {
+                    job.memories_in_sight = memories_in_sight.to_vec();
+                }
                 apply_event(world, job, event).map_err(|complaint| format!("{id}: {complaint}"))?;
                 if is_end {
                     job.end = Some((tally.status.state, world.now()));
@@ -97,7 +101,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             check_roster(world, job, &plan.spec, &roster)?;
             world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
             let restore = job.checkpoints.last().map(|checkpoint| checkpoint.id);
-            job.attempts.push(AttemptFacts { roster, restore, logged_at: world.now() });
+            job.attempts.push(AttemptFacts { roster, restore, logged_at: world.now(), has_paused: false });
         }
         JobEvent::GraphSaved(files) => job.graph.extend(files),
         JobEvent::CheckpointComplete(checkpoint) => {
@@ -137,7 +141,10 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             world.see(Seen::Stopping);
         }
         JobEvent::Yielded => world.see(Seen::Yielded),
-        JobEvent::Paused(_) | JobEvent::Ended => {}
+        JobEvent::Paused(_) => {
+            job.attempts.last_mut().ok_or("a job pauses before its start")?.has_paused = true;
+        }
+        JobEvent::Ended => {}
     }
     Ok(())
 }

@@ -84,6 +84,8 @@ struct JobFacts {
     must_notice_input: bool,
     /// When it was committed or began to stop.
     decided_at: Option<Duration>,
+    /// Of the workers that followed the leader when it decided that.
+    memories_in_sight: Vec<u64>,
     commit: Option<Commit>,
     has_published_success: bool,
     end: Option<(JobState, Duration)>,
@@ -93,6 +95,7 @@ struct AttemptFacts {
     roster: Roster,
     restore: Option<CheckpointId>,
     logged_at: Duration,
+    has_paused: bool,
 }
 
 impl JobFacts {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_protocol::{Incarnation, Term};
+use lockstep_protocol::{Incarnation, Term, WorkerInfo};
 
 use crate::world::{Process, World};
 
@@ -14,20 +14,42 @@ pub struct Reach {
     dropped_at: RefCell<BTreeMap<Incarnation, Duration>>,
     /// When each worker was first heard to follow the leader of each term.
     followed_at: RefCell<BTreeMap<(Incarnation, Term), Duration>>,
+    /// The memory of each worker that follows a leader now, with that leader's term.
+    followers: RefCell<BTreeMap<Incarnation, (Term, u64)>>,
+    /// The memories of a leader's followers when it first tried to create a path, by its term and that path.
+    followers_at_proposal: RefCell<BTreeMap<(Term, String), Vec<u64>>>,
 }
 
 impl Reach {
     pub fn dropped(&self, coordinator: &Process, worker: Incarnation) {
         if coordinator.world.checks.leader() == Some(coordinator.id) {
             self.dropped_at.borrow_mut().insert(worker, coordinator.world.now());
+            self.followers.borrow_mut().remove(&worker);
         }
     }
 
-    pub fn followed(&self, coordinator: &Process, worker: Incarnation, term: Term) {
+    pub fn followed(&self, coordinator: &Process, worker: &WorkerInfo, term: Term) {
         let log = &coordinator.world.checks.logs.borrow()[0];
         if (log.leader, log.term) == (Some(coordinator.id), term) {
-            self.followed_at.borrow_mut().entry((worker, term)).or_insert(coordinator.world.now());
+            let now = coordinator.world.now();
+            self.followed_at.borrow_mut().entry((worker.incarnation, term)).or_insert(now);
+            self.followers.borrow_mut().insert(worker.incarnation, (term, worker.memory_bytes));
         }
+    }
+
+    /// An entry may land long after it was decided on, and is judged by what its leader knew then.
+    pub fn proposes(&self, coordinator: &Process, path: &str) {
+        let log = &coordinator.world.checks.logs.borrow()[0];
+        if log.leader == Some(coordinator.id) {
+            let followers = self.followers.borrow();
+            let memories = followers.values().filter(|(term, _)| *term == log.term).map(|(_, bytes)| *bytes);
+            let mut proposals = self.followers_at_proposal.borrow_mut();
+            proposals.entry((log.term, path.to_owned())).or_insert_with(|| memories.collect());
+        }
+    }
+
+    pub(super) fn memories_in_sight(&self, term: Term, path: &str) -> Vec<u64> {
+        self.followers_at_proposal.borrow_mut().remove(&(term, path.to_owned())).unwrap_or_default()
     }
 
     /// False if a leader's connection to the worker has ended since `time`, or if the worker has taken most

@@ -84,7 +84,7 @@ impl Witness {
         if stays_paused {
             let is_halted = world.now() > *self.paused_since.get_or_insert(world.now()) + HALTING_TIME;
             let advances = is_halted && status.superstep > last.superstep;
-            ensure!(!advances || ran_unattended(world, job, status), "a paused job advances");
+            ensure!(!advances || ran_unattended(world, job, last), "a paused job advances");
         } else {
             self.paused_since = None;
         }
@@ -98,8 +98,11 @@ impl Witness {
 }
 
 /// Members that have all lost their leader go on computing, and what they have done shows when they return.
-fn ran_unattended(world: &World, job: &JobFacts, status: &JobStatus) -> bool {
-    let attempt = &job.attempts[status.attempt.0 as usize - 1];
+/// It cannot if the pause is in the log, or was shown with any member left.
+fn ran_unattended(world: &World, job: &JobFacts, paused: &JobStatus) -> bool {
+    let attempt = &job.attempts[paused.attempt.0 as usize - 1];
     let mut members = attempt.roster.seats.iter().map(|seat| seat.worker.incarnation);
-    !members.any(|member| world.checks.reach.has_lasted_since(world, member, attempt.logged_at))
+    !attempt.has_paused
+        && paused.workers.is_empty()
+        && !members.any(|member| world.checks.reach.has_lasted_since(world, member, attempt.logged_at))
 }

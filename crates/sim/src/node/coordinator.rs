@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lockstep_control::coordinator::{Action, Config, Coordinator, Event};
+use lockstep_control::io::{Operation, StoreCall};
 use lockstep_control::{ConnectionId, Machine};
-use lockstep_protocol::{FromCoordinator, Incarnation, Report, ToCoordinator};
+use lockstep_protocol::{FromCoordinator, Report, ToCoordinator, WorkerInfo};
 
 use super::{Answers, Clock, Node};
 use crate::world::network::{Listener, Received, Socket};
@@ -20,7 +21,7 @@ struct Driver {
     sockets: BTreeMap<ConnectionId, Socket<FromCoordinator, ToCoordinator>>,
     accepted: u64,
     /// Who has said hello on which connection.
-    workers: BTreeMap<ConnectionId, Incarnation>,
+    workers: BTreeMap<ConnectionId, WorkerInfo>,
 }
 
 pub fn start(node: &Node, process: &Rc<Process>, address: String) {
@@ -66,14 +67,14 @@ impl Driver {
         self.sockets.retain(|&id, socket| {
             while let Some(received) = socket.receive(process) {
                 let Received::Message(message) = received else {
-                    self.workers.remove(&id).inspect(|&worker| reach.dropped(process, worker));
+                    self.workers.remove(&id).inspect(|worker| reach.dropped(process, worker.incarnation));
                     self.machine.handle(now, Event::Closed(id));
                     return false;
                 };
                 match &message {
-                    ToCoordinator::Hello(_, worker) => drop(self.workers.insert(id, worker.incarnation)),
+                    ToCoordinator::Hello(_, worker) => drop(self.workers.insert(id, worker.clone())),
                     ToCoordinator::Report(Report { following: Some(term), .. }) => {
-                        reach.followed(process, self.workers[&id], *term)
+                        reach.followed(process, &self.workers[&id], *term)
                     }
                     _ => {}
                 }
@@ -85,6 +86,7 @@ impl Driver {
 
     fn take_actions(&mut self) {
         let (now, process) = (self.clock.now(), &self.process);
+        let reach = &process.world.checks.reach;
         while let Some(action) = self.machine.poll_action(now) {
             match action {
                 Action::Send(id, message) => {
@@ -94,11 +96,14 @@ impl Driver {
                 }
                 Action::Close(id) => {
                     self.sockets.remove(&id);
-                    self.workers
-                        .remove(&id)
-                        .inspect(|&worker| process.world.checks.reach.dropped(process, worker));
+                    self.workers.remove(&id).inspect(|worker| reach.dropped(process, worker.incarnation));
                 }
-                Action::Perform(id, operation) => self.answers.ask(process, id, operation),
+                Action::Perform(id, operation) => {
+                    if let Operation::Store { path, call: StoreCall::Create(_), .. } = &operation {
+                        reach.proposes(process, path);
+                    }
+                    self.answers.ask(process, id, operation)
+                }
                 Action::Exit(reason) => {
                     process.world.conclude(Err(format!("a coordinator exited: {reason}")))
                 }
