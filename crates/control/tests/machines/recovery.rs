@@ -255,9 +255,11 @@ fn a_small_worker_is_relieved_of_what_does_not_fit() {
 fn a_job_fails_if_too_few_workers_could_hold_any_of_it() {
     let mut world = World::with_workers(2);
     let tiny = world.add_worker_with(|config| config.memory_bytes = 1);
+    // While workers are still arriving, the job would wait for a larger one.
+    world.run(SECOND);
     world.submit("job", JobSpec { min_workers: Some(3), ..spec("out", 3) });
     world.complain(tiny, Trouble::OutOfMemory(footprint(1)));
-    world.run(SECOND);
+    world.run(MOMENT);
     world.assert_job(Failed, 1, "needs 3 workers with --memory 16MiB");
 }
 
