@@ -44,6 +44,12 @@ need_linters() {
     fi
 }
 
+# The tests start their processes with setpriv, and the benchmark that one of them runs is in Python.
+need_test_commands() {
+    setpriv --pdeathsig KILL true 2>/dev/null || install_system_packages util-linux
+    have python3 || install_system_packages python3
+}
+
 # The S3 server and the Parquet readers of crates/testkit, unless LOCKSTEP_TEST_VENV already has them.
 need_test_venv() {
     [ -z "${LOCKSTEP_TEST_VENV:-}" ] || return 0
