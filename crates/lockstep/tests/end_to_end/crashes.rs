@@ -8,9 +8,8 @@ use rustix::process::{Resource, Rlimit, prlimit};
 use crate::rig::Storage::{Bucket, Folder};
 use crate::rig::{
     CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, Job, PAGERANK, Rig, SSSP, SUPERSTEPS, Target, WCC,
-    side_by_side,
 };
-use crate::support::Signal;
+use crate::support::{Signal, side_by_side};
 
 const OFTEN: &str = "--checkpoint-every 10";
 
@@ -176,12 +175,16 @@ fn two_are_killed_at_once_and_a_third_during_the_recovery() {
 
 #[test]
 fn below_its_minimum_a_job_pauses_until_workers_return_with_old_or_empty_disks() {
-    side_by_side([(Folder, CHECKSUM), (Bucket, PAGERANK)], |(storage, program)| {
+    let settings = [(Folder, CHECKSUM), (Bucket, PAGERANK)];
+    let cases = settings.into_iter().flat_map(|setting| [(setting, false), (setting, true)]);
+    side_by_side(cases, |((storage, program), at_once)| {
         let mut rig = Rig::start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], OFTEN);
         job.advance_past_checkpoint(10);
         rig.kill("w0", Target::Both);
-        job.until(|status| status.attempt == Attempt(2));
+        if !at_once {
+            job.until(|status| status.attempt == Attempt(2));
+        }
         rig.kill("w2", Target::Both);
         let paused = job.until(|status| status.state == JobState::Paused);
         assert!(paused.reason.as_ref().unwrap().contains("at least 2 workers"), "{paused:?}");
@@ -190,7 +193,9 @@ fn below_its_minimum_a_job_pauses_until_workers_return_with_old_or_empty_disks()
         rig.network().set_gate_open(true);
         std::thread::sleep(FAILURE_TIMEOUT);
         let still = job.statuses.latest().unwrap();
-        assert_eq!((still.state, still.attempt), (JobState::Paused, paused.attempt));
+        assert!(still.state == JobState::Paused && still.superstep <= paused.superstep, "{still:?}");
+        // The first loss's rollback may have been on its way to the log when the job paused. No other may follow.
+        assert!(still.attempt <= Attempt(2), "{still:?}");
         assert!(job.output.now().is_empty());
 
         fs::remove_dir_all(rig.scratch("w0")).ok();

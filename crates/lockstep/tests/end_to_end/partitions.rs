@@ -6,8 +6,8 @@ use lockstep_protocol::{Attempt, JobState};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, PAGERANK, Rig, SSSP, side_by_side};
-use crate::support::{Cluster, ENDLESS, Site, StatusRecorder, graphs};
+use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, PAGERANK, Rig, SSSP};
+use crate::support::{Cluster, ENDLESS, Site, StatusRecorder, graphs, side_by_side};
 
 const OFTEN: &str = "--checkpoint-every 10";
 

@@ -14,8 +14,9 @@ fn example(phrase: &str) -> impl Iterator<Item = &'static str> {
 
 fn shell(site: &Site, script: &str) -> Process {
     let binaries = std::path::Path::new(env!("CARGO_BIN_EXE_lockstep")).parent().unwrap();
-    let mut command = site.program("sh");
-    command.args(["-ec", script]).env("PATH", format!("{}:{}", binaries.display(), env!("PATH")));
+    // Setting PATH on the command itself would have it started by a fork.
+    let mut command = site.program("env");
+    command.arg(format!("PATH={}:{}", binaries.display(), env!("PATH"))).args(["sh", "-ec", script]);
     Process::spawn(command)
 }
 

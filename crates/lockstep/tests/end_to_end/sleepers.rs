@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, Target, WCC, side_by_side};
-use crate::support::{Signal, eventually};
+use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, Target, WCC};
+use crate::support::{Signal, eventually, side_by_side};
 
 const OFTEN: &str = "--checkpoint-every 10";
 

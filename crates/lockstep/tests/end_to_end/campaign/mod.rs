@@ -15,7 +15,7 @@ use std::{env, fs, thread};
 use parking_lot::Mutex;
 
 use self::round::Round;
-use crate::rig::side_by_side;
+use crate::support::side_by_side;
 
 #[derive(Default)]
 struct Summary {

@@ -10,8 +10,6 @@ pub mod promises;
 mod promises_tests;
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
-use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -24,7 +22,7 @@ use rustix::process::{self, Pid};
 
 pub use self::job::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, Order, PAGERANK, SSSP, SUPERSTEPS, WCC};
 pub use self::network::{CLIENT, Network};
-use crate::support::{Process, Signal, Site, eventually};
+use crate::support::{Process, Signal, Site, eventually, private_address};
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -279,27 +277,4 @@ impl Drop for Rig {
 
 fn is_write(request_line: &str, part: &str) -> bool {
     ["PUT", "POST"].iter().any(|method| request_line.starts_with(method)) && request_line.contains(part)
-}
-
-/// One of millions of loopback addresses, so that it stays free while its process is down.
-fn private_address() -> SocketAddr {
-    loop {
-        let [a, b, c, port, ..] = RandomState::new().hash_one(()).to_le_bytes();
-        let address = SocketAddr::from(([127, a % 250 + 1, b, c], 9000 + u16::from(port)));
-        if TcpListener::bind(address).is_ok() {
-            return address;
-        }
-    }
-}
-
-/// Runs cases at the same time, since they mostly wait. A failure names its case.
-pub fn side_by_side<Case: std::fmt::Debug + Send>(
-    cases: impl IntoIterator<Item = Case>,
-    run: impl Fn(Case) + Sync,
-) {
-    thread::scope(|scope| {
-        for case in cases {
-            thread::Builder::new().name(format!("{case:?}")).spawn_scoped(scope, || run(case)).unwrap();
-        }
-    });
 }

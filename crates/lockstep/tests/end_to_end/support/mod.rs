@@ -10,6 +10,8 @@ mod recorder;
 mod site;
 pub mod watcher;
 
+use std::hash::{BuildHasher, RandomState};
+use std::net::{SocketAddr, TcpListener};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -38,4 +40,27 @@ pub fn eventually<T>(mut probe: impl FnMut() -> Result<T, String>) -> T {
         }
         thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// One of millions of loopback addresses, so that it stays free while its process is down.
+pub fn private_address() -> SocketAddr {
+    loop {
+        let [a, b, c, port, ..] = RandomState::new().hash_one(()).to_le_bytes();
+        let address = SocketAddr::from(([127, a % 250 + 1, b, c], 9000 + u16::from(port)));
+        if TcpListener::bind(address).is_ok() {
+            return address;
+        }
+    }
+}
+
+/// Runs cases at the same time, since they mostly wait. A failure names its case.
+pub fn side_by_side<Case: std::fmt::Debug + Send>(
+    cases: impl IntoIterator<Item = Case>,
+    run: impl Fn(Case) + Sync,
+) {
+    thread::scope(|scope| {
+        for case in cases {
+            thread::Builder::new().name(format!("{case:?}")).spawn_scoped(scope, || run(case)).unwrap();
+        }
+    });
 }

@@ -8,9 +8,6 @@ mod job;
 mod tap;
 
 use std::fmt::Debug;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::thread;
 use std::time::Duration;
 
 use lockstep_store::Store;
@@ -19,7 +16,7 @@ use lockstep_testkit::{Proxy, S3Server};
 pub use self::job::Job;
 pub use self::tap::{Outage, Tap};
 use crate::support::graphs::{self, Graph};
-use crate::support::{Cluster, Process, Site};
+use crate::support::{self, Cluster, Process, Site, private_address};
 
 const BRAKE: Duration = Duration::from_millis(150);
 const ITERATIONS: u32 = 400;
@@ -62,7 +59,7 @@ pub fn side_by_side<Case: Debug + Send>(
     cases: impl IntoIterator<Item = (Setting, Case)>,
     test: impl Fn(&mut Rig, Case) + Sync,
 ) {
-    let run = &|(medium, program): Setting, case| {
+    support::side_by_side(cases, |((medium, program), case)| {
         let (site, volume) = match medium {
             Medium::Folder => (Site::new(), "volume".to_owned()),
             Medium::Bucket => (Site::with_env(S3Server::shared().env()), S3Server::shared().new_bucket_url()),
@@ -80,12 +77,6 @@ pub fn side_by_side<Case: Debug + Send>(
         };
         rig.put_input(&graphs::random(700, 3_000));
         test(&mut rig, case);
-    };
-    thread::scope(|scope| {
-        for (setting, case) in cases {
-            let thread = thread::Builder::new().name(format!("{setting:?} {case:?}"));
-            thread.spawn_scoped(scope, move || run(setting, case)).unwrap();
-        }
     });
 }
 
@@ -124,7 +115,7 @@ impl Rig<'_> {
     }
 
     fn worker_line(&mut self, name: &str, options: &str) -> String {
-        let address = unused_address();
+        let address = private_address();
         let link = Proxy::to(address);
         link.delay(self.brake);
         let line = format!("worker --name {name} --listen {address} --advertise {}", link.address());
@@ -166,12 +157,4 @@ impl Rig<'_> {
         let objects = self.volume.list(folder).unwrap();
         objects.iter().map(|object| object.path[folder.len() + 1..].to_owned()).collect()
     }
-}
-
-/// On a loopback address of its own, where nothing else will take the port before the worker does.
-fn unused_address() -> SocketAddr {
-    static USED: AtomicU32 = AtomicU32::new(0);
-    let [_, _, high, low] = USED.fetch_add(1, Ordering::Relaxed).to_be_bytes();
-    let host = Ipv4Addr::new(127, 1 + (std::process::id() % 250) as u8, high, low);
-    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
 }
