@@ -97,3 +97,8 @@ A wrong guess: the first long campaign (160 rounds, 20 at once on 16 cores) took
 before it, evicted 776 workers as unreachable, and a round that we read was full of sound ones.
 It looked like the engine's fault under load, but came from the test process, whose forks stall its proxies.
 Without forks, 40 of the same rounds took 62 s and evicted 40. The 629 faulted jobs of that campaign were right.
+
+A reviewer then timed how long a proxy took to start its threads for a new link, in 50 s of 32 rounds at once at
+a load average above 130. With forks, 182 of 730 links waited over 250 ms, and six over 2 s (3.4 s at worst).
+Without, none of 1,197 waited over 144 ms. That also fits the one failure of
+`a_partial_partition_that_never_heals_costs_one_worker`, in which two new links took over 2 s.

@@ -70,10 +70,11 @@ then ended an attempt that its successor could have carried on. A pause is logge
 ## Checks that were wrong
 
 - *A paused job never advances.* Members that have all lost their leader compute on, by design, and it shows
-  when they return (192845). A rise is now allowed only if every member has been out of the leader's reach.
+  when they return (192845). A rise is now allowed only if every member has been out of the leader's reach,
+  the pause was shown with no member left, and it is not in the log. Three seeds in a million needed that.
 - *A job fails for memory only if the whole cluster is too small.* No leader can count on a worker that it
   has never seen (2296). With faults, it may now also fail if the log has not counted all workers, or after
-  the minute's wait.
+  the minute's wait, and then only if the workers that followed the leader when it decided were too small.
 - *Permits.* A frozen worker was mistaken for its restarted namesake (11378). Workers now go by incarnation.
 - *At most four rollbacks after the last fault.* A garbled frame counted as a fault when it was planned, not
   when it was sent (604450). Each that is sent later now allows one more.
