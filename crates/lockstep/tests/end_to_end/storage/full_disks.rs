@@ -113,7 +113,8 @@ fn loading_needs_no_scratch_space() {
 #[test]
 fn a_job_goes_on_without_a_worker_that_has_no_room_to_spill() {
     in_each([FOLDER], |rig| {
-        rig.put_input(&graphs::random(1_000, 1_000_000));
+        // Far more messages for one vertex than fit in the memory that loading needs.
+        rig.volume.put(INPUT, graphs::star(1_000).reversed().tsv().repeat(8_000).into()).unwrap();
         rig.program = "checksum --iterations 2".into();
         let options = "--workers 1 --no-combiner --checkpoint-every 0";
         rig.start("", 0);
