@@ -71,7 +71,8 @@ then ended an attempt that its successor could have carried on. A pause is logge
 
 - *A paused job never advances.* Members that have all lost their leader compute on, by design, and it shows
   when they return (192845). A rise is now allowed only if every member has been out of the leader's reach,
-  the pause was shown with no member left, and it is not in the log. Three seeds in a million needed that.
+  the pause was shown with no member left, and it is not in the log. Nor is a leader's first status compared with
+  that of a predecessor who said that it was in doubt, and whose figure was stale (745118).
 - *A job fails for memory only if the whole cluster is too small.* No leader can count on a worker that it
   has never seen (2296). With faults, it may now also fail if the log has not counted all workers, or after
   the minute's wait, and then only if the workers that followed the leader when it decided were too small.

@@ -50,7 +50,7 @@ impl Client {
                     && !self.is_superseded(&reply, &leader).await
                 {
                     process.trace(format_args!("hears {}", summary(&reply)));
-                    self.witness.hears(&process.world, &request, &reply);
+                    self.witness.hears(&process.world, &request, &reply, leader.term.expect("it leads"));
                     return reply;
                 }
             }

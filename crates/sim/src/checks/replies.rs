@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobState, JobStatus, Reply, Request};
+use lockstep_protocol::{JobState, JobStatus, Reply, Request, Term};
 
 use super::{JobFacts, Verdict, judge};
 use crate::coverage::Seen;
@@ -19,18 +19,25 @@ pub struct Witness {
     last: Option<JobStatus>,
     /// Since when the job has been shown as paused, in one attempt and for one reason.
     paused_since: Option<Duration>,
+    /// The term of the last reply's sender, if that said that it might have been deposed.
+    doubted_term: Option<Term>,
 }
 
 impl Witness {
     pub fn new(job: usize) -> Witness {
-        Witness { job, was_logged: false, last: None, paused_since: None }
+        Witness { job, was_logged: false, last: None, paused_since: None, doubted_term: None }
     }
 
     pub fn asks(&mut self, world: &World) {
         self.was_logged = world.checks.jobs.borrow().contains_key(&self.job);
     }
 
-    pub fn hears(&mut self, world: &World, request: &Request, reply: &Reply) {
+    pub fn hears(&mut self, world: &World, request: &Request, reply: &Reply, term: Term) {
+        let doubted_term = matches!(reply, Reply::Job { in_doubt: true, .. }).then_some(term);
+        // A deposed leader's figures were out of date, so its successor's are no advance on them.
+        if std::mem::replace(&mut self.doubted_term, doubted_term).is_some_and(|last| last < term) {
+            self.paused_since = None;
+        }
         let verdict = self.check(world, request, reply);
         judge(world, verdict.map_err(|it| format!("{}: {it}: {reply:?}", world.scenario.jobs[self.job].id)));
     }
