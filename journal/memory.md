@@ -13,7 +13,7 @@ if there is no room, and quiet supersteps then pass over all rows. Counting it a
 280 MiB for a `web24` worker that uses 150. The price is a cliff: shortest paths on `road24` took 91 s at the
 least memory accepted, and 6 s with room.
 
-**Measured**, on 16 workers, raising the limit to what each refusal asked for:
+**Measured** at `a4538cd`, on 16 workers, raising the limit to what each refusal asked for:
 
 | Job | Least limit accepted, MiB | Peak, MiB |
 |---|---|---|
