@@ -20,6 +20,8 @@ pub(super) struct Meter {
     counted_to: Option<Tick>,
     /// What holds the job up for now. It shows as a pause, whatever the job is doing.
     obstacle: Option<String>,
+    /// Where a halted attempt stood. That is shown until the commit, even if all turn out to have finished.
+    halted_superstep: Option<u64>,
     /// The last superstep is behind, so time counts as writing even while the state is `running`.
     has_halted: bool,
 }
@@ -31,6 +33,7 @@ impl Meter {
             tally: record.tally.clone(),
             counted_to: Some(io.clock().real),
             obstacle: None,
+            halted_superstep: None,
             has_halted: false,
         }
     }
@@ -58,6 +61,7 @@ impl Meter {
 
     /// Rolls the counters back, unless the leader that began the attempt has done so in the log.
     pub fn begin_attempt(&mut self, plan: &AttemptPlan) {
+        self.halted_superstep = None;
         let status = &mut self.tally.status;
         if status.attempt < plan.attempt {
             let restored = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
@@ -69,6 +73,9 @@ impl Meter {
 
     pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         let status = &mut self.tally.status;
+        if attempt.is_halted() {
+            self.halted_superstep.get_or_insert(status.superstep);
+        }
         // What a member reports after the pause began will be rolled back, unless all have finished.
         let is_void = attempt.is_halted() && attempt.common_phase() < Phase::Finished;
         if let Some(progress) = attempt.furthest().filter(|_| !is_void) {
@@ -154,6 +161,7 @@ impl Meter {
     pub fn status(&self, attempt: Option<&LiveAttempt>, membership: &Membership) -> JobStatus {
         let mut status = self.tally.status.clone();
         if let Some(attempt) = attempt {
+            status.superstep = self.halted_superstep.unwrap_or(status.superstep);
             status.workers = members(attempt, membership);
         }
         if self.obstacle.is_some() {

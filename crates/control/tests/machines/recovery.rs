@@ -127,6 +127,24 @@ fn a_late_report_does_not_show_a_paused_job_advancing() {
 }
 
 #[test]
+fn a_late_report_of_the_end_does_not_show_a_job_advancing_while_the_log_holds_it_up() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.advance_to(4);
+    world.storage.down_url = Some("/store");
+    world.workers[1].is_frozen = true;
+    world.run(2 * TIMEOUT);
+    world.advance_to(5);
+    world.finish();
+    world.workers[1].is_frozen = false;
+    world.run(TIMEOUT);
+    assert_eq!((world.status().state, world.status().superstep), (Paused, 4));
+    world.storage.down_url = None;
+    world.run(2 * TIMEOUT);
+    let end = world.status();
+    assert_eq!((end.state, end.attempt.0, end.superstep), (Done, 1, 5));
+}
+
+#[test]
 fn of_two_paused_jobs_the_younger_gives_its_workers_to_the_older() {
     let both = |output| JobSpec { min_workers: Some(2), ..spec(output, 2) };
     let mut world = World::running(4, both("out"));
