@@ -43,6 +43,8 @@ The others need a fault at one exact place, so each has tests of its own in `cra
 | Outages, damage, full disks, clocks, changed input, admission, `cancel` | `storage`, and see `docs/guarantees.md` |
 
 Not checked here: the costs in time, which belong to the benchmark; and durability across a loss of power.
+The campaign draws no slow worker and sets no tight memory limit. Its PageRank on `power-law` graphs, about one job
+in seven, settles within 60 iterations and so would forget an early error; `checksum` and `web` graphs do not.
 
 ## Results
 
@@ -50,8 +52,13 @@ Not checked here: the costs in time, which belong to the benchmark; and durabili
 |---|---|---|---|---|---|---|---|---|
 | `66daa04` | `campaign 150 1000 12` | 600 | 295 + 300 | 474 | 313 | 1,833 | 0 | 305 s, 12 cores |
 | `d02dbba` | `campaign 100 2000 16` | 400 | 198 + 197 | 306 | 194 | 1,145 | 0 | 156 s, 16 cores |
+| `852d5e7` | `campaign 100 910000 14` | 400 | 197 + 198 | 323 | 193 | 1,218 | 0 | 167 s, 14 cores |
+| `54c375b` | `campaign 100 920000 14` | 396 | 193 + 199 | 311 | 197 | 1,189 | 0 | 193 s, 14 cores |
 
-A job is faulted if at least one of its own faults struck. The two runs checked 63,599 statuses and 3,561
+The last command failed, since round 920009 never began: a port that the rig chose for a worker was in use. What
+held it is not known. That round had no job and no fault, and was not played again.
+
+A job is faulted if at least one of its own faults struck. The first two runs checked 63,599 statuses and 3,561
 listings. By the state last seen, 614 faults struck while loading, 1,434 while running (checkpoints included),
 410 while recovering, 518 while writing and 2 while paused. A status can be a few tens of milliseconds old.
 
@@ -63,6 +70,34 @@ listings. By the state last seen, 614 faults struck while loading, 1,434 while r
 | One frozen | 291 | Peers, for good | 113 | Store down; silent | 94; 81 |
 | An executor frozen | 163 | Worker and leader, one way | 150 | Store slow | 88 |
 | Every process killed | 139 | Connections closed | 133 | Store loses replies | 99 |
+
+The last two checked 47,777 statuses and 2,759 listings, under these faults:
+
+| Workers | | Network | | Coordinators and store | |
+|---|---|---|---|---|---|
+| One killed | 231 | A worker cut off | 129 | The leader killed | 116 |
+| Two killed | 110 | Peers, one way | 121 | The leader frozen | 117 |
+| An executor killed | 119 | Peers, both ways | 167 | The leader cut off | 108 |
+| One frozen | 277 | Peers, for good | 94 | Store down; silent | 85; 76 |
+| An executor frozen | 103 | Worker and leader, one way | 124 | Store slow | 78 |
+| Every process killed | 138 | Connections closed | 117 | Store loses replies | 97 |
+
+### Lesser hubs, mixed ranges and stragglers
+
+The campaign cannot tell whether a job had these, so at `852d5e7` 56 more faulted jobs were run by hand, on four
+workers and a folder: PageRank and `checksum` on `power-law --scale 17`, on a graph with a long range of dangling
+pages, and on the two kinds joined. Their saved cuts showed 630 or 767 hubs, mixed ranges, or both.
+
+| Fault, with and without a spare | Jobs |
+|---|--:|
+| A worker killed while loading | 14 |
+| A worker killed while iterating | 14 |
+| The same, with the saved graph deleted | 14 |
+| All workers killed, with the saved graph deleted | 10 |
+| A worker slowed until it was evicted | 4 |
+
+All were verified, and all 28 with a spare had the bytes of the run without faults. Eight of the jobs were PageRank
+on a graph with closed cycles added, so that it does not settle.
 
 ## Can it fail?
 

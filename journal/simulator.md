@@ -46,6 +46,9 @@ processor time each). The test's 10,000 take 22 s on two cores. The million had:
 | Partitions that heal | 331,365 | Writes that landed after their error | 740,872 |
 | Partitions that never heal | 147,250 | Falls back past a damaged checkpoint | 23,094 |
 
+Seeds 7,000,000 to 7,999,999 were first run at `852d5e7`, and one failed: 7481139, below. **With its fix, at
+`54c375b`, all of them pass.** They hold 1,869,270 jobs, 922,511 rollbacks and 610,697 changes of leader.
+
 ## Bugs found
 
 The seeds are those of the simulator at the time; any change to the code or the model deals them anew. So
@@ -61,6 +64,7 @@ each fix has a test in `crates/control/tests`, except the first, which the simul
 | 121703 | One failed read of a claimant's log made a stale claim refuse the next job | The read is retried for 75 s |
 | 337, 301476 | An upload that landed just after the end stayed, in the store or in staging | Both are deleted again |
 | 5296, 113353 | A paused job's superstep rose, on a late report or under a new leader | It is held, and the pause is logged |
+| 7481139 | It also rose when a late report showed that all had finished, while a full store held up the commit | It is held until the commit |
 | 351737 | An advancing job showed as paused, by a silent member's old report | That report is ignored |
 | 363, 4307 | `queued` or `recovering` without a reason | There is always one |
 
@@ -71,8 +75,8 @@ then ended an attempt that its successor could have carried on. A pause is logge
 
 - *A paused job never advances.* Members that have all lost their leader compute on, by design, and it shows
   when they return (192845). A rise is now allowed only if every member has been out of the leader's reach,
-  the pause was shown with no member left, and it is not in the log. Nor is a leader's first status compared with
-  that of a predecessor who said that it was in doubt, and whose figure was stale (745118).
+  the pause was shown with no member left, and it is not in the log. And a pause counts as new, with its
+  second to settle, after a predecessor who said that it was in doubt, and whose figure was stale (745118).
 - *A job fails for memory only if the whole cluster is too small.* No leader can count on a worker that it
   has never seen (2296). With faults, it may now also fail if the log has not counted all workers, or after
   the minute's wait, and then only if the workers that followed the leader when it decided were too small.
@@ -98,6 +102,8 @@ At `39ff9df`, in 10,000 seeds:
 | A claim ignores its rivals | 36 | 108: two jobs' parts in one folder |
 | A new leader forgets permits | 5 | 0: three transfers with two permits |
 | A report of an older attempt counts | 4 | 6807: the committed parts are not the answer |
+
+At `852d5e7` all twelve are still caught, the rarest by 4 seeds.
 
 Two were missed at first. Transfers were too short to span a change of leader, so some now take up to 2 s. And
 dropping the test for the graph alone changes nothing, since each member saves its graph before any snapshot;
