@@ -11,7 +11,7 @@ mod site;
 pub mod watcher;
 
 use std::hash::{BuildHasher, RandomState};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -47,7 +47,8 @@ pub fn private_address() -> SocketAddr {
     loop {
         let [a, b, c, port, ..] = RandomState::new().hash_one(()).to_le_bytes();
         let address = SocketAddr::from(([127, a % 250 + 1, b, c], 9000 + u16::from(port)));
-        if TcpListener::bind(address).is_ok() {
+        // Not by listening: a child that another thread is starting would hold that socket until its exec.
+        if TcpStream::connect(address).is_err() {
             return address;
         }
     }
