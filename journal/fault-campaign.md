@@ -54,9 +54,14 @@ in seven, settles within 60 iterations and so would forget an early error; `chec
 | `d02dbba` | `campaign 100 2000 16` | 400 | 198 + 197 | 306 | 194 | 1,145 | 0 | 156 s, 16 cores |
 | `852d5e7` | `campaign 100 910000 14` | 400 | 197 + 198 | 323 | 193 | 1,218 | 0 | 167 s, 14 cores |
 | `54c375b` | `campaign 100 920000 14` | 396 | 193 + 199 | 311 | 197 | 1,189 | 0 | 193 s, 14 cores |
+| `40a49c5` | `campaign 100 920000 16` | 400 | 195 + 199 | 307 | 201 | 1,186 | 0 | 130 s, 16 cores |
 
-The last command failed, since round 920009 never began: a port that the rig chose for a worker was in use. What
-held it is not known. That round had no job and no fault, and was not played again.
+The run at `54c375b` failed, since round 920009 never began: the address that the rig chose for a worker was in use.
+The rig probed an address by listening on it, and a child that another thread is starting holds such a socket until
+its exec. Since `a056306` it probes by connecting; no check, limit or seed changed, and the last run includes that
+round. Addresses do not come from the seed, so that run does not prove the cause. A small program does bear it out:
+while two threads started children, 133 of 50,000 binds failed right after a listening probe, and none of 50,000
+after a connecting one.
 
 A job is faulted if at least one of its own faults struck. The first two runs checked 63,599 statuses and 3,561
 listings. By the state last seen, 614 faults struck while loading, 1,434 while running (checkpoints included),
@@ -71,7 +76,7 @@ listings. By the state last seen, 614 faults struck while loading, 1,434 while r
 | An executor frozen | 163 | Worker and leader, one way | 150 | Store slow | 88 |
 | Every process killed | 139 | Connections closed | 133 | Store loses replies | 99 |
 
-The last two checked 47,777 statuses and 2,759 listings, under these faults:
+The third and fourth checked 47,777 statuses and 2,759 listings, under these faults:
 
 | Workers | | Network | | Coordinators and store | |
 |---|---|---|---|---|---|
