@@ -43,7 +43,7 @@ fn a_job_that_has_long_waited_for_a_cluster_gets_all_of_it() {
 }
 
 #[test]
-fn a_job_larger_than_the_cluster_has_ever_been_fails_but_a_shrunken_cluster_runs_it() {
+fn a_job_larger_than_the_cluster_has_ever_been_fails_but_a_shrunken_one_runs_it() {
     let mut world = World::with_workers(4);
     world.kill_worker(3);
     world.submit("huge", spec("huge", 5));
