@@ -3,11 +3,7 @@
 /// The line that is `bytes` past `item`, whether or not there is anything there.
 #[inline(always)]
 pub fn prefetch_past<T>(item: &T, bytes: usize) {
-    prefetch_line(std::ptr::from_ref(item).cast::<u8>().wrapping_add(bytes));
-}
-
-#[inline(always)]
-fn prefetch_line(_address: *const u8) {
+    let _address = std::ptr::from_ref(item).cast::<u8>().wrapping_add(bytes);
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is only a hint, and faults on no address.
     unsafe {

@@ -94,10 +94,6 @@ impl Mesh {
         self.0.unlinked_peer().is_none()
     }
 
-    pub fn attempt(&self) -> Attempt {
-        self.0.options.attempt
-    }
-
     pub fn rank(&self) -> Rank {
         self.0.options.rank
     }
