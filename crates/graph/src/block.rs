@@ -1,7 +1,7 @@
 //! The out-edges of up to 65,536 senders, laid out for the busy superstep.
 //!
-//! A *row* lists the block's edges to one target, as 16-bit sender numbers. The senders' messages fit
-//! in a core's own cache, so folding a row never waits for memory. Rows are grouped in *classes* by
+//! A *row* lists the block's edges to one target, as 16-bit sender numbers. The senders' messages are
+//! few enough to stay in a core's own cache once they are fetched. Rows are grouped in *classes* by
 //! length, so that the loop over a row's edges has no surprises for the branch predictor, and within
 //! a class their targets ascend, so that the rows for any range of ids are one run in each class.
 

@@ -1,7 +1,8 @@
 //! The edges of one range of ids.
 //!
-//! Invariant: a partition names vertices only by id, and never changes once built. So it is valid on
-//! any worker and in any attempt, and can be saved while supersteps read it.
+//! Invariant: a partition names vertices by id, and hubs by their numbers in the job's cuts, and never
+//! changes once built. So it is valid on any worker and in any attempt of its job, and can be saved
+//! while supersteps read it.
 
 use std::sync::OnceLock;
 
