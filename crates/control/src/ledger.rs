@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, AttemptPlan, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec,
-    JobState, JobStatus, Member, Rank, SavedFile, Term, WorkerInfo,
+    JobState, JobStatus, Member, Phases, Rank, SavedFile, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -167,6 +167,7 @@ pub struct AttemptRecord {
     pub began_after: Duration,
     /// By all workers, in all attempts before this one.
     pub input_bytes_before: u64,
+    pub phases_before: Phases,
 }
 
 impl Ledger {
@@ -295,6 +296,7 @@ impl JobRecord {
             has_yielded: false,
             began_after: Duration::from_secs_f64(self.tally.status.seconds.total),
             input_bytes_before: self.tally.status.input_bytes_read,
+            phases_before: self.tally.status.phases,
         });
     }
 }

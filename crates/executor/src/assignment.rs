@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, Result};
 use lockstep_net::Mesh;
-use lockstep_protocol::{AttemptPlan, Orders, PartitionId, Permit, Progress};
+use lockstep_protocol::{Activity, AttemptPlan, Orders, PartitionId, Permit, Progress};
 
 use crate::line::{Line, State};
 
@@ -56,6 +56,25 @@ impl Assignment {
         self.report(change);
         self.line.state.lock().urgent = true;
         self.line.to_tell.notify_one();
+    }
+
+    /// Ends what this member was doing. Its time goes to `next` from now on.
+    pub fn turn_to(&self, next: Option<Activity>) {
+        let mut state = self.line.state.lock();
+        if state.progress.attempt != self.plan.attempt {
+            return;
+        }
+        state.count_activity();
+        let ended = std::mem::replace(&mut state.activity, next.map(|next| (next, Instant::now())));
+        let micros = state.progress.own.timing.activity_micros;
+        drop(state);
+        if let Some((activity, _)) = ended {
+            tracing::debug!("{activity:?} took {:?}", Duration::from_micros(micros[activity as usize]));
+        }
+    }
+
+    pub fn begin(&self, activity: Activity) {
+        self.turn_to(Some(activity));
     }
 
     /// For the fields of the progress that outlive an attempt: the saved graph and the input read.

@@ -7,13 +7,14 @@ use lockstep_engine::{
     AnyProgram, Computation, Error, Plan, Position, Result, Settings, Snapshot, Spill, Traits,
 };
 use lockstep_program::Edges;
-use lockstep_protocol::{CheckpointId, JobSetup, Phase, Resources, Totals};
+use lockstep_protocol::{Activity, CheckpointId, JobSetup, Phase, Resources, Totals};
 use lockstep_store::Store;
 
 use crate::assignment::Assignment;
 use crate::load::Loader;
 use crate::memory::{self, Budget, Room};
 use crate::save::{self, Saver};
+use crate::stopwatch::Stopwatch;
 use crate::{Cadence, failure, output};
 
 /// How long writing waits for the final checkpoint, however little is at stake.
@@ -56,16 +57,16 @@ impl Executor {
     }
 
     pub fn run(&mut self, assignment: &Arc<Assignment>) -> Result<()> {
-        let began = Instant::now();
         memory::free_eagerly();
         assignment.mesh.wait_until_linked()?;
-        tracing::debug!(elapsed = ?began.elapsed(), "linked");
+        assignment.report(|progress| progress.own.links = assignment.mesh.members() as u32 - 1);
+        assignment.begin(Activity::ReadSaved);
         let plan = self.plan(assignment)?;
         let room = self.budget.admit_planned(assignment, &plan)?;
-        tracing::debug!(elapsed = ?began.elapsed(), "planned");
+        assignment.begin(Activity::Restore);
         memory::keep_freed_memory();
         let mut computation = self.restore(assignment, &plan, &room)?;
-        tracing::debug!(elapsed = ?began.elapsed(), "restored");
+        assignment.begin(Activity::Supersteps);
 
         let saver = self.snapshots.saves_anything().then(|| {
             Saver::start(
@@ -76,8 +77,8 @@ impl Executor {
             )
         });
         self.compute(assignment, &mut *computation, saver.transpose()?)?;
-        tracing::debug!(elapsed = ?began.elapsed(), "computed");
 
+        assignment.begin(Activity::StageParts);
         assignment.announce(|progress| progress.phase = Phase::Writing);
         let parts = output::write(
             assignment,
@@ -87,13 +88,14 @@ impl Executor {
             &*computation,
             &room,
         )?;
-        tracing::debug!(elapsed = ?began.elapsed(), "written");
+        assignment.turn_to(None);
         assignment.announce(|progress| (progress.phase, progress.parts) = (Phase::Finished, parts));
         Ok(())
     }
 
     fn plan(&mut self, assignment: &Assignment) -> Result<Arc<Plan>> {
         let (survey, partitions) = self.loader.acquire(assignment)?;
+        assignment.begin(Activity::Plan);
         let working_bytes =
             self.budget.admit_built(assignment, &survey, partitions.iter().map(|(_, it)| &**it))?;
         let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.clone());
@@ -152,6 +154,7 @@ impl Executor {
         let mut last_snapshot_at = Instant::now();
         self.show(assignment, computation.position());
         assignment.announce(|_| {});
+        let mut stopwatch = Stopwatch::start();
         while !computation.position().finished {
             let (began, next) = (Instant::now(), computation.position().superstep + 1);
             let step =
@@ -161,6 +164,11 @@ impl Executor {
                 progress.own.work += step.work;
                 progress.own.network_bytes += step.network_bytes;
             });
+            stopwatch.count_superstep();
+            if stopwatch.is_due() || step.unanimous || computation.position().finished {
+                let add_lap = stopwatch.lap();
+                assignment.report(|progress| add_lap(&mut progress.own.timing));
+            }
             self.show(assignment, computation.position());
 
             let orders = assignment.orders();
@@ -170,6 +178,7 @@ impl Executor {
             }
             let Some(saver) = &saver else { continue };
             if computation.position().finished {
+                assignment.begin(Activity::FinalCheckpoint);
                 assignment.announce(|_| {});
                 let id = self.checkpoint(assignment, computation, saver)?;
                 // It is worth waiting for only as long as it would save much more.
@@ -177,7 +186,7 @@ impl Executor {
                 assignment.await_orders(patience, |orders| orders.complete == Some(id))?;
             } else if step.unanimous {
                 self.checkpoint(assignment, computation, saver)?;
-                last_snapshot_at = Instant::now();
+                (last_snapshot_at, stopwatch) = (Instant::now(), Stopwatch::start());
             }
         }
         Ok(())

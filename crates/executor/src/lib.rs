@@ -14,6 +14,7 @@ mod memory;
 mod output;
 mod probe;
 mod save;
+mod stopwatch;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -65,7 +66,9 @@ pub fn serve(
         let run = || executor.as_mut().map_err(|error| error.clone())?.run(&assignment);
         let panicked =
             |panic: Box<_>| Err(Error::fatal(format!("an executor panicked: {}", panic_message(&*panic))));
-        let trouble = match catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(panicked) {
+        let outcome = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(panicked);
+        assignment.turn_to(None);
+        let trouble = match outcome {
             Ok(()) | Err(Error::Interrupted) => continue,
             Err(Error::Trouble(trouble)) => trouble,
             Err(Error::Unavailable(why)) => Trouble::Broken(why),

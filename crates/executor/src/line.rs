@@ -8,11 +8,11 @@ use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
-    AttemptPlan, JobSetup, Orders, PeerHello, Progress, Rank, Share, ToExecutor, Trouble, channel,
+    Activity, AttemptPlan, JobSetup, Orders, PeerHello, Progress, Rank, Share, ToExecutor, Trouble, channel,
 };
 use parking_lot::{Condvar, Mutex};
 
@@ -38,11 +38,24 @@ pub struct State {
     pub orders: Orders,
     /// How many threads are using storage, or waiting to try again.
     pub storage_calls: usize,
+    /// What the computation is doing, and up to when that is counted in the progress.
+    pub activity: Option<(Activity, Instant)>,
     current: Option<Arc<Assignment>>,
     /// Whether the computation has turned to `current`.
     taken: bool,
     /// Calls from peers that have heard of an attempt before this executor has.
     early_calls: Vec<(PeerHello, TcpStream)>,
+}
+
+impl State {
+    /// Brings the time of the current activity up to date, so that it counts even if it never ends.
+    pub fn count_activity(&mut self) {
+        if let Some((activity, counted_to)) = &mut self.activity {
+            let since = std::mem::replace(counted_to, Instant::now());
+            self.progress.own.timing.activity_micros[*activity as usize] +=
+                (*counted_to - since).as_micros() as u64;
+        }
+    }
 }
 
 impl Line {
@@ -101,6 +114,7 @@ impl Line {
             std::mem::take(&mut state.progress);
         let own = Share { input_bytes_read, footprint, ..Share::default() };
         state.progress = Progress { attempt: plan.attempt, graph, own, ..Progress::default() };
+        state.activity = Some((Activity::Link, Instant::now()));
         let addresses = plan.members.iter().map(|member| member.address.clone()).collect();
         let options = MeshOptions {
             job: job.key,
@@ -124,6 +138,7 @@ impl Line {
             let mut state = self.state.lock();
             self.to_tell.wait_while_for(&mut state, |state| !state.urgent, REPORT_EVERY);
             state.urgent = false;
+            state.count_activity();
             let mut progress = state.progress.clone();
             drop(state);
             progress.own.peak_memory_bytes = memory::peak_resident_bytes();

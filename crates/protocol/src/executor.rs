@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, JobId, JobKey, JobSpec, PartitionId, Rank};
+use crate::{Attempt, JobId, JobKey, JobSpec, PartitionId, Rank, Timing};
 
 /// From a worker to its executor. An executor exits when its channel closes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -190,6 +190,8 @@ pub struct Share {
     pub work: u64,
     /// The memory that this member needs for its partitions, once known.
     pub footprint: Option<Footprint>,
+    pub links: u32,
+    pub timing: Timing,
 }
 
 /// A worker that holds `n` of a job's partitions needs `fixed_bytes + n * partition_bytes`.

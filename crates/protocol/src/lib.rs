@@ -9,9 +9,11 @@ mod executor;
 mod ids;
 mod job;
 mod status;
+mod timing;
 
 pub use cluster::*;
 pub use executor::*;
 pub use ids::*;
 pub use job::*;
 pub use status::*;
+pub use timing::*;

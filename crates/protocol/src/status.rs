@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, JobId};
+use crate::{Attempt, JobId, Phases};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -67,6 +67,7 @@ pub struct JobStatus {
     pub network_bytes: u64,
     pub spilled_bytes: u64,
     pub seconds: Seconds,
+    pub phases: Phases,
     /// The workers that now hold part of the job, or held it at its end.
     pub workers: Vec<MemberStatus>,
 }
@@ -91,4 +92,11 @@ pub struct MemberStatus {
     pub network_bytes: u64,
     /// Of the worker and its executor together.
     pub peak_memory_bytes: u64,
+    pub links: u32,
+    /// How many supersteps of this attempt the next two cover.
+    pub supersteps: u64,
+    /// From start to end, without the snapshots between them.
+    pub superstep_seconds: f64,
+    /// User-mode CPU time, as a mean over the computing threads: no waiting, and no work of the kernel.
+    pub computing_seconds: f64,
 }

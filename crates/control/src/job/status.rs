@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{AttemptPlan, Footprint, JobState, JobStatus, MemberStatus, Phase, Trouble};
+use lockstep_protocol::{
+    AttemptPlan, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Trouble, seconds,
+};
 
 use super::LiveAttempt;
 use crate::Tick;
@@ -24,6 +26,8 @@ pub(super) struct Meter {
     halted_superstep: Option<u64>,
     /// The last superstep is behind, so time counts as writing even while the state is `running`.
     has_halted: bool,
+    /// All parts are durable.
+    is_publishing: bool,
 }
 
 impl Meter {
@@ -35,6 +39,7 @@ impl Meter {
             obstacle: None,
             halted_superstep: None,
             has_halted: false,
+            is_publishing: false,
         }
     }
 
@@ -103,6 +108,10 @@ impl Meter {
             self.tally.footprint = self.tally.footprint.into_iter().chain(footprint).reduce(larger);
         }
         self.has_halted = attempt.furthest_phase() >= Phase::Halted;
+        self.is_publishing = attempt.common_phase() == Phase::Finished;
+        let before = record.attempt.as_ref().map(|logged| logged.phases_before).unwrap_or_default();
+        let timings = attempt.reports().map(|(_, work)| &work.progress.own.timing);
+        status.phases = Phases { publish: status.phases.publish, ..before.with_attempt(timings) };
         status.input_bytes_read = status.input_bytes_read.max(input_bytes);
         self.tally.loaded |= attempt.common_phase() >= Phase::Running;
         status.loaded_fraction = if self.tally.loaded { 1.0 } else { loaded / attempt.seats().len() as f64 };
@@ -147,6 +156,7 @@ impl Meter {
 
     /// For a job that needs its workers no more.
     pub fn show_ending(&mut self, record: &JobRecord) {
+        self.is_publishing = record.commit.is_some();
         let logged = &record.tally.status;
         if self.tally.status.workers.len() != logged.workers.len() {
             self.tally.status.workers.clone_from(&logged.workers);
@@ -202,6 +212,9 @@ impl Meter {
     }
 
     fn spend(&mut self, time: Duration) {
+        if self.is_publishing {
+            self.tally.status.phases.publish += time.as_secs_f64();
+        }
         let seconds = &mut self.tally.status.seconds;
         seconds.total += time.as_secs_f64();
         *match self.tally.status.state {
@@ -237,6 +250,10 @@ fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> 
             edges: own.edges,
             network_bytes: own.network_bytes,
             peak_memory_bytes: own.peak_memory_bytes,
+            links: own.links,
+            supersteps: own.timing.supersteps,
+            superstep_seconds: seconds(own.timing.superstep_micros),
+            computing_seconds: seconds(own.timing.computing_micros),
         }
     };
     attempt

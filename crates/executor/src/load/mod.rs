@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use lockstep_engine::{Error, Result, Traits, parallel_map_on};
 use lockstep_graph::{BuildError, Builder, Partition};
 use lockstep_program::Edges;
-use lockstep_protocol::{JobSetup, PartitionId};
+use lockstep_protocol::{Activity, JobSetup, PartitionId};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -139,12 +139,12 @@ impl Loader {
     }
 
     fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<()> {
-        let began = std::time::Instant::now();
+        assignment.begin(Activity::Read);
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
         let splits =
             deal::splits_for(assignment.mesh.rank(), &self.spools.split_costs(assignment)?, &spooled);
         self.spools.fill(assignment, &splits)?;
-        tracing::debug!(elapsed = ?began.elapsed(), "read");
+        assignment.begin(Activity::Survey);
 
         let survey = match inventories.iter().position(|inventory| inventory.has_survey) {
             Some(holder) => survey::share(&assignment.mesh, holder, self.survey.as_deref())?,
@@ -154,7 +154,7 @@ impl Loader {
         };
         let survey = self.survey.insert(Arc::new(survey)).clone();
         let builders = self.budget.admit_surveyed(assignment, &survey)?;
-        tracing::debug!(elapsed = ?began.elapsed(), "surveyed");
+        assignment.begin(Activity::Shuffle);
 
         let mut wanted = vec![false; survey.cuts.partitions()];
         inventories
@@ -164,7 +164,7 @@ impl Loader {
         let missing = self.missing(assignment);
         let pages =
             shuffle::run(assignment, &self.budget, &self.spools, &splits, &survey.cuts, &wanted, &missing)?;
-        tracing::debug!(elapsed = ?began.elapsed(), "shuffled");
+        assignment.begin(Activity::Build);
 
         // Building is not interrupted: the edges are here now, and the next attempt will want them too.
         let (stage, held) = (Stage::new(assignment, BUILDING, missing.len()), Mutex::new(&mut self.held));
@@ -179,7 +179,6 @@ impl Loader {
             stage.step();
             Ok(())
         })?;
-        tracing::debug!(elapsed = ?began.elapsed(), "built");
         Ok(())
     }
 }

@@ -21,4 +21,5 @@ mod skew;
 mod sleepers;
 mod storage;
 mod support;
+mod timings;
 mod usage;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use lockstep_node::Client;
-use lockstep_protocol::{JobId, JobStatus, Seconds};
+use lockstep_protocol::{JobId, JobStatus, Phases, Seconds};
 use lockstep_store::Store;
 
 use super::poller::Poller;
@@ -24,7 +24,11 @@ impl StatusRecorder {
 
     pub fn of(store: Store, job: &str) -> StatusRecorder {
         let (mut client, job) = (Client::of(store), JobId(job.into()));
-        let timeless = |status: &JobStatus| JobStatus { seconds: Seconds::default(), ..status.clone() };
+        let timeless = |status: &JobStatus| JobStatus {
+            seconds: Seconds::default(),
+            phases: Phases::default(),
+            ..status.clone()
+        };
         let poller = Poller::start(Duration::from_millis(15), move |last: Option<JobStatus>| {
             client.status(&job).ok().filter(|new| Some(timeless(new)) != last.as_ref().map(timeless))
         });

@@ -1,0 +1,58 @@
+//! Times supersteps, and the computing within them.
+//!
+//! Computing is the user-mode CPU time of the pool's threads. Time not spent waiting for peers would be
+//! more: it includes the kernel's work on the links, and whatever else took the core, such as a tunnel or
+//! the saver. The kernel tells user mode from its own by sampling, some hundred times a second, so a
+//! figure of a few hundredths of a second is only good as a mean over many members.
+
+use std::time::{Duration, Instant};
+
+use lockstep_protocol::Timing;
+
+/// Reading the CPU clocks wakes every thread, which a short superstep would feel.
+const LAP: Duration = Duration::from_millis(100);
+
+/// Runs over an unbroken stretch of supersteps.
+pub struct Stopwatch {
+    began: Instant,
+    user_micros: u64,
+    supersteps: u64,
+}
+
+impl Stopwatch {
+    pub fn start() -> Stopwatch {
+        Stopwatch { user_micros: mean_user_micros(), began: Instant::now(), supersteps: 0 }
+    }
+
+    pub fn count_superstep(&mut self) {
+        self.supersteps += 1;
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.began.elapsed() >= LAP
+    }
+
+    /// Starts anew, and gives the change that adds the stretch so far to a timing.
+    pub fn lap(&mut self) -> impl FnOnce(&mut Timing) + use<> {
+        let lap = std::mem::replace(self, Stopwatch::start());
+        let (wall, user_micros) = (self.began - lap.began, self.user_micros - lap.user_micros);
+        move |timing| {
+            timing.supersteps += lap.supersteps;
+            timing.superstep_micros += wall.as_micros() as u64;
+            timing.computing_micros += user_micros;
+        }
+    }
+}
+
+fn mean_user_micros() -> u64 {
+    let by_thread = rayon::broadcast(|_| {
+        // SAFETY: `rusage` is plain integers, and `getrusage` writes only to the one that it is given.
+        let time = unsafe {
+            let mut usage: libc::rusage = std::mem::zeroed();
+            libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+            usage.ru_utime
+        };
+        time.tv_sec as u64 * 1_000_000 + time.tv_usec as u64
+    });
+    by_thread.iter().sum::<u64>() / by_thread.len() as u64
+}
