@@ -1,0 +1,32 @@
+"""The jobs that a series can run, and the order of each programme."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Job:
+    program: str
+    iterations: int | None = None
+    scenario: str | None = None
+    exchange: str | None = None
+
+
+JOBS = {
+    # On a graph of a few edges, so that a superstep is little but its barrier.
+    "empty": Job("pagerank", 300),
+    "plain": Job("pagerank", 50),
+    "direct": Job("pagerank", 50, exchange="direct"),
+    "relayed": Job("pagerank", 50, exchange="relayed"),
+    **{f"main-{trial}": Job("pagerank", 50, "main") for trial in [1, 2, 3]},
+    "checksum": Job("checksum", 3),
+    # The driver chooses enough iterations for the sleeper to wake before the end.
+    "pause": Job("checksum", scenario="pause"),
+    "ten": Job("pagerank", 50, "ten"),
+    "wcc": Job("wcc"),
+}
+
+# `doctor` comes after `plain`, whose bytes it exchanges.
+PROGRAMMES = {
+    "dense": ["plain", "doctor", "main-1", "main-2", "main-3"],
+    "wide": ["barrier", "empty", "plain", "doctor", "main-1", "pause", "main-2", "main-3", "ten", "wcc"],
+}
