@@ -12,7 +12,7 @@
 //!   (`sorter.rs`), on disk if need be.
 //!
 //! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
-//! same partitions at the same ranks, a superstep gives the same bits.
+//! same partitions at the same ranks and the same routes, a superstep gives the same bits.
 
 mod bits;
 mod cache;
@@ -21,6 +21,7 @@ mod error;
 mod frames;
 mod hubs;
 mod inbox;
+mod note;
 mod outbox;
 mod parallel;
 mod plan;

@@ -78,7 +78,7 @@ impl Plan {
             Ok(by_slot.then_some(stripe))
         })?;
 
-        round.finish(&())?;
+        round.finish()?;
         let hub_degrees = hub_degrees(mesh, &cuts, &owners, &own)?;
 
         let named_ids = |(partition, slots): (&&Partition, &Mutex<Vec<(Rank, Packed)>>)| {
@@ -103,10 +103,8 @@ impl Plan {
             vertices: 0,
             edges: 0,
         };
-        for (vertices, edges) in mesh.all_gather(&(plan.own_vertices(), plan.own_edges()))? {
-            plan.vertices += vertices;
-            plan.edges += edges;
-        }
+        (plan.vertices, plan.edges) =
+            mesh.all_reduce((plan.own_vertices(), plan.own_edges()), |a, b| (a.0 + b.0, a.1 + b.1))?;
         Ok(plan)
     }
 
@@ -159,6 +157,6 @@ fn hub_degrees(mesh: &Mesh, cuts: &Cuts, owners: &[Rank], own: &[&Partition]) ->
         round.send(owner_of(&same[0]), same.len() as u64, frame)?;
         first += same.len();
     }
-    round.finish(&())?;
+    round.finish()?;
     Ok(degrees.into_inner())
 }

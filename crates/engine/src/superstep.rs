@@ -12,10 +12,10 @@ use lockstep_net::{Mesh, Round};
 use lockstep_program::host::Superstep;
 use lockstep_program::{Aggregate, Column, Datum, Fold, Output, Program};
 use lockstep_protocol::Totals;
-use serde::{Deserialize, Serialize};
 
 use crate::hubs::FromHubs;
 use crate::inbox::{Arrivals, Trays};
+use crate::note::{Note, Settled};
 use crate::outbox::{Outbox, Sent};
 use crate::rows::Broadcast;
 use crate::state::{Computed, State};
@@ -41,24 +41,9 @@ pub(crate) struct Engine<P: Program> {
     /// The last superstep's.
     from_hubs: FromHubs<P::Message>,
     trays: Trays<P::Message>,
+    /// What this member sent in the last superstep, until it has told the others.
+    untold_network_bytes: u64,
 }
-
-/// What each member tells all at the barrier.
-#[derive(Serialize, Deserialize)]
-struct Note {
-    any_awake: bool,
-    sent: u64,
-    received_before: u64,
-    network_bytes: u64,
-    spilled_bytes: u64,
-    vote: bool,
-    /// An encoded [`Contribution`].
-    #[serde(with = "serde_bytes")]
-    contribution: Vec<u8>,
-}
-
-/// A member's aggregate, and the messages of its hubs.
-type Contribution<P> = (Aggregate<P>, Vec<(u32, <P as Program>::Message)>);
 
 /// Of computing one shard.
 struct Outcome<P: Program> {
@@ -81,22 +66,25 @@ impl<P: Program> Computation for Engine<P> {
         let shards = self.compute(mesh, &round)?;
         self.send_by_slot(&shards, &round)?;
         let work = self.work(&shards);
-        let mut note = self.note(shards, round.sent_bytes(), vote());
-        note.network_bytes += (note.contribution.len() * (mesh.members() - 1)) as u64;
-        let notes = round.finish(&note)?;
-        self.advance(&notes.by_rank)?;
+        let (crossing, row) = round.turn(self.note(shards, vote()))?;
+        let (rows, cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
+        self.untold_network_bytes = cost.sent_bytes;
+        let (all, aggregated) = Note::merge::<P>(rows)?;
+        self.advance(&all, aggregated)?;
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
             state.inbox.unopened = Some(arrived);
         }
         if self.position.finished {
             self.open_and_reconcile(mesh)?;
         }
-        let unanimous = notes.by_rank.iter().all(|note| note.vote);
-        Ok(Step { unanimous, network_bytes: note.network_bytes, waited: notes.waited, work })
+        Ok(Step { unanimous: !all.veto, network_bytes: cost.sent_bytes, waited: cost.waited, work })
     }
 
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
-        self.open_and_reconcile(mesh)?;
+        // The last superstep has seen to it.
+        if !self.position.finished {
+            self.open_and_reconcile(mesh)?;
+        }
         snapshot::take(self.position, &self.aggregated, &self.plan, &self.states)
     }
 
@@ -130,6 +118,7 @@ impl<P: Program> Engine<P> {
             broadcasts,
             from_hubs: FromHubs::default(),
             trays: Trays::default(),
+            untold_network_bytes: 0,
         }
     }
 
@@ -184,47 +173,38 @@ impl<P: Program> Engine<P> {
         shards.iter().zip(&self.plan.shards).map(work).sum()
     }
 
-    fn note(&self, shards: Vec<Outcome<P>>, network_bytes: u64, vote: bool) -> Note {
-        let spilled_bytes = self.settings.spill.take_spilled_bytes();
+    fn note(&self, shards: Vec<Outcome<P>>, vote: bool) -> Note {
         let mut note = Note {
-            any_awake: false,
-            sent: 0,
-            received_before: 0,
-            network_bytes,
-            spilled_bytes,
-            vote,
-            contribution: Vec::new(),
+            settled: Settled { received: 0, network_bytes: self.untold_network_bytes },
+            spilled_bytes: self.settings.spill.take_spilled_bytes(),
+            veto: !vote,
+            ..Note::default()
         };
-        let mut contribution: Contribution<P> = (P::Aggregator::identity(), Vec::new());
+        let mut aggregate = P::Aggregator::identity();
         for Outcome { received, computed, sent } in shards {
-            note.received_before += received;
+            note.settled.received += received;
             note.any_awake |= computed.any_awake;
             note.sent += computed.by_slot + sent.addressed + sent.along_hub_edges;
-            P::Aggregator::fold(&mut contribution.0, computed.aggregate);
-            contribution.1.extend(sent.from_hubs);
+            P::Aggregator::fold(&mut aggregate, computed.aggregate);
+            Datum::encode_all(&sent.from_hubs, &mut note.from_hubs);
         }
-        contribution.encode(&mut note.contribution);
+        aggregate.encode(&mut note.aggregate);
         note
     }
 
-    /// Moves on to the next superstep by all members' notes.
-    fn advance(&mut self, notes: &[Note]) -> Result<()> {
-        self.reconcile(notes.iter().map(|note| note.received_before).sum())?;
-        self.from_hubs = FromHubs::default();
-        let hubs = self.plan.cuts.hubs().ids().len();
-        self.aggregated = P::Aggregator::identity();
-        for note in notes {
-            let (aggregate, messages) =
-                Contribution::<P>::decode(&mut &note.contribution[..]).ok_or_else(Error::malformed_frame)?;
-            P::Aggregator::fold(&mut self.aggregated, aggregate);
-            messages.into_iter().for_each(|(hub, message)| self.from_hubs.add(hubs, hub, message));
-            let totals = &mut self.position.totals;
-            totals.messages_sent += note.sent;
-            totals.network_bytes += note.network_bytes;
-            totals.spilled_bytes += note.spilled_bytes;
+    /// Moves on to the next superstep by what `all` members noted.
+    fn advance(&mut self, all: &Note, aggregated: Aggregate<P>) -> Result<()> {
+        self.reconcile(all.settled)?;
+        (self.aggregated, self.from_hubs) = (aggregated, FromHubs::default());
+        let (hubs, mut input) = (self.plan.cuts.hubs().ids().len(), &all.from_hubs[..]);
+        while !input.is_empty() {
+            let (hub, message) = Datum::decode(&mut input).ok_or_else(Error::malformed_frame)?;
+            self.from_hubs.add(hubs, hub, message);
         }
+        self.position.totals.messages_sent += all.sent;
+        self.position.totals.spilled_bytes += all.spilled_bytes;
         self.position.superstep += 1;
-        self.position.finished = notes.iter().all(|note| !note.any_awake && note.sent == 0);
+        self.position.finished = !all.any_awake && all.sent == 0;
         Ok(())
     }
 
@@ -233,13 +213,17 @@ impl<P: Program> Engine<P> {
         let received = parallel_map(self.plan.shards.iter().zip(&mut self.states), |(), (shard, state)| {
             state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays)
         })?;
-        self.reconcile(mesh.all_gather(&received.iter().sum::<u64>())?.iter().sum())
+        let network_bytes = std::mem::take(&mut self.untold_network_bytes);
+        self.reconcile(
+            mesh.all_reduce(Settled { received: received.iter().sum(), network_bytes }, Settled::add)?,
+        )
     }
 
     /// Adds what all members have taken in since they last said, which must close the gap exactly.
-    fn reconcile(&mut self, received: u64) -> Result<()> {
+    fn reconcile(&mut self, settled: Settled) -> Result<()> {
         let Position { superstep, totals, .. } = &mut self.position;
-        totals.messages_received += received;
+        totals.messages_received += settled.received;
+        totals.network_bytes += settled.network_bytes;
         let Totals { messages_sent: sent, messages_received: received, .. } = *totals;
         if sent != received {
             return Err(Error::broken(format!(

@@ -141,7 +141,7 @@ impl Executor {
             )?;
         }
         // Nobody is running until everybody is.
-        assignment.mesh.all_gather(&())?;
+        assignment.mesh.barrier()?;
         Ok(computation)
     }
 

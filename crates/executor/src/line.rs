@@ -121,6 +121,7 @@ impl Line {
             attempt: plan.attempt,
             rank,
             addresses,
+            exchange: job.spec.exchange,
             failure_timeout: job.failure_timeout,
         };
         match Mesh::start(options) {

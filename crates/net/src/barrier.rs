@@ -1,7 +1,7 @@
-//! One member's account of one round. No sockets and no clock.
+//! One member's account of one leg of a round. No sockets and no clock.
 //!
-//! Invariant: the barrier opens only when, from every member, each frame of this attempt and round
-//! has arrived exactly once, and the messages in them add up to what that member says it sent.
+//! Invariant: the barrier opens only when, from every peer, each frame of this attempt and round
+//! has arrived exactly once, and the messages in them add up to what that peer says it sent.
 
 use lockstep_protocol::{Attempt, Rank};
 
@@ -10,9 +10,15 @@ use crate::{Error, Header, Kind};
 pub struct Barrier {
     attempt: Attempt,
     round: u32,
-    sent: Vec<Count>,
-    received: Vec<Count>,
-    members_ended: usize,
+    /// Ascending.
+    peers: Vec<Peer>,
+    peers_ended: usize,
+}
+
+struct Peer {
+    rank: Rank,
+    sent: Count,
+    received: Count,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -31,24 +37,30 @@ pub enum Arrival {
 }
 
 impl Barrier {
-    /// `members` includes this one, whose frames to itself are counted like any others.
-    pub fn new(attempt: Attempt, round: u32, members: usize) -> Barrier {
-        let counts = vec![Count::default(); members];
-        Barrier { attempt, round, sent: counts.clone(), received: counts, members_ended: 0 }
+    /// `peers` ascend.
+    pub fn new(attempt: Attempt, round: u32, peers: impl IntoIterator<Item = Rank>) -> Barrier {
+        let peer = |rank| Peer { rank, sent: Count::default(), received: Count::default() };
+        Barrier { attempt, round, peers: peers.into_iter().map(peer).collect(), peers_ended: 0 }
+    }
+
+    fn index(&self, peer: Rank) -> usize {
+        self.peers.binary_search_by_key(&peer, |peer| peer.rank).expect("one of the barrier's peers")
     }
 
     /// The header for the next frame to `to`. Frames must leave in the order of these calls.
     pub fn data_for(&mut self, to: Rank, messages: u64) -> Header {
-        self.sent[to.index()].messages += messages;
-        self.next_header(to, Kind::Data, messages)
+        let peer = self.index(to);
+        self.peers[peer].sent.messages += messages;
+        self.next_header(peer, Kind::Data, messages)
     }
 
     pub fn end_for(&mut self, to: Rank) -> Header {
-        self.next_header(to, Kind::End, self.sent[to.index()].messages)
+        let peer = self.index(to);
+        self.next_header(peer, Kind::End, self.peers[peer].sent.messages)
     }
 
-    fn next_header(&mut self, to: Rank, kind: Kind, messages: u64) -> Header {
-        let sent = &mut self.sent[to.index()];
+    fn next_header(&mut self, peer: usize, kind: Kind, messages: u64) -> Header {
+        let sent = &mut self.peers[peer].sent;
         assert!(!sent.ended, "nothing follows the end of a round");
         let header =
             Header { kind, attempt: self.attempt, round: self.round, sequence: sent.frames, messages };
@@ -61,7 +73,8 @@ impl Barrier {
         if header.kind == Kind::Ping || header.attempt != self.attempt {
             return Ok(Arrival::Discard);
         }
-        let received = &mut self.received[from.index()];
+        let peer = self.index(from);
+        let received = &mut self.peers[peer].received;
         if received.ended || (header.round, header.sequence) != (self.round, received.frames) {
             let (sent, due) = ((header.round, header.sequence), (self.round, received.frames));
             return Err(Error::Mismatch(from, format!("sent (round, frame) {sent:?} where {due:?} was due")));
@@ -76,16 +89,16 @@ impl Barrier {
             return Err(Error::Mismatch(from, format!("sent {sent} messages, but {arrived} arrived")));
         }
         received.ended = true;
-        self.members_ended += 1;
+        self.peers_ended += 1;
         Ok(Arrival::Note)
     }
 
     /// What a member sends after its end belongs to the next round, and must be left unread till then.
     pub fn awaits(&self, from: Rank) -> bool {
-        !self.received[from.index()].ended
+        !self.peers[self.index(from)].received.ended
     }
 
     pub fn is_open(&self) -> bool {
-        self.members_ended == self.received.len()
+        self.peers_ended == self.peers.len()
     }
 }

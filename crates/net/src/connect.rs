@@ -14,14 +14,15 @@ use crate::mesh::Shared;
 const DIALLERS: usize = 8;
 const WELCOME: u8 = b'L';
 
-/// Each member dials about half of the others, so that none has all the work.
+/// Each member dials about half of its neighbours, so that none has all the work.
 fn dials(from: Rank, to: Rank) -> bool {
-    from != to && (from < to) == (from.0 + to.0).is_multiple_of(2)
+    (from < to) == (from.0 ^ to.0).count_ones().is_multiple_of(2)
 }
 
 /// Returns when all of this member's calls are answered, or the attempt is over.
 pub(crate) fn dial_all(mesh: &Shared) {
-    let peers: Vec<Rank> = mesh.peers().filter(|&peer| dials(mesh.options.rank, peer)).collect();
+    let peers: Vec<Rank> =
+        mesh.in_turn().map(|it| it.rank).filter(|&peer| dials(mesh.options.rank, peer)).collect();
     let next = AtomicUsize::new(0);
     let dial_some = || {
         while let Some(&peer) = peers.get(next.fetch_add(1, Ordering::Relaxed)) {
@@ -77,8 +78,7 @@ pub(crate) fn answer(mesh: &Shared, hello: PeerHello, mut socket: TcpStream) -> 
     let options = &mesh.options;
     let expected =
         PeerHello { job: options.job, attempt: options.attempt, from: hello.from, to: options.rank };
-    if hello != expected || hello.from.index() >= options.addresses.len() || !dials(hello.from, options.rank)
-    {
+    if hello != expected || mesh.neighbour(hello.from).is_none() || !dials(hello.from, options.rank) {
         return Err(ErrorKind::InvalidData.into());
     }
     socket.set_nonblocking(false)?;

@@ -1,6 +1,6 @@
 //! What precedes each payload on a link.
 
-use lockstep_protocol::Attempt;
+use lockstep_protocol::{Attempt, Rank};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -24,31 +24,43 @@ pub struct Header {
     pub messages: u64,
 }
 
-/// The header and the payload's length.
-pub(crate) const HEADER_BYTES: usize = 25;
+/// A frame's first sender and last receiver. Either may be one link beyond the one that it is on.
+#[derive(Clone, Copy)]
+pub(crate) struct Path {
+    pub from: Rank,
+    pub to: Rank,
+}
+
+pub(crate) struct Frame {
+    pub header: Header,
+    pub path: Path,
+    pub payload: Vec<u8>,
+}
+
+/// The header, the path and the payload's length.
+pub(crate) const HEADER_BYTES: usize = 33;
 
 impl Header {
-    pub(crate) fn encode(self, payload_bytes: usize) -> [u8; HEADER_BYTES] {
+    pub(crate) fn encode(self, path: Path, payload_bytes: usize) -> [u8; HEADER_BYTES] {
         let length = u32::try_from(payload_bytes).expect("a frame is shorter than 4 GiB");
         let mut bytes = [self.kind as u8; HEADER_BYTES];
-        for (field, at) in
-            [self.attempt.0, self.round, self.sequence, length].into_iter().zip((1..).step_by(4))
-        {
+        let fields = [self.attempt.0, self.round, self.sequence, path.from.0, path.to.0, length];
+        for (field, at) in fields.into_iter().zip((1..).step_by(4)) {
             bytes[at..at + 4].copy_from_slice(&field.to_le_bytes());
         }
-        bytes[17..].copy_from_slice(&self.messages.to_le_bytes());
+        bytes[25..].copy_from_slice(&self.messages.to_le_bytes());
         bytes
     }
 
-    pub(crate) fn decode(bytes: &[u8; HEADER_BYTES]) -> Option<(Header, usize)> {
+    pub(crate) fn decode(bytes: &[u8; HEADER_BYTES]) -> Option<(Header, Path, usize)> {
         let field = |at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().expect("4 bytes"));
         let header = Header {
             kind: *[Kind::Data, Kind::End, Kind::Ping].get(usize::from(bytes[0]))?,
             attempt: Attempt(field(1)),
             round: field(5),
             sequence: field(9),
-            messages: u64::from_le_bytes(bytes[17..].try_into().expect("8 bytes")),
+            messages: u64::from_le_bytes(bytes[25..].try_into().expect("8 bytes")),
         };
-        Some((header, field(13) as usize))
+        Some((header, Path { from: Rank(field(13)), to: Rank(field(17)) }, field(21) as usize))
     }
 }

@@ -1,9 +1,11 @@
 //! The links between the executors of one attempt.
 //!
 //! All traffic is in *rounds*. In a round each member sends any frames to any members, and then ends
-//! the round with a note to all. A [`Barrier`] decides when a member has everything; a [`Mesh`] owns
-//! the sockets. There is no network thread on the data path: whoever sends also reads, so a member
-//! that waits for room to send keeps draining its peers, and none can deadlock another.
+//! the round with a note. [`Routes`] say which members have links, and who relays for the rest. A
+//! [`Barrier`] decides when a member has everything; a [`Mesh`] owns the sockets.
+//!
+//! There is no network thread on the data path: whoever sends also reads, so a member that waits for
+//! room to send keeps draining its peers, and none can deadlock another.
 
 mod barrier;
 mod connect;
@@ -13,6 +15,8 @@ mod link;
 mod loopback;
 mod mesh;
 mod round;
+mod routes;
+mod traffic;
 
 use lockstep_protocol::Rank;
 
@@ -20,7 +24,8 @@ pub use barrier::{Arrival, Barrier};
 pub use frame::{Header, Kind};
 pub use interrupt::Interrupt;
 pub use mesh::{Mesh, MeshOptions};
-pub use round::{Notes, Round};
+pub use round::{Cost, Crossing, Round};
+pub use routes::{Leg, Routes};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Error {

@@ -1,14 +1,17 @@
 //! Frames over one non-blocking socket.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
 use rustix::net::{RecvFlags, recv};
 
 use crate::Header;
-use crate::frame::HEADER_BYTES;
+use crate::frame::{Frame, HEADER_BYTES, Path};
+
+/// Small frames, of which a relay sees many, share a system call up to this size.
+const READ_AHEAD_BYTES: usize = 8 << 10;
 
 /// Frames that the kernel has not yet taken.
 #[derive(Default)]
@@ -22,9 +25,9 @@ pub(crate) struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn push(&mut self, header: Header, payload: Arc<Vec<u8>>) {
+    pub fn push(&mut self, header: Header, path: Path, payload: Arc<Vec<u8>>) {
         self.queued_bytes += HEADER_BYTES + payload.len();
-        self.frames.push_back((header.encode(payload.len()), payload));
+        self.frames.push_back((header.encode(path, payload.len()), payload));
     }
 
     /// Writes as much as the socket takes now.
@@ -48,39 +51,57 @@ impl Outgoing {
     }
 }
 
-/// A frame that has partly arrived. Nothing beyond its end is ever taken from the socket.
+/// What has been taken from the socket, but not yet given out as a frame.
 #[derive(Default)]
 pub(crate) struct Incoming {
-    header: [u8; HEADER_BYTES],
-    header_bytes: usize,
-    payload: Vec<u8>,
+    ahead: Vec<u8>,
+    /// Of `ahead`.
+    used_bytes: usize,
+    /// With the length that its payload will have.
+    begun: Option<(Frame, usize)>,
 }
 
 impl Incoming {
-    /// Reads on, and gives the frame if that completes it.
-    pub fn read(&mut self, mut socket: &TcpStream) -> io::Result<Option<(Header, Vec<u8>)>> {
-        while self.header_bytes < HEADER_BYTES {
-            let Some(read) = unless_blocked(socket.read(&mut self.header[self.header_bytes..]))? else {
-                return Ok(None);
-            };
-            self.header_bytes += read;
-        }
-        let (header, length) = Header::decode(&self.header).ok_or(ErrorKind::InvalidData)?;
-        while let missing @ 1.. = length - self.payload.len() {
-            self.payload.reserve_exact(missing);
-            let received =
-                recv(socket, &mut self.payload.spare_capacity_mut()[..missing], RecvFlags::empty());
-            let Some(read) =
-                unless_blocked(received.map(|((filled, _), _)| filled.len()).map_err(io::Error::from))?
-            else {
-                return Ok(None);
-            };
-            // SAFETY: `recv` has initialised the first `read` bytes of the spare capacity.
-            unsafe { self.payload.set_len(self.payload.len() + read) };
-        }
-        self.header_bytes = 0;
-        Ok(Some((header, std::mem::take(&mut self.payload))))
+    /// Whether [`Self::read`] can get on even if the socket has nothing.
+    pub fn is_ahead(&self) -> bool {
+        self.ahead.len() - self.used_bytes >= HEADER_BYTES
     }
+
+    /// Reads on, and gives the frame if that completes it.
+    pub fn read(&mut self, socket: &TcpStream) -> io::Result<Option<Frame>> {
+        while self.begun.is_none() {
+            if let Some((header, rest)) = self.ahead[self.used_bytes..].split_first_chunk() {
+                let (header, path, length) = Header::decode(header).ok_or(ErrorKind::InvalidData)?;
+                let mut payload = Vec::with_capacity(length);
+                payload.extend_from_slice(&rest[..length.min(rest.len())]);
+                self.used_bytes += HEADER_BYTES + payload.len();
+                self.begun = Some((Frame { header, path, payload }, length));
+                break;
+            }
+            self.ahead.drain(..std::mem::take(&mut self.used_bytes));
+            if !fill(socket, &mut self.ahead, READ_AHEAD_BYTES)? {
+                return Ok(None);
+            }
+        }
+        let (frame, length) = self.begun.as_mut().expect("the loop ends on one");
+        while frame.payload.len() < *length {
+            if !fill(socket, &mut frame.payload, *length)? {
+                return Ok(None);
+            }
+        }
+        Ok(self.begun.take().map(|(frame, _)| frame))
+    }
+}
+
+/// Adds to `buffer` until it has `length` bytes at most. Tells whether there was anything to add.
+fn fill(socket: &TcpStream, buffer: &mut Vec<u8>, length: usize) -> io::Result<bool> {
+    let missing = length - buffer.len();
+    buffer.reserve_exact(missing);
+    let received = recv(socket, &mut buffer.spare_capacity_mut()[..missing], RecvFlags::empty());
+    let read = unless_blocked(received.map(|((filled, _), _)| filled.len()).map_err(io::Error::from))?;
+    // SAFETY: `recv` has initialised the first `read` bytes of the spare capacity.
+    unsafe { buffer.set_len(buffer.len() + read.unwrap_or(0)) };
+    Ok(read.is_some())
 }
 
 /// `None` if the call should be tried later. Moving no bytes means that the peer has gone.

@@ -4,18 +4,29 @@ use std::io;
 use std::net::TcpListener;
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, JobKey, PeerHello, Rank, channel};
+use lockstep_protocol::{Attempt, Exchange, JobKey, PeerHello, Rank, channel};
 
 use crate::{Mesh, MeshOptions};
 
 impl Mesh {
     /// The meshes of `members` members, by rank, linked by real sockets.
-    pub fn on_loopback(members: usize, failure_timeout: Duration) -> io::Result<Vec<Mesh>> {
+    pub fn on_loopback(
+        members: usize,
+        exchange: Exchange,
+        failure_timeout: Duration,
+    ) -> io::Result<Vec<Mesh>> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let addresses = vec![listener.local_addr()?.to_string(); members];
         let start = |rank| {
             let addresses = addresses.clone();
-            Mesh::start(MeshOptions { job: JobKey(0), attempt: Attempt(1), rank, addresses, failure_timeout })
+            Mesh::start(MeshOptions {
+                job: JobKey(0),
+                attempt: Attempt(1),
+                rank,
+                addresses,
+                exchange: Some(exchange),
+                failure_timeout,
+            })
         };
         let meshes = (0..members as u32).map(Rank).map(start).collect::<io::Result<Vec<Mesh>>>()?;
         listener.set_nonblocking(true)?;

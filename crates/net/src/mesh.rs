@@ -1,22 +1,23 @@
-//! A link from this member to every other, for the length of one attempt.
+//! A link from this member to each of its neighbours, for the length of one attempt.
 //!
 //! The mesh connects, and keeps its links alive with pings, on threads of its own. So a member that
 //! computes for long, waits for the store, or has given the attempt up does not look dead to its peers.
 
 use std::io;
 use std::net::TcpStream;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, JobKey, PeerHello, Rank};
+use lockstep_protocol::{Attempt, Exchange, JobKey, PeerHello, Rank};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::frame::Path;
 use crate::link::{Incoming, Outgoing};
-use crate::{Error, Header, Interrupt, Kind, Round, connect};
+use crate::{Error, Header, Interrupt, Kind, Leg, Round, Routes, connect};
 
 pub struct MeshOptions {
     pub job: JobKey,
@@ -24,6 +25,7 @@ pub struct MeshOptions {
     pub rank: Rank,
     /// Of every member's worker, by rank.
     pub addresses: Vec<String>,
+    pub exchange: Option<Exchange>,
     pub failure_timeout: Duration,
 }
 
@@ -33,14 +35,22 @@ pub struct Mesh(Arc<Shared>);
 pub(crate) struct Shared {
     pub options: MeshOptions,
     pub interrupt: Interrupt,
-    /// By rank; this member's own stays empty.
-    links: Vec<OnceLock<Link>>,
+    pub routes: Routes,
+    /// Ascending.
+    pub neighbours: Vec<Neighbour>,
     /// Held to wait for, or announce, a new link or the interrupt.
     changing: Mutex<()>,
     changed: Condvar,
     pub rounds: AtomicU32,
-    /// Of all links together.
-    pub queued_bytes: AtomicUsize,
+    pub sent_bytes: AtomicU64,
+    /// By leg, of all its links together.
+    queued_bytes: [AtomicUsize; 2],
+}
+
+pub(crate) struct Neighbour {
+    pub rank: Rank,
+    pub leg: Leg,
+    link: OnceLock<Link>,
 }
 
 pub(crate) struct Link {
@@ -49,17 +59,30 @@ pub(crate) struct Link {
     pub incoming: Mutex<Incoming>,
 }
 
+impl Neighbour {
+    pub fn link(&self) -> &Link {
+        self.link.get().expect("rounds begin once all links are made")
+    }
+}
+
 impl Mesh {
     /// Starts to connect, in the background.
     pub fn start(options: MeshOptions) -> io::Result<Mesh> {
+        let routes = Routes::new(options.addresses.len(), options.exchange);
+        let neighbour = |rank| {
+            let leg = routes.leg(options.rank, rank).expect("neighbours have a link");
+            Neighbour { rank, leg, link: OnceLock::new() }
+        };
         let shared = Arc::new(Shared {
-            links: options.addresses.iter().map(|_| OnceLock::new()).collect(),
+            routes,
+            neighbours: routes.neighbours(options.rank).map(neighbour).collect(),
             options,
             interrupt: Interrupt::new()?,
             changing: Mutex::new(()),
             changed: Condvar::new(),
             rounds: AtomicU32::new(0),
-            queued_bytes: AtomicUsize::new(0),
+            sent_bytes: AtomicU64::new(0),
+            queued_bytes: Default::default(),
         });
         for (name, task) in [("dial", connect::dial_all as fn(&Shared)), ("ping", Shared::keep_alive)] {
             let shared = shared.clone();
@@ -99,7 +122,16 @@ impl Mesh {
     }
 
     pub fn members(&self) -> usize {
-        self.0.links.len()
+        self.0.routes.members()
+    }
+
+    pub fn routes(&self) -> Routes {
+        self.0.routes
+    }
+
+    /// In all rounds so far, with what was passed on for others.
+    pub fn sent_bytes(&self) -> u64 {
+        self.0.sent_bytes.load(Ordering::Relaxed)
     }
 
     pub fn interrupt(&self) -> &Interrupt {
@@ -113,7 +145,7 @@ impl Mesh {
     }
 
     /// Begins the next round. Every member must begin the same rounds, each after finishing the last.
-    /// `receive` is called with each frame's sender, message count and payload, on any sending thread.
+    /// `receive` is called with each frame's first sender, message count and payload, on any sending thread.
     pub fn round<'a, E: From<Error>>(
         &'a self,
         receive: &'a (dyn Fn(Rank, u64, Vec<u8>) -> Result<(), E> + Sync),
@@ -122,11 +154,36 @@ impl Mesh {
     }
 
     /// A round of notes alone: gives every member's, by rank.
-    pub fn all_gather<T: Serialize + DeserializeOwned>(&self, note: &T) -> Result<Vec<T>, Error> {
-        self.round(&|from, _, _| Err(Error::Mismatch(from, "sent data in a round of notes".into())))
-            .finish(note)
-            .map(|notes| notes.by_rank)
+    pub fn all_gather<T: Serialize + DeserializeOwned>(&self, note: T) -> Result<Vec<T>, Error> {
+        let (crossing, row) = self.round(&refuse_data).turn(note)?;
+        let mut rows: Vec<_> = crossing.finish(row)?.0.into_iter().map(Vec::into_iter).collect();
+        let routes = self.routes();
+        let note_of = |rank| {
+            let missing = || Error::Mismatch(routes.relay(rank, self.rank()), "left a note out".into());
+            rows[routes.row_of(rank)].next().ok_or_else(missing)
+        };
+        (0..self.members() as u32).map(Rank).map(note_of).collect()
     }
+
+    /// A round of notes alone, which are merged row by row: gives all members the same result.
+    pub fn all_reduce<T: Serialize + DeserializeOwned>(
+        &self,
+        note: T,
+        merge: impl Fn(T, T) -> T,
+    ) -> Result<T, Error> {
+        let merged = |notes: Vec<T>| notes.into_iter().reduce(&merge).expect("this member's is among them");
+        let (crossing, row) = self.round(&refuse_data).turn(note)?;
+        Ok(merged(crossing.finish(merged(row))?.0))
+    }
+
+    /// Returns when every member has called it.
+    pub fn barrier(&self) -> Result<(), Error> {
+        self.round(&refuse_data).finish()
+    }
+}
+
+fn refuse_data(from: Rank, _: u64, _: Vec<u8>) -> Result<(), Error> {
+    Err(Error::Mismatch(from, "sent data in a round of notes".into()))
 }
 
 impl Drop for Mesh {
@@ -143,18 +200,23 @@ impl Shared {
         self.options.failure_timeout / TICKS_TO_FAILURE
     }
 
-    /// All other members, starting after this one so that they do not all turn to the same peer first.
-    pub fn peers(&self) -> impl Iterator<Item = Rank> + use<> {
-        let (own, members) = (self.options.rank.0, self.links.len() as u32);
-        (1..members).map(move |step| Rank((own + step) % members))
+    /// The neighbours, starting after this member so that they do not all turn to the same one first.
+    pub fn in_turn(&self) -> impl Iterator<Item = &Neighbour> {
+        let (below, above) =
+            self.neighbours.split_at(self.neighbours.partition_point(|it| it.rank < self.options.rank));
+        above.iter().chain(below)
+    }
+
+    pub fn neighbour(&self, rank: Rank) -> Option<&Neighbour> {
+        self.neighbours.binary_search_by_key(&rank, |it| it.rank).ok().map(|index| &self.neighbours[index])
     }
 
     fn unlinked_peer(&self) -> Option<Rank> {
-        self.peers().find(|peer| self.links[peer.index()].get().is_none())
+        self.in_turn().find(|it| it.link.get().is_none()).map(|it| it.rank)
     }
 
-    pub fn link(&self, peer: Rank) -> &Link {
-        self.links[peer.index()].get().expect("rounds begin once all links are made")
+    pub fn queued_bytes(&self, leg: Leg) -> usize {
+        self.queued_bytes[leg as usize].load(Ordering::Relaxed)
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -165,7 +227,8 @@ impl Shared {
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
         let link = Link { socket, outgoing: Mutex::default(), incoming: Mutex::default() };
-        self.links[peer.index()].set(link).map_err(|_| io::ErrorKind::AlreadyExists)?;
+        let neighbour = self.neighbour(peer).ok_or(io::ErrorKind::InvalidData)?;
+        neighbour.link.set(link).map_err(|_| io::ErrorKind::AlreadyExists)?;
         self.announce();
         Ok(())
     }
@@ -176,11 +239,12 @@ impl Shared {
     }
 
     /// Changes a link's queue, keeping the total true.
-    pub fn with_outgoing<T>(&self, link: &Link, change: impl FnOnce(&mut Outgoing) -> T) -> T {
-        let mut outgoing = link.outgoing.lock();
+    pub fn with_outgoing<T>(&self, to: &Neighbour, change: impl FnOnce(&mut Outgoing, &TcpStream) -> T) -> T {
+        let mut outgoing = to.link().outgoing.lock();
         let before = outgoing.queued_bytes;
-        let result = change(&mut outgoing);
-        self.queued_bytes.fetch_add(outgoing.queued_bytes.wrapping_sub(before), Ordering::Relaxed);
+        let result = change(&mut outgoing, &to.link().socket);
+        self.queued_bytes[to.leg as usize]
+            .fetch_add(outgoing.queued_bytes.wrapping_sub(before), Ordering::Relaxed);
         result
     }
 
@@ -188,12 +252,16 @@ impl Shared {
         let ping =
             Header { kind: Kind::Ping, attempt: self.options.attempt, round: 0, sequence: 0, messages: 0 };
         while !self.interrupt.wait(self.tick() * 3) {
-            for link in self.links.iter().filter_map(OnceLock::get) {
-                let _found_by_the_next_round = self.with_outgoing(link, |outgoing| {
+            for neighbour in self.neighbours.iter().filter(|it| it.link.get().is_some()) {
+                let _found_by_the_next_round = self.with_outgoing(neighbour, |outgoing, socket| {
                     if !outgoing.active && outgoing.queued_bytes == 0 {
-                        outgoing.push(ping, Arc::default());
+                        outgoing.push(
+                            ping,
+                            Path { from: self.options.rank, to: neighbour.rank },
+                            Arc::default(),
+                        );
                     }
-                    let flushed = outgoing.flush(&link.socket);
+                    let flushed = outgoing.flush(socket);
                     outgoing.active = false;
                     flushed
                 });

@@ -19,6 +19,17 @@ pub struct JobSpec {
     pub checkpoint_every: Option<u64>,
     /// Whether to use the program's combiner, if it has one.
     pub combine: bool,
+    /// `None` lets the engine choose by the number of workers.
+    pub exchange: Option<Exchange>,
+}
+
+/// How workers reach each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exchange {
+    /// Each has a link to every other.
+    Direct,
+    /// By row and then column, with about twice the square root of their number in links.
+    Relayed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -138,6 +138,7 @@ impl Scenario {
             min_workers: min_workers.map(|count| count as u32),
             checkpoint_every,
             combine: true,
+            exchange: None,
         };
         // The clusters use the same ids, as real ones may.
         let id = JobId(format!("job{}", self.jobs.iter().filter(|job| job.cluster == cluster).count()));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lockstep_graph::{Alone, Chunk, Cuts, Partition};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Program, Weights};
-use lockstep_protocol::{Footprint, PartitionId, Rank, Totals};
+use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
 
 use crate::{Plan, Result, Settings, Snapshot, Spill, erase};
 
@@ -19,6 +19,7 @@ pub type Edge = (u64, u64, f64);
 #[derive(Clone, Copy)]
 pub struct Cluster<'a> {
     pub members: usize,
+    pub exchange: Exchange,
     pub threads: usize,
     pub combine: bool,
     pub index: Result<(), Footprint>,
@@ -29,6 +30,7 @@ pub struct Cluster<'a> {
 
 pub const THREE: Cluster = Cluster {
     members: 3,
+    exchange: Exchange::Direct,
     threads: 1,
     combine: true,
     index: Ok(()),
@@ -85,7 +87,7 @@ impl Cluster<'_> {
             })
         };
 
-        let meshes = Mesh::on_loopback(self.members, Duration::from_secs(60)).unwrap();
+        let meshes = Mesh::on_loopback(self.members, self.exchange, Duration::from_secs(60)).unwrap();
         let results: Vec<Result<Outcome>> = thread::scope(|scope| {
             let run = |mesh| {
                 let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads).build().unwrap();

@@ -5,6 +5,7 @@ use lockstep_program::{
     Column, Edges, Max, Messages, NoCombiner, Output, Parameters, Program, Sum, Vertex, Weights,
 };
 use lockstep_programs::{Checksum, Components, PageRank, ShortestPaths};
+use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::{Footprint, Trouble};
 
 use self::cluster::{Cluster, Edge, THREE};
@@ -35,14 +36,20 @@ fn program<P: Program>(options: &[(&str, &str)]) -> P {
     Parameters::build(options.iter().map(|&(name, value)| (name.into(), value.into())).collect()).unwrap()
 }
 
-/// With and without the combiner, spilling or not, and resumed on other members from a snapshot.
+/// Directly and by relays, with and without the combiner, spilling or not, and resumed on other members from a snapshot.
 fn assert_matches_serial_run<P: Program>(options: &[(&str, &str)]) {
     let (edges, new) = (graph(), || program::<P>(options));
     let (values, messages) = serial::run(new(), &edges);
-    for (members, threads, combine, allowance_bytes) in
-        [(1, 1, true, 0), (3, 2, true, 1 << 30), (5, 1, false, 1 << 30), (2, 3, false, 0)]
-    {
-        let cluster = Cluster { members, threads, combine, allowance_bytes, ..THREE };
+    for (members, exchange, threads, combine, allowance_bytes) in [
+        (1, Direct, 1, true, 0),
+        (3, Direct, 2, true, 1 << 30),
+        (5, Direct, 1, false, 1 << 30),
+        (2, Direct, 3, false, 0),
+        (5, Relayed, 2, true, 1 << 30),
+        (11, Relayed, 1, true, 0),
+        (7, Relayed, 1, false, 1 << 30),
+    ] {
+        let cluster = Cluster { members, exchange, threads, combine, allowance_bytes, ..THREE };
         let stopped = Cluster { stop_at: Some(3), members: 4, ..cluster }.run(new(), &edges).unwrap();
         for resume_from in [&[][..], &stopped.snapshots] {
             let outcome = Cluster { resume_from, ..cluster }.run(new(), &edges).unwrap();
@@ -179,8 +186,8 @@ fn own_edges_and_data_of_varying_size_match_a_serial_run() {
 #[test]
 fn rounding_depends_on_neither_threads_nor_spilling_nor_a_rollback() {
     let ranks = |cluster: Cluster| cluster.run(program::<PageRank>(&[]), &graph()).unwrap();
-    for combine in [true, false] {
-        let plain = Cluster { combine, ..THREE };
+    for (combine, members, exchange) in [(true, 3, Direct), (false, 3, Direct), (true, 7, Relayed)] {
+        let plain = Cluster { combine, members, exchange, ..THREE };
         let stopped = ranks(Cluster { stop_at: Some(5), ..plain });
         let varied = Cluster { threads: 4, allowance_bytes: 0, resume_from: &stopped.snapshots, ..plain };
         assert!(ranks(plain).values == ranks(varied).values);

@@ -112,7 +112,7 @@ impl Loader {
             missing: self.missing(assignment),
             spooled: self.spools.splits(),
         };
-        let inventories = assignment.mesh.all_gather(&inventory)?;
+        let inventories = assignment.mesh.all_gather(inventory)?;
         if inventories.iter().any(|inventory| !inventory.missing.is_empty()) {
             self.build_missing(assignment, &inventories)?;
         }

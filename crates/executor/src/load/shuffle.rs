@@ -67,7 +67,7 @@ pub fn run(
         router.finish(|bin, chunk| sender.add(bin, chunk))?;
         (0..assignment.mesh.members() as u32).try_for_each(|member| sender.flush(Rank(member)))
     })?;
-    round.finish(&())?;
+    round.finish()?;
     Ok(received.into_iter().map(Mutex::into_inner).collect())
 }
 
@@ -90,7 +90,7 @@ struct Sender<'a> {
 impl<'a> Sender<'a> {
     fn new(assignment: &'a Assignment, round: &'a Round<'a, Error>) -> Self {
         let members = assignment.mesh.members();
-        let frame_bytes = (FILLING_BYTES / members).clamp(4 << 10, 48 << 10);
+        let frame_bytes = (FILLING_BYTES / members).min(48 << 10);
         Sender {
             owners: &assignment.plan.owners,
             round,

@@ -62,7 +62,7 @@ pub fn make(
     split_hubs: bool,
 ) -> Result<Survey> {
     let mesh = &assignment.mesh;
-    let all: Counts = mesh.all_gather(&spools.counts(splits))?.into_iter().sum();
+    let all: Counts = mesh.all_gather(spools.counts(splits))?.into_iter().sum();
     if all.edges + all.listed == 0 {
         let input = &job.spec.input.edges;
         return Err(Error::fatal(format!(
@@ -89,7 +89,7 @@ impl Team for Members<'_> {
     }
 
     fn gather<T: Serialize + DeserializeOwned>(&self, note: T) -> Result<Vec<T>> {
-        Ok(self.0.all_gather(&note)?)
+        Ok(self.0.all_gather(note)?)
     }
 
     fn scatter<T: Serialize + DeserializeOwned + Send>(&self, parcels: Vec<T>) -> Result<Vec<T>> {
@@ -102,7 +102,7 @@ impl Team for Members<'_> {
         for (member, parcel) in (0..).zip(parcels) {
             round.send(Rank(member), 1, postcard::to_stdvec(&parcel).expect("parcels are plain data"))?;
         }
-        round.finish(&())?;
+        round.finish()?;
         Ok(received.into_inner())
     }
 }
@@ -110,7 +110,7 @@ impl Team for Members<'_> {
 /// Gives every member the survey of the member at rank `holder`.
 pub fn share(mesh: &Mesh, holder: usize, own: Option<&Survey>) -> Result<Survey> {
     let note = own.filter(|_| mesh.rank().index() == holder).map(Survey::to_bytes).unwrap_or_default();
-    Survey::from_bytes(&mesh.all_gather(&note)?[holder]).ok_or_else(Error::malformed_frame)
+    Survey::from_bytes(&mesh.all_gather(note)?[holder]).ok_or_else(Error::malformed_frame)
 }
 
 #[cfg(test)]
@@ -118,6 +118,7 @@ mod tests {
     use std::time::Duration;
 
     use lockstep_graph::{Alone, Sample};
+    use lockstep_protocol::Exchange;
 
     use super::*;
 
@@ -132,7 +133,7 @@ mod tests {
         let alone = Cuts::choose(&Alone, &share(&edges), 3, 48, Some(&|_| unreachable!())).unwrap();
         assert_eq!((alone.hubs().ids(), alone.vertices().iter().sum::<u64>()), (&[77][..], 3 * 2003));
 
-        let meshes = Mesh::on_loopback(4, Duration::from_secs(60)).unwrap();
+        let meshes = Mesh::on_loopback(4, Exchange::Relayed, Duration::from_secs(60)).unwrap();
         std::thread::scope(|scope| {
             for (mesh, held) in meshes.iter().zip([0..0, 0..4000, 4000..4001, 4001..5000]) {
                 let (own, alone) = (share(&edges[held]), &alone);

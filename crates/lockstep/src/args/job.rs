@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use lockstep_protocol::{InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
+use lockstep_protocol::{Exchange, InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
 
 use super::{PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
 use crate::builtin;
@@ -87,6 +87,9 @@ pub struct JobArgs {
     /// Deliver every message singly
     #[arg(long)]
     no_combiner: bool,
+    /// Link every pair of workers, or relay by row and column [default: by the number of workers]
+    #[arg(long, value_name = "WAY", value_parser = values::exchange())]
+    exchange: Option<Exchange>,
     /// Name the job; submitting the same job under this name again gives that job, not a second
     #[arg(long = "job-id", value_name = "NAME", value_parser = job_id)]
     pub id: Option<JobId>,
@@ -156,6 +159,7 @@ impl JobArgs {
             min_workers: self.min_workers,
             checkpoint_every: self.checkpoint_every,
             combine: !self.no_combiner,
+            exchange: self.exchange,
         })
     }
 }

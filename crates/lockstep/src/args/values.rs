@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use lockstep_protocol::OutputFormat;
+use lockstep_protocol::{Exchange, OutputFormat};
 
 /// Makes a relative path absolute, since the processes that use it have other working directories.
 pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
@@ -27,6 +27,10 @@ pub fn duration(text: &str) -> Result<Duration, &'static str> {
 
 pub fn file_format() -> impl TypedValueParser<Value = OutputFormat> {
     one_of([OutputFormat::Parquet, OutputFormat::Tsv, OutputFormat::Csv].map(|it| (it.extension(), it)))
+}
+
+pub fn exchange() -> impl TypedValueParser<Value = Exchange> {
+    one_of([("direct", Exchange::Direct), ("relayed", Exchange::Relayed)])
 }
 
 /// For the enums of crates that know nothing of the command line.

@@ -33,6 +33,7 @@ pub fn demo() -> Result<()> {
         min_workers: None,
         checkpoint_every: None,
         combine: true,
+        exchange: None,
     };
 
     let links = lockstep_generate::generate(&CRAWL, &spec.input.edges, WORKERS, OutputFormat::Tsv)?.edges;

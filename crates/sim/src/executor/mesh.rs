@@ -144,7 +144,7 @@ impl Assignment {
     pub async fn round(&self, messages: Messages, vote: bool) -> Result<Exchange> {
         self.check()?;
         let (members, round) = (self.plan.members.len(), self.rounds.replace(self.rounds.get() + 1));
-        let barrier = Barrier::new(self.plan.attempt, round, members);
+        let barrier = Barrier::new(self.plan.attempt, round, (0..members as u32).map(Rank));
         let mut exchange = Exchange { barrier, messages: Vec::new(), ayes: 0 };
         for to in self.peers().chain([self.rank]) {
             let is_for_it = |(target, _): &&(PartitionId, u64)| self.plan.owners[target.index()] == to;

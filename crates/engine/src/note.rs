@@ -1,0 +1,61 @@
+//! What members tell each other at the barrier.
+//!
+//! A relay merges its row's notes into one, so a member reads as many notes as it has links. They are
+//! merged by rank within a row and then by row, so all members come to the same bits.
+
+use lockstep_program::{Aggregate, Datum, Fold, Program};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+/// Of one member, one row, or all.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Note {
+    pub any_awake: bool,
+    pub sent: u64,
+    pub settled: Settled,
+    pub spilled_bytes: u64,
+    /// Against a snapshot.
+    pub veto: bool,
+    /// An encoded [`Aggregate`].
+    #[serde(with = "serde_bytes")]
+    pub aggregate: Vec<u8>,
+    /// Encoded pairs of a hub's number and its message, one after another.
+    #[serde(with = "serde_bytes")]
+    pub from_hubs: Vec<u8>,
+}
+
+/// What is known of a superstep only after its barrier, and so is told at the next.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Settled {
+    pub received: u64,
+    pub network_bytes: u64,
+}
+
+impl Settled {
+    pub fn add(self, other: Settled) -> Settled {
+        Settled {
+            received: self.received + other.received,
+            network_bytes: self.network_bytes + other.network_bytes,
+        }
+    }
+}
+
+impl Note {
+    /// Gives the aggregate both in the note and decoded.
+    pub fn merge<P: Program>(notes: Vec<Note>) -> Result<(Note, Aggregate<P>)> {
+        let (mut all, mut aggregate) = (Note::default(), P::Aggregator::identity());
+        for note in notes {
+            all.any_awake |= note.any_awake;
+            all.sent += note.sent;
+            all.settled = all.settled.add(note.settled);
+            all.spilled_bytes += note.spilled_bytes;
+            all.veto |= note.veto;
+            all.from_hubs.extend(note.from_hubs);
+            let more = Aggregate::<P>::decode(&mut &note.aggregate[..]).ok_or_else(Error::malformed_frame)?;
+            P::Aggregator::fold(&mut aggregate, more);
+        }
+        aggregate.encode(&mut all.aggregate);
+        Ok((all, aggregate))
+    }
+}
