@@ -1,6 +1,7 @@
-//! The payloads of a superstep's frames.
+//! The payloads of the engine's frames.
 //!
 //! ```text
+//! in a plan  { partition  ids } ...
 //! BY_SLOT    { partition  messages  entries  length:u32  [slot:u32 ...]  message ... } ...
 //! ADDRESSED  partition  ids  message ...
 //! ```
@@ -15,6 +16,16 @@ use lockstep_protocol::PartitionId;
 
 pub const BY_SLOT: u8 = 0;
 pub const ADDRESSED: u8 = 1;
+
+/// Says which vertices of `partition` the sender has slots for. `ids` ascend.
+pub fn put_slot_list(frame: &mut Vec<u8>, partition: PartitionId, ids: &[u64]) {
+    put_count(frame, partition.0.into());
+    Packed::put_ids(ids, frame);
+}
+
+pub fn take_slot_list(input: &mut &[u8]) -> Option<(PartitionId, Packed)> {
+    Some((PartitionId(take_count(input)?.try_into().ok()?), Packed::take(input)?))
+}
 
 /// One member's combined messages for one partition.
 pub struct Parcel {

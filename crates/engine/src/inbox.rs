@@ -11,8 +11,9 @@ use lockstep_program::{Combiner, Datum, Program, combine_all};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
-use crate::frames::{self, BY_SLOT, Parcel};
+use crate::frames::{self, BY_SLOT};
 use crate::hubs::FromHubs;
+use crate::inflow::Parcels;
 use crate::shard::Shard;
 use crate::sorter::{Merge, Run, Sorter};
 use crate::{Error, Plan, Result, Spill, bits, parallel_map};
@@ -69,14 +70,15 @@ impl<M: Datum> Inbox<M> {
     }
 }
 
-/// What has arrived for each shard in this superstep.
+/// What has arrived for each shard and each junction in this superstep.
 pub(crate) struct Arrivals<'a, M> {
     plan: &'a Plan,
     by_shard: Vec<Mutex<Arrived<M>>>,
+    by_junction: Mutex<Vec<Parcels>>,
 }
 
 pub(crate) struct Arrived<M> {
-    parcels: Vec<(Rank, Parcel, Arc<Vec<u8>>)>,
+    parcels: Parcels,
     sorter: Sorter<M>,
     /// The vertices of the sorter's messages; empty until there is one.
     addressees: Vec<u64>,
@@ -88,23 +90,19 @@ impl<'a, M: Datum> Arrivals<'a, M> {
     pub fn new(plan: &'a Plan, spill: &Arc<Spill>) -> Self {
         let nothing = |_| {
             let sorter = Sorter::new(spill, plan.shards.len());
-            Mutex::new(Arrived { parcels: Vec::new(), sorter, addressees: Vec::new(), addressed: 0 })
+            Mutex::new(Arrived { parcels: Parcels::default(), sorter, addressees: Vec::new(), addressed: 0 })
         };
-        Arrivals { plan, by_shard: plan.shards.iter().map(nothing).collect() }
+        let by_junction = Mutex::new((0..plan.junctions.len()).map(|_| Parcels::default()).collect());
+        Arrivals { plan, by_shard: plan.shards.iter().map(nothing).collect(), by_junction }
     }
 
     pub fn receive(&self, from: Rank, messages: u64, frame: Vec<u8>) -> Result<()> {
-        let shard_of = |partition| self.plan.shard_index(partition).ok_or_else(Error::malformed_frame);
         if frame.first() == Some(&BY_SLOT) {
-            let frame = Arc::new(frame);
-            for parcel in frames::parcels(&frame).ok_or_else(Error::malformed_frame)? {
-                self.by_shard[shard_of(parcel.partition)?].lock().parcels.push((from, parcel, frame.clone()));
-            }
-            return Ok(());
+            return self.sort_parcels(from, Arc::new(frame)).ok_or_else(Error::malformed_frame);
         }
         let (partition, ids, mut input) =
             frames::open_addressed(&frame).ok_or_else(Error::malformed_frame)?;
-        let index = shard_of(partition)?;
+        let index = self.plan.shard_index(partition).ok_or_else(Error::malformed_frame)?;
         let (shard, mut arrived) = (&self.plan.shards[index], self.by_shard[index].lock());
         arrived.addressed += messages;
         let mut vertex = 0;
@@ -115,6 +113,25 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             arrived.push(shard, vertex as u32, M::decode(&mut input).ok_or_else(Error::malformed_frame)?)?;
         }
         Ok(())
+    }
+
+    fn sort_parcels(&self, from: Rank, frame: Arc<Vec<u8>>) -> Option<()> {
+        let mut by_junction = self.by_junction.lock();
+        for parcel in frames::parcels(&frame)? {
+            match self.plan.shard_index(parcel.partition) {
+                Some(shard) => self.by_shard[shard].lock().parcels.push(from, parcel, frame.clone()),
+                None => {
+                    let key = (*self.plan.owners.get(parcel.partition.index())?, parcel.partition);
+                    by_junction.get_mut(self.plan.junctions.index(key)?)?.push(from, parcel, frame.clone());
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// For when the row has sent all that it will.
+    pub fn take_relayed(&self) -> Vec<Parcels> {
+        std::mem::take(&mut self.by_junction.lock())
     }
 
     /// Ends the superstep's arrivals, and frees their buffers for the next one's.
@@ -149,8 +166,13 @@ impl<M: Datum> Arrived<M> {
         let mut received = self.addressed;
         match &mut inbox.messages {
             Waiting::Combined(combined) => {
-                let by_slot = self.fold_parcels::<P>(shard, combined, &mut inbox.mail);
-                received += by_slot.ok_or_else(Error::malformed_frame)?;
+                let by_slot =
+                    shard.inflows.fold::<P>(std::mem::take(&mut self.parcels), combined, &mut inbox.mail);
+                let by_slot = by_slot.ok_or_else(Error::malformed_frame)?;
+                if by_slot.all_full {
+                    inbox.mail.copy_from_slice(&shard.reached);
+                }
+                received += by_slot.messages;
                 received += from_hubs.fold(program, shard, combined, &mut inbox.mail);
             }
             Waiting::Singly(_) => {
@@ -173,41 +195,5 @@ impl<M: Datum> Arrived<M> {
             }
         }
         Ok(received)
-    }
-
-    fn fold_parcels<P: Program<Message = M>>(
-        &mut self,
-        shard: &Shard,
-        combined: &mut [M],
-        mail: &mut [u64],
-    ) -> Option<u64> {
-        self.parcels.sort_by_key(|&(from, ..)| from);
-        let mut parcels = Vec::with_capacity(self.parcels.len());
-        for (from, parcel, frame) in &self.parcels {
-            let inflow = shard.inflows.binary_search_by_key(from, |inflow| inflow.from).ok()?;
-            parcels.push((&shard.inflows[inflow].vertices[..], parcel.entries, &frame[parcel.body.clone()]));
-        }
-        let all_full = parcels.len() == shard.inflows.len()
-            && parcels.iter().all(|(vertices, entries, _)| vertices.len() == *entries);
-        for (vertices, entries, mut input) in parcels {
-            if entries == vertices.len() {
-                for &vertex in vertices {
-                    P::Combiner::combine(&mut combined[vertex as usize], M::decode(&mut input)?);
-                }
-                if !all_full {
-                    vertices.iter().for_each(|&vertex| bits::insert(mail, vertex as usize));
-                }
-            } else {
-                for slot in input.split_off(..entries.checked_mul(4)?)?.as_chunks().0 {
-                    let vertex = *vertices.get(u32::from_le_bytes(*slot) as usize)? as usize;
-                    P::Combiner::combine(&mut combined[vertex], M::decode(&mut input)?);
-                    bits::insert(mail, vertex);
-                }
-            }
-        }
-        if all_full {
-            mail.copy_from_slice(&shard.reached);
-        }
-        Some(self.parcels.drain(..).map(|(_, parcel, _)| parcel.messages).sum())
     }
 }

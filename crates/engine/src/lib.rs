@@ -5,7 +5,8 @@
 //!
 //! A message takes one of three ways:
 //! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`rows.rs`),
-//!   and travel as arrays whose meaning the plan fixed.
+//!   and travel as arrays whose meaning the plan fixed. A relay on their way combines them again
+//!   (`relay.rs`).
 //! - *From a hub.* The one message goes to everyone at the barrier, and is spread where it lands
 //!   (`hubs.rs`).
 //! - *Addressed.* All others travel with their target's id (`outbox.rs`), and are sorted on arrival
@@ -21,10 +22,12 @@ mod error;
 mod frames;
 mod hubs;
 mod inbox;
+mod inflow;
 mod note;
 mod outbox;
 mod parallel;
 mod plan;
+mod relay;
 mod rows;
 mod scratch;
 mod shard;

@@ -1,9 +1,11 @@
 //! What members agree on before an attempt's first superstep, so that supersteps need no ids.
 //!
 //! Each member gives every distinct target of its edges a slot, and sends the targets' ids to their
-//! owners. From those lists an owner learns which vertices it has, and what each peer's slots mean.
+//! relay, which does the same for its row. From those lists an owner learns which vertices it has, and
+//! what each peer's slots mean.
 //! A plan is cheap next to loading, so a new attempt makes a new one rather than patching the old.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_graph::bytes::{put_count, take_count};
@@ -12,8 +14,10 @@ use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
+use crate::inflow::{Inflows, SlotLists};
+use crate::relay::{Junctions, Key};
 use crate::stripe::{Layout, Stripe};
-use crate::{Error, Result, Shard, parallel_map_on};
+use crate::{Error, Result, Shard, frames, parallel_map_on};
 
 /// The working memory for each id that is numbered, at worst.
 const NUMBERING_BYTES: u64 = 56;
@@ -25,6 +29,7 @@ pub struct Plan {
     /// This member's, ascending.
     pub shards: Vec<Shard>,
     pub(crate) stripes: Vec<Stripe>,
+    pub(crate) junctions: Junctions,
     /// Of the whole graph.
     pub vertices: u64,
     pub edges: u64,
@@ -42,67 +47,27 @@ impl Plan {
         by_slot: bool,
         working_bytes: u64,
     ) -> Result<Plan> {
-        let threads_for = |most_ids: Option<u64>| {
-            (working_bytes / (most_ids.unwrap_or(0) * NUMBERING_BYTES + 1)).max(1) as usize
-        };
-        let slots: Vec<Mutex<Vec<(Rank, Packed)>>> = partitions.iter().map(|_| Mutex::default()).collect();
-        let take_slots = |from, input: &mut &[u8]| {
-            let partition = take_count(input)?;
-            let shard = partitions.binary_search_by_key(&partition, |(id, _)| id.0.into()).ok()?;
-            let ids = Packed::take(input)?;
-            slots[shard].lock().push((from, ids));
-            Some(())
-        };
-        let receive = |from, _, frame: Vec<u8>| -> Result<()> {
-            let mut input = &frame[..];
-            while !input.is_empty() {
-                take_slots(from, &mut input).ok_or_else(Error::malformed_frame)?;
-            }
-            Ok(())
-        };
-        let round = mesh.round(&receive);
         let own: Vec<&Partition> = partitions.iter().map(|(_, partition)| &**partition).collect();
-        let layout = Layout { own: &own, cuts: &cuts, owners: &owners };
-        let outlines = layout.outline(mesh.rank());
-        let threads = threads_for(outlines.iter().map(|outline| outline.rows).max());
-        let stripes = parallel_map_on(threads, outlines, |(ids, numbering), outline| {
-            let stripe = layout.stripe(outline, ids, numbering);
-            for (owner, outflows) in stripe.by_owner() {
-                let mut frame = Vec::new();
-                for outflow in outflows {
-                    put_count(&mut frame, outflow.partition.0.into());
-                    Packed::put_ids(&numbering.distinct[outflow.slots.clone()], &mut frame);
-                }
-                round.send(owner, outflows.iter().map(|outflow| outflow.slots.len() as u64).sum(), frame)?;
-            }
-            Ok(by_slot.then_some(stripe))
-        })?;
-
-        round.finish()?;
+        let layout =
+            Layout { own: &own, cuts: &cuts, owners: &owners, rank: mesh.rank(), routes: mesh.routes() };
+        let (stripes, junctions, mut lists) = exchange_slots(mesh, &layout, by_slot, working_bytes)?;
         let hub_degrees = hub_degrees(mesh, &cuts, &owners, &own)?;
 
-        let named_ids = |(partition, slots): (&&Partition, &Mutex<Vec<(Rank, Packed)>>)| {
-            let own = partition.senders.len() + partition.hub_rows() as usize + partition.listed.len();
-            (own + slots.lock().iter().map(|(_, ids)| ids.len()).sum::<usize>()) as u64
-        };
-        let threads = threads_for(own.iter().zip(&slots).map(named_ids).max());
-        let shards = parallel_map_on(
-            threads,
-            partitions.into_iter().zip(slots),
-            |memory, ((id, partition), slots)| {
-                let mut shard = Shard::new(id, partition, slots.into_inner(), (&cuts, &hub_degrees), memory);
-                shard.inflows.retain(|_| by_slot);
-                Ok(shard)
-            },
-        )?;
-        let mut plan = Plan {
-            cuts,
-            owners,
-            shards,
-            stripes: stripes.into_iter().flatten().collect(),
-            vertices: 0,
-            edges: 0,
-        };
+        let mut with_lists =
+            |(id, partition)| (id, partition, lists.remove(&(mesh.rank(), id)).unwrap_or_default());
+        let partitions: Vec<(_, Arc<Partition>, _)> = partitions.into_iter().map(&mut with_lists).collect();
+        let named_ids = partitions.iter().map(|(_, partition, lists)| {
+            partition.senders.len() as u64
+                + partition.hub_rows()
+                + partition.listed.len() as u64
+                + ids_in(lists)
+        });
+        let threads = threads_for(working_bytes, named_ids);
+        let shards = parallel_map_on(threads, partitions, |memory, (id, partition, lists)| {
+            let shard = Shard::new(id, partition, lists, (&cuts, &hub_degrees), memory);
+            Ok(if by_slot { shard } else { Shard { inflows: Inflows::default(), ..shard } })
+        })?;
+        let mut plan = Plan { cuts, owners, shards, stripes, junctions, vertices: 0, edges: 0 };
         (plan.vertices, plan.edges) =
             mesh.all_reduce((plan.own_vertices(), plan.own_edges()), |a, b| (a.0 + b.0, a.1 + b.1))?;
         Ok(plan)
@@ -116,9 +81,9 @@ impl Plan {
         self.shards.iter().map(|shard| shard.partition.edges()).sum()
     }
 
-    /// How many values this member receives in a busy superstep.
+    /// How many values this member receives in a busy superstep, for itself or to pass on.
     pub fn inflow_slots(&self) -> u64 {
-        self.shards.iter().flat_map(|shard| &shard.inflows).map(|inflow| inflow.vertices.len() as u64).sum()
+        self.shards.iter().map(|shard| shard.inflows.slots()).sum::<u64>() + self.junctions.inflow_slots()
     }
 
     /// Whether `id` would be this member's, but is no vertex.
@@ -130,6 +95,61 @@ impl Plan {
     pub(crate) fn shard_index(&self, partition: PartitionId) -> Option<usize> {
         self.shards.binary_search_by_key(&partition, |shard| shard.id).ok()
     }
+}
+
+/// Gives this member's stripes and junctions, and the lists of others' slots in its own partitions.
+fn exchange_slots(
+    mesh: &Mesh,
+    layout: &Layout,
+    by_slot: bool,
+    working_bytes: u64,
+) -> Result<(Vec<Stripe>, Junctions, BTreeMap<Key, SlotLists>)> {
+    let (own, relayed) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeMap::new()));
+    let receive = |from, _, frame: Vec<u8>| -> Result<()> {
+        let mut input = &frame[..];
+        while !input.is_empty() {
+            let (partition, ids) = frames::take_slot_list(&mut input).ok_or_else(Error::malformed_frame)?;
+            let owner = *layout.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
+            let lists: &Mutex<BTreeMap<Key, SlotLists>> = if owner == mesh.rank() { &own } else { &relayed };
+            lists.lock().entry((owner, partition)).or_default().push((from, ids));
+        }
+        Ok(())
+    };
+    let round = mesh.round(&receive);
+    let outlines = layout.outline();
+    let threads = threads_for(working_bytes, outlines.iter().map(|outline| outline.rows));
+    let stripes = parallel_map_on(threads, outlines, |(ids, numbering), outline| {
+        let stripe = layout.stripe(outline, ids, numbering);
+        for (relay, outflows) in stripe.by_relay() {
+            let mut frame = Vec::new();
+            for outflow in outflows {
+                frames::put_slot_list(
+                    &mut frame,
+                    outflow.partition,
+                    &numbering.distinct[outflow.slots.clone()],
+                );
+            }
+            round.send(relay, outflows.iter().map(|outflow| outflow.slots.len() as u64).sum(), frame)?;
+        }
+        Ok(by_slot.then_some(stripe))
+    })?;
+
+    let (crossing, _) = round.turn(())?;
+    let relayed = std::mem::take(&mut *relayed.lock());
+    let threads = threads_for(working_bytes, relayed.values().map(ids_in));
+    let junctions = Junctions::agree(mesh.rank(), relayed, &crossing, threads)?;
+    crossing.finish(())?;
+    let junctions = if by_slot { junctions } else { Junctions::default() };
+    Ok((stripes.into_iter().flatten().collect(), junctions, own.into_inner()))
+}
+
+fn ids_in(lists: &SlotLists) -> u64 {
+    lists.iter().map(|(_, ids)| ids.len() as u64).sum()
+}
+
+/// How many tasks can be worked on at once, if each numbers as many ids as the largest.
+fn threads_for(working_bytes: u64, ids_by_task: impl Iterator<Item = u64>) -> usize {
+    (working_bytes / (ids_by_task.max().unwrap_or(0) * NUMBERING_BYTES + 1)).max(1) as usize
 }
 
 /// By hub number, the degree of each hub that is this member's, from all members' counts of its edges.

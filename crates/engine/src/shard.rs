@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use lockstep_graph::{Cuts, Numbering, Packed, Partition};
-use lockstep_protocol::{PartitionId, Rank};
+use lockstep_protocol::PartitionId;
 
 use crate::bits;
+use crate::inflow::{Inflows, SlotLists};
 use crate::rows::{Piece, RowMap};
 
 pub struct Shard {
@@ -17,8 +18,8 @@ pub struct Shard {
     pub(crate) outlets: Vec<Outlet>,
     /// Those among the vertices, ascending.
     pub(crate) hubs: Vec<Hub>,
-    /// By rank, from the members that have edges to this shard.
-    pub(crate) inflows: Vec<Inflow>,
+    /// From the members that have edges to this shard, or from their relays.
+    pub(crate) inflows: Inflows,
     /// The vertices of all inflows together.
     pub(crate) reached: Vec<u64>,
     /// The rows of the edges from hubs, whose slots are the vertices themselves.
@@ -43,19 +44,13 @@ pub(crate) struct Hub {
     pub degree: u64,
 }
 
-pub(crate) struct Inflow {
-    pub from: Rank,
-    /// The vertex that each of the member's slots stands for, ascending.
-    pub vertices: Vec<u32>,
-}
-
 impl Shard {
     /// The vertices are all the ids in this range that anything names: the partition itself, or the
     /// `slots` of any member. `ids` and `numbering` are working memory.
     pub(crate) fn new(
         id: PartitionId,
         partition: Arc<Partition>,
-        mut slots: Vec<(Rank, Packed)>,
+        mut slots: SlotLists,
         (cuts, hub_degrees): (&Cuts, &[u64]),
         (ids, numbering): &mut (Vec<u64>, Numbering),
     ) -> Shard {
@@ -73,10 +68,8 @@ impl Shard {
         let mut next = |count: usize| numbers.split_off(..count).expect("a number for each id");
         let (senders, hub_vertices) = (next(partition.senders.len()), next(hub_numbers.len()));
         let hub_targets = next(partition.hub_rows() as usize);
-        let inflows: Vec<Inflow> = slots
-            .into_iter()
-            .map(|(from, targets)| Inflow { from, vertices: next(targets.len()).to_vec() })
-            .collect();
+        let slot_vertices = next(slots.iter().map(|(_, targets)| targets.len()).sum());
+        let inflows = Inflows::new(&slots, slot_vertices);
 
         let nowhere = Outlet { place: (senders.len() + hub_vertices.len()) as u32, degree: 0 };
         let mut outlets = vec![nowhere; numbering.distinct.len()];
@@ -93,9 +86,7 @@ impl Shard {
         let hubs = hub_numbers.zip(hub_vertices).map(hub).collect();
 
         let (mut reached, mut reached_by_hubs) = (bits::none(outlets.len()), bits::none(outlets.len()));
-        for &vertex in inflows.iter().flat_map(|inflow| &inflow.vertices) {
-            bits::insert(&mut reached, vertex as usize);
-        }
+        slot_vertices.iter().for_each(|&vertex| bits::insert(&mut reached, vertex as usize));
         hub_targets.iter().for_each(|&vertex| bits::insert(&mut reached_by_hubs, vertex as usize));
         let pieces = (0..)
             .zip(&partition.hub_blocks)

@@ -2,14 +2,14 @@
 //!
 //! A *stripe* is all of this member's rows whose targets lie in some neighbouring partitions. One thread
 //! folds its rows into its slots, which are few enough to stay in cache, and sends them, a frame to each
-//! owner. A slot receives its rows in the order of their blocks, so where stripes are cut has no effect
+//! relay (in a direct exchange, each owner). A slot receives its rows in the order of their blocks, so where stripes are cut has no effect
 //! on the result.
 
 use std::cmp::Reverse;
 use std::ops::Range;
 
 use lockstep_graph::{Block, Cuts, Numbering, Partition};
-use lockstep_net::Round;
+use lockstep_net::{Round, Routes};
 use lockstep_program::{Combiner, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
@@ -26,12 +26,13 @@ const STRIPES_A_THREAD: u64 = 4;
 
 pub(crate) struct Stripe {
     rows: RowMap,
-    /// The slots in order, grouped by the partition of their vertices. There is at least one.
+    slots: usize,
+    /// The slots of each partition, with those for one relay together.
     outflows: Vec<Outflow>,
 }
 
 pub(crate) struct Outflow {
-    pub owner: Rank,
+    relay: Rank,
     pub partition: PartitionId,
     pub slots: Range<usize>,
     edges: u64,
@@ -50,6 +51,8 @@ pub(crate) struct Layout<'a> {
     pub own: &'a [&'a Partition],
     pub cuts: &'a Cuts,
     pub owners: &'a [Rank],
+    pub rank: Rank,
+    pub routes: Routes,
 }
 
 impl Layout<'_> {
@@ -57,8 +60,17 @@ impl Layout<'_> {
         &self.own[piece.shard as usize].blocks[piece.block as usize]
     }
 
+    fn relay_of(&self, partition: PartitionId) -> Rank {
+        self.routes.relay(self.rank, self.owners[partition.index()])
+    }
+
+    /// Peers first, from the next rank on, so that the network works while this member does its own.
+    fn turn_of(&self, relay: Rank) -> u32 {
+        relay.0.wrapping_sub(self.rank.0 + 1)
+    }
+
     /// Cuts all rows into stripes, in the order in which they are best done.
-    pub fn outline(&self, rank: Rank) -> Vec<Outline> {
+    pub fn outline(&self) -> Vec<Outline> {
         let mut pieces = Vec::new();
         for (shard, partition) in (0..).zip(self.own) {
             for (block, edges) in (0..).zip(&partition.blocks) {
@@ -69,8 +81,7 @@ impl Layout<'_> {
         let edges: u64 = self.own.iter().map(|partition| partition.block_edges()).sum();
         let most_edges = if threads == 1 { edges } else { edges / (threads * STRIPES_A_THREAD) };
         let mut outlines = self.divide(pieces, self.cuts.in_id_order(), most_edges);
-        // Peers first, from the next rank on, so that the network works while this member does its own.
-        outlines.sort_by_key(|outline| self.owners[outline.first_target.index()].0.wrapping_sub(rank.0 + 1));
+        outlines.sort_by_key(|outline| self.turn_of(self.relay_of(outline.first_target)));
         if threads > 1 {
             outlines.sort_by_key(|outline| Reverse(outline.edges.ilog2()));
         }
@@ -128,11 +139,12 @@ impl Layout<'_> {
             let partition = self.cuts.partition_of(id);
             let next_start = self.cuts.end_of(partition);
             let end = numbering.distinct.partition_point(|&id| next_start.is_none_or(|start| id < start));
-            let (owner, edges) = (self.owners[partition.index()], edges[first..end].iter().sum());
-            outflows.push(Outflow { owner, partition, slots: first..end, edges });
+            let (relay, edges) = (self.relay_of(partition), edges[first..end].iter().sum());
+            outflows.push(Outflow { relay, partition, slots: first..end, edges });
             first = end;
         }
-        Stripe { rows: RowMap::new(pieces, &numbering.numbers), outflows }
+        outflows.sort_by_key(|outflow| self.turn_of(outflow.relay));
+        Stripe { rows: RowMap::new(pieces, &numbering.numbers), slots: first, outflows }
     }
 }
 
@@ -152,23 +164,23 @@ impl<'a, P: Program> Sending<'a, P> {
 }
 
 impl Stripe {
-    /// Runs of outflows, each with one owner.
-    pub fn by_owner(&self) -> impl Iterator<Item = (Rank, &[Outflow])> {
-        self.outflows.chunk_by(|a, b| a.owner == b.owner).map(|outflows| (outflows[0].owner, outflows))
+    /// Runs of outflows, each with one relay.
+    pub fn by_relay(&self) -> impl Iterator<Item = (Rank, &[Outflow])> {
+        self.outflows.chunk_by(|a, b| a.relay == b.relay).map(|outflows| (outflows[0].relay, outflows))
     }
 
     /// For a superstep in which every sender sent. `totals` is working memory.
     pub fn send_all<P: Program>(&self, sending: &Sending<P>, totals: &mut Vec<P::Message>) -> Result<()> {
         self.reset(totals, P::Combiner::empty());
         rows::fold_all(sending.program, &self.rows, |piece| sending.source(piece), totals);
-        for (owner, outflows) in self.by_owner() {
-            let slots = outflows[0].slots.start..outflows[outflows.len() - 1].slots.end;
-            let mut frame = Vec::with_capacity(1 + 32 * outflows.len() + size_of_val(&totals[slots]));
+        for (relay, outflows) in self.by_relay() {
+            let parcel_bytes = |outflow: &Outflow| 32 + size_of_val(&totals[outflow.slots.clone()]);
+            let mut frame = Vec::with_capacity(1 + outflows.iter().map(parcel_bytes).sum::<usize>());
             frame.push(BY_SLOT);
             for outflow in outflows {
                 put_parcel(&mut frame, outflow.partition, outflow.edges, &[], &totals[outflow.slots.clone()]);
             }
-            sending.round.send(owner, outflows.iter().map(|outflow| outflow.edges).sum(), frame)?;
+            sending.round.send(relay, outflows.iter().map(|outflow| outflow.edges).sum(), frame)?;
         }
         Ok(())
     }
@@ -182,7 +194,7 @@ impl Stripe {
         self.reset(totals, (P::Combiner::empty(), 0));
         rows::fold_masked(sending.program, &self.rows, |piece| sending.source(piece), totals);
         let (mut slots, mut entries) = (Vec::new(), Vec::new());
-        for (owner, outflows) in self.by_owner() {
+        for (relay, outflows) in self.by_relay() {
             let (mut frame, mut frame_messages) = (vec![BY_SLOT], 0);
             for outflow in outflows {
                 let mut messages = 0;
@@ -202,7 +214,7 @@ impl Stripe {
                 entries.clear();
             }
             if frame_messages > 0 {
-                sending.round.send(owner, frame_messages, frame)?;
+                sending.round.send(relay, frame_messages, frame)?;
             }
         }
         Ok(())
@@ -210,6 +222,6 @@ impl Stripe {
 
     fn reset<T: Clone>(&self, totals: &mut Vec<T>, empty: T) {
         totals.clear();
-        totals.resize(self.outflows.last().map_or(0, |outflow| outflow.slots.end), empty);
+        totals.resize(self.slots, empty);
     }
 }

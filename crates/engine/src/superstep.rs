@@ -1,4 +1,4 @@
-//! One superstep: open the inboxes, compute, send, meet at the barrier.
+//! One superstep: open the inboxes, compute, send, relay, meet at the barrier.
 //!
 //! Messages are counted three times over: by the vertices that send them, by the frames that carry
 //! them, and by the shards that take them in. The barrier checks each link's frames at once. The first
@@ -67,6 +67,7 @@ impl<P: Program> Computation for Engine<P> {
         self.send_by_slot(&shards, &round)?;
         let work = self.work(&shards);
         let (crossing, row) = round.turn(self.note(shards, vote()))?;
+        plan.junctions.pass_on::<P>(mesh.rank(), arrivals.take_relayed(), &crossing)?;
         let (rows, cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
         self.untold_network_bytes = cost.sent_bytes;
         let (all, aggregated) = Note::merge::<P>(rows)?;

@@ -139,6 +139,10 @@ impl Budget {
         let mut sizes = Sizes::of(&survey.cuts, partitions);
         sizes.vertices = own_sum(assignment, survey.cuts.vertices());
         sizes.inflow_slots = (sizes.rows * 2 / 3).min(sizes.vertices * assignment.mesh.members() as u64);
+        if assignment.mesh.routes().rows() > 1 {
+            // It takes as many in as a relay, and its own relays have combined some.
+            sizes.inflow_slots += sizes.inflow_slots / 2;
+        }
         let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index))?;
         // Values and messages do not exist yet.
         Ok(spare_bytes

@@ -1,0 +1,94 @@
+//! Where the slots of several members meet: at the shard that they are for, or at a relay on the way.
+
+use std::sync::Arc;
+
+use lockstep_graph::Packed;
+use lockstep_program::{Combiner, Datum, Program};
+use lockstep_protocol::Rank;
+
+use crate::bits;
+use crate::frames::Parcel;
+
+/// The ids that members' slots in one partition stand for, as they come in while a plan is made.
+pub(crate) type SlotLists = Vec<(Rank, Packed)>;
+
+/// What the slots of each member stand for, by rank.
+#[derive(Default)]
+pub(crate) struct Inflows(Vec<Inflow>);
+
+struct Inflow {
+    from: Rank,
+    /// One for each slot, ascending: a shard's vertex, or a relay's own slot.
+    places: Vec<u32>,
+}
+
+/// One superstep's, for one partition.
+#[derive(Default)]
+pub(crate) struct Parcels(Vec<(Rank, Parcel, Arc<Vec<u8>>)>);
+
+/// Of some parcels together.
+pub(crate) struct Folded {
+    /// Before combining.
+    pub messages: u64,
+    /// Whether every slot of every inflow had a message.
+    pub all_full: bool,
+}
+
+impl Inflows {
+    /// `places` has one for each id of the `lists`, which are in the order of ranks.
+    pub fn new(lists: &SlotLists, mut places: &[u32]) -> Inflows {
+        let mut next = |count| places.split_off(..count).expect("a place for each id").to_vec();
+        Inflows(lists.iter().map(|(from, ids)| Inflow { from: *from, places: next(ids.len()) }).collect())
+    }
+
+    pub fn slots(&self) -> u64 {
+        self.0.iter().map(|inflow| inflow.places.len() as u64).sum()
+    }
+
+    /// Folds `parcels` into `combined`, by rank. Unless they are all full, adds the places that they
+    /// reached to `mail`. Gives `None` if one does not fit the plan.
+    pub fn fold<P: Program>(
+        &self,
+        Parcels(mut parcels): Parcels,
+        combined: &mut [P::Message],
+        mail: &mut [u64],
+    ) -> Option<Folded> {
+        parcels.sort_by_key(|&(from, ..)| from);
+        let all_full = parcels.len() == self.0.len()
+            && parcels
+                .iter()
+                .zip(&self.0)
+                .all(|((_, parcel, _), inflow)| parcel.entries == inflow.places.len());
+        let (mut inflows, mut messages) = (self.0.iter(), 0);
+        for (from, parcel, frame) in parcels {
+            let places = &inflows.find(|inflow| inflow.from == from)?.places;
+            let mut input = &frame[parcel.body];
+            if parcel.entries == places.len() {
+                for &place in places {
+                    P::Combiner::combine(&mut combined[place as usize], Datum::decode(&mut input)?);
+                }
+                if !all_full {
+                    places.iter().for_each(|&place| bits::insert(mail, place as usize));
+                }
+            } else {
+                for slot in input.split_off(..parcel.entries.checked_mul(4)?)?.as_chunks().0 {
+                    let place = *places.get(u32::from_le_bytes(*slot) as usize)? as usize;
+                    P::Combiner::combine(&mut combined[place], Datum::decode(&mut input)?);
+                    bits::insert(mail, place);
+                }
+            }
+            messages += parcel.messages;
+        }
+        Some(Folded { messages, all_full })
+    }
+}
+
+impl Parcels {
+    pub fn push(&mut self, from: Rank, parcel: Parcel, frame: Arc<Vec<u8>>) {
+        self.0.push((from, parcel, frame));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
