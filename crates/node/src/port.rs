@@ -96,8 +96,8 @@ mod tests {
     #[test]
     fn an_advertised_host_gets_the_bound_port_unless_it_has_one() {
         let advertise = |given: &str| advertised("0.0.0.0:7000".parse().unwrap(), Some(given.to_owned()));
-        assert_eq!(advertise("node3"), "node3:7000");
-        assert_eq!(advertise("node3:80"), "node3:80");
+        assert_eq!(advertise("alpha"), "alpha:7000");
+        assert_eq!(advertise("alpha:80"), "alpha:80");
         assert_eq!(advertise("::1"), "[::1]:7000");
     }
 }
