@@ -12,6 +12,12 @@ pub enum Error {
     Unavailable(String),
 }
 
+impl From<lockstep_generate::BadSpec> for Error {
+    fn from(error: lockstep_generate::BadSpec) -> Error {
+        Error::BadInput(error.to_string())
+    }
+}
+
 impl Error {
     /// What it means for the input at `url` that its storage failed with `error`.
     pub(crate) fn from_store(url: &str, error: lockstep_store::Error) -> Error {

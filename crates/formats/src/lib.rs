@@ -4,16 +4,19 @@
 //! without any I/O, so every worker finds the same ones, and a [`Reader`] turns a split into
 //! [`Batch`]es. Each edge of the input is in exactly one split. Whatever cannot be read as an edge is
 //! an [`Error`] that names its place: nothing is skipped but comments, blank lines and a header.
+//! A `generated:` URL is read in the same way, but its edges are computed, or lifted from other files.
 //!
 //! [`PartWriter`] writes a part of a job's output and [`read_part`] reads one back. [`EdgeWriter`]
-//! writes files that a `Reader` can read.
+//! writes files that a `Reader` can read, and [`export`] writes a whole input as such files.
 
 mod batch;
 mod columns;
 mod encoding;
 mod error;
+mod export;
 mod file;
 mod find;
+mod generated;
 mod listing;
 mod output;
 mod parquet;
@@ -22,6 +25,7 @@ mod text;
 
 pub use batch::{Batch, Weights};
 pub use error::{Error, Result};
+pub use export::{ExportError, Files, Share, export};
 pub use listing::{Listing, Split};
 pub use output::{Column, ColumnKind, EdgeWriter, Part, PartWriter, Values, read_part};
 pub use reader::Reader;

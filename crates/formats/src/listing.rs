@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
 use lockstep_protocol::InputSpec;
 use lockstep_store::Object;
 use serde::{Deserialize, Serialize};
@@ -19,33 +20,43 @@ const TYPICAL_LINE_BYTES: u64 = 16;
 /// Every input file, with its size and version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Listing {
-    pub(crate) edges: FileSet,
+    pub(crate) edges: Edges,
     pub(crate) vertices: Option<FileSet>,
+    /// If there is one, the edges and vertices are those of its base.
+    pub(crate) lift: Option<Lift>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Edges {
+    Files(FileSet),
+    Generated(GraphSpec),
 }
 
 /// One of the equal pieces of one file. Of text it holds the lines that start in its bytes, and of
-/// Parquet the same fraction of the rows.
+/// Parquet the same fraction of the rows. A generated graph is cut like one file, by its sources.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Split {
     pub(crate) content: Content,
     pub(crate) file: usize,
     pub(crate) piece: u64,
     pub(crate) pieces: u64,
+    /// Of a lift.
+    pub(crate) copy: u64,
     file_bytes: u64,
-    expansion: u64,
+    file_cost: u64,
 }
 
 impl Listing {
     /// Fails if the edges are missing or have no bytes, or if the vertices are missing.
     pub fn list(input: &InputSpec) -> Result<Listing> {
-        let edges = find_existing(&input.edges)?;
-        if edges.files.iter().all(|file| file.bytes == 0) {
-            return Err(Error::BadInput(format!(
-                "{} is empty; a graph needs at least one edge",
-                input.edges
-            )));
-        }
-        Ok(Listing { edges, vertices: input.vertices.as_deref().map(find_existing).transpose()? })
+        let recipe = Recipe::from_url(&input.edges)?;
+        let edges = match recipe.as_ref().map(Recipe::base) {
+            None => Edges::Files(find_edges(&input.edges)?),
+            Some(Base::Files { url, .. }) => Edges::Files(find_edges(url)?),
+            Some(Base::Generated(spec)) => Edges::Generated(*spec),
+        };
+        let vertices = input.vertices.as_deref().map(find_existing).transpose()?;
+        Ok(Listing { edges, vertices, lift: recipe.and_then(|recipe| recipe.lift()) })
     }
 
     /// With a checksum, because a listing with one size wrong would leave edges out.
@@ -66,28 +77,21 @@ impl Listing {
 
     /// A rough guess from the files' sizes alone.
     pub fn estimated_edges(&self) -> u64 {
-        self.edges.files.iter().map(cost).sum::<u64>().div_ceil(TYPICAL_LINE_BYTES)
+        let edges = self.wholes().into_iter().filter(|(whole, _)| whole.content == Content::Edges);
+        edges.map(|(whole, _)| whole.file_cost).sum::<u64>().div_ceil(TYPICAL_LINE_BYTES) * self.copies()
     }
 
-    /// Cuts the files, edges first, into splits that cost at most about `1 / count` of the whole.
+    /// Cuts the files, edges first and copy by copy, into splits that cost at most about `1 / count` of the whole.
     /// A compressed file is one split however large it is. The result depends on nothing but the arguments.
     pub fn splits(&self, count: usize) -> Vec<Split> {
-        let total_cost: u64 = self.sets().flat_map(|(_, set)| &set.files).map(cost).sum();
-        let split_cost = total_cost.div_ceil(count.max(1) as u64).max(1);
+        let wholes = self.wholes();
+        let cost_of_a_copy: u64 = wholes.iter().map(|(whole, _)| whole.file_cost).sum();
+        let split_cost = cost_of_a_copy.div_ceil((count.max(1) as u64).div_ceil(self.copies())).max(1);
         let mut splits = Vec::new();
-        for (content, set) in self.sets() {
-            for (file, object) in set.files.iter().enumerate() {
-                let encoding = Encoding::from_name(&object.path);
-                let pieces = if encoding.is_splittable() { cost(object).div_ceil(split_cost) } else { 1 };
-                let (file_bytes, expansion) = (object.bytes, encoding.expansion());
-                splits.extend((0..pieces).map(|piece| Split {
-                    content,
-                    file,
-                    piece,
-                    pieces,
-                    file_bytes,
-                    expansion,
-                }));
+        for copy in 0..self.copies() {
+            for (whole, is_splittable) in &wholes {
+                let pieces = if *is_splittable { whole.file_cost.div_ceil(split_cost) } else { 1 };
+                splits.extend((0..pieces).map(|piece| Split { piece, pieces, copy, ..*whole }));
             }
         }
         splits
@@ -110,17 +114,52 @@ impl Listing {
         Ok(())
     }
 
+    fn copies(&self) -> u64 {
+        self.lift.map_or(1, Lift::copies)
+    }
+
+    /// Each file of the first copy as one split, and whether it can be cut.
+    fn wholes(&self) -> Vec<(Split, bool)> {
+        let whole = |content, file, file_bytes, file_cost| Split {
+            content,
+            file,
+            piece: 0,
+            pieces: 1,
+            copy: 0,
+            file_bytes,
+            file_cost,
+        };
+        let mut wholes = Vec::new();
+        if let Edges::Generated(spec) = &self.edges {
+            let edges = Graph::new(spec).expect("its recipe was checked").estimated_edges();
+            wholes.push((whole(Content::Edges, 0, 0, edges.saturating_mul(TYPICAL_LINE_BYTES)), true));
+        }
+        for (content, set) in self.sets() {
+            for (file, Object { path, bytes, .. }) in set.files.iter().enumerate() {
+                let encoding = Encoding::from_name(path);
+                wholes.push((
+                    whole(content, file, *bytes, bytes * encoding.expansion()),
+                    encoding.is_splittable(),
+                ));
+            }
+        }
+        wholes
+    }
+
     fn sets(&self) -> impl Iterator<Item = (Content, &FileSet)> {
-        [(Content::Edges, &self.edges)]
-            .into_iter()
-            .chain(self.vertices.iter().map(|set| (Content::Vertices, set)))
+        let edges = match &self.edges {
+            Edges::Files(set) => Some((Content::Edges, set)),
+            Edges::Generated(_) => None,
+        };
+        edges.into_iter().chain(self.vertices.iter().map(|set| (Content::Vertices, set)))
     }
 }
 
 impl Split {
     /// About the bytes that this split would take as plain text.
     pub fn cost(&self) -> u64 {
-        self.bytes() * self.expansion
+        let range = self.share_of(self.file_cost);
+        range.end - range.start
     }
 
     /// Its bytes as stored.
@@ -136,8 +175,12 @@ impl Split {
     }
 }
 
-fn cost(file: &Object) -> u64 {
-    file.bytes * Encoding::from_name(&file.path).expansion()
+fn find_edges(url: &str) -> Result<FileSet> {
+    let set = find_existing(url)?;
+    if set.files.iter().all(|file| file.bytes == 0) {
+        return Err(Error::BadInput(format!("{url} is empty; a graph needs at least one edge")));
+    }
+    Ok(set)
 }
 
 fn find_existing(url: &str) -> Result<FileSet> {

@@ -2,20 +2,28 @@
 
 use std::ops::ControlFlow;
 
+use lockstep_generate::{Graph, Lift};
 use lockstep_protocol::InputSpec;
 use lockstep_store::Store;
 
-use crate::batch::{Batch, Content, Weights};
+use crate::batch::{Batch, Content, Sink, Weights};
 use crate::columns::Request;
 use crate::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, InputFile, damaged};
 use crate::find::{self, FileSet};
-use crate::{Error, Listing, Result, Split, parquet, text};
+use crate::listing::Edges;
+use crate::{Error, Listing, Result, Split, generated, parquet, text};
 
 /// Reads the splits of one listing, from any number of threads.
 pub struct Reader {
-    edges: Source,
+    edges: EdgeSource,
     vertices: Option<Source>,
+    lift: Option<Lift>,
+}
+
+enum EdgeSource {
+    Files(Source),
+    Generated(Graph, Weights),
 }
 
 struct Source {
@@ -32,14 +40,19 @@ impl Reader {
                 "--columns takes the names of the source, the target and optionally the weight, not {names:?}"
             )));
         }
-        let source =
-            |set: &FileSet, request| Ok(Source { store: find::open(&set.root)?, set: set.clone(), request });
+        let source = |set: &FileSet, request| {
+            find::open(&set.root).map(|store| Source { store, set: set.clone(), request })
+        };
         let edges = Request { content: Content::Edges, weights, names, header: input.header };
         // What the user says about the edges' header must not cost a list of vertices its first id.
         let vertices = Request { content: Content::Vertices, weights, names: Vec::new(), header: None };
         Ok(Reader {
-            edges: source(&listing.edges, edges)?,
+            edges: match &listing.edges {
+                Edges::Files(set) => EdgeSource::Files(source(set, edges)?),
+                Edges::Generated(spec) => EdgeSource::Generated(Graph::new(spec)?, weights),
+            },
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
+            lift: listing.lift,
         })
     }
 
@@ -48,9 +61,20 @@ impl Reader {
     ///
     /// After an error, discard what the split gave: a checksum may come after the rows that it covers.
     pub fn read(&self, split: &Split, sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>) -> Result<()> {
-        let Source { store, set, request } = match split.content {
-            Content::Edges => &self.edges,
-            Content::Vertices => self.vertices.as_ref().expect("the split is of this reader's listing"),
+        match self.lift {
+            Some(lift) => generated::lifted(lift, split.copy, sink, |sink| self.read_base(split, sink)),
+            None => self.read_base(split, sink),
+        }
+    }
+
+    fn read_base(&self, split: &Split, sink: &mut Sink<'_>) -> Result<()> {
+        let Source { store, set, request } = match (split.content, &self.edges) {
+            (Content::Edges, EdgeSource::Generated(graph, weights)) => {
+                generated::read(graph, *weights, split, sink);
+                return Ok(());
+            }
+            (Content::Edges, EdgeSource::Files(source)) => source,
+            (Content::Vertices, _) => self.vertices.as_ref().expect("the split is of this reader's listing"),
         };
         let object = set.files[split.file].clone();
         let file = InputFile { store: store.clone(), url: set.url_of(&object), object };

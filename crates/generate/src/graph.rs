@@ -1,12 +1,14 @@
 //! A graph of any kind, under the ids that were asked for.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use crate::power_law::PowerLaw;
 use crate::random::{Permutation, Random};
 use crate::road::Road;
 use crate::web::Web;
-use crate::{Error, GraphSpec, Ids, Kind, SCALES};
+use crate::{BadSpec, GraphSpec, Ids, Kind, SCALES};
+
+const SIDES: RangeInclusive<u64> = 2..=1 << (*SCALES.end() / 2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Edge {
@@ -18,10 +20,11 @@ pub struct Edge {
 
 /// A graph that takes no memory: any part of it is computed when it is asked for.
 ///
-/// Its vertices have *positions* from 0 to 2^scale, which are also their natural ids.
+/// Its vertices have *positions* from 0 on, which are also their natural ids.
 #[derive(Clone, Debug)]
 pub struct Graph {
     positions: u64,
+    id_bits: u32,
     shape: Shape,
     renaming: Option<Permutation>,
 }
@@ -34,32 +37,58 @@ enum Shape {
 }
 
 impl Graph {
-    pub fn new(spec: &GraphSpec) -> Result<Graph, Error> {
-        let GraphSpec { kind, scale, seed, ids, directory_links } = *spec;
+    pub fn new(spec: &GraphSpec) -> Result<Graph, BadSpec> {
+        let GraphSpec { kind, scale, seed, ids, directory_links, side } = *spec;
+        let scale = match side {
+            None => scale,
+            Some(_) if kind != Kind::Road => return Err(BadSpec("only a road graph has a side".into())),
+            Some(side) if SIDES.contains(&side) => (side * side).next_power_of_two().ilog2(),
+            Some(side) => {
+                let (least, most) = SIDES.into_inner();
+                return Err(BadSpec(format!("the side must be from {least} to {most}, not {side}")));
+            }
+        };
         if !SCALES.contains(&scale) {
             let (least, most) = SCALES.into_inner();
-            return Err(Error::BadSpec(format!("the scale must be from {least} to {most}, not {scale}")));
+            return Err(BadSpec(format!("the scale must be from {least} to {most}, not {scale}")));
         }
         if directory_links.is_some() && kind != Kind::Web {
-            return Err(Error::BadSpec("only a web graph has a directory page".into()));
+            return Err(BadSpec("only a web graph has a directory page".into()));
         }
         let (for_shape, mut for_ids) = (Random::new(seed).fork(0), Random::new(seed).fork(1));
         let shape = match kind {
             Kind::PowerLaw => Shape::PowerLaw(PowerLaw::new(scale, for_shape)),
             Kind::Web => Shape::Web(Web::new(scale, directory_links, for_shape)),
-            Kind::Road => Shape::Road(Road::new(scale, for_shape)),
+            Kind::Road => {
+                let grid = side.map_or((1 << scale.div_ceil(2), 1 << (scale / 2)), |side| (side, side));
+                Shape::Road(Road::new(grid, for_shape))
+            }
         };
         let renaming = match ids {
             Ids::Natural => None,
             Ids::Scrambled => Some(Permutation::new(scale, &mut for_ids)),
             Ids::Random => Some(Permutation::new(u64::BITS, &mut for_ids)),
         };
-        Ok(Graph { positions: 1 << scale, shape, renaming })
+        let id_bits = if ids == Ids::Random { u64::BITS } else { scale };
+        Ok(Graph { positions: side.map_or(1 << scale, |side| side * side), id_bits, shape, renaming })
     }
 
     /// A few positions may be in no edge, and so be no vertex.
     pub fn positions(&self) -> u64 {
         self.positions
+    }
+
+    /// All ids are below 2 to this power.
+    pub fn id_bits(&self) -> u32 {
+        self.id_bits
+    }
+
+    pub fn estimated_edges(&self) -> u64 {
+        match &self.shape {
+            Shape::PowerLaw(_) => 16 * self.positions,
+            Shape::Web(web) => web.directory_links().saturating_add(16 * self.positions),
+            Shape::Road(_) => 3 * self.positions,
+        }
     }
 
     pub fn is_weighted(&self) -> bool {

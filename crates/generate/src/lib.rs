@@ -2,12 +2,14 @@
 //!
 //! A [`GraphSpec`] names one graph, on any machine and however it is cut into files or threads. The
 //! out-edges of each vertex are a function of the seed and that vertex alone, so a [`Graph`] gives any
-//! range of them without the rest, in constant memory. [`generate`] writes them all to files.
+//! range of them without the rest, in constant memory. A [`Lift`] joins copies of any graph into
+//! a larger one whose PageRank is known. A [`Recipe`] names either in a URL that a job takes as its input.
 
-mod files;
 mod graph;
+mod lift;
 mod power_law;
 mod random;
+mod recipe;
 mod road;
 #[cfg(test)]
 mod tests;
@@ -15,13 +17,16 @@ mod web;
 
 use std::ops::RangeInclusive;
 
-pub use files::{Generated, generate};
-pub use graph::{Edge, Graph};
+use serde::{Deserialize, Serialize};
+
+pub use self::graph::{Edge, Graph};
+pub use self::lift::Lift;
+pub use self::recipe::{Base, Recipe};
 
 /// Above these, the 53 bits of an `f64` could no longer single out a vertex.
 pub const SCALES: RangeInclusive<u32> = 2..=40;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GraphSpec {
     pub kind: Kind,
     /// The graph has about 2^scale vertices.
@@ -30,9 +35,18 @@ pub struct GraphSpec {
     pub ids: Ids,
     /// For a web graph, how many out-links its one directory page has; `None` for just a few.
     pub directory_links: Option<u64>,
+    /// For a road graph, a square grid with this many junctions a side, in place of the scale.
+    pub side: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+impl GraphSpec {
+    /// With natural ids, from seed 1.
+    pub const fn new(kind: Kind, scale: u32) -> GraphSpec {
+        GraphSpec { kind, scale, seed: 1, ids: Ids::Natural, directory_links: None, side: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     /// 16 edges a vertex, skewed in both directions, without locality.
     PowerLaw,
@@ -43,7 +57,7 @@ pub enum Kind {
 }
 
 /// How vertices are named. The graph's structure is the same under each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ids {
     /// From 0 to 2^scale, in the order that has the graph's locality.
     Natural,
@@ -53,14 +67,17 @@ pub enum Ids {
     Random,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error("{0}")]
-    BadSpec(String),
-    #[error("{0} is not empty; choose another folder, or empty this one")]
-    OutputInUse(String),
-    #[error(transparent)]
-    Store(#[from] lockstep_store::Error),
-    #[error("could not write the edges: {0}")]
-    Write(#[from] std::io::Error),
+impl Kind {
+    pub const NAMES: [(&str, Kind); 3] =
+        [("power-law", Kind::PowerLaw), ("web", Kind::Web), ("road", Kind::Road)];
 }
+
+impl Ids {
+    pub const NAMES: [(&str, Ids); 3] =
+        [("natural", Ids::Natural), ("scrambled", Ids::Scrambled), ("random", Ids::Random)];
+}
+
+/// Why there is no such graph.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadSpec(String);

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 /// The finaliser of MurmurHash3: a bijection in which each input bit affects each output bit.
-fn avalanche(mut bits: u64) -> u64 {
+pub(crate) fn avalanche(mut bits: u64) -> u64 {
     bits = (bits ^ (bits >> 33)).wrapping_mul(0xff51_afd7_ed55_8ccd);
     bits = (bits ^ (bits >> 33)).wrapping_mul(0xc4ce_b9fe_1a85_ec53);
     bits ^ (bits >> 33)

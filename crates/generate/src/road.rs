@@ -22,8 +22,8 @@ pub(crate) struct Road {
 }
 
 impl Road {
-    pub fn new(scale: u32, random: Random) -> Road {
-        Road { columns: 1 << scale.div_ceil(2), rows: 1 << (scale / 2), random }
+    pub fn new((columns, rows): (u64, u64), random: Random) -> Road {
+        Road { columns, rows, random }
     }
 
     /// Two fast roads cross here.

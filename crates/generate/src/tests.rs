@@ -1,14 +1,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::OutputFormat;
-
 use super::*;
 
 const KINDS: [Kind; 3] = [Kind::PowerLaw, Kind::Web, Kind::Road];
-
-fn spec(kind: Kind, scale: u32) -> GraphSpec {
-    GraphSpec { kind, scale, seed: 1, ids: Ids::Natural, directory_links: None }
-}
 
 fn edges_of(graph: &Graph, positions: std::ops::Range<u64>) -> Vec<Edge> {
     let mut edges = Vec::new();
@@ -38,10 +32,10 @@ fn local_share(edges: &[Edge], distance: u64) -> f64 {
 #[test]
 fn any_range_gives_the_edges_that_the_whole_graph_has_there() {
     for kind in KINDS {
-        let graph = Graph::new(&spec(kind, 11)).unwrap();
+        let graph = Graph::new(&GraphSpec::new(kind, 11)).unwrap();
         let cuts = [0, 1, 1, 333, 1024, 1025, 2048];
         let pieces: Vec<Edge> = cuts.windows(2).flat_map(|cut| edges_of(&graph, cut[0]..cut[1])).collect();
-        assert!(pieces == all_edges(spec(kind, 11)), "{kind:?}");
+        assert!(pieces == all_edges(GraphSpec::new(kind, 11)), "{kind:?}");
     }
 }
 
@@ -49,7 +43,7 @@ fn any_range_gives_the_edges_that_the_whole_graph_has_there() {
 #[test]
 fn a_seed_gives_the_graph_that_it_always_gave() {
     let fingerprint = |kind| {
-        let edges = all_edges(GraphSpec { ids: Ids::Scrambled, ..spec(kind, 12) });
+        let edges = all_edges(GraphSpec { ids: Ids::Scrambled, ..GraphSpec::new(kind, 12) });
         let words = edges.iter().flat_map(|edge| [edge.source, edge.target, edge.weight.to_bits()]);
         words.fold(0u64, |sum, word| sum.rotate_left(5).wrapping_mul(31).wrapping_add(word))
     };
@@ -59,7 +53,10 @@ fn a_seed_gives_the_graph_that_it_always_gave() {
 #[test]
 fn another_seed_gives_another_graph() {
     for kind in KINDS {
-        assert!(all_edges(spec(kind, 8)) != all_edges(GraphSpec { seed: 2, ..spec(kind, 8) }), "{kind:?}");
+        assert!(
+            all_edges(GraphSpec::new(kind, 8)) != all_edges(GraphSpec { seed: 2, ..GraphSpec::new(kind, 8) }),
+            "{kind:?}"
+        );
     }
 }
 
@@ -67,7 +64,7 @@ fn another_seed_gives_another_graph() {
 fn the_smallest_and_largest_scales_stay_within_their_ids_and_have_a_source() {
     for kind in KINDS {
         for scale in [*SCALES.start(), 3, *SCALES.end()] {
-            let graph = Graph::new(&spec(kind, scale)).unwrap();
+            let graph = Graph::new(&GraphSpec::new(kind, scale)).unwrap();
             let last = edges_of(&graph, graph.positions().saturating_sub(100)..graph.positions());
             assert!(!last.is_empty() && last.iter().all(|edge| edge.target < graph.positions()));
             assert!(!edges_of(&graph, graph.source()..graph.source() + 1).is_empty());
@@ -77,9 +74,9 @@ fn the_smallest_and_largest_scales_stay_within_their_ids_and_have_a_source() {
 
 #[test]
 fn other_ids_rename_vertices_one_to_one() {
-    let natural = all_edges(spec(Kind::Web, 11));
+    let natural = all_edges(GraphSpec::new(Kind::Web, 11));
     for (ids, widest_bits) in [(Ids::Scrambled, 11), (Ids::Random, 64)] {
-        let renamed = all_edges(GraphSpec { ids, ..spec(Kind::Web, 11) });
+        let renamed = all_edges(GraphSpec { ids, ..GraphSpec::new(Kind::Web, 11) });
         let ends =
             |edges: &[Edge]| edges.iter().flat_map(|edge| [edge.source, edge.target]).collect::<Vec<_>>();
         let pairs: BTreeSet<(u64, u64)> = ends(&natural).into_iter().zip(ends(&renamed)).collect();
@@ -92,7 +89,7 @@ fn other_ids_rename_vertices_one_to_one() {
 
 #[test]
 fn a_power_law_graph_has_hubs_both_ways_and_no_locality() {
-    let edges = all_edges(spec(Kind::PowerLaw, 16));
+    let edges = all_edges(GraphSpec::new(Kind::PowerLaw, 16));
     assert_eq!(edges.len(), 16 << 16);
     assert_eq!(largest_share(&edges, |edge| edge.source), 1.0 / 16.0);
     assert!((0.06..0.065).contains(&largest_share(&edges, |edge| edge.target)));
@@ -101,7 +98,7 @@ fn a_power_law_graph_has_hubs_both_ways_and_no_locality() {
 
 #[test]
 fn a_web_graph_has_local_links_dangling_pages_and_hubs() {
-    let edges = all_edges(spec(Kind::Web, 17));
+    let edges = all_edges(GraphSpec::new(Kind::Web, 17));
     let per_page = |count: usize| count as f64 / f64::from(1 << 17);
     assert!((15.0..17.0).contains(&per_page(edges.len())));
     assert!((0.74..0.76).contains(&per_page(degrees(edges.iter().map(|edge| edge.source)).len())));
@@ -111,14 +108,14 @@ fn a_web_graph_has_local_links_dangling_pages_and_hubs() {
 
 #[test]
 fn the_directory_page_has_the_links_asked_for() {
-    let spec = GraphSpec { directory_links: Some(100_000), ..spec(Kind::Web, 10) };
+    let spec = GraphSpec { directory_links: Some(100_000), ..GraphSpec::new(Kind::Web, 10) };
     let directory = Graph::new(&spec).unwrap().source();
     assert_eq!(all_edges(spec).iter().filter(|edge| edge.source == directory).count(), 100_000);
 }
 
 #[test]
 fn streets_join_neighbours_both_ways_and_some_are_missing() {
-    let edges = all_edges(spec(Kind::Road, 14));
+    let edges = all_edges(GraphSpec::new(Kind::Road, 14));
     let streets: BTreeMap<_, _> =
         edges.iter().map(|edge| ((edge.source, edge.target), edge.weight)).collect();
     for (&(source, target), weight) in &streets {
@@ -127,35 +124,4 @@ fn streets_join_neighbours_both_ways_and_some_are_missing() {
     }
     assert!((2.7..2.9).contains(&(edges.len() as f64 / f64::from(1 << 14))));
     assert!((64 * 128..64 * 128 + 127).all(|junction| streets[&(junction, junction + 1)] < 10.0));
-}
-
-#[test]
-fn the_files_hold_the_same_edges_whatever_their_number() {
-    let spec = spec(Kind::Road, 10);
-    for files in [1, 7] {
-        let folder = tempfile::tempdir().unwrap();
-        let generated = generate(&spec, folder.path().to_str().unwrap(), files, OutputFormat::Tsv).unwrap();
-        let paths: BTreeSet<_> = folder.path().read_dir().unwrap().map(|file| file.unwrap().path()).collect();
-        assert_eq!(paths.len(), files as usize);
-        let text: String = paths.iter().map(|path| std::fs::read_to_string(path).unwrap()).collect();
-        let parse = |line: &str| {
-            let [source, target, weight] = line.split('\t').collect::<Vec<_>>()[..] else { panic!("{line}") };
-            Edge {
-                source: source.parse().unwrap(),
-                target: target.parse().unwrap(),
-                weight: weight.parse().unwrap(),
-            }
-        };
-        let written: Vec<Edge> = text.lines().map(parse).collect();
-        assert_eq!(generated.edges, written.len() as u64);
-        assert!(written == all_edges(spec));
-    }
-}
-
-#[test]
-fn a_folder_with_files_in_it_is_refused() {
-    let folder = tempfile::tempdir().unwrap();
-    std::fs::write(folder.path().join("older.tsv"), "1\t2\n").unwrap();
-    let result = generate(&spec(Kind::Web, 4), folder.path().to_str().unwrap(), 1, OutputFormat::Tsv);
-    assert!(matches!(result, Err(Error::OutputInUse(_))));
 }

@@ -42,6 +42,10 @@ impl Web {
         self.pages / 2
     }
 
+    pub fn directory_links(&self) -> u64 {
+        self.directory_links
+    }
+
     pub fn edges(&self, sources: Range<u64>, mut sink: impl FnMut(Edge)) {
         let mut site = 0..0;
         for source in sources {

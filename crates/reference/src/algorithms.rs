@@ -3,9 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use rayon::prelude::*;
 
-use crate::graph::{Adjacency, Graph};
+use crate::Error;
+use crate::adjacency::{Adjacency, Direction};
+use crate::graph::Graph;
+use crate::tally::Tally;
 
 /// Kahan's summation, whose error does not grow with the number of terms. That of a plain sum over a
 /// hub's in-edges could use up the whole bound that the engine is held to.
@@ -23,11 +29,16 @@ pub(crate) fn compensated_sum(terms: impl Iterator<Item = f64>) -> f64 {
 /// Power iteration from 1/N, never renormalised:
 /// `(1 - d) / N + d * (sum of rank / out-degree over in-edges + dangling rank / N)`.
 /// It ends early after the first update whose changes sum to less than `tolerance`.
-pub(crate) fn pagerank(graph: Graph, iterations: u64, damping: f64, tolerance: Option<f64>) -> Vec<f64> {
-    let vertices = graph.ids.len();
+pub(crate) fn pagerank(
+    graph: &Graph,
+    iterations: u64,
+    damping: f64,
+    tolerance: Option<f64>,
+) -> Result<Vec<f64>, Error> {
+    let vertices = graph.vertices.len();
+    let sources = Adjacency::read(graph, Direction::In)?;
     let mut out_degrees = vec![0u64; vertices];
-    graph.edges.iter().for_each(|edge| out_degrees[edge.source] += 1);
-    let sources = Adjacency::new(graph, |edge| edge.target, |edge| edge.source);
+    (0..vertices).flat_map(|vertex| sources.of(vertex)).for_each(|source| out_degrees[source] += 1);
     let dangling: Vec<usize> = (0..vertices).filter(|&vertex| out_degrees[vertex] == 0).collect();
 
     let n = vertices as f64;
@@ -37,7 +48,7 @@ pub(crate) fn pagerank(graph: Graph, iterations: u64, damping: f64, tolerance: O
         let shares: Vec<f64> =
             ranks.par_iter().zip(&out_degrees).map(|(rank, &degree)| rank / degree as f64).collect();
         let update = |vertex| {
-            let linked_rank = compensated_sum(sources.of(vertex).iter().map(|&source| shares[source]));
+            let linked_rank = compensated_sum(sources.of(vertex).map(|source| shares[source]));
             (1.0 - damping) / n + damping * (linked_rank + dangling_rank / n)
         };
         let before = std::mem::replace(&mut ranks, (0..vertices).into_par_iter().map(update).collect());
@@ -46,13 +57,13 @@ pub(crate) fn pagerank(graph: Graph, iterations: u64, damping: f64, tolerance: O
             break;
         }
     }
-    ranks
+    Ok(ranks)
 }
 
 /// Dijkstra's algorithm. Rounded addition is monotonic, so it finds the least rounded sum too.
-pub(crate) fn sssp(graph: Graph, source: usize) -> Vec<f64> {
-    let mut distances = vec![f64::INFINITY; graph.ids.len()];
-    let targets = Adjacency::new(graph, |edge| edge.source, |edge| (edge.target, edge.weight));
+pub(crate) fn sssp(graph: &Graph, source: usize) -> Result<Vec<f64>, Error> {
+    let mut distances = vec![f64::INFINITY; graph.vertices.len()];
+    let targets = Adjacency::read(graph, Direction::Out)?;
     distances[source] = 0.0;
     // Floats that are not negative are ordered as their bits are.
     let mut frontier = BinaryHeap::from([Reverse((0f64.to_bits(), source))]);
@@ -61,45 +72,76 @@ pub(crate) fn sssp(graph: Graph, source: usize) -> Vec<f64> {
         if distance > distances[vertex] {
             continue;
         }
-        for &(target, weight) in targets.of(vertex) {
+        for (target, weight) in targets.of(vertex).zip(targets.weights_of(vertex)) {
             if distance + weight < distances[target] {
                 distances[target] = distance + weight;
                 frontier.push(Reverse((distances[target].to_bits(), target)));
             }
         }
     }
-    distances
+    Ok(distances)
 }
 
-/// Union-find with path halving, in which the smaller root wins.
-pub(crate) fn wcc(graph: Graph) -> Vec<u64> {
-    fn root(parents: &mut [usize], mut vertex: usize) -> usize {
-        while parents[vertex] != vertex {
-            parents[vertex] = parents[parents[vertex]];
-            vertex = parents[vertex];
+/// Union-find with path halving, in one pass over the edges. The smaller root wins, so a parent is always
+/// a smaller index in the same component, whichever thread wrote it last. Only joining needs compare-and-swap.
+pub(crate) fn wcc(graph: &Graph) -> Result<Vec<u64>, Error> {
+    let parents: Vec<AtomicU64> = (0..graph.vertices.len() as u64).map(AtomicU64::new).collect();
+    let parent = |vertex: u64| &parents[vertex as usize];
+    let root = |mut vertex: u64| loop {
+        let above = parent(vertex).load(Relaxed);
+        let two_above = parent(above).load(Relaxed);
+        if above == two_above {
+            return above;
         }
-        vertex
+        parent(vertex).store(two_above, Relaxed);
+        vertex = two_above;
+    };
+    graph.scan(|edges| {
+        for edge in edges {
+            let (mut one, mut other) = (root(edge.source as u64), root(edge.target as u64));
+            while one != other
+                && parent(one.max(other))
+                    .compare_exchange(one.max(other), one.min(other), Relaxed, Relaxed)
+                    .is_err()
+            {
+                (one, other) = (root(one), root(other));
+            }
+        }
+    })?;
+    // A parent comes before its children, so it has its label by then.
+    let mut labels: Vec<u64> = parents.into_iter().map(AtomicU64::into_inner).collect();
+    for (vertex, id) in graph.vertices.ids().enumerate() {
+        let parent = labels[vertex] as usize;
+        labels[vertex] = if parent == vertex { id } else { labels[parent] };
     }
-    let mut parents: Vec<usize> = (0..graph.ids.len()).collect();
-    for edge in &graph.edges {
-        let (one, other) = (root(&mut parents, edge.source), root(&mut parents, edge.target));
-        parents[one.max(other)] = one.min(other);
-    }
-    (0..graph.ids.len()).map(|vertex| graph.ids[root(&mut parents, vertex)]).collect()
+    Ok(labels)
 }
 
 /// From its id, each vertex repeatedly becomes `split_mix(own value + the values over in-edges)`.
-pub(crate) fn checksum(graph: Graph, iterations: u64) -> Vec<u64> {
-    let mut values = graph.ids.clone();
-    let sources = Adjacency::new(graph, |edge| edge.target, |edge| edge.source);
+pub(crate) fn checksum(graph: &Graph, iterations: u64) -> Result<Vec<u64>, Error> {
+    let mut values: Vec<u64> = graph.vertices.ids().collect();
+    let sources = Adjacency::read(graph, Direction::In)?;
     for _ in 0..iterations {
         let update = |vertex: usize| {
-            let received = sources.of(vertex).iter().map(|&source| values[source]);
+            let received = sources.of(vertex).map(|source| values[source]);
             split_mix(received.fold(values[vertex], u64::wrapping_add))
         };
         values = (0..values.len()).into_par_iter().map(update).collect();
     }
-    values
+    Ok(values)
+}
+
+/// The same, with a pass over the input for each update, and nothing held but two numbers a vertex.
+pub(crate) fn streamed_checksum(graph: &Graph, iterations: u64) -> Result<Vec<u64>, Error> {
+    let mut values = Vec::with_capacity(graph.vertices.len());
+    values.extend(graph.vertices.ids());
+    for _ in 0..iterations {
+        let received = Tally::new(values.len());
+        graph.scan(|edges| received.add(edges.iter().map(|edge| (edge.target, values[edge.source]))))?;
+        let update = |(value, received): (&mut u64, u64)| *value = split_mix(value.wrapping_add(received));
+        values.par_iter_mut().zip(received.into_sums()).for_each(update);
+    }
+    Ok(values)
 }
 
 /// The next output of SplitMix64 (Steele, Lea and Flood, 2014) in the given state.

@@ -1,67 +1,151 @@
 //! When an output counts as the same as the reference's answer.
+//!
+//! Parts are checked one by one, and all that is remembered of them is a bit for each vertex.
 
 use std::fmt::Debug;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::Error;
+use lockstep_generate::Lift;
+
 use crate::algorithms::compensated_sum;
-use crate::graph::Graph;
-use crate::output::{Output, Values};
+use crate::answer::Answer;
+use crate::output::{Output, Parts, Values};
+use crate::program::Program;
+use crate::{Error, Verified};
 
 /// For each rank, relative to itself; and for the distance of their sum from 1.
 const RANK_BOUND: f64 = 1e-9;
 
-/// Where each vertex is in the output, provided that each is there once and nothing else is.
-pub(crate) fn row_of_each_vertex(graph: &Graph, output_ids: &[u64]) -> Result<Vec<usize>, Error> {
-    let mut rows = vec![None; graph.ids.len()];
-    for (row, &id) in output_ids.iter().enumerate() {
-        let vertex = graph.index_of(id).ok_or_else(|| Error::Wrong(format!("{id} is not a vertex")))?;
-        if rows[vertex].replace(row).is_some() {
-            return Err(Error::Wrong(format!("vertex {id} appears more than once")));
-        }
-    }
-    let missing = |id| Error::Wrong(format!("vertex {id} is missing"));
-    rows.into_iter().zip(&graph.ids).map(|(row, id)| row.ok_or_else(|| missing(id))).collect()
+pub(crate) struct Expected<'a> {
+    pub program: Program,
+    pub answer: &'a Answer,
+    /// If there is one, the answer holds the ranks of its base.
+    pub lift: Option<Lift>,
 }
 
-/// Returns the worst relative error.
-pub(crate) fn ranks(rows: &[usize], output: Output, expected: &[f64]) -> Result<f64, Error> {
-    let found = output.values.into_floats();
-    let is_close = |found: f64, expected: f64| (found - expected).abs() <= RANK_BOUND * expected;
-    each_vertex(rows, &output.ids, &found, expected, is_close)?;
-    let sum = compensated_sum(found.iter().copied());
-    if !is_close(sum, 1.0) {
+/// What one part holds.
+#[derive(Default)]
+struct Findings {
+    differing: u64,
+    first_difference: Option<String>,
+    rank_sum: f64,
+    worst_relative_error: f64,
+}
+
+pub(crate) fn output(parts: &Parts, expected: &Expected) -> Result<Verified, Error> {
+    let vertices = expected.copies() * expected.answer.vertices.len() as u64;
+    let seen = Seen::new(vertices);
+    let findings = parts.map(|part| expected.check(part, &seen))?;
+    if let Some(place) = seen.first_missing() {
+        return Err(Error::Wrong(format!("vertex {} is missing", expected.id_at(place))));
+    }
+    if let Some(difference) = findings.iter().find_map(|part| part.first_difference.as_ref()) {
+        let differing: u64 = findings.iter().map(|part| part.differing).sum();
+        return Err(Error::Wrong(format!("{difference}; {differing} of {vertices} vertices differ")));
+    }
+    let sum = compensated_sum(findings.iter().map(|part| part.rank_sum));
+    if matches!(expected.program, Program::PageRank { .. }) && !is_close(sum, 1.0) {
         return Err(Error::Wrong(format!("the ranks sum to {sum}, not to 1")));
     }
-    let errors = rows.iter().zip(expected).map(|(&row, expected)| (found[row] - expected).abs() / expected);
-    Ok(errors.fold(0.0, f64::max))
+    Ok(Verified {
+        vertices,
+        edges: expected.copies() * expected.answer.edges,
+        worst_relative_error: findings.iter().map(|part| part.worst_relative_error).fold(0.0, f64::max),
+    })
 }
 
-pub(crate) fn distances(rows: &[usize], output: Output, expected: &[f64]) -> Result<(), Error> {
-    let found = output.values.into_floats();
-    each_vertex(rows, &output.ids, &found, expected, |found, expected| found.to_bits() == expected.to_bits())
+impl Expected<'_> {
+    fn check(&self, part: Output, seen: &Seen) -> Result<Findings, Error> {
+        match (self.program, part.values) {
+            (Program::PageRank { .. }, values) => {
+                let (ranks, copies, mut worst) = (values.into_floats(), self.copies() as f64, 0f64);
+                let rank = |bits| f64::from_bits(bits) / copies;
+                let findings = self.each_row(&part.ids, &ranks, seen, rank, |found, expected| {
+                    worst = worst.max((found - expected).abs() / expected);
+                    is_close(found, expected)
+                })?;
+                Ok(Findings {
+                    rank_sum: compensated_sum(ranks.into_iter()),
+                    worst_relative_error: worst,
+                    ..findings
+                })
+            }
+            (Program::Sssp { .. }, values) => {
+                let same_bits = |found: f64, expected: f64| found.to_bits() == expected.to_bits();
+                self.each_row(&part.ids, &values.into_floats(), seen, f64::from_bits, same_bits)
+            }
+            (_, Values::U64(integers)) => {
+                self.each_row(&part.ids, &integers, seen, |value| value, |found, expected| found == expected)
+            }
+            (_, Values::F64(_)) => Err(Error::Wrong("its values are not all unsigned integers".into())),
+        }
+    }
+
+    fn each_row<T: Copy + Debug>(
+        &self,
+        ids: &[u64],
+        values: &[T],
+        seen: &Seen,
+        decode: impl Fn(u64) -> T,
+        mut agree: impl FnMut(T, T) -> bool,
+    ) -> Result<Findings, Error> {
+        let (Answer { vertices, values: answers, .. }, mut findings) = (self.answer, Findings::default());
+        for (&id, &found) in ids.iter().zip(values) {
+            let (copy, vertex) = self.lift.map_or((0, id), |lift| lift.place_of(id));
+            let Some(index) = vertices.index_of(vertex).filter(|_| copy < self.copies()) else {
+                return Err(Error::Wrong(format!("{id} is not a vertex")));
+            };
+            if !seen.insert(copy * vertices.len() as u64 + index as u64) {
+                return Err(Error::Wrong(format!("vertex {id} appears more than once")));
+            }
+            let expected = decode(answers[index]);
+            if !agree(found, expected) {
+                findings.differing += 1;
+                findings
+                    .first_difference
+                    .get_or_insert_with(|| format!("vertex {id} has {found:?} instead of {expected:?}"));
+            }
+        }
+        Ok(findings)
+    }
+
+    fn copies(&self) -> u64 {
+        self.lift.map_or(1, Lift::copies)
+    }
+
+    fn id_at(&self, place: u64) -> u64 {
+        let per_copy = self.answer.vertices.len() as u64;
+        let vertex = self.answer.vertices.ids().nth((place % per_copy) as usize).expect("an index");
+        self.lift.map_or(vertex, |lift| lift.id(place / per_copy, vertex))
+    }
 }
 
-pub(crate) fn integers(rows: &[usize], output: Output, expected: &[u64]) -> Result<(), Error> {
-    let Values::U64(found) = output.values else {
-        return Err(Error::Wrong("its values are not all unsigned integers".into()));
-    };
-    each_vertex(rows, &output.ids, &found, expected, |found, expected| found == expected)
+fn is_close(found: f64, expected: f64) -> bool {
+    (found - expected).abs() <= RANK_BOUND * expected
 }
 
-fn each_vertex<T: Copy + Debug>(
-    rows: &[usize],
-    ids: &[u64],
-    found: &[T],
-    expected: &[T],
-    agree: impl Fn(T, T) -> bool,
-) -> Result<(), Error> {
-    let mut wrong = rows.iter().zip(expected).filter(|&(&row, &expected)| !agree(found[row], expected));
-    let Some((&row, expected)) = wrong.next() else { return Ok(()) };
-    Err(Error::Wrong(format!(
-        "vertex {} has {:?} instead of {expected:?}; {} of {} vertices differ",
-        ids[row],
-        found[row],
-        1 + wrong.count(),
-        rows.len()
-    )))
+/// A bit for each *place*: the vertices by index, copy after copy.
+struct Seen {
+    words: Vec<AtomicU64>,
+    places: u64,
+}
+
+impl Seen {
+    fn new(places: u64) -> Seen {
+        Seen { words: (0..places.div_ceil(64)).map(|_| AtomicU64::new(0)).collect(), places }
+    }
+
+    /// Whether the place is new.
+    fn insert(&self, place: u64) -> bool {
+        let bit = 1 << (place % 64);
+        self.words[(place / 64) as usize].fetch_or(bit, Relaxed) & bit == 0
+    }
+
+    fn first_missing(self) -> Option<u64> {
+        let (word, bits) = (0..)
+            .zip(self.words.into_iter().map(AtomicU64::into_inner))
+            .find(|&(_, bits)| bits != u64::MAX)?;
+        Some(word * 64 + u64::from(bits.trailing_ones())).filter(|&place| place < self.places)
+    }
 }

@@ -1,14 +1,20 @@
-//! A whole graph in memory, with its vertices numbered in the order of their ids.
+//! A graph whose vertices are in memory, and whose edges are read from the input for each pass.
 
 use std::ops::ControlFlow;
 
 use lockstep_formats::{Batch, Listing, Reader, Split, Weights};
 use lockstep_protocol::InputSpec;
+use parking_lot::Mutex;
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 
 use crate::Error;
+use crate::vertices::{IdSet, Vertices};
 
+const SPLITS_PER_THREAD: usize = 8;
+/// A thread hands over the ids that it has found when they fill this many words.
+const MOST_PRIVATE_WORDS: usize = 1 << 19;
+
+/// Between indices.
 #[derive(Clone, Copy)]
 pub(crate) struct Edge {
     pub source: usize,
@@ -17,96 +23,77 @@ pub(crate) struct Edge {
 }
 
 pub(crate) struct Graph {
-    /// Ascending. A vertex's place here is its *index*, by which the edges name it.
-    pub ids: Vec<u64>,
-    pub edges: Vec<Edge>,
-    indices: FxHashMap<u64, usize>,
-}
-
-/// What one split of the input holds.
-#[derive(Default)]
-struct Piece {
-    edges: Vec<(u64, u64, f64)>,
-    distinct_ids: Vec<u64>,
+    pub vertices: Vertices,
+    /// With `undirected`, twice those in the input.
+    pub edges: u64,
+    pub is_weighted: bool,
+    undirected: bool,
+    reader: Reader,
+    splits: Vec<Split>,
 }
 
 impl Graph {
+    /// Takes one pass, to find the vertices.
     pub fn read(input: &InputSpec, weights: Weights) -> Result<Graph, Error> {
         let listing = Listing::list(input)?;
         let reader = Reader::new(&listing, input, weights)?;
-        let splits = listing.splits(4 * rayon::current_num_threads());
-        let pieces: Vec<Piece> =
-            splits.par_iter().map(|split| Piece::read(&reader, split)).collect::<Result<_, _>>()?;
-
-        let mut ids: Vec<u64> = pieces.par_iter().flat_map(|piece| &piece.distinct_ids).copied().collect();
-        ids.par_sort_unstable();
-        ids.dedup();
-        let indices: FxHashMap<u64, usize> = ids.iter().copied().zip(0..).collect();
-
-        let mut edges = Vec::new();
-        for piece in pieces {
-            edges.par_extend(piece.edges.par_iter().map(|(source, target, weight)| Edge {
-                source: indices[source],
-                target: indices[target],
-                weight: *weight,
-            }));
-        }
-        if input.undirected {
-            let given = edges.len();
-            edges.extend_from_within(..);
-            edges[given..].par_iter_mut().for_each(|edge| std::mem::swap(&mut edge.source, &mut edge.target));
-        }
-        Ok(Graph { ids, edges, indices })
+        let splits = listing.splits(SPLITS_PER_THREAD * rayon::current_num_threads());
+        let ids = Mutex::new(IdSet::default());
+        let edges: u64 =
+            splits.par_iter().map(|split| find_ids(&reader, split, &ids)).sum::<Result<_, _>>()?;
+        Ok(Graph {
+            vertices: ids.into_inner().into_vertices(),
+            edges: edges << u32::from(input.undirected),
+            is_weighted: weights != Weights::Ignore,
+            undirected: input.undirected,
+            reader,
+            splits,
+        })
     }
 
-    pub fn index_of(&self, id: u64) -> Option<usize> {
-        self.indices.get(&id).copied()
-    }
-}
-
-impl Piece {
-    fn read(reader: &Reader, split: &Split) -> Result<Piece, Error> {
-        let mut piece = Piece::default();
-        reader.read(split, &mut |batch| {
-            match batch {
-                Batch::Edges { sources, targets, weights } => {
-                    let edge = |at: usize| (sources[at], targets[at], *weights.get(at).unwrap_or(&1.0));
-                    piece.edges.extend((0..sources.len()).map(edge));
-                    piece.distinct_ids.extend(sources.iter().chain(targets));
+    /// Hands every edge to `visit` once, some thousands at a time, from all threads and in no order.
+    pub fn scan(&self, visit: impl Fn(&[Edge]) + Sync) -> Result<(), Error> {
+        let index = |id| self.vertices.index_of(id).expect("a listing reads the same each time");
+        let scan_split = |split| {
+            let mut edges = Vec::new();
+            self.reader.read(split, &mut |batch| {
+                if let Batch::Edges { sources, targets, weights } = batch {
+                    edges.clear();
+                    edges.extend((0..sources.len()).map(|at| Edge {
+                        source: index(sources[at]),
+                        target: index(targets[at]),
+                        weight: *weights.get(at).unwrap_or(&1.0),
+                    }));
+                    visit(&edges);
+                    if self.undirected {
+                        edges.iter_mut().for_each(|edge| std::mem::swap(&mut edge.source, &mut edge.target));
+                        visit(&edges);
+                    }
                 }
-                Batch::Vertices(ids) => piece.distinct_ids.extend(ids),
+                ControlFlow::Continue(())
+            })
+        };
+        Ok(self.splits.par_iter().with_max_len(1).try_for_each(scan_split)?)
+    }
+}
+
+/// Adds the ids of a split to `all`, and counts its edges.
+fn find_ids(reader: &Reader, split: &Split, all: &Mutex<IdSet>) -> Result<u64, Error> {
+    let (mut own, mut edges) = (IdSet::default(), 0);
+    reader.read(split, &mut |batch| {
+        match batch {
+            Batch::Edges { sources, targets, .. } => {
+                edges += sources.len() as u64;
+                sources.chunk_by(u64::eq).for_each(|run| own.insert(run[0]));
+                targets.iter().for_each(|&id| own.insert(id));
             }
-            ControlFlow::Continue(())
-        })?;
-        piece.distinct_ids.sort_unstable();
-        piece.distinct_ids.dedup();
-        piece.distinct_ids.shrink_to_fit();
-        Ok(piece)
-    }
-}
-
-/// Something from each edge, grouped by one of its ends.
-pub(crate) struct Adjacency<T> {
-    starts: Vec<usize>,
-    entries: Vec<T>,
-}
-
-impl<T: Send> Adjacency<T> {
-    pub fn new(
-        graph: Graph,
-        end: impl Fn(&Edge) -> usize + Sync,
-        entry: impl Fn(&Edge) -> T + Sync,
-    ) -> Adjacency<T> {
-        let mut edges = graph.edges;
-        edges.par_sort_unstable_by_key(&end);
-        let start_of = |vertex| edges.partition_point(|edge| end(edge) < vertex);
-        Adjacency {
-            starts: (0..graph.ids.len() + 1).into_par_iter().map(start_of).collect(),
-            entries: edges.par_iter().map(&entry).collect(),
+            Batch::Vertices(ids) => ids.iter().for_each(|&id| own.insert(id)),
         }
-    }
-
-    pub fn of(&self, vertex: usize) -> &[T] {
-        &self.entries[self.starts[vertex]..self.starts[vertex + 1]]
-    }
+        if own.words() >= MOST_PRIVATE_WORDS {
+            own.drain_into(&mut all.lock());
+        }
+        ControlFlow::Continue(())
+    })?;
+    own.drain_into(&mut all.lock());
+    Ok(edges)
 }

@@ -1,19 +1,35 @@
 //! The four built-in programs, computed the plain way on one machine, to check the engine's output.
 //!
 //! Nothing here knows of supersteps, messages or partitions. All that is shared with the engine is the
-//! reading of files. The whole graph is held in memory, at about 40 bytes an edge.
+//! reading of input. An output is checked a few parts at a time, against an answer of 8 bytes a vertex.
+//! Computing that answer takes:
+//!
+//! | Program | Memory |
+//! |---|---|
+//! | `pagerank` | 4 bytes an edge and about 45 a vertex; of a lifted graph, only those of its base |
+//! | `sssp` | 12 bytes an edge and about 25 a vertex |
+//! | `wcc` | 8 bytes a vertex |
+//! | `checksum` | 16 bytes a vertex of a `generated:` input; of files, 4 an edge and 24 a vertex |
 
+mod adjacency;
 mod algorithms;
+mod answer;
+mod cache;
 mod compare;
 mod graph;
 mod output;
 mod program;
+mod tally;
 #[cfg(test)]
 mod tests;
+mod vertices;
 
+use lockstep_generate::Recipe;
 use lockstep_protocol::{InputSpec, ProgramSpec};
 
-use crate::graph::Graph;
+use crate::answer::Answer;
+use crate::compare::Expected;
+use crate::output::Parts;
 pub use crate::output::{Output, Values, read_output};
 use crate::program::Program;
 
@@ -34,6 +50,8 @@ pub enum Error {
     /// The program or its parameters have no answer on this graph.
     #[error("{0}")]
     BadProgram(String),
+    #[error("the reference cannot hold the edges of {0} vertices; check pagerank on a lift, wcc or checksum")]
+    TooLarge(usize),
     #[error(transparent)]
     Input(#[from] lockstep_formats::Error),
     #[error(transparent)]
@@ -42,29 +60,29 @@ pub enum Error {
 
 /// Succeeds only if the folder at `output_url` is complete, holds nothing but parts, and gives each
 /// vertex of `input` exactly once, with the value that `program` defines.
-pub fn verify(program: &ProgramSpec, input: &InputSpec, output_url: &str) -> Result<Verified, Error> {
+///
+/// The answer is kept in the folder at `cache_url`, or taken from there if the input has not changed.
+pub fn verify(
+    program: &ProgramSpec,
+    input: &InputSpec,
+    output_url: &str,
+    cache_url: Option<&str>,
+) -> Result<Verified, Error> {
     let program = Program::parse(program)?;
-    let output = read_output(output_url)?;
-    let graph = Graph::read(input, program.weights())?;
-    let (vertices, edges) = (graph.ids.len() as u64, graph.edges.len() as u64);
-    let rows = compare::row_of_each_vertex(&graph, &output.ids)?;
+    let parts = Parts::list(output_url)?;
 
-    let mut worst_relative_error = 0.0;
-    match program {
-        Program::PageRank { iterations, damping, tolerance } => {
-            let expected = algorithms::pagerank(graph, iterations, damping, tolerance);
-            worst_relative_error = compare::ranks(&rows, output, &expected)?;
+    // The ranks of a lift follow from those of its base.
+    let recipe = Recipe::from_url(&input.edges).map_err(lockstep_formats::Error::from)?;
+    let (input, lift) = match (&recipe, program) {
+        (Some(recipe), Program::PageRank { .. }) => {
+            (InputSpec { edges: recipe.base_url(), ..input.clone() }, recipe.lift())
         }
-        Program::Sssp { source } => {
-            let source = graph.index_of(source).ok_or_else(|| {
-                Error::BadProgram(format!("the source {source} is not a vertex of {}", input.edges))
-            })?;
-            compare::distances(&rows, output, &algorithms::sssp(graph, source))?;
-        }
-        Program::Wcc => compare::integers(&rows, output, &algorithms::wcc(graph))?,
-        Program::Checksum { iterations } => {
-            compare::integers(&rows, output, &algorithms::checksum(graph, iterations))?;
-        }
-    }
-    Ok(Verified { vertices, edges, worst_relative_error })
+        _ => (input.clone(), None),
+    };
+    let compute = || Answer::compute(program, &input, recipe.is_some());
+    let answer = match cache_url {
+        Some(url) => cache::get_or_compute(url, program, &input, compute)?,
+        None => compute()?,
+    };
+    compare::output(&parts, &Expected { program, answer: &answer, lift })
 }

@@ -6,7 +6,10 @@ use rayon::prelude::*;
 
 use crate::Error;
 
-/// The rows of all parts, in the order of the parts' names.
+/// Even on one core, so that waiting for a bucket overlaps with checking.
+const LEAST_READERS: usize = 4;
+
+/// The rows of a part, or of all parts in the order of the parts' names.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Output {
     pub ids: Vec<u64>,
@@ -44,26 +47,46 @@ impl Values {
 }
 
 pub fn read_output(output_url: &str) -> Result<Output, Error> {
-    let folder = Store::open(output_url)?;
-    let (markers, parts): (Vec<_>, Vec<_>) =
-        folder.list("")?.into_iter().partition(|object| object.path == "_SUCCESS");
-    match markers.first() {
-        None => return Err(Error::Wrong(format!("{output_url} has no _SUCCESS"))),
-        Some(marker) if marker.bytes > 0 => return Err(Error::Wrong("_SUCCESS is not empty".into())),
-        Some(_) => {}
-    }
-    let parts: Vec<_> =
-        parts.par_iter().map(|part| read_part(&folder, &part.path)).collect::<Result<_, _>>()?;
-
+    let parts = Parts::list(output_url)?.map(Ok)?;
     let ids = parts.iter().flat_map(|part| &part.ids).copied().collect();
     let values = parts.into_iter().map(|part| part.values).fold(Values::U64(Vec::new()), Values::followed_by);
     Ok(Output { ids, values })
 }
 
-fn read_part(folder: &Store, path: &str) -> Result<Output, Error> {
-    if !path.starts_with("part-") || path.contains('/') {
-        return Err(Error::Wrong(format!("{path} does not belong in an output folder")));
+/// The parts of a complete output.
+pub(crate) struct Parts {
+    folder: Store,
+    paths: Vec<String>,
+}
+
+impl Parts {
+    pub fn list(output_url: &str) -> Result<Parts, Error> {
+        let folder = Store::open(output_url)?;
+        let (markers, parts): (Vec<_>, Vec<_>) =
+            folder.list("")?.into_iter().partition(|object| object.path == "_SUCCESS");
+        match markers.first() {
+            None => return Err(Error::Wrong(format!("{output_url} has no _SUCCESS"))),
+            Some(marker) if marker.bytes > 0 => return Err(Error::Wrong("_SUCCESS is not empty".into())),
+            Some(_) => {}
+        }
+        let paths: Vec<String> = parts.into_iter().map(|part| part.path).collect();
+        match paths.iter().find(|path| !path.starts_with("part-") || path.contains('/')) {
+            Some(path) => Err(Error::Wrong(format!("{path} does not belong in an output folder"))),
+            None => Ok(Parts { folder, paths }),
+        }
     }
+
+    /// Hands each part to `take`, holding only a few at a time.
+    pub fn map<T: Send>(&self, take: impl Fn(Output) -> Result<T, Error> + Sync) -> Result<Vec<T>, Error> {
+        let readers =
+            rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().max(LEAST_READERS));
+        readers.build().expect("threads can be started").install(|| {
+            self.paths.par_iter().with_max_len(1).map(|path| take(read_part(&self.folder, path)?)).collect()
+        })
+    }
+}
+
+fn read_part(folder: &Store, path: &str) -> Result<Output, Error> {
     let part =
         formats::read_part(path, folder.get(path)?).map_err(|error| Error::Wrong(error.to_string()))?;
     let values = match part.values {

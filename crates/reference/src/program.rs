@@ -7,6 +7,7 @@ use lockstep_protocol::ProgramSpec;
 
 use crate::Error;
 
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Program {
     PageRank { iterations: u64, damping: f64, tolerance: Option<f64> },
     Sssp { source: u64 },

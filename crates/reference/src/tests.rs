@@ -37,7 +37,7 @@ impl Case {
     }
 
     fn verify(&self) -> Result<Verified, Error> {
-        verify(&self.program, &self.input, self.folder.path().join("out").to_str().unwrap())
+        verify(&self.program, &self.input, self.folder.path().join("out").to_str().unwrap(), None)
     }
 
     /// `rows` are written as `id value; id value`.

@@ -57,7 +57,7 @@ pub struct PartWriter<W: Write + Send>(Table<W>);
 impl<W: Write + Send> PartWriter<W> {
     pub fn new(format: OutputFormat, kind: ColumnKind, sink: W) -> io::Result<Self> {
         let fields =
-            [Field { ascending: true, ..Field::new("id", ColumnKind::U64) }, Field::new("value", kind)];
+            [Field { as_deltas: true, ..Field::new("id", ColumnKind::U64) }, Field::new("value", kind)];
         Table::new(format, &fields, sink).map(PartWriter)
     }
 
@@ -77,7 +77,9 @@ pub struct EdgeWriter<W: Write + Send>(Table<W>);
 
 impl<W: Write + Send> EdgeWriter<W> {
     pub fn new(format: OutputFormat, weighted: bool, sink: W) -> io::Result<Self> {
-        let mut fields = vec![Field::new("src", ColumnKind::U64), Field::new("dst", ColumnKind::U64)];
+        let mut fields = ["src", "dst"]
+            .map(|name| Field { as_deltas: true, ..Field::new(name, ColumnKind::U64) })
+            .to_vec();
         fields.extend(weighted.then_some(Field::new("weight", ColumnKind::F64)));
         Table::new(format, &fields, sink).map(EdgeWriter)
     }

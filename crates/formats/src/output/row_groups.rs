@@ -21,12 +21,13 @@ const GROUP_TEXT_BYTES: usize = 16 << 20;
 pub(super) struct Field {
     pub(super) name: &'static str,
     pub(super) kind: ColumnKind,
-    pub(super) ascending: bool,
+    /// For ids, of which neighbours tend to be near.
+    pub(super) as_deltas: bool,
 }
 
 impl Field {
     pub(super) fn new(name: &'static str, kind: ColumnKind) -> Field {
-        Field { name, kind, ascending: false }
+        Field { name, kind, as_deltas: false }
     }
 
     fn parquet_type(&self) -> Result<Arc<Type>> {
@@ -63,7 +64,7 @@ impl<W: Write + Send> ParquetWriter<W> {
         let mut properties = WriterProperties::builder()
             .set_dictionary_enabled(false)
             .set_statistics_enabled(EnabledStatistics::None);
-        for field in fields.iter().filter(|field| field.ascending) {
+        for field in fields.iter().filter(|field| field.as_deltas) {
             properties = properties
                 .set_column_encoding(field.name.into(), Encoding::DELTA_BINARY_PACKED)
                 .set_column_statistics_enabled(field.name.into(), EnabledStatistics::Chunk);

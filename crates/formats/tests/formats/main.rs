@@ -1,6 +1,7 @@
 //! The crate through its public interface, on real files.
 
 mod compressed;
+mod generated;
 mod listing;
 mod output;
 mod parquet;

@@ -1,39 +1,63 @@
 //! Options of the commands that need no cluster.
 
 use clap::Args;
-use lockstep_generate::{Ids, Kind};
+use lockstep_formats::Share;
+use lockstep_generate::{Base, GraphSpec, Ids, Kind, Recipe};
 use lockstep_protocol::OutputFormat;
 
 use super::values::{self, one_of};
-use super::{InputArgs, ProgramArgs};
+use super::{InputArgs, ProgramArgs, UsageError};
 
 #[derive(Args)]
 pub struct GenerateArgs {
     /// Skewed and without locality; sites, dangling pages and hubs; or a weighted grid
-    #[arg(value_parser = one_of([("power-law", Kind::PowerLaw), ("web", Kind::Web), ("road", Kind::Road)]))]
-    pub kind: Kind,
+    #[arg(value_parser = one_of(Kind::NAMES), required_unless_present = "base")]
+    kind: Option<Kind>,
+    /// In place of a kind: take copies of the graph in these files, whose ids are below 2^SCALE
+    #[arg(long, value_name = "URL", value_parser = values::url, requires = "scale")]
+    #[arg(conflicts_with_all = ["kind", "seed", "ids", "directory_links", "side"])]
+    base: Option<String>,
     /// The folder for the edge files; it must be new or empty
     #[arg(long, value_name = "URL", value_parser = values::url)]
     pub output: String,
     /// Make about 2^SCALE vertices
     #[arg(long, default_value_t = 20)]
-    pub scale: u32,
+    scale: u32,
     /// The same seed gives the same graph, on any machine
     #[arg(long, default_value_t = 1)]
-    pub seed: u64,
+    seed: u64,
     /// Keep the graph's locality, shuffle the ids, or draw them from all 64 bits
-    #[arg(long, default_value = "natural")]
-    #[arg(value_parser = one_of([("natural", Ids::Natural), ("scrambled", Ids::Scrambled), ("random", Ids::Random)]))]
-    pub ids: Ids,
+    #[arg(long, default_value = "natural", value_parser = one_of(Ids::NAMES))]
+    ids: Ids,
+    /// Join this many copies into one graph, in which each rank is that of the original over K
+    #[arg(long, value_name = "K", default_value_t = 1)]
+    copies: u64,
     /// How many files to write, side by side [default: one for each 2^18 vertices]
     #[arg(long, value_name = "N", value_parser = values::count)]
     pub files: Option<u32>,
+    /// Write only this share of the files, counted from 0, while other machines write the rest
+    #[arg(long, value_name = "I/N", value_parser = values::share)]
+    pub share: Option<Share>,
     /// The format of the files
     #[arg(long, value_parser = values::file_format(), default_value = "tsv")]
     pub format: OutputFormat,
     /// web: give one page this many out-links
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
-    pub directory_links: Option<u64>,
+    directory_links: Option<u64>,
+    /// road: make a square grid with this many junctions a side
+    #[arg(long, value_name = "N", conflicts_with = "scale")]
+    side: Option<u64>,
+}
+
+impl GenerateArgs {
+    pub fn to_recipe(&self) -> Result<Recipe, UsageError> {
+        let GenerateArgs { scale, seed, ids, directory_links, side, .. } = *self;
+        let base = match self.kind {
+            Some(kind) => Base::Generated(GraphSpec { kind, scale, seed, ids, directory_links, side }),
+            None => Base::Files { url: self.base.clone().expect("it is required without a kind"), scale },
+        };
+        Recipe::new(base, self.copies).map_err(|error| UsageError(error.to_string()))
+    }
 }
 
 #[derive(Args)]
@@ -41,6 +65,9 @@ pub struct VerifyArgs {
     /// The folder that the job wrote, in any format
     #[arg(long, value_name = "URL", value_parser = values::url)]
     pub output: String,
+    /// A folder in which to keep the reference's answers, for the next check on the same input
+    #[arg(long, value_name = "URL", value_parser = values::url)]
+    pub cache: Option<String>,
     #[command(flatten)]
     pub input: InputArgs,
     #[command(flatten)]

@@ -4,11 +4,29 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use lockstep_formats::Share;
+use lockstep_generate::{Base, Recipe};
 use lockstep_protocol::{Exchange, OutputFormat};
 
 /// Makes a relative path absolute, since the processes that use it have other working directories.
 pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
     lockstep_store::absolute_url(text)
+}
+
+/// A recipe is spelled out in full, so that two spellings of one graph are the same input.
+pub fn input_url(text: &str) -> anyhow::Result<String> {
+    let Some(recipe) = Recipe::from_url(text)? else { return Ok(url(text)?) };
+    let base = match recipe.base().clone() {
+        Base::Files { url: files, scale } => Base::Files { url: url(&files)?, scale },
+        generated => generated,
+    };
+    Ok(Recipe::new(base, recipe.copies())?.to_string())
+}
+
+pub fn share(text: &str) -> Result<Share, &'static str> {
+    let share =
+        text.split_once('/').and_then(|(index, count)| Share::new(index.parse().ok()?, count.parse().ok()?));
+    share.ok_or("expected one of N shares, from 0/N up to N-1/N, such as 3/64")
 }
 
 pub fn count(text: &str) -> Result<u32, &'static str> {

@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use lockstep_generate::{GraphSpec, Ids, Kind};
+use lockstep_formats::Files;
+use lockstep_generate::{Base, GraphSpec, Kind, Recipe};
 use lockstep_protocol::{InputSpec, JobSpec, OutputFormat, ProgramSpec};
 
 use crate::args::ResourceArgs;
@@ -13,8 +14,7 @@ use crate::local::ClusterPlan;
 
 const WORKERS: u32 = 4;
 const TOP_PAGES: usize = 10;
-const CRAWL: GraphSpec =
-    GraphSpec { kind: Kind::Web, scale: 18, seed: 1, ids: Ids::Natural, directory_links: None };
+const CRAWL: GraphSpec = GraphSpec::new(Kind::Web, 18);
 
 pub fn demo() -> Result<()> {
     let mut runner = Runner::start(ClusterPlan {
@@ -36,10 +36,11 @@ pub fn demo() -> Result<()> {
         exchange: None,
     };
 
-    let links = lockstep_generate::generate(&CRAWL, &spec.input.edges, WORKERS, OutputFormat::Tsv)?.edges;
+    let files = Files { count: WORKERS, format: OutputFormat::Tsv, share: None };
+    let links = lockstep_formats::export(&Recipe::new(Base::Generated(CRAWL), 1)?, &spec.input.edges, files)?;
     display::note(format_args!("Ranking a made-up web of {} links on {WORKERS} workers.", HumanCount(links)));
     job::conclude(&runner.run(None, spec.clone()), None)?;
-    lockstep_reference::verify(&spec.program, &spec.input, &spec.output)?;
+    lockstep_reference::verify(&spec.program, &spec.input, &spec.output, None)?;
     display::note("Every rank matches a single-machine reference run. The top pages:\n");
 
     display::result(top_pages(&spec.output)?)?;

@@ -1,27 +1,26 @@
 //! `generate` and `verify`. Each prints what it found as one line of JSON.
 
 use anyhow::Result;
-use lockstep_generate::{Error, GraphSpec};
+use lockstep_formats::Files;
 use serde_json::json;
 
-use crate::args::{GenerateArgs, UsageError, VerifyArgs};
+use crate::args::{GenerateArgs, VerifyArgs};
 use crate::display;
 
-const SCALE_OF_ONE_FILE: u32 = 18;
+const VERTICES_PER_FILE: u64 = 1 << 18;
 
 pub fn generate(args: GenerateArgs) -> Result<()> {
-    let GenerateArgs { kind, output, scale, seed, ids, files, format, directory_links } = args;
-    let spec = GraphSpec { kind, scale, seed, ids, directory_links };
-    let files = files.unwrap_or(2u32.saturating_pow(scale.saturating_sub(SCALE_OF_ONE_FILE)));
-    let generated = match lockstep_generate::generate(&spec, &output, files, format) {
-        Err(Error::BadSpec(reason)) => return Err(UsageError(reason).into()),
-        other => other?,
-    };
-    display::result(json!({ "edges": generated.edges, "files": files, "source": generated.source }))
+    let recipe = args.to_recipe()?;
+    let count = args.files.unwrap_or(recipe.positions().div_ceil(VERTICES_PER_FILE).try_into()?);
+    let files = Files { count, format: args.format, share: args.share };
+    let edges = lockstep_formats::export(&recipe, &args.output, files)?;
+    let source = recipe.graph().map(|graph| graph.source());
+    display::result(json!({ "edges": edges, "files": count, "source": source, "input": recipe.to_string() }))
 }
 
 pub fn verify(args: VerifyArgs) -> Result<()> {
-    let verified = lockstep_reference::verify(&args.program.to_spec()?, &args.input.to_spec(), &args.output)?;
+    let (program, input) = (args.program.to_spec()?, args.input.to_spec());
+    let verified = lockstep_reference::verify(&program, &input, &args.output, args.cache.as_deref())?;
     display::note(format_args!("{} matches the reference", args.output));
     display::result(json!({
         "vertices": verified.vertices,

@@ -1,0 +1,66 @@
+//! Splits that are computed as they are read: those of a generated graph, and those of a lift.
+
+use std::ops::ControlFlow;
+
+use lockstep_generate::{Graph, Lift};
+
+use crate::batch::{Batch, Content, Rows, Sink, Weights};
+use crate::{Error, Result, Split};
+
+/// The most work that is wasted after the sink has had enough.
+const STRIDE_POSITIONS: u64 = 1 << 12;
+
+/// Generated weights are positive, so they suit any program.
+pub(crate) fn read(graph: &Graph, weights: Weights, split: &Split, sink: &mut Sink<'_>) {
+    let is_weighted = graph.is_weighted() && weights != Weights::Ignore;
+    let (positions, mut rows) = (split.share_of(graph.positions()), Rows::new());
+    for start in positions.clone().step_by(STRIDE_POSITIONS as usize) {
+        let mut is_wanted = true;
+        graph.edges(start..positions.end.min(start + STRIDE_POSITIONS), |edge| {
+            if is_wanted {
+                rows.push(edge.source, edge.target, is_weighted.then_some(edge.weight));
+                is_wanted = !rows.is_full() || rows.flush(Content::Edges, sink).is_continue();
+            }
+        });
+        if !is_wanted {
+            return;
+        }
+    }
+    let _nothing_follows = rows.flush(Content::Edges, sink);
+}
+
+/// Gives `sink` what `read_base` reads, as it is in `copy`.
+pub(crate) fn lifted(
+    lift: Lift,
+    copy: u64,
+    sink: &mut Sink<'_>,
+    read_base: impl FnOnce(&mut Sink<'_>) -> Result<()>,
+) -> Result<()> {
+    let (mut own, mut arrivals, mut too_large) = (Vec::new(), Vec::new(), None);
+    read_base(&mut |batch| {
+        let (sources, targets) = match batch {
+            Batch::Edges { sources, targets, .. } => (sources, targets),
+            Batch::Vertices(ids) => (ids, &[][..]),
+        };
+        let ids = sources.iter().chain(targets).copied();
+        if ids.clone().fold(0, |bits, id| bits | id) >= lift.span() {
+            too_large = ids.max();
+            return ControlFlow::Break(());
+        }
+        own.clear();
+        own.extend(sources.iter().map(|&source| lift.id(copy, source)));
+        arrivals.clear();
+        arrivals
+            .extend(sources.iter().zip(targets).map(|(&source, &target)| lift.target(copy, source, target)));
+        sink(match batch {
+            Batch::Edges { weights, .. } => Batch::Edges { sources: &own, targets: &arrivals, weights },
+            Batch::Vertices(_) => Batch::Vertices(&own),
+        })
+    })?;
+    too_large.map_or(Ok(()), |id| {
+        let span = lift.span();
+        Err(Error::BadInput(format!(
+            "the base has the id {id}, but its copies are {span} apart; raise the scale"
+        )))
+    })
+}

@@ -1,0 +1,129 @@
+//! Input that is made as it is read, and the files that are written from it.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use lockstep_formats::{ExportError, Files, Listing, Reader, Share, Weights, export};
+use lockstep_generate::Recipe;
+use lockstep_protocol::{InputSpec, OutputFormat};
+
+use crate::support::{Edge, Folder, assert_bad_input, edges, read};
+
+fn generated(rest: &str) -> InputSpec {
+    InputSpec { edges: format!("generated:{rest}"), ..InputSpec::default() }
+}
+
+fn recipe(input: &InputSpec) -> Recipe {
+    Recipe::from_url(&input.edges).unwrap().unwrap()
+}
+
+fn files(count: u32, format: OutputFormat) -> Files {
+    Files { count, format, share: None }
+}
+
+#[test]
+fn the_splits_of_a_generated_graph_hold_its_edges_however_many_there_are() {
+    for rest in [
+        "web?scale=11&directory-links=20000",
+        "power-law?scale=10&ids=random",
+        "road?side=75&ids=scrambled",
+        "road?side=2",
+    ] {
+        let (input, mut expected) = (generated(rest), Vec::new());
+        let graph = recipe(&input).graph().unwrap();
+        graph.edges(0..graph.positions(), |edge| expected.push((edge.source, edge.target, edge.weight)));
+        for splits in [1, 7, 1000] {
+            assert!(read(&input, Weights::Any, splits).unwrap().edges == expected, "{rest} in {splits}");
+        }
+    }
+}
+
+#[test]
+fn a_sink_that_has_had_enough_is_not_called_again() {
+    let input = generated("power-law?scale=14&copies=2");
+    let (listing, mut calls) = (Listing::list(&input).unwrap(), 0);
+    let mut sink = |_: lockstep_formats::Batch<'_>| {
+        calls += 1;
+        ControlFlow::Break(())
+    };
+    Reader::new(&listing, &input, Weights::Any).unwrap().read(&listing.splits(1)[0], &mut sink).unwrap();
+    assert_eq!(calls, 1);
+}
+
+#[test]
+fn a_lift_of_files_is_the_lift_of_the_graph_that_they_hold() {
+    let base = Folder::new();
+    let url = base.input("a&b=c").edges;
+    export(&recipe(&generated("road?scale=10")), &url, files(3, OutputFormat::Tsv)).unwrap();
+    let lifted = edges(&generated(&format!("files?scale=10&copies=5&base={url}")));
+    assert!(lifted == edges(&generated("road?scale=10&copies=5")));
+    let in_base = |&(source, target, weight): &Edge| (source % 1024, target % 1024, weight);
+    assert!(lifted.iter().map(in_base).eq(edges(&base.input("a&b=c")).repeat(5)));
+}
+
+#[test]
+fn listed_vertices_are_copied_with_the_base() {
+    let folder = Folder::new();
+    let input = InputSpec {
+        vertices: Some(folder.write("ids", "1\n15\n").edges),
+        ..generated("web?scale=4&copies=3")
+    };
+    assert_eq!(read(&input, Weights::Any, 4).unwrap().vertices, [1, 15, 17, 31, 33, 47]);
+}
+
+#[test]
+fn a_base_whose_ids_reach_into_the_next_copy_is_refused() {
+    let folder = Folder::new();
+    let url = folder.write("edges", "1 2\n3 16\n").edges;
+    assert_bad_input(
+        read(&generated(&format!("files?scale=4&copies=2&base={url}")), Weights::Any, 1),
+        &["id 16", "scale"],
+    );
+}
+
+#[test]
+fn the_files_hold_the_same_edges_whatever_their_number_and_format() {
+    let input = generated("road?scale=10&copies=3");
+    for (count, format) in [(1, OutputFormat::Tsv), (7, OutputFormat::Parquet), (2, OutputFormat::Csv)] {
+        let folder = Folder::new();
+        let output = folder.input("out");
+        let written = export(&recipe(&input), &output.edges, files(count, format)).unwrap();
+        assert_eq!(std::fs::read_dir(&output.edges).unwrap().count(), count as usize);
+        assert_eq!(written, edges(&input).len() as u64);
+        assert!(edges(&output) == edges(&input));
+    }
+}
+
+#[test]
+fn shares_make_up_the_graph_in_any_order_and_may_be_repeated() {
+    let (input, folder) = (generated("web?scale=10&copies=3"), Folder::new());
+    let output = folder.input("out");
+    let write = |index| {
+        let files = Files { share: Share::new(index, 4), ..files(10, OutputFormat::Parquet) };
+        (index, export(&recipe(&input), &output.edges, files).unwrap())
+    };
+    let written = BTreeSet::from([2, 0, 3, 2, 1].map(write));
+    assert_eq!(written.iter().map(|(_, edges)| edges).sum::<u64>(), edges(&input).len() as u64);
+    assert!(edges(&output) == edges(&input));
+}
+
+#[test]
+fn a_folder_with_other_files_in_it_is_refused() {
+    for (older, share) in [("part-00000.tsv", None), ("part-00002.tsv", Share::new(0, 2))] {
+        let folder = Folder::new();
+        folder.write(older, "1\t2\n");
+        let files = Files { share, ..files(2, OutputFormat::Tsv) };
+        let result = export(&recipe(&generated("web?scale=4")), &folder.input("").edges, files);
+        assert!(matches!(result, Err(ExportError::FolderInUse(_))), "{older}");
+    }
+}
+
+#[test]
+fn other_programs_read_the_parquet_files() {
+    let (input, folder) = (generated("power-law?scale=10&ids=random"), Folder::new());
+    export(&recipe(&input), &folder.input("out").edges, files(2, OutputFormat::Parquet)).unwrap();
+    let sum: u128 = edges(&input).iter().map(|&(source, target, _)| u128::from(source ^ target)).sum();
+    folder.python(&format!(
+        "for rows in (duckdb.sql(\"from 'out/*.parquet'\").fetchall(), pl.read_parquet('out/*.parquet').rows(), pl.from_arrow(pq.read_table('out')).rows()):\n    assert sum(src ^ dst for src, dst in rows) == {sum}"
+    ));
+}

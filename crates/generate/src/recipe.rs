@@ -1,0 +1,171 @@
+//! The URL of a graph that is made as it is read.
+//!
+//! ```text
+//! generated:web?scale=24&seed=1&ids=natural&copies=17      also power-law and road
+//! generated:road?side=30000
+//! generated:files?scale=24&copies=17&base=s3://crawl/links
+//! ```
+//!
+//! `base` comes last and takes the rest of the URL, so nothing in it needs escaping.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use crate::{BadSpec, Graph, GraphSpec, Ids, Kind, Lift};
+
+const SCHEME: &str = "generated:";
+const FILES: &str = "files";
+
+/// A base graph and a number of copies, which are known to make a graph.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recipe {
+    base: Base,
+    lift: Option<Lift>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Base {
+    Generated(GraphSpec),
+    /// Edge files whose ids are below 2^scale.
+    Files {
+        url: String,
+        scale: u32,
+    },
+}
+
+impl Recipe {
+    pub fn new(base: Base, copies: u64) -> Result<Recipe, BadSpec> {
+        let id_bits = match &base {
+            Base::Generated(spec) => Graph::new(spec)?.id_bits(),
+            Base::Files { scale, .. } => *scale,
+        };
+        Ok(Recipe { base, lift: (copies != 1).then(|| Lift::new(copies, id_bits)).transpose()? })
+    }
+
+    /// `None` for the URL of ordinary files.
+    pub fn from_url(url: &str) -> Result<Option<Recipe>, BadSpec> {
+        url.strip_prefix(SCHEME).map(parse).transpose()
+    }
+
+    pub fn base(&self) -> &Base {
+        &self.base
+    }
+
+    /// The URL of one copy.
+    pub fn base_url(&self) -> String {
+        match &self.base {
+            Base::Generated(_) => Recipe { base: self.base.clone(), lift: None }.to_string(),
+            Base::Files { url, .. } => url.clone(),
+        }
+    }
+
+    /// The base, unless it is in files.
+    pub fn graph(&self) -> Option<Graph> {
+        let Base::Generated(spec) = &self.base else { return None };
+        Some(Graph::new(spec).expect("a recipe's spec has been checked"))
+    }
+
+    /// `None` for a single copy.
+    pub fn lift(&self) -> Option<Lift> {
+        self.lift
+    }
+
+    pub fn copies(&self) -> u64 {
+        self.lift.map_or(1, Lift::copies)
+    }
+
+    /// The most vertices that the graph can have.
+    pub fn positions(&self) -> u64 {
+        let of_a_copy = match &self.base {
+            Base::Generated(_) => self.graph().expect("it is generated").positions(),
+            Base::Files { scale, .. } => 2u64.saturating_pow(*scale),
+        };
+        of_a_copy * self.copies()
+    }
+}
+
+/// The URL, with the defaults spelled out.
+impl fmt::Display for Recipe {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let copies = self.copies();
+        match &self.base {
+            Base::Files { url, scale } => {
+                write!(formatter, "{SCHEME}{FILES}?scale={scale}&copies={copies}&base={url}")
+            }
+            Base::Generated(GraphSpec { kind, scale, seed, ids, directory_links, side }) => {
+                let (kind, ids) = (name_of(Kind::NAMES, *kind), name_of(Ids::NAMES, *ids));
+                let size = side.map_or(format!("scale={scale}"), |side| format!("side={side}"));
+                let directory =
+                    directory_links.map_or(String::new(), |links| format!("&directory-links={links}"));
+                write!(formatter, "{SCHEME}{kind}?{size}&seed={seed}&ids={ids}{directory}&copies={copies}")
+            }
+        }
+    }
+}
+
+fn parse(text: &str) -> Result<Recipe, BadSpec> {
+    let (kind, query) = text.split_once('?').unwrap_or((text, ""));
+    let mut options = Options::parse(query)?;
+    let no_scale = || BadSpec("give the size of the graph, as in generated:web?scale=24".into());
+    let base = if kind == FILES {
+        let url =
+            options.take("base").ok_or_else(|| BadSpec("end the URL with base=URL-OF-THE-FILES".into()))?;
+        Base::Files { url: url.into(), scale: options.number("scale")?.ok_or_else(no_scale)? }
+    } else {
+        let kind = named(Kind::NAMES, kind)?;
+        let side = options.number("side")?;
+        let scale = if side.is_some() { 0 } else { options.number("scale")?.ok_or_else(no_scale)? };
+        let default = GraphSpec::new(kind, scale);
+        Base::Generated(GraphSpec {
+            seed: options.number("seed")?.unwrap_or(default.seed),
+            ids: options.take("ids").map_or(Ok(default.ids), |name| named(Ids::NAMES, name))?,
+            directory_links: options.number("directory-links")?,
+            side,
+            ..default
+        })
+    };
+    let copies = options.number("copies")?.unwrap_or(1);
+    match options.0.keys().next() {
+        Some(name) => {
+            Err(BadSpec(format!("{name:?} is not an option of this graph; see lockstep generate --help")))
+        }
+        None => Recipe::new(base, copies),
+    }
+}
+
+/// Those not yet taken.
+struct Options<'a>(BTreeMap<&'a str, &'a str>);
+
+impl<'a> Options<'a> {
+    fn parse(mut query: &'a str) -> Result<Options<'a>, BadSpec> {
+        let mut options = BTreeMap::new();
+        while !query.is_empty() {
+            let (name, rest) =
+                query.split_once('=').ok_or_else(|| BadSpec(format!("{query:?} is not name=value")))?;
+            let (value, rest) = rest.split_once('&').filter(|_| name != "base").unwrap_or((rest, ""));
+            if options.insert(name, value).is_some() {
+                return Err(BadSpec(format!("{name:?} is given twice")));
+            }
+            query = rest;
+        }
+        Ok(Options(options))
+    }
+
+    fn take(&mut self, name: &str) -> Option<&'a str> {
+        self.0.remove(name)
+    }
+
+    fn number<T: std::str::FromStr>(&mut self, name: &str) -> Result<Option<T>, BadSpec> {
+        let bad = |text| BadSpec(format!("the {name} must be a whole number, not {text:?}"));
+        self.take(name).map(|text| text.parse().map_err(|_| bad(text))).transpose()
+    }
+}
+
+fn named<T: Copy, const N: usize>(names: [(&str, T); N], name: &str) -> Result<T, BadSpec> {
+    let found = names.iter().find(|(known, _)| *known == name).map(|&(_, value)| value);
+    found.ok_or_else(|| BadSpec(format!("{name:?} is not one of {}", names.map(|(name, _)| name).join(", "))))
+}
+
+fn name_of<T: PartialEq, const N: usize>(names: [(&str, T); N], value: T) -> &str {
+    names.into_iter().find(|(_, known)| *known == value).expect("every value has a name").0
+}

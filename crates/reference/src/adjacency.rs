@@ -1,0 +1,80 @@
+//! All edges in memory, grouped by one of their ends, at four bytes each and eight more for a weight.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use rayon::prelude::*;
+
+use crate::Error;
+use crate::graph::{Edge, Graph};
+use crate::tally::Tally;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    In,
+    Out,
+}
+
+/// A vertex's edges are in no particular order.
+pub(crate) struct Adjacency {
+    /// Where each vertex's edges end, and the next one's begin.
+    ends: Vec<u64>,
+    neighbours: Vec<u32>,
+    /// Empty unless the graph is weighted.
+    weights: Vec<f64>,
+}
+
+impl Adjacency {
+    /// Takes two passes: one counts each vertex's edges, and the other puts them in their places.
+    pub fn read(graph: &Graph, direction: Direction) -> Result<Adjacency, Error> {
+        let vertices = graph.vertices.len();
+        u32::try_from(vertices).map_err(|_| Error::TooLarge(vertices))?;
+        let own_and_other = |edge: &Edge| match direction {
+            Direction::In => (edge.target, edge.source),
+            Direction::Out => (edge.source, edge.target),
+        };
+        let degrees = Tally::new(vertices);
+        graph.scan(|edges| degrees.add(edges.iter().map(|edge| (own_and_other(edge).0, 1))))?;
+
+        let mut before = 0;
+        let start = |degree| {
+            before += degree;
+            AtomicU64::new(before - degree)
+        };
+        let cursors: Vec<AtomicU64> = degrees.into_sums().into_iter().map(start).collect();
+        let neighbours: Vec<AtomicU32> = zeros(graph.edges);
+        let weights: Vec<AtomicU64> = zeros(if graph.is_weighted { graph.edges } else { 0 });
+        graph.scan(|edges| {
+            for edge in edges {
+                let (own, other) = own_and_other(edge);
+                let place = cursors[own].fetch_add(1, Relaxed) as usize;
+                neighbours[place].store(other as u32, Relaxed);
+                if graph.is_weighted {
+                    weights[place].store(edge.weight.to_bits(), Relaxed);
+                }
+            }
+        })?;
+        Ok(Adjacency {
+            ends: cursors.into_iter().map(AtomicU64::into_inner).collect(),
+            neighbours: neighbours.into_iter().map(AtomicU32::into_inner).collect(),
+            weights: weights.into_iter().map(|bits| f64::from_bits(bits.into_inner())).collect(),
+        })
+    }
+
+    pub fn of(&self, vertex: usize) -> impl Iterator<Item = usize> {
+        self.neighbours[self.places(vertex)].iter().map(|&neighbour| neighbour as usize)
+    }
+
+    pub fn weights_of(&self, vertex: usize) -> impl Iterator<Item = f64> {
+        self.weights[self.places(vertex)].iter().copied()
+    }
+
+    fn places(&self, vertex: usize) -> Range<usize> {
+        vertex.checked_sub(1).map_or(0, |before| self.ends[before]) as usize..self.ends[vertex] as usize
+    }
+}
+
+fn zeros<T: Default + Send>(count: u64) -> Vec<T> {
+    (0..count as usize).into_par_iter().map(|_| T::default()).collect()
+}

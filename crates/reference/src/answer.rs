@@ -1,0 +1,39 @@
+//! What a program gives on a graph.
+
+use lockstep_protocol::InputSpec;
+
+use crate::graph::Graph;
+use crate::program::Program;
+use crate::vertices::Vertices;
+use crate::{Error, algorithms};
+
+pub(crate) struct Answer {
+    pub vertices: Vertices,
+    pub edges: u64,
+    /// By index. Of a float, its bits.
+    pub values: Vec<u64>,
+}
+
+impl Answer {
+    /// An input that `is_generated` may be of any size, so it is made again for each pass if that will do.
+    pub fn compute(program: Program, input: &InputSpec, is_generated: bool) -> Result<Answer, Error> {
+        let graph = Graph::read(input, program.weights())?;
+        let values = match program {
+            Program::PageRank { iterations, damping, tolerance } => {
+                bytemuck::cast_vec(algorithms::pagerank(&graph, iterations, damping, tolerance)?)
+            }
+            Program::Sssp { source } => {
+                let source = graph.vertices.index_of(source).ok_or_else(|| {
+                    Error::BadProgram(format!("the source {source} is not a vertex of {}", input.edges))
+                })?;
+                bytemuck::cast_vec(algorithms::sssp(&graph, source)?)
+            }
+            Program::Wcc => algorithms::wcc(&graph)?,
+            Program::Checksum { iterations } if is_generated => {
+                algorithms::streamed_checksum(&graph, iterations)?
+            }
+            Program::Checksum { iterations } => algorithms::checksum(&graph, iterations)?,
+        };
+        Ok(Answer { vertices: graph.vertices, edges: graph.edges, values })
+    }
+}

@@ -1,0 +1,64 @@
+//! Answers kept in a folder, so that many outputs can be checked for the price of one reference run.
+//!
+//! An answer is a checksummed bundle. Its name is a hash of the program, the input's options and the
+//! versions of the input's files, so one that is out of date is never found.
+
+use lockstep_formats::Listing;
+use lockstep_protocol::InputSpec;
+use lockstep_store::Store;
+use lockstep_store::bundle::{BundleReader, BundleWriter};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Error;
+use crate::answer::Answer;
+use crate::program::Program;
+use crate::vertices::Vertices;
+
+const EDGES_KEY: u64 = 0;
+const VERTICES_KEY: u64 = 1;
+const VALUES_KEY: u64 = 2;
+const PIECE_NUMBERS: usize = 1 << 20;
+
+pub(crate) fn get_or_compute(
+    cache_url: &str,
+    program: Program,
+    input: &InputSpec,
+    compute: impl FnOnce() -> Result<Answer, Error>,
+) -> Result<Answer, Error> {
+    let question = (env!("CARGO_PKG_VERSION"), format!("{program:?}"), input, Listing::list(input)?);
+    let name = format!("answer-{:032x}", xxh3_128(&postcard::to_stdvec(&question).expect("plain data")));
+    let folder = Store::open(cache_url)?;
+    match read(&folder, &name) {
+        Err(lockstep_store::Error::NotFound(_) | lockstep_store::Error::Corrupt(_)) => {
+            let answer = compute()?;
+            write(&folder, &name, &answer)?;
+            Ok(answer)
+        }
+        found => Ok(found?),
+    }
+}
+
+fn write(folder: &Store, name: &str, answer: &Answer) -> lockstep_store::Result<()> {
+    let mut bundle = BundleWriter::create(folder, name, None)?;
+    let words = answer.vertices.words().as_flattened();
+    for (key, numbers) in
+        [(EDGES_KEY, &[answer.edges][..]), (VERTICES_KEY, words), (VALUES_KEY, &answer.values)]
+    {
+        numbers
+            .chunks(PIECE_NUMBERS)
+            .try_for_each(|piece| bundle.append(key, bytemuck::cast_slice(piece)))?;
+    }
+    bundle.finish().map(drop)
+}
+
+fn read(folder: &Store, name: &str) -> lockstep_store::Result<Answer> {
+    let bundle = BundleReader::open(folder, name, None)?;
+    let numbers = |key, expected: usize| {
+        bundle.pieces(key).try_fold(Vec::with_capacity(expected), |mut numbers: Vec<u64>, piece| {
+            numbers.extend(piece?.as_chunks().0.iter().map(|&bytes| u64::from_ne_bytes(bytes)));
+            Ok::<_, lockstep_store::Error>(numbers)
+        })
+    };
+    let vertices = Vertices::from_words(numbers(VERTICES_KEY, 0)?.as_chunks().0.to_vec());
+    Ok(Answer { edges: numbers(EDGES_KEY, 1)?[0], values: numbers(VALUES_KEY, vertices.len())?, vertices })
+}
