@@ -29,8 +29,6 @@ pub(crate) struct Stripe {
     slots: usize,
     /// The slots of each partition, with those for one relay together.
     outflows: Vec<Outflow>,
-    /// Whether most of its slots go no further than this member.
-    stays: bool,
 }
 
 pub(crate) struct Outflow {
@@ -146,24 +144,8 @@ impl Layout<'_> {
             first = end;
         }
         outflows.sort_by_key(|outflow| self.turn_of(outflow.relay));
-        let staying = outflows.iter().filter(|outflow| outflow.relay == self.rank);
-        let stays = 2 * staying.map(|outflow| outflow.slots.len()).sum::<usize>() > first;
-        Stripe { rows: RowMap::new(pieces, &numbering.numbers), slots: first, outflows, stays }
+        Stripe { rows: RowMap::new(pieces, &numbering.numbers), slots: first, outflows }
     }
-}
-
-/// Gives stripes for peers while the links can take more, and others while they cannot, so that neither
-/// the network nor the processor waits for the other.
-pub(crate) fn schedule<'a>(
-    stripes: &'a [Stripe],
-    round: &'a Round<Error>,
-) -> impl Iterator<Item = &'a Stripe> {
-    let (mut staying, mut leaving) =
-        (stripes.iter().filter(|it| it.stays), stripes.iter().filter(|it| !it.stays));
-    std::iter::from_fn(move || match round.is_backed_up() {
-        true => staying.next().or_else(|| leaving.next()),
-        false => leaving.next().or_else(|| staying.next()),
-    })
 }
 
 /// What all stripes of one superstep work from.
@@ -200,7 +182,7 @@ impl Stripe {
             }
             sending.round.send(relay, outflows.iter().map(|outflow| outflow.edges).sum(), frame)?;
         }
-        sending.round.tend()
+        Ok(())
     }
 
     /// As [`Self::send_all`], for only those senders that each broadcast's mask names.
@@ -235,7 +217,7 @@ impl Stripe {
                 sending.round.send(relay, frame_messages, frame)?;
             }
         }
-        sending.round.tend()
+        Ok(())
     }
 
     fn reset<T: Clone>(&self, totals: &mut Vec<T>, empty: T) {

@@ -19,7 +19,7 @@ use crate::note::{Note, Settled};
 use crate::outbox::{Outbox, Sent};
 use crate::rows::Broadcast;
 use crate::state::{Computed, State};
-use crate::stripe::{self, Sending};
+use crate::stripe::Sending;
 use crate::{
     Computation, Error, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map,
     snapshot,
@@ -156,10 +156,9 @@ impl<P: Program> Engine<P> {
             })?;
         }
         let sending = Sending { program, shards: &plan.shards, broadcasts: &self.broadcasts, round };
-        let stripes = stripe::schedule(&plan.stripes, round);
         match all_sent {
-            true => parallel_map(stripes, |totals, stripe| stripe.send_all(&sending, totals)),
-            false => parallel_map(stripes, |totals, stripe| stripe.send_masked(&sending, totals)),
+            true => parallel_map(&plan.stripes, |totals, stripe| stripe.send_all(&sending, totals)),
+            false => parallel_map(&plan.stripes, |totals, stripe| stripe.send_masked(&sending, totals)),
         }
         .map(drop)
     }

@@ -42,16 +42,6 @@ impl<'a, E: From<Error>> Round<'a, E> {
         self.traffic.send(to, messages, payload)
     }
 
-    /// Moves what the links are ready for, without waiting. For between pieces of work that send nothing.
-    pub fn tend(&self) -> Result<(), E> {
-        self.traffic.tend()
-    }
-
-    /// Whether the links have enough to do for now, so that other work is better done than more sending.
-    pub fn is_backed_up(&self) -> bool {
-        self.traffic.is_backed_up()
-    }
-
     /// Ends this member's sending, and returns when all members have and all their frames are received.
     pub fn finish(self) -> Result<(), E> {
         let (crossing, _) = self.turn(())?;

@@ -72,8 +72,10 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         }
         let sent_before = self.sent_bytes.load(Ordering::Relaxed);
         self.pass_on(Path { from, to }, messages, payload)?;
-        if sent_before / READ_EVERY_BYTES != self.sent_bytes.load(Ordering::Relaxed) / READ_EVERY_BYTES {
-            self.tend()?;
+        if sent_before / READ_EVERY_BYTES != self.sent_bytes.load(Ordering::Relaxed) / READ_EVERY_BYTES
+            && let Some(mut reader) = self.reader.try_lock()
+        {
+            self.pump(&mut reader, Duration::ZERO)?;
         }
         let is_full =
             || [Leg::Along, Leg::Across].into_iter().any(|leg| self.mesh.queued_bytes(leg) > QUEUE_BYTES);
@@ -84,14 +86,6 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             }
         }
         Ok(())
-    }
-
-    pub fn tend(&self) -> Result<(), E> {
-        self.reader.try_lock().map_or(Ok(()), |mut reader| self.pump(&mut reader, Duration::ZERO))
-    }
-
-    pub fn is_backed_up(&self) -> bool {
-        self.mesh.queued_bytes(Leg::Along) + self.mesh.queued_bytes(Leg::Across) > QUEUE_BYTES / 2
     }
 
     /// Ends `leg` on each of its links, and waits until it has opened and the kernel has all that was
