@@ -12,6 +12,7 @@ mod line;
 mod load;
 mod memory;
 mod output;
+mod overlap;
 mod probe;
 mod save;
 mod stopwatch;

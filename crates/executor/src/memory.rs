@@ -17,6 +17,10 @@ const MIB: u64 = 1 << 20;
 const BASE_BYTES: u64 = 32 * MIB;
 /// What a thread reads, routes, plans, merges or encodes with.
 const THREAD_BYTES: u64 = 8 * MIB;
+/// What a thread holds while it reads from a bucket: a request's worth of each column, and its pages.
+const BUCKET_READER_BYTES: u64 = 32 * MIB;
+/// With fewer, 100 ms to the first byte leave a core's 100 MB/s idle.
+const BUCKET_READERS_A_THREAD: u64 = 4;
 const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
 const BUILDER_BYTES: u64 = 64;
@@ -85,6 +89,13 @@ impl Budget {
             value_bytes: traits.value_bytes,
             message_bytes: traits.message_bytes,
         }
+    }
+
+    /// How many threads may read from a bucket at once, in half of the memory that is free just now.
+    pub fn bucket_readers(&self) -> usize {
+        let free_bytes = self.limit_bytes.saturating_sub(BASE_BYTES + status_bytes("VmRSS:"));
+        (free_bytes / 2 / BUCKET_READER_BYTES).clamp(self.threads, self.threads * BUCKET_READERS_A_THREAD)
+            as usize
     }
 
     /// Before the shuffle. Rows and slots are not known yet, and are taken to be as few as in a web crawl.
@@ -229,10 +240,14 @@ impl Sizes {
 }
 
 pub fn peak_resident_bytes() -> u64 {
+    status_bytes("VmHWM:")
+}
+
+fn status_bytes(label: &str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let kibibytes = status
         .lines()
-        .find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse::<u64>().ok());
+        .find_map(|line| line.strip_prefix(label)?.split_whitespace().next()?.parse::<u64>().ok());
     kibibytes.unwrap_or(0) << 10
 }
 

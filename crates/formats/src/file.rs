@@ -12,6 +12,8 @@ use crate::{Error, Result};
 pub(crate) const FOLDER_READ_BYTES: u64 = 256 << 10;
 /// A request to a bucket should take much longer than its round trip.
 pub(crate) const BUCKET_READ_BYTES: u64 = 8 << 20;
+/// Splits of text in a bucket end at multiples of this, so that many small ones make few requests.
+const BUCKET_GRAIN_BYTES: u64 = 2 << 20;
 /// For reads of which only the first line or so is wanted.
 pub(crate) const GLANCE_BYTES: u64 = 8 << 10;
 
@@ -37,6 +39,18 @@ impl InputFile {
 
     pub(crate) fn read_bytes(&self) -> u64 {
         if self.store.is_local() { FOLDER_READ_BYTES } else { BUCKET_READ_BYTES }
+    }
+
+    /// The least that is worth a read of its own.
+    pub(crate) fn grain_bytes(&self) -> u64 {
+        if self.store.is_local() { 1 } else { BUCKET_GRAIN_BYTES }
+    }
+
+    /// Moves both ends to the nearest grain, or to the file's end. Ranges that tiled the file still do.
+    pub(crate) fn in_grains(&self, range: Range<u64>) -> Range<u64> {
+        let (grain, end) = (self.grain_bytes(), self.object.bytes);
+        let snap = |at: u64| if at == end { end } else { end.min((at + grain / 2) / grain * grain) };
+        snap(range.start)..snap(range.end)
     }
 }
 

@@ -18,6 +18,7 @@ mod file;
 mod find;
 mod generated;
 mod listing;
+mod opened;
 mod output;
 mod parquet;
 mod reader;

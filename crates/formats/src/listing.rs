@@ -34,6 +34,9 @@ pub(crate) enum Edges {
 
 /// One of the equal pieces of one file. Of text it holds the lines that start in its bytes, and of
 /// Parquet the same fraction of the rows. A generated graph is cut like one file, by its sources.
+///
+/// In a bucket its ends move to where a request is worth making, so some small splits take their
+/// neighbours' rows and the others have none.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Split {
     pub(crate) content: Content,

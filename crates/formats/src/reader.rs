@@ -1,6 +1,7 @@
 //! From a split to batches, whatever its file turns out to hold.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use lockstep_generate::{Graph, Lift};
 use lockstep_protocol::InputSpec;
@@ -9,9 +10,10 @@ use lockstep_store::Store;
 use crate::batch::{Batch, Content, Sink, Weights};
 use crate::columns::Request;
 use crate::encoding::Encoding;
-use crate::file::{GLANCE_BYTES, InputFile, damaged};
+use crate::file::{InputFile, damaged};
 use crate::find::{self, FileSet};
 use crate::listing::Edges;
+use crate::opened::{Opened, RecentFiles};
 use crate::{Error, Listing, Result, Split, generated, parquet, text};
 
 /// Reads the splits of one listing, from any number of threads.
@@ -30,6 +32,7 @@ struct Source {
     store: Store,
     set: FileSet,
     request: Request,
+    recent: RecentFiles,
 }
 
 impl Reader {
@@ -41,7 +44,12 @@ impl Reader {
             )));
         }
         let source = |set: &FileSet, request| {
-            find::open(&set.root).map(|store| Source { store, set: set.clone(), request })
+            find::open(&set.root).map(|store| Source {
+                store,
+                set: set.clone(),
+                request,
+                recent: RecentFiles::default(),
+            })
         };
         let edges = Request { content: Content::Edges, weights, names, header: input.header };
         // What the user says about the edges' header must not cost a list of vertices its first id.
@@ -56,6 +64,11 @@ impl Reader {
         })
     }
 
+    /// Whether reads wait for a network, so that it pays to read more splits at once than there are cores.
+    pub fn is_remote(&self) -> bool {
+        matches!(&self.edges, EdgeSource::Files(source) if !source.store.is_local())
+    }
+
     /// Gives `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
     /// and their boundaries depend only on the split. `undirected` is left to the caller.
     ///
@@ -68,7 +81,7 @@ impl Reader {
     }
 
     fn read_base(&self, split: &Split, sink: &mut Sink<'_>) -> Result<()> {
-        let Source { store, set, request } = match (split.content, &self.edges) {
+        let Source { store, set, request, recent } = match (split.content, &self.edges) {
             (Content::Edges, EdgeSource::Generated(graph, weights)) => {
                 generated::read(graph, *weights, split, sink);
                 return Ok(());
@@ -79,12 +92,18 @@ impl Reader {
         let object = set.files[split.file].clone();
         let file = InputFile { store: store.clone(), url: set.url_of(&object), object };
 
-        let mut first_bytes = Vec::new();
-        file.read(0..GLANCE_BYTES, &mut first_bytes)?;
-        match (Encoding::from_first_bytes(&first_bytes), Encoding::from_name(&file.object.path)) {
-            (Encoding::Parquet, _) => parquet::read(file, split, request, sink),
+        let opened = match split.pieces {
+            1 => Arc::new(Opened::read(&file, true)?),
+            _ => recent.open(split.file, &file)?,
+        };
+        let (encoding, first_bytes) = match &*opened {
+            Opened::Parquet(footer) => return parquet::read(file, footer, split, request, sink),
+            Opened::Text { encoding, first_bytes } => (*encoding, first_bytes.clone()),
+        };
+        match (encoding, Encoding::from_name(&file.object.path)) {
             (Encoding::Plain, Encoding::Plain) => {
-                text::read_plain(&file, first_bytes, split.share_of(file.object.bytes), request, sink)
+                let range = file.in_grains(split.share_of(file.object.bytes));
+                text::read_plain(&file, first_bytes, range, request, sink)
             }
             (Encoding::Plain, named) => Err(damaged(&file.url, named, "it starts as none does")),
             // If its name hid the compression, the file was cut into pieces; the first then takes it all.

@@ -143,7 +143,7 @@ impl Loader {
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
         let splits =
             deal::splits_for(assignment.mesh.rank(), &self.spools.split_costs(assignment)?, &spooled);
-        self.spools.fill(assignment, &splits)?;
+        self.spools.fill(assignment, &self.budget, &splits)?;
         assignment.begin(Activity::Survey);
 
         let survey = match inventories.iter().position(|inventory| inventory.has_survey) {

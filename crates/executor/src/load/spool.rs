@@ -21,7 +21,8 @@ use parking_lot::Mutex;
 use super::survey::Counts;
 use super::{READING, Stage};
 use crate::assignment::{Assignment, Need};
-use crate::failure;
+use crate::memory::Budget;
+use crate::{failure, overlap};
 
 /// The most that a member samples before the size of the input is known.
 const MOST_GUESSED_SAMPLES: usize = 1 << 19;
@@ -116,9 +117,14 @@ impl Spools {
 
     /// Reads those of `splits` that are not spooled yet. A split once begun is finished even if the
     /// attempt is not, so that a loss elsewhere makes this member read nothing twice.
-    pub fn fill(&self, assignment: &Assignment, splits: &[usize]) -> Result<()> {
+    pub fn fill(&self, assignment: &Assignment, budget: &Budget, splits: &[usize]) -> Result<()> {
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
+        let readers = if self.input().reader.is_remote() { budget.bucket_readers() } else { 1 };
+        overlap::on_threads(readers.min(unread.len()), || self.read_all(assignment, unread))
+    }
+
+    fn read_all(&self, assignment: &Assignment, unread: Vec<usize>) -> Result<()> {
         let stage = Stage::new(assignment, READING, unread.len());
         let sampled = AtomicUsize::new(0);
         parallel_map(unread, |(scratch, bytes): &mut (Option<Scratch>, Vec<u8>), split| {

@@ -1,6 +1,7 @@
 //! Edges and vertices from Parquet, a page of each column at a time.
 //!
-//! The splits of a file take equal shares of its rows, wherever its row groups end.
+//! The splits of a file take equal shares of its rows, wherever its row groups end. Only in a bucket,
+//! where sharing a group means fetching it twice, does a group of the usual size go to one split whole.
 
 mod column;
 mod group;
@@ -10,7 +11,8 @@ mod window;
 
 use std::ops::Range;
 
-use parquet::file::metadata::{ParquetMetaDataReader, RowGroupMetaData};
+use bytes::Bytes;
+use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 
 pub(crate) use self::column::Number;
 use self::group::Group;
@@ -25,17 +27,45 @@ use crate::{Error, Result, Split};
 /// A split ends at a row group's end instead of its exact share if that is within this part of a share.
 /// Two splits that share a group both decode its dictionary and the page at which they meet.
 const SNAP_FRACTION: u64 = 16;
+/// In a bucket, also if it is within this many rows: half of the largest group that Arrow writes unasked.
+const BUCKET_SNAP_ROWS: u64 = 1 << 19;
+/// Holds most footers, whose length is only known from their last bytes.
+const TAIL_BYTES: u64 = 64 << 10;
 
-pub(crate) fn read(file: InputFile, split: &Split, request: &Request, sink: &mut Sink<'_>) -> Result<()> {
-    let window = Window::new(file);
-    let metadata = window.guarded(|| ParquetMetaDataReader::new().parse_and_finish(&window))?;
+pub(crate) struct Footer {
+    metadata: ParquetMetaData,
+    /// A prefix of the file: all of a small one.
+    first_bytes: Bytes,
+}
+
+impl Footer {
+    pub(crate) fn read(file: &InputFile, first_bytes: Vec<u8>) -> Result<Footer> {
+        let first_bytes = Bytes::from(first_bytes);
+        let window = Window::new(file.clone(), first_bytes.clone());
+        let metadata = window.guarded(|| {
+            window.prefetch(file.object.bytes.saturating_sub(TAIL_BYTES)..file.object.bytes)?;
+            ParquetMetaDataReader::new().parse_and_finish(&window)
+        })?;
+        Ok(Footer { metadata, first_bytes })
+    }
+}
+
+pub(crate) fn read(
+    file: InputFile,
+    Footer { metadata, first_bytes }: &Footer,
+    split: &Split,
+    request: &Request,
+    sink: &mut Sink<'_>,
+) -> Result<()> {
+    let least_snap_rows = if file.store.is_local() { 0 } else { BUCKET_SNAP_ROWS };
+    let window = Window::new(file, first_bytes.clone());
     let chosen = choose_columns(metadata.file_metadata().schema_descr(), request)
         .map_err(|problem| Error::BadInput(format!("{}: {problem}", window.url())))?;
     let bounds = group_bounds(metadata.row_groups())
         .filter(|bounds| bounds.last().copied() == metadata.file_metadata().num_rows().try_into().ok())
         .ok_or_else(|| window.blame("its counts of rows disagree"))?;
 
-    let wanted = rows_of(split, &bounds);
+    let wanted = rows_of(split, &bounds, least_snap_rows);
     let groups = metadata.row_groups().iter().zip(bounds.windows(2));
     let groups = groups
         .map(|(group, bounds)| (group, bounds[0], wanted.start.max(bounds[0])..wanted.end.min(bounds[1])))
@@ -60,10 +90,10 @@ fn group_bounds(groups: &[RowGroupMetaData]) -> Option<Vec<u64>> {
     Some(bounds)
 }
 
-/// Neighbouring splits move their common end alike, and never as far as their other ends.
-fn rows_of(split: &Split, bounds: &[u64]) -> Range<u64> {
+/// Neighbouring splits move their common end alike, and no end passes another.
+fn rows_of(split: &Split, bounds: &[u64], least_snap_rows: u64) -> Range<u64> {
     let total = bounds[bounds.len() - 1];
-    let tolerance = total / split.pieces / SNAP_FRACTION;
+    let tolerance = (total / split.pieces / SNAP_FRACTION).max(least_snap_rows);
     let snap = |row: u64| {
         let nearest = bounds.iter().copied().min_by_key(|bound| bound.abs_diff(row));
         nearest.filter(|bound| bound.abs_diff(row) <= tolerance).unwrap_or(row)

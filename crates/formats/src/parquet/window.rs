@@ -31,9 +31,10 @@ struct Shared {
 }
 
 impl Window {
-    pub(super) fn new(file: InputFile) -> Window {
-        let end = file.object.bytes;
-        Window { shared: Arc::new(Shared { file, failure: OnceLock::new() }), end, held: Arc::default() }
+    /// Begins by holding a prefix of the file.
+    pub(super) fn new(file: InputFile, first_bytes: Bytes) -> Window {
+        let (end, held) = (file.object.bytes, Arc::new(Mutex::new((0, first_bytes))));
+        Window { shared: Arc::new(Shared { file, failure: OnceLock::new() }), end, held }
     }
 
     /// Another window on the same file, which begins by holding what this one holds.
@@ -75,17 +76,29 @@ impl Window {
             let file = &self.shared.file;
             // From a folder, a page is read when its header has told its size.
             let least_bytes = if file.store.is_local() { 0 } else { BUCKET_READ_BYTES };
-            // Reusing the buffer, when no page still points into it, spares the page faults of a new one.
-            let mut buffer = std::mem::take(held).try_into_mut().map_or_else(|_| Vec::new(), Vec::from);
-            buffer.clear();
+            let passed =
+                start.checked_sub(*held_start).map_or(held.len(), |passed| held.len().min(passed as usize));
+            let mut buffer = rest_of(std::mem::take(held), passed);
             let end = self.end.min(start + (bytes + GLANCE_BYTES).max(least_bytes));
-            buffer.reserve_exact((end - start) as usize);
-            file.read(start..end, &mut buffer).map_err(|error| {
+            let unread = start + buffer.len() as u64..end;
+            buffer.reserve_exact((unread.end - unread.start) as usize);
+            file.read(unread, &mut buffer).map_err(|error| {
                 ParquetError::General(self.shared.failure.get_or_init(|| error).to_string())
             })?;
             (*held_start, *held) = (start, buffer.into());
         }
         Ok(held.slice((start - *held_start) as usize..))
+    }
+}
+
+/// Reusing the buffer, when no page still points into it, spares the page faults of a new one.
+fn rest_of(held: Bytes, passed: usize) -> Vec<u8> {
+    match held.try_into_mut().map(Vec::from) {
+        Ok(mut buffer) => {
+            buffer.drain(..passed);
+            buffer
+        }
+        Err(shared) => shared[passed..].to_vec(),
     }
 }
 

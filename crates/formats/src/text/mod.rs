@@ -35,6 +35,9 @@ pub(crate) fn read_plain(
     request: &Request,
     sink: &mut Sink<'_>,
 ) -> Result<()> {
+    if range.is_empty() {
+        return Ok(());
+    }
     let read = || {
         let mut lines = Lines::new(Stream::plain(file, first_bytes.len() as u64..range.end), 0, first_bytes);
         let Some(grammar) = read_top(&mut lines, range.end, request)? else { return Ok(()) };

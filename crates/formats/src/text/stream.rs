@@ -74,7 +74,8 @@ impl Stored<'_> {
     fn append_to(&mut self, buffer: &mut Vec<u8>) -> Result<u64> {
         // The glance beyond what is wanted finishes a split's last line without another request.
         let Range { start, end } = self.wanted;
-        let bytes = (end.saturating_sub(start) + GLANCE_BYTES).min(self.file.read_bytes());
+        let (left, most) = (end.saturating_sub(start), self.file.read_bytes());
+        let bytes = if left < most + GLANCE_BYTES { left + GLANCE_BYTES } else { most };
         let bytes = self.file.read(start..start + bytes, buffer)?;
         self.wanted.start += bytes;
         Ok(bytes)

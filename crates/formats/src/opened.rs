@@ -1,0 +1,57 @@
+//! What all the splits of a file need to know of it, read once for those that are read close together.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+
+use crate::Result;
+use crate::encoding::Encoding;
+use crate::file::{GLANCE_BYTES, InputFile};
+use crate::parquet::Footer;
+
+/// Splits are read in order, so few files are open at once. A footer can take megabytes.
+const REMEMBERED_FILES: usize = 4;
+
+pub(crate) enum Opened {
+    Text { encoding: Encoding, first_bytes: Vec<u8> },
+    Parquet(Box<Footer>),
+}
+
+impl Opened {
+    /// `is_whole` says that one split has all of the file, which then takes one read if it is small.
+    pub(crate) fn read(file: &InputFile, is_whole: bool) -> Result<Opened> {
+        let at_once = is_whole && file.object.bytes <= file.grain_bytes();
+        let mut first_bytes = Vec::new();
+        file.read(0..if at_once { file.object.bytes } else { GLANCE_BYTES }, &mut first_bytes)?;
+        Ok(match Encoding::from_first_bytes(&first_bytes) {
+            Encoding::Parquet => Opened::Parquet(Box::new(Footer::read(file, first_bytes)?)),
+            encoding => Opened::Text { encoding, first_bytes },
+        })
+    }
+}
+
+/// The files opened last, by their number in the listing.
+#[derive(Default)]
+pub(crate) struct RecentFiles(Mutex<VecDeque<(usize, Arc<Slot>)>>);
+
+/// Threads that come while it is being filled share the outcome, a failure too, instead of asking in turn.
+type Slot = OnceLock<Result<Arc<Opened>>>;
+
+impl RecentFiles {
+    pub(crate) fn open(&self, number: usize, file: &InputFile) -> Result<Arc<Opened>> {
+        let slot = self.slot(number);
+        slot.get_or_init(|| Opened::read(file, false).map(Arc::new)).clone()
+    }
+
+    fn slot(&self, number: usize) -> Arc<Slot> {
+        let mut slots = self.0.lock();
+        slots.retain(|(_, slot)| !matches!(slot.get(), Some(Err(_))));
+        if let Some((_, slot)) = slots.iter().find(|(other, _)| *other == number) {
+            return slot.clone();
+        }
+        slots.truncate(REMEMBERED_FILES - 1);
+        slots.push_front((number, Arc::default()));
+        slots[0].1.clone()
+    }
+}

@@ -1,0 +1,46 @@
+//! What reading costs a real S3 server. This is the only test in its process, because it sets the environment.
+
+#[expect(dead_code, reason = "shared with the tests on folders")]
+#[path = "formats/support.rs"]
+mod support;
+
+use lockstep_formats::Weights;
+use lockstep_protocol::{InputSpec, OutputFormat};
+use lockstep_store::Store;
+use lockstep_testkit::{Direction, Proxy, S3Server};
+use support::{encode, gzip, read, sample_edges};
+
+#[test]
+fn however_a_file_is_split_each_byte_is_fetched_about_once_and_in_few_requests() {
+    let server = S3Server::start();
+    let proxy = Proxy::to(server.address());
+    for (name, value) in server.env_through(proxy.address()) {
+        // SAFETY: the only other threads, the server's and the proxy's, do not read the environment.
+        unsafe { std::env::set_var(name, value) };
+    }
+    let bucket = server.new_bucket_url();
+    let store = Store::open(&bucket).unwrap();
+
+    for edges in [sample_edges(600_000), sample_edges(5_000)] {
+        let text = encode(OutputFormat::Tsv, &edges);
+        let parquet = encode(OutputFormat::Parquet, &edges);
+        for (path, content) in [("a.gz", gzip(&text)), ("b.tsv", text), ("c.parquet", parquet)] {
+            let file_bytes = content.len() as u64;
+            store.put(path, content.into()).unwrap();
+            let input = InputSpec { edges: format!("{bucket}/{path}"), ..InputSpec::default() };
+            for splits in [1, 3, 500] {
+                let gets = || proxy.requests().iter().filter(|line| line.starts_with("GET")).count() as u64;
+                let before = (gets(), proxy.bytes_carried(Direction::FromTarget));
+                assert!(read(&input, Weights::Any, splits).unwrap().edges == edges, "{path} in {splits}");
+                let (requests, bytes) =
+                    (gets() - before.0, proxy.bytes_carried(Direction::FromTarget) - before.1);
+
+                let cost =
+                    format!("{path}, {file_bytes} bytes in {splits} splits: {requests} GETs, {bytes} bytes");
+                let to_open = if splits == 1 && file_bytes < 1 << 20 { 0 } else { 2 };
+                assert!(requests <= to_open + file_bytes.div_ceil(2 << 20), "{cost}");
+                assert!(bytes <= file_bytes + file_bytes / 100 + (96 << 10), "{cost}");
+            }
+        }
+    }
+}
