@@ -204,9 +204,6 @@ impl Ledger {
 }
 
 impl JobRecord {
-    /// The folder in the store that holds the folders of all jobs.
-    pub const FOLDER: &str = "jobs";
-
     fn new(id: JobId, key: JobKey, spec: JobSpec, number: usize) -> JobRecord {
         let status = JobStatus {
             job: id.clone(),
@@ -230,7 +227,7 @@ impl JobRecord {
     }
 
     pub fn folder(&self) -> String {
-        format!("{}/{}", Self::FOLDER, self.id)
+        self.id.folder()
     }
 
     pub fn next_attempt(&self) -> Attempt {

@@ -59,7 +59,8 @@ impl Executor {
     pub fn run(&mut self, assignment: &Arc<Assignment>) -> Result<()> {
         memory::free_eagerly();
         assignment.mesh.wait_until_linked()?;
-        assignment.report(|progress| progress.own.links = assignment.mesh.members() as u32 - 1);
+        let links = assignment.mesh.routes().neighbours(assignment.mesh.rank()).count() as u32;
+        assignment.report(|progress| progress.own.links = links);
         assignment.begin(Activity::ReadSaved);
         let plan = self.plan(assignment)?;
         let room = self.budget.admit_planned(assignment, &plan)?;

@@ -7,6 +7,7 @@
 mod assignment;
 mod attempt;
 mod cadence;
+mod checkup;
 mod failure;
 mod line;
 mod load;
@@ -27,9 +28,10 @@ pub use cadence::Cadence;
 pub use lockstep_engine::AnyProgram;
 use lockstep_engine::{Error, erase, panic_message};
 use lockstep_program::{Parameters, Program};
-use lockstep_protocol::{ProgramSpec, ToExecutor, Trouble, channel};
+use lockstep_protocol::{JobSetup, ProgramSpec, ToExecutor, Trouble, channel};
 use lockstep_store::Store;
 
+use crate::assignment::Assignment;
 use crate::attempt::Executor;
 use crate::line::Line;
 
@@ -57,17 +59,26 @@ pub fn serve(
         .num_threads(memory::threads(&resources) as usize)
         .use_current_thread();
     pool.build_global().map_err(io::Error::other)?;
+    if let Some(spec) = &job.spec.checkup {
+        run_attempts(&line, &job, |assignment| checkup::run(assignment, &job, spec, &resources.store_url));
+    }
     let program = find_program(&job.spec.program).map_err(Error::fatal);
     let mut executor = program.and_then(|program| Executor::new(job.clone(), resources, program));
+    run_attempts(&line, &job, |assignment| executor.as_mut().map_err(|error| error.clone())?.run(assignment))
+}
 
+fn run_attempts(
+    line: &Line,
+    job: &JobSetup,
+    mut run: impl FnMut(&Arc<Assignment>) -> Result<(), Error>,
+) -> ! {
     loop {
         let assignment = line.next_assignment();
         let _span =
             tracing::info_span!("executor", job = %job.id, attempt = %assignment.plan.attempt).entered();
-        let run = || executor.as_mut().map_err(|error| error.clone())?.run(&assignment);
         let panicked =
             |panic: Box<_>| Err(Error::fatal(format!("an executor panicked: {}", panic_message(&*panic))));
-        let outcome = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(panicked);
+        let outcome = catch_unwind(AssertUnwindSafe(|| run(&assignment))).unwrap_or_else(panicked);
         assignment.turn_to(None);
         let trouble = match outcome {
             Ok(()) | Err(Error::Interrupted) => continue,

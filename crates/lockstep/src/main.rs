@@ -18,7 +18,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::args::{Command, UsageError};
-use crate::commands::{demo, graphs, job, run, serve};
+use crate::commands::{demo, doctor, graphs, job, run, serve};
 
 fn main() -> ExitCode {
     let command = Command::parse();
@@ -33,6 +33,7 @@ fn main() -> ExitCode {
         Command::Status(args) => job::status(args),
         Command::Wait(args) => job::wait(args),
         Command::Cancel(args) => job::cancel(args),
+        Command::Doctor(args) => doctor::doctor(args),
         Command::Generate(args) => graphs::generate(args),
         Command::Verify(args) => graphs::verify(args),
         Command::Execute => return builtin::execute(),

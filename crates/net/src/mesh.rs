@@ -102,7 +102,7 @@ impl Mesh {
         let shared = &self.0;
         let mut changing = shared.changing.lock();
         let mut idle_ticks = 0;
-        while let Some(missing) = shared.unlinked_peer() {
+        while let Some(missing) = shared.unlinked().next() {
             shared.interrupt.check()?;
             if idle_ticks > TICKS_TO_FAILURE {
                 return Err(Error::Unreachable(missing));
@@ -114,7 +114,12 @@ impl Mesh {
     }
 
     pub(crate) fn is_linked(&self) -> bool {
-        self.0.unlinked_peer().is_none()
+        self.unlinked().next().is_none()
+    }
+
+    /// The neighbours that this member has no link to yet.
+    pub fn unlinked(&self) -> impl Iterator<Item = Rank> {
+        self.0.unlinked()
     }
 
     pub fn rank(&self) -> Rank {
@@ -211,8 +216,8 @@ impl Shared {
         self.neighbours.binary_search_by_key(&rank, |it| it.rank).ok().map(|index| &self.neighbours[index])
     }
 
-    fn unlinked_peer(&self) -> Option<Rank> {
-        self.in_turn().find(|it| it.link.get().is_none()).map(|it| it.rank)
+    fn unlinked(&self) -> impl Iterator<Item = Rank> {
+        self.in_turn().filter(|it| it.link.get().is_none()).map(|it| it.rank)
     }
 
     pub fn queued_bytes(&self, leg: Leg) -> usize {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, JobId, JobKey, JobSpec, PartitionId, Rank, Timing};
+use crate::{Attempt, Findings, JobId, JobKey, JobSpec, PartitionId, Rank, Timing};
 
 /// From a worker to its executor. An executor exits when its channel closes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -147,6 +147,8 @@ pub struct Progress {
     pub store_silence: Duration,
     /// Set when this member has given the attempt up. It then waits for the next.
     pub trouble: Option<Trouble>,
+    /// Of a checkup.
+    pub findings: Option<Box<Findings>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

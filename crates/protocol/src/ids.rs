@@ -61,6 +61,16 @@ identifier! {
     Incarnation(u64)
 }
 
+impl JobId {
+    /// The folder in the store that holds the folders of all jobs.
+    pub const FOLDER: &str = "jobs";
+
+    /// In the store. It is deleted when the job has ended.
+    pub fn folder(&self) -> String {
+        format!("{}/{self}", Self::FOLDER)
+    }
+}
+
 impl Rank {
     pub fn index(self) -> usize {
         self.0 as usize

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::CheckupSpec;
+
 /// Two submissions are the same job when their specs are equal. URLs are absolute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
@@ -21,10 +23,13 @@ pub struct JobSpec {
     pub combine: bool,
     /// `None` lets the engine choose by the number of workers.
     pub exchange: Option<Exchange>,
+    /// Makes the job a checkup, which reads no input, runs no program, and has an empty output.
+    pub checkup: Option<Box<CheckupSpec>>,
 }
 
 /// How workers reach each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Exchange {
     /// Each has a link to every other.
     Direct,

@@ -4,6 +4,7 @@
 //! one that is lost or repeated does no harm, and a new coordinator learns everything from the next.
 
 pub mod channel;
+mod checkup;
 mod cluster;
 mod executor;
 mod ids;
@@ -11,6 +12,7 @@ mod job;
 mod status;
 mod timing;
 
+pub use checkup::*;
 pub use cluster::*;
 pub use executor::*;
 pub use ids::*;

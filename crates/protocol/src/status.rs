@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, JobId, Phases};
+use crate::{Attempt, CheckupStatus, JobId, Phases};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -70,6 +70,8 @@ pub struct JobStatus {
     pub phases: Phases,
     /// The workers that now hold part of the job, or held it at its end.
     pub workers: Vec<MemberStatus>,
+    /// What a checkup has found, once it has begun.
+    pub checkup: Option<Box<CheckupStatus>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -139,6 +139,7 @@ impl Scenario {
             checkpoint_every,
             combine: true,
             exchange: None,
+            checkup: None,
         };
         // The clusters use the same ids, as real ones may.
         let id = JobId(format!("job{}", self.jobs.iter().filter(|job| job.cluster == cluster).count()));

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,23 @@ impl Store {
     /// Races creates of fresh objects, and refuses a store that lets two of them succeed.
     pub fn check_atomic_create(&self) -> Result<()> {
         atomicity::check(self, |path, content| self.create(path, content))
+    }
+
+    /// Writes a small object and reads it back, so many times. Gives how long each write and read took.
+    pub fn time_small_requests(&self, path: &str, count: usize) -> Result<Vec<(Duration, Duration)>> {
+        let write_and_read = |nth: usize| {
+            let (content, began) = (Bytes::from(format!("{nth} of {count}")), Instant::now());
+            self.put(path, content.clone())?;
+            let writing = began.elapsed();
+            if self.get(path)? != content {
+                return Err(Error::Refused(format!(
+                    "{} does not hold what was just written",
+                    self.url_of(path)
+                )));
+            }
+            Ok((writing, began.elapsed() - writing))
+        };
+        (0..count).map(write_and_read).collect()
     }
 
     /// Reads a whole object.

@@ -149,7 +149,7 @@ async fn clean_up(io: Io, config: Config, folder: String, (output, key): (Output
 /// Finishes the deletions of earlier leaders. A job's id is never used again, so this is always safe.
 async fn delete_leftovers(io: Io, store_url: String, ended_folders: BTreeSet<String>) {
     let store = io.store(&store_url);
-    let objects = io.persist(|| store.list(JobRecord::FOLDER)).await.unwrap_or_default();
+    let objects = io.persist(|| store.list(JobId::FOLDER)).await.unwrap_or_default();
     for folder in ended_folders {
         let prefix = format!("{folder}/");
         if objects.iter().any(|object| object.path.starts_with(&prefix)) {

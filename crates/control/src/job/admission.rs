@@ -50,7 +50,7 @@ impl Preparation {
             io: io.clone(),
             since: io.now(),
             claim: Task::start(io, |io| claim::acquire(io, output.clone(), record.key, claim)),
-            listing: Task::start(io, |io| input::list(io, store, record.folder(), record.spec.input.clone())),
+            listing: Task::start(io, |io| input::list(io, store, record.folder(), record.spec.clone())),
         }
     }
 

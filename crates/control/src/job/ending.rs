@@ -34,7 +34,7 @@ impl Precommit {
     pub fn start(io: &Io, record: &JobRecord, output: &Output) -> Precommit {
         Precommit {
             marker: Task::start(io, |io| commit::stage_marker(io, output.clone(), record.key)),
-            input: None,
+            input: record.spec.checkup.as_ref().map(|_| Task::start(io, |_| async { Ok(()) })),
         }
     }
 

@@ -1,6 +1,6 @@
 //! A job's input is listed once, so that all members and attempts read the same versions of its files.
 
-use lockstep_protocol::InputSpec;
+use lockstep_protocol::JobSpec;
 use lockstep_store::Error;
 
 use crate::io::{Answer, Io, Operation};
@@ -27,9 +27,13 @@ pub(super) async fn list(
     io: Io,
     store_url: String,
     job_folder: String,
-    input: InputSpec,
+    spec: JobSpec,
 ) -> Result<Listed, Error> {
-    let answer = io.persist(|| io.start(Operation::ListInput(input.clone()))).await?;
+    let input = spec.input;
+    let answer = match spec.checkup {
+        Some(_) => Answer::Input { listing: Default::default(), estimated_edges: 0 },
+        None => io.persist(|| io.start(Operation::ListInput(input.clone()))).await?,
+    };
     let Answer::Input { listing, estimated_edges } = answer else {
         panic!("the driver answered a listing with {answer:?}")
     };

@@ -7,6 +7,7 @@
 mod admission;
 mod attempt;
 mod checkpoints;
+mod checkup;
 mod diagnosis;
 mod ending;
 mod input;
@@ -25,6 +26,7 @@ use lockstep_protocol::{Incarnation, JobId, JobKey, JobState, JobStatus, Phase, 
 use self::admission::{Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
 use self::checkpoints::Sweeper;
+use self::checkup::Checkup;
 use self::diagnosis::{Diagnosis, Health};
 use self::ending::{Ending, Precommit};
 use self::interval::Pacer;
@@ -73,6 +75,8 @@ pub(crate) struct Job {
     attempt: Option<LiveAttempt>,
     keeps_workers: bool,
     diagnosis: Diagnosis,
+    /// If the job is one, this judges it in place of the diagnosis.
+    checkup: Option<Checkup>,
     stragglers: Stragglers,
     stragglers_evicted: usize,
     vacancies: Vacancies,
@@ -95,6 +99,7 @@ impl Job {
             attempt: None,
             keeps_workers: false,
             diagnosis: Diagnosis::default(),
+            checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
             stragglers: Stragglers::default(),
             stragglers_evicted: 0,
             vacancies: Vacancies::default(),
@@ -209,7 +214,10 @@ impl Job {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         self.meter.observe(record, attempt);
         self.sweeper.step(&self.io, &context.config.store_url, record);
-        let health = self.diagnosis.examine(&self.io, record, attempt, context);
+        let health = match &mut self.checkup {
+            Some(checkup) => checkup.examine(&self.io, attempt, context, &mut self.meter),
+            None => self.diagnosis.examine(&self.io, record, attempt, context),
+        };
         attempt.order(
             record.newest_checkpoint(),
             self.pacer.is_due(&self.io, record, attempt, self.meter.age()),

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    AttemptPlan, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Trouble, seconds,
+    AttemptPlan, CheckupStatus, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Trouble, seconds,
 };
 
 use super::LiveAttempt;
@@ -49,6 +49,10 @@ impl Meter {
 
     pub fn footprint(&self) -> Option<Footprint> {
         self.tally.footprint
+    }
+
+    pub fn checkup(&mut self) -> &mut CheckupStatus {
+        self.tally.status.checkup.get_or_insert_default()
     }
 
     /// Begins a step: the time since the last goes to the state that it left the job in.

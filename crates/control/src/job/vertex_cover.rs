@@ -2,14 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_protocol::Incarnation;
-
 /// Greedily takes the member on the most remaining links. Links run from the member that complained to the
 /// one that it named, and of equals the one named more often goes first.
-pub(super) fn vertex_cover(mut links: Vec<(Incarnation, Incarnation)>) -> Vec<Incarnation> {
+pub(super) fn vertex_cover<Member: Copy + Ord>(mut links: Vec<(Member, Member)>) -> Vec<Member> {
     let mut cover = Vec::new();
     loop {
-        let mut blame: BTreeMap<Incarnation, (u32, u32)> = BTreeMap::new();
+        let mut blame: BTreeMap<Member, (u32, u32)> = BTreeMap::new();
         for &(reporter, named) in &links {
             blame.entry(reporter).or_default().0 += 1;
             let (degree, times_named) = blame.entry(named).or_default();

@@ -161,6 +161,7 @@ impl JobArgs {
             checkpoint_every: self.checkpoint_every,
             combine: !self.no_combiner,
             exchange: self.exchange,
+            checkup: None,
         })
     }
 }

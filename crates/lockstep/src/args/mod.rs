@@ -1,6 +1,7 @@
 //! The command line. The doc comments in this folder are the text of `--help`.
 
 mod cluster;
+mod doctor;
 mod graphs;
 mod job;
 mod values;
@@ -10,6 +11,7 @@ use std::fmt;
 use clap::Parser;
 
 pub use cluster::*;
+pub use doctor::*;
 pub use graphs::*;
 pub use job::*;
 
@@ -42,6 +44,9 @@ pub enum Command {
     Wait(WaitArgs),
     /// Stop a job and free its output folder
     Cancel(CancelArgs),
+    /// Check a cluster's store and links, and time a bare barrier and exchange; exit 0 only if all is well
+    #[command(after_help = DOCTOR_EXAMPLES)]
+    Doctor(DoctorArgs),
     /// Write a seeded power-law, web-like or road-like graph
     #[command(after_help = GENERATE_EXAMPLES)]
     Generate(GenerateArgs),
@@ -94,6 +99,11 @@ const MACHINES_EXAMPLES: &str = "\
 Examples:
   lockstep coordinator --store s3://crawl/cluster --listen 0.0.0.0:7000 --advertise $(hostname):7000
   lockstep worker --store s3://crawl/cluster --listen 0.0.0.0:7001 --advertise $(hostname):7001";
+
+const DOCTOR_EXAMPLES: &str = "\
+Examples:
+  lockstep doctor --store s3://crawl/cluster
+  lockstep doctor --store s3://crawl/cluster --workers 64 --exchange-bytes 2MB 200MB --json";
 
 const GENERATE_EXAMPLES: &str = "\
 Examples:

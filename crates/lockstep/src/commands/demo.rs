@@ -34,6 +34,7 @@ pub fn demo() -> Result<()> {
         checkpoint_every: None,
         combine: true,
         exchange: None,
+        checkup: None,
     };
 
     let files = Files { count: WORKERS, format: OutputFormat::Tsv, share: None };

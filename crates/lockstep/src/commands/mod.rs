@@ -1,6 +1,7 @@
 //! What each command does, once its options are parsed.
 
 pub mod demo;
+pub mod doctor;
 pub mod graphs;
 pub mod job;
 pub mod run;

@@ -10,6 +10,7 @@ mod buckets;
 mod campaign;
 mod coordinator_faults;
 mod crashes;
+mod doctor;
 mod formats;
 mod guarantees;
 mod jobs;

@@ -27,6 +27,7 @@ pub fn spec(output: &str, workers: u32) -> JobSpec {
         checkpoint_every: None,
         combine: true,
         exchange: None,
+        checkup: None,
     }
 }
 

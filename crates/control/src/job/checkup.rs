@@ -1,0 +1,187 @@
+//! Puts together what the members of a checkup find, and names who is at fault.
+//!
+//! It stands in for the diagnosis of an ordinary job, which gets round a fault by another attempt on other
+//! workers. Invariant: a checkup has one attempt, and is sound only if every member finishes it with
+//! nothing to complain of. Any symptom leads to a verdict within a few failure timeouts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_protocol::{Findings, Phase, Problem, Rank, Trouble};
+
+use super::diagnosis::Health;
+use super::status::Meter;
+use super::vertex_cover::vertex_cover;
+use super::{Context, LiveAttempt};
+use crate::Tick;
+use crate::io::Io;
+
+/// How long a verdict waits for members that are still trying the store.
+const LONGEST_INQUIRY_TIMEOUTS: u32 = 4;
+/// Keep a log entry and a screen small when a whole cluster is broken.
+const MOST_PROBLEMS_OF_A_KIND: usize = 10;
+const MOST_NAMES_IN_A_TEXT: usize = 4;
+
+const LINK_ADVICE: &str =
+    "check --listen and --advertise, any firewall on the way, and that large packets get through";
+
+#[derive(Default)]
+pub(super) struct Checkup {
+    /// One that has come back since is no less at fault.
+    lost: BTreeSet<Rank>,
+    failing_since: Option<Tick>,
+}
+
+impl Checkup {
+    pub fn examine(
+        &mut self,
+        io: &Io,
+        attempt: &LiveAttempt,
+        context: &Context,
+        meter: &mut Meter,
+    ) -> Health {
+        self.lost.extend(attempt.ranks().filter(|&rank| attempt.is_lost(rank, context.membership)));
+        let measurements = findings(attempt, Rank(0)).and_then(|findings| findings.measurements.clone());
+        let status = meter.checkup();
+        status.measurements = measurements;
+        if attempt.common_phase() < Phase::Finished {
+            if self.lost.is_empty() && attempt.troubles().next().is_none() {
+                return Health::Sound;
+            }
+            // The far end of a link, or the loss of a frozen worker, takes up to a timeout longer to show.
+            let (since, timeout) =
+                (*self.failing_since.get_or_insert(io.now()), context.config.failure_timeout);
+            let has_tried_store = |rank| findings(attempt, rank).is_some_and(|it| it.store.is_some());
+            let all_have_spoken =
+                attempt.ranks().all(|rank| self.is_down(attempt, rank) || has_tried_store(rank));
+            if !io.has_reached(since + timeout * if all_have_spoken { 1 } else { LONGEST_INQUIRY_TIMEOUTS }) {
+                return Health::Failing("finding out what is wrong".to_owned());
+            }
+        }
+        status.problems = self.problems(attempt);
+        status.problems.first().map_or(Health::Sound, |first| Health::Hopeless(first.text.clone()))
+    }
+
+    /// Waiting in vain is evidence only if nothing else explains it.
+    fn problems(&self, attempt: &LiveAttempt) -> Vec<Problem> {
+        let mut problems = [self.workers_down(attempt), self.broken_links(attempt)].concat();
+        if problems.is_empty() {
+            let unheard =
+                all_findings(attempt).flat_map(|(rank, it)| it.unheard.iter().map(move |&peer| (rank, peer)));
+            problems = blame(attempt, unheard, "far too slow");
+        }
+        if problems.is_empty() {
+            let troubles = attempt.troubles().map(|(rank, trouble)| (rank, what_of(trouble)));
+            problems = grouped(attempt, troubles, |who, what| {
+                format!("on {who}, {what}; look for an overloaded machine or network, or ask for fewer bytes")
+            });
+        }
+        let refusals = all_findings(attempt).filter_map(|(rank, it)| Some((rank, it.store.clone()?.err()?)));
+        problems.extend(grouped(attempt, refusals, |who, why| {
+            format!("{who} cannot use the store: {why}; check the way there, the credentials, or the mount")
+        }));
+        problems
+    }
+
+    fn is_down(&self, attempt: &LiveAttempt, rank: Rank) -> bool {
+        let trouble = attempt.progress(rank).and_then(|progress| progress.trouble.as_ref());
+        self.lost.contains(&rank) || matches!(trouble, Some(Trouble::Broken(_) | Trouble::Unfit(_)))
+    }
+
+    fn workers_down(&self, attempt: &LiveAttempt) -> Vec<Problem> {
+        let how = |rank| match attempt.progress(rank).and_then(|progress| progress.trouble.as_ref()) {
+            Some(trouble) if !self.lost.contains(&rank) => (rank, what_of(trouble)),
+            _ => (rank, "the coordinator lost touch".to_owned()),
+        };
+        grouped(attempt, attempt.ranks().filter(|&rank| self.is_down(attempt, rank)).map(how), |who, how| {
+            format!("{who} dropped out: {how}; look at the machine and at the worker's log")
+        })
+    }
+
+    fn broken_links(&self, attempt: &LiveAttempt) -> Vec<Problem> {
+        let unlinked =
+            all_findings(attempt).flat_map(|(rank, it)| it.unlinked.iter().map(move |&peer| (rank, peer)));
+        let broken = attempt.troubles().filter_map(|(rank, trouble)| match trouble {
+            Trouble::Unreachable(peer) => Some((rank, *peer)),
+            _ => None,
+        });
+        let is_unexplained = |&(a, b): &(Rank, Rank)| !self.is_down(attempt, a) && !self.is_down(attempt, b);
+        blame(attempt, unlinked.chain(broken).filter(is_unexplained), "broken")
+    }
+}
+
+/// Names a worker that has several bad links, and both ends of a link that is the only bad one of either.
+fn blame(attempt: &LiveAttempt, complaints: impl Iterator<Item = (Rank, Rank)>, fault: &str) -> Vec<Problem> {
+    let mut links: BTreeSet<(Rank, Rank)> = complaints.map(|(a, b)| (a.min(b), a.max(b))).collect();
+    let located =
+        |rank: Rank| format!("{} ({})", attempt.name(rank), attempt.seats()[rank.index()].worker.address);
+    let culprits = vertex_cover(links.iter().copied().collect());
+    abridged(culprits.into_iter().map(|culprit| {
+        let own = links.extract_if(.., |&(a, b)| a == culprit || b == culprit);
+        let peers: Vec<Rank> = own.map(|(a, b)| if a == culprit { b } else { a }).collect();
+        let (at_fault, what) = match peers[..] {
+            [peer] => {
+                let (a, b) = (peer.min(culprit), peer.max(culprit));
+                (vec![a, b], format!("the link between workers {} and {} is", located(a), located(b)))
+            }
+            _ => (
+                vec![culprit],
+                format!("the links of worker {} to {} are", located(culprit), who(attempt, &peers)),
+            ),
+        };
+        Problem { workers: names(attempt, &at_fault), text: format!("{what} {fault}; {LINK_ADVICE}") }
+    }))
+}
+
+/// One problem for all members of which the same is said.
+fn grouped(
+    attempt: &LiveAttempt,
+    statements: impl Iterator<Item = (Rank, String)>,
+    text: impl Fn(String, String) -> String,
+) -> Vec<Problem> {
+    let mut groups: BTreeMap<String, Vec<Rank>> = BTreeMap::new();
+    statements.for_each(|(rank, what)| groups.entry(what).or_default().push(rank));
+    let problem = |(what, ranks): (String, Vec<Rank>)| Problem {
+        workers: names(attempt, &ranks),
+        text: text(who(attempt, &ranks), what),
+    };
+    abridged(groups.into_iter().map(problem))
+}
+
+/// The last stands for all that are left out, and has their workers' names.
+fn abridged(mut problems: impl Iterator<Item = Problem>) -> Vec<Problem> {
+    let mut told: Vec<Problem> = problems.by_ref().take(MOST_PROBLEMS_OF_A_KIND).collect();
+    let rest: Vec<Vec<String>> = problems.map(|problem| problem.workers).collect();
+    if !rest.is_empty() {
+        let text = format!("there are {} more problems of this kind; --json names their workers", rest.len());
+        told.push(Problem { workers: BTreeSet::from_iter(rest.concat()).into_iter().collect(), text });
+    }
+    told
+}
+
+fn who(attempt: &LiveAttempt, ranks: &[Rank]) -> String {
+    let (named, rest) = ranks.split_at(ranks.len().min(MOST_NAMES_IN_A_TEXT));
+    match (names(attempt, named).join(", "), ranks.len(), rest.len()) {
+        (name, 1, _) => format!("worker {name}"),
+        (names, _, 0) => format!("workers {names}"),
+        (names, _, more) => format!("workers {names} and {more} more"),
+    }
+}
+
+fn names(attempt: &LiveAttempt, ranks: &[Rank]) -> Vec<String> {
+    ranks.iter().map(|&rank| attempt.name(rank).to_owned()).collect()
+}
+
+fn what_of(trouble: &Trouble) -> String {
+    match trouble {
+        Trouble::Fatal(what) | Trouble::Broken(what) | Trouble::Unfit(what) => what.clone(),
+        other => format!("{other:?}"),
+    }
+}
+
+fn findings(attempt: &LiveAttempt, rank: Rank) -> Option<&Findings> {
+    attempt.progress(rank)?.findings.as_deref()
+}
+
+fn all_findings(attempt: &LiveAttempt) -> impl Iterator<Item = (Rank, &Findings)> {
+    attempt.ranks().filter_map(|rank| Some((rank, findings(attempt, rank)?)))
+}

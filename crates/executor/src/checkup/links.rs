@@ -1,0 +1,167 @@
+//! Tries every link, and times rounds on the very mesh that a job would use.
+//!
+//! Rounds follow each other without a gap, as supersteps do. A round's time is the mean of what it took on
+//! each member: the greatest would count one member's lateness in this round, and its peers' in the next.
+
+use std::ops::Add;
+use std::time::{Duration, Instant};
+
+use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_net::Mesh;
+use lockstep_protocol::{ExchangeTimes, Rank, Times};
+
+use super::watchdog::Watchdog;
+use super::{noise, note};
+use crate::assignment::Assignment;
+
+/// More than a packet on any network, to find a path that loses only large ones.
+const TEST_FRAME_BYTES: usize = 64 << 10;
+const FRAME_BYTES: u64 = 256 << 10;
+/// An exchange that is slower than this, for each worker, is given up.
+const LEAST_BYTES_PER_SECOND: f64 = 2e6;
+
+/// How many rounds to run: at least so many, and then more until the time is spent.
+#[derive(Clone, Copy)]
+struct Quota {
+    least: usize,
+    most: usize,
+    time: Duration,
+}
+
+const WARM_UP: Quota = Quota { least: 1, most: 20, time: Duration::from_millis(500) };
+const USUAL: Quota = Quota { least: 3, most: 200, time: Duration::from_secs(2) };
+
+/// Makes every link, and sends a frame over each in every direction that the routes use.
+pub fn try_each(assignment: &Assignment, watchdog: &Watchdog) -> Result<()> {
+    let (mesh, frame) = (&assignment.mesh, noise(TEST_FRAME_BYTES));
+    mesh.wait_until_linked()
+        .inspect_err(|_| note(assignment, |it| it.unlinked = mesh.unlinked().collect()))?;
+    let (own, routes) = (mesh.rank(), mesh.routes());
+    let senders = routes.neighbours(own).filter(|&from| routes.next_hop(from, own) == own);
+    note(assignment, |findings| findings.unheard = senders.collect());
+
+    let expect_a_frame = || watchdog.expect("waiting for a test frame", Duration::ZERO);
+    let receive = |from: Rank, _, payload: Vec<u8>| {
+        if payload != frame {
+            return Err(lockstep_net::Error::Unreachable(from));
+        }
+        note(assignment, |findings| findings.unheard.retain(|&other| other != from));
+        expect_a_frame();
+        Ok(())
+    };
+    expect_a_frame();
+    let round = mesh.round(&receive);
+    for to in routes.neighbours(own).filter(|&to| routes.next_hop(own, to) == to) {
+        round.send(to, 1, frame.clone())?;
+    }
+    Ok(round.finish()?)
+}
+
+pub fn time_barrier(mesh: &Mesh, watchdog: &Watchdog, rounds: Option<u32>) -> Result<Times> {
+    let expect = || watchdog.expect("a barrier", USUAL.time);
+    time_rounds(mesh, rounds, expect, || Ok(mesh.barrier()?))
+}
+
+pub fn time_exchange(
+    mesh: &Mesh,
+    watchdog: &Watchdog,
+    rounds: Option<u32>,
+    bytes: u64,
+) -> Result<ExchangeTimes> {
+    let allowance = USUAL.time + Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_SECOND);
+    let (noise, mut sent_bytes) = (noise(FRAME_BYTES as usize), 0);
+    let exchange = || {
+        let before = mesh.sent_bytes();
+        let round = mesh.round(&|_, _, _| Ok::<_, Error>(()));
+        let frames = frames(mesh.rank(), mesh.members() as u32, bytes);
+        parallel_map(frames, |(), (to, bytes)| round.send(to, 1, noise[..bytes].to_vec()))?;
+        round.finish()?;
+        sent_bytes = mesh.sent_bytes() - before;
+        Ok(())
+    };
+    let times = time_rounds(mesh, rounds, || watchdog.expect("an exchange", allowance), exchange)?;
+    let sent_bytes = mesh.all_reduce(sent_bytes, u64::add)? / mesh.members() as u64;
+    Ok(ExchangeTimes { bytes, sent_bytes, times })
+}
+
+/// The destination and size of each. Every peer gets one before any gets another.
+fn frames(own: Rank, members: u32, bytes: u64) -> impl Iterator<Item = (Rank, usize)> {
+    let peers = u64::from(members - 1);
+    let count = peers * bytes.div_ceil(peers.max(1) * FRAME_BYTES);
+    (0..count).map(move |nth| {
+        let to = Rank((own.0 + 1 + (nth % peers) as u32) % members);
+        (to, (bytes / count + u64::from(nth < bytes % count)) as usize)
+    })
+}
+
+/// Runs batches of rounds, each followed by a sum of their times. All members thus see the same times, and
+/// come to the same decision about the next batch.
+fn time_rounds(
+    mesh: &Mesh,
+    rounds: Option<u32>,
+    expect_a_batch: impl Fn(),
+    mut round: impl FnMut() -> Result<()>,
+) -> Result<Times> {
+    let mut run = |quota: Quota| -> Result<Vec<Duration>> {
+        let mut times = Vec::new();
+        while let batch @ 1.. = quota.next_batch(&times) {
+            expect_a_batch();
+            let timed = |_| {
+                let began = Instant::now();
+                round().map(|()| began.elapsed())
+            };
+            let own: Vec<Duration> = (0..batch).map(timed).collect::<Result<_>>()?;
+            let sums = mesh.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a + b).collect())?;
+            times.extend(sums.into_iter().map(|sum| sum / mesh.members() as u32));
+        }
+        Ok(times)
+    };
+    run(WARM_UP)?;
+    let exactly = |rounds: u32| Quota { least: rounds as usize, most: rounds as usize, ..USUAL };
+    Ok(Times::of(run(rounds.map_or(USUAL, exactly))?).expect("at least one round is run"))
+}
+
+impl Quota {
+    /// No batch is likely to take longer than the quota's time, unless it is a single round.
+    fn next_batch(self, times: &[Duration]) -> usize {
+        let (done, spent) = (times.len(), times.iter().sum::<Duration>());
+        if done == 0 {
+            return 1;
+        }
+        let rounds_in_time = (self.time.div_duration_f64(spent) * done as f64) as usize;
+        let wanted = rounds_in_time.clamp(self.least, self.most);
+        wanted.saturating_sub(done).min(4 * done).min(rounds_in_time.max(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_exchange_spreads_exactly_its_bytes_evenly_over_all_peers() {
+        for (members, bytes) in [(2, 1), (5, 1_000_003), (64, 200_000_000), (997, 2_000_000)] {
+            let mut by_rank = vec![0; members as usize];
+            for (to, frame_bytes) in frames(Rank(1), members, bytes) {
+                assert!(frame_bytes as u64 <= FRAME_BYTES);
+                by_rank[to.index()] += frame_bytes as u64;
+            }
+            assert_eq!((by_rank.remove(1), by_rank.iter().sum()), (0, bytes));
+            assert!(by_rank.iter().max().unwrap() - by_rank.iter().min().unwrap() <= 1);
+        }
+        assert_eq!(frames(Rank(0), 1, 1 << 20).count(), 0);
+    }
+
+    #[test]
+    fn rounds_stop_when_the_time_is_spent_but_not_before_the_least() {
+        let rounds_of = |quota: Quota, millis| {
+            let mut times = Vec::new();
+            while let batch @ 1.. = quota.next_batch(&times) {
+                times.extend(vec![Duration::from_millis(millis); batch]);
+            }
+            times.len()
+        };
+        assert_eq!([0, 1, 125, 60_000].map(|millis| rounds_of(USUAL, millis)), [200, 200, 16, 3]);
+        assert_eq!([1, 60_000].map(|millis| rounds_of(Quota { least: 7, most: 7, ..USUAL }, millis)), [7, 7]);
+    }
+}

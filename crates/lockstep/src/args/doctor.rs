@@ -1,0 +1,27 @@
+//! Options of `doctor`.
+
+use clap::Args;
+use lockstep_protocol::Exchange;
+
+use super::{StoreArg, values};
+
+#[derive(Args)]
+pub struct DoctorArgs {
+    #[command(flatten)]
+    pub store: StoreArg,
+    /// How many workers take part [default: all of the cluster's]
+    #[arg(long, value_name = "N", value_parser = values::count)]
+    pub workers: Option<u32>,
+    /// Time an exchange in which each worker sends this much, spread evenly over all others
+    #[arg(long, value_name = "SIZE", value_parser = values::size_bytes, num_args = 1.., default_value = "4MiB")]
+    pub exchange_bytes: Vec<u64>,
+    /// Whether workers reach each other directly, or by row and column [default: as a job would]
+    #[arg(long, value_name = "WAY", value_parser = values::exchange())]
+    pub exchange: Option<Exchange>,
+    /// How many rounds of each kind to time [default: those that fit 2 s, from 3 to 200]
+    #[arg(long, value_name = "R", value_parser = values::count)]
+    pub rounds: Option<u32>,
+    /// Print one JSON object
+    #[arg(long)]
+    pub json: bool,
+}

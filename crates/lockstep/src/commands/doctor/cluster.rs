@@ -1,0 +1,131 @@
+//! Sees a checkup through on a running cluster, and cancels one that it stops waiting for.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use lockstep_node::Client;
+use lockstep_protocol::{
+    CheckupSpec, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat, Problem, ProgramSpec,
+};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use super::{Report, within};
+use crate::args::DoctorArgs;
+use crate::display;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// For a cluster that has only just been started.
+const WORKER_PATIENCE: Duration = Duration::from_secs(3);
+/// For a checkup that is queued, or held up by the store. While it runs, its members keep it in bounds.
+const WAITING_PATIENCE: Duration = Duration::from_secs(60);
+const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
+
+/// An error is one more problem.
+pub(super) fn check(args: &DoctorArgs, id: JobId, report: &mut Report) -> Result<()> {
+    let url = &args.store.url;
+    let mut client = Client::connect(url)?;
+    let present = await_workers(&mut client, url)?;
+    let interrupted = catch_signals()?;
+    let job = report.job.insert(client.submit(Some(id.clone()), spec(args, &id))?);
+    let status = follow(&mut client, job, &interrupted).inspect_err(|_| {
+        within(CANCEL_PATIENCE, move || client.cancel(&id));
+    })?;
+
+    let checkup = status.checkup.clone().unwrap_or_default();
+    (report.problems, report.cluster) = (checkup.problems, checkup.measurements);
+    if status.state == JobState::Done {
+        report.problems.extend(absentees(args.workers, present, &status));
+    } else if report.problems.is_empty() {
+        bail!("the checkup is {}", display::state_and_reason(&status));
+    }
+    Ok(())
+}
+
+/// Gives their names.
+fn await_workers(client: &mut Client, url: &str) -> Result<Vec<String>> {
+    let (mut workers, began) = (client.cluster_status()?.workers, Instant::now());
+    while workers.is_empty() {
+        if began.elapsed() > WORKER_PATIENCE {
+            bail!("the cluster has no workers; start some with `lockstep worker --store {url}`");
+        }
+        thread::sleep(POLL_INTERVAL);
+        workers = client.cluster_status()?.workers;
+    }
+    Ok(workers.into_iter().map(|worker| worker.name).collect())
+}
+
+/// A second signal ends the process at once.
+fn catch_signals() -> Result<Arc<AtomicBool>> {
+    let interrupted = Arc::default();
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_shutdown(signal, 1, Arc::clone(&interrupted))?;
+        signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
+    }
+    Ok(interrupted)
+}
+
+fn spec(args: &DoctorArgs, id: &JobId) -> JobSpec {
+    JobSpec {
+        program: ProgramSpec { name: "doctor".to_owned(), parameters: Default::default() },
+        input: InputSpec::default(),
+        // Publishing an empty output tries the store's create-only copy. It goes with the job's folder.
+        output: format!("{}/{}/output", args.store.url.trim_end_matches('/'), id.folder()),
+        output_format: OutputFormat::default(),
+        workers: args.workers,
+        // Those that are there can be checked, even if some are missing.
+        min_workers: Some(1),
+        checkpoint_every: Some(0),
+        combine: false,
+        exchange: args.exchange,
+        checkup: Some(Box::new(CheckupSpec {
+            exchange_bytes: args.exchange_bytes.clone(),
+            rounds: args.rounds,
+        })),
+    }
+}
+
+fn follow(client: &mut Client, job: &JobId, interrupted: &AtomicBool) -> Result<JobStatus> {
+    let (mut waiting_since, mut has_told) = (Instant::now(), false);
+    loop {
+        let status = client.status(job)?;
+        if status.state.has_ended() {
+            return Ok(status);
+        } else if interrupted.load(Ordering::Relaxed) {
+            bail!("the checkup was interrupted");
+        } else if status.state == JobState::Running {
+            waiting_since = Instant::now();
+        } else if waiting_since.elapsed() > WAITING_PATIENCE {
+            bail!(
+                "after {WAITING_PATIENCE:?} the checkup is still {}; try again later, or check idle workers with --workers",
+                display::state_and_reason(&status)
+            );
+        } else if waiting_since.elapsed() > WORKER_PATIENCE && !std::mem::replace(&mut has_told, true) {
+            display::note(format_args!("job {job} is {}", display::state_and_reason(&status)));
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// A job starts without workers that were lost while it was queued, which must not pass for health.
+fn absentees(wanted: Option<u32>, mut present: Vec<String>, status: &JobStatus) -> Option<Problem> {
+    let took_part = status.workers.len();
+    present.retain(|name| status.workers.iter().all(|member| member.name != *name));
+    let (workers, what) = match wanted {
+        Some(wanted) if took_part < wanted as usize => {
+            (Vec::new(), format!("only {took_part} of {wanted} workers are there"))
+        }
+        None if !present.is_empty() => {
+            (present.clone(), format!("{} left before the checkup began", present.join(", ")))
+        }
+        _ => return None,
+    };
+    Some(Problem {
+        workers,
+        text: format!(
+            "{what}; a worker stays only if it reaches the store and the coordinator, so look at its log"
+        ),
+    })
+}
