@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use lockstep_protocol::MemberStatus;
+use lockstep_protocol::{MemberStatus, Phases};
 use rustix::process::{Signal, kill_process};
 
 use crate::support::{Cluster, ENDLESS, Site, graphs};
@@ -18,9 +18,12 @@ fn the_report_times_each_phase_and_counts_each_superstep_once() {
         assert!(seconds.as_f64() > Some(0.0), "{phase} of {phases}");
     }
     assert!(report.phases.publish <= report.seconds.write, "{report:?}");
+    // A member's first superstep includes its wait for the last to end loading.
+    let Phases { read_saved, read, survey, shuffle, build, plan, restore, supersteps, .. } = report.phases;
+    let since_linked = read_saved + read + survey + shuffle + build + plan + restore + supersteps;
     for member in &report.workers {
         assert_eq!((member.links, member.supersteps), (2, report.superstep + 1));
-        assert!(member.superstep_seconds > 0.0 && member.superstep_seconds <= report.phases.supersteps);
+        assert!(member.superstep_seconds > 0.0 && member.superstep_seconds <= since_linked, "{report:?}");
     }
 }
 
