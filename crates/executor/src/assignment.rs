@@ -14,6 +14,9 @@ use crate::line::{Line, State};
 
 /// An outage shorter than this is not worth showing as a pause.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Pauses between tries grow to a second, or to this much for each member, so that a cluster of any size
+/// asks a store in trouble about as often.
+const LONGEST_PAUSE_A_MEMBER: Duration = Duration::from_millis(4);
 
 pub struct Assignment {
     pub plan: Arc<AttemptPlan>,
@@ -119,6 +122,7 @@ impl Assignment {
 
     fn keep_trying<T>(&self, need: Need, mut work: impl FnMut() -> Result<T>) -> Result<T> {
         let (began, mut pause, mut told) = (Instant::now(), Duration::from_millis(20), false);
+        let longest_pause = Duration::from_secs(1).max(LONGEST_PAUSE_A_MEMBER * self.mesh.members() as u32);
         let show = |why: Option<String>| {
             if need == Need::Essential {
                 self.announce(|progress| progress.waiting_for = why);
@@ -140,10 +144,11 @@ impl Assignment {
                     return result;
                 }
             }
-            if self.mesh.interrupt().wait(pause) {
+            // Members that failed together do not come back together.
+            if self.mesh.interrupt().wait(pause.mul_f64(0.5 + fastrand::f64())) {
                 return Err(Error::Interrupted);
             }
-            pause = (pause * 2).min(Duration::from_secs(1));
+            pause = (pause * 2).min(longest_pause);
         }
     }
 }

@@ -1,30 +1,62 @@
 //! Building a provider's client from the environment.
+//!
+//! All the stores that a process has open in one bucket share a client, and so its connections, its
+//! credentials and its copy of the system's certificates.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Weak};
 
 use object_store::aws::{AmazonS3Builder, S3CopyIfNotExists};
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use parking_lot::Mutex;
 
+use super::manners::{Manners, RETRY_LIMIT};
 use super::remote::SILENCE_LIMIT;
 use crate::url::Provider;
 
-pub(super) fn build(
+/// A bucket's URL, and the settings that override the environment.
+type Identity = (String, Vec<(String, String)>);
+
+static OPEN: Mutex<BTreeMap<Identity, Weak<Client>>> = Mutex::new(BTreeMap::new());
+
+pub(super) struct Client {
+    pub api: Box<dyn ObjectStore>,
+    pub manners: Manners,
+}
+
+pub(super) fn shared(
     provider: Provider,
     bucket_url: &str,
     overrides: &[(String, String)],
-) -> object_store::Result<Arc<dyn ObjectStore>> {
+) -> object_store::Result<Arc<Client>> {
+    let (identity, mut open) = ((bucket_url.to_owned(), overrides.to_vec()), OPEN.lock());
+    if let Some(client) = open.get(&identity).and_then(Weak::upgrade) {
+        return Ok(client);
+    }
+    let manners = Manners::new();
+    let client = Arc::new(Client { api: build(provider, bucket_url, overrides, manners.clone())?, manners });
+    open.retain(|_, client| client.strong_count() > 0);
+    open.insert(identity, Arc::downgrade(&client));
+    Ok(client)
+}
+
+fn build(
+    provider: Provider,
+    bucket_url: &str,
+    overrides: &[(String, String)],
+    manners: Manners,
+) -> object_store::Result<Box<dyn ObjectStore>> {
     // A limit on a whole request would cut off slow transfers, so `remote` does the timing instead.
     // Plain HTTP is only ever used for an endpoint that the user has spelled that way.
     let options = ClientOptions::new()
         .with_timeout_disabled()
         .with_connect_timeout(SILENCE_LIMIT)
         .with_allow_http(true);
-    // Enough to step over a stale connection or a stray 503. Outages are the caller's to ride out.
-    let retry = RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(10), ..Default::default() };
+    // Enough to step over a stale connection or a stray 500. Outages are the caller's to ride out.
+    let retry = RetryConfig { max_retries: 2, retry_timeout: RETRY_LIMIT, ..Default::default() };
 
     Ok(match provider {
         Provider::Amazon => {
@@ -33,18 +65,24 @@ pub(super) fn build(
             // One request. The library's other way, a multipart copy, reads the source in one request and
             // commits in another, so a process that slept between them could publish a deleted source.
             let one_request = S3CopyIfNotExists::Header("if-none-match".to_owned(), "*".to_owned());
-            Arc::new(builder.with_copy_if_not_exists(one_request).with_url(bucket_url).build()?)
+            Box::new(
+                builder
+                    .with_copy_if_not_exists(one_request)
+                    .with_http_connector(manners)
+                    .with_url(bucket_url)
+                    .build()?,
+            )
         }
         Provider::Google => {
             let builder =
                 GoogleCloudStorageBuilder::from_env().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "GOOGLE_", overrides, GoogleCloudStorageBuilder::with_config);
-            Arc::new(builder.with_url(bucket_url).build()?)
+            Box::new(builder.with_http_connector(manners).with_url(bucket_url).build()?)
         }
         Provider::Azure => {
             let builder = MicrosoftAzureBuilder::from_env().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "AZURE_", overrides, MicrosoftAzureBuilder::with_config);
-            Arc::new(builder.with_url(bucket_url).build()?)
+            Box::new(builder.with_http_connector(manners).with_url(bucket_url).build()?)
         }
     })
 }

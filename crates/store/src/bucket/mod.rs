@@ -5,6 +5,7 @@
 
 mod client;
 mod errors;
+mod manners;
 mod remote;
 mod upload;
 
@@ -42,7 +43,7 @@ impl Bucket {
         settings: &[(String, String)],
     ) -> Result<Self> {
         let refuse = |error| Error::Refused(format!("cannot open {}: {error}", join(&url, &prefix)));
-        let client = client::build(provider, &url, settings).map_err(refuse)?;
+        let client = client::shared(provider, &url, settings).map_err(refuse)?;
         let key = Path::parse(&prefix).map_err(|error| refuse(error.into()))?;
         Ok(Bucket { root: Remote { client, key, url: join(&url, &prefix) } })
     }
@@ -60,7 +61,7 @@ impl Backend for Bucket {
     fn get(&self, path: &str) -> Result<Bytes> {
         let remote = self.remote(path)?;
         RUNTIME.block_on(async {
-            let reply = remote.ask("read", remote.client.get(&remote.key)).await?;
+            let reply = remote.ask("read", remote.client.api.get(&remote.key)).await?;
             let mut content = Vec::with_capacity(reply.meta.size as usize);
             append_body(&remote, reply, &mut content).await?;
             Ok(content.into())
@@ -75,7 +76,7 @@ impl Backend for Bucket {
         let remote = self.remote(&object.path)?;
         let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
         RUNTIME.block_on(async {
-            let reply = remote.ask("read", remote.client.get_opts(&remote.key, options)).await?;
+            let reply = remote.ask("read", remote.client.api.get_opts(&remote.key, options)).await?;
             if version(&reply.meta) != object.version {
                 return Err(Error::changed(&remote.url));
             }
@@ -87,7 +88,7 @@ impl Backend for Bucket {
         let remote = self.remote(folder)?;
         let key_prefix = if remote.key.is_root() { String::new() } else { format!("{}/", remote.key) };
         RUNTIME.block_on(async {
-            let mut listing = remote.client.list(Some(&remote.key));
+            let mut listing = remote.client.api.list(Some(&remote.key));
             let mut objects = Vec::new();
             while let Some(meta) = remote.ask("list", listing.try_next()).await? {
                 // Consoles mark a folder with an empty object of its name, which is not under it.
@@ -118,7 +119,7 @@ impl Backend for Bucket {
                 Err(Error::NotFound(_)) => {}
                 Err(error) => return Err(error),
             }
-            let copy = target.client.copy_if_not_exists(&source.key, &target.key);
+            let copy = target.client.api.copy_if_not_exists(&source.key, &target.key);
             match target.ask_for(work, "publish", copy).await {
                 Err(error @ (Error::NotFound(_) | Error::Refused(_))) => source.head().await.and(Err(error)),
                 outcome => outcome,
@@ -128,7 +129,7 @@ impl Backend for Bucket {
 
     fn delete(&self, path: &str) -> Result<()> {
         let remote = self.remote(path)?;
-        ignore_absence(RUNTIME.block_on(remote.ask("delete", remote.client.delete(&remote.key))))
+        ignore_absence(RUNTIME.block_on(remote.ask("delete", remote.client.api.delete(&remote.key))))
     }
 
     fn delete_folder(&self, folder: &str) -> Result<()> {
@@ -136,7 +137,7 @@ impl Backend for Bucket {
         let keys = self.list(folder)?.into_iter().map(|object| Ok(self.remote(&object.path)?.key));
         let keys = keys.collect::<Result<Vec<Path>>>()?;
         RUNTIME.block_on(async {
-            let mut deletions = remote.client.delete_stream(stream::iter(keys).map(Ok).boxed());
+            let mut deletions = remote.client.api.delete_stream(stream::iter(keys).map(Ok).boxed());
             loop {
                 match remote.ask("delete", deletions.try_next()).await {
                     Ok(None) => return Ok(()),

@@ -2,16 +2,18 @@
 //!
 //! A dead server must be noticed soon, yet a slow one must work. So most requests may be silent for
 //! [`SILENCE_LIMIT`]. An upload or a copy shows no progress until it ends, and may queue for a lock; it
-//! gets more time, growing with its size, but only while the server answers small questions on the side.
+//! gets more time, growing with its size, but only while the server answers something: a small question on
+//! the side, if nothing else.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::time::{sleep, timeout};
 
+use super::client::Client;
 use super::errors;
 use crate::backend::Existing;
 use crate::{Error, Result};
@@ -24,7 +26,7 @@ const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
 
 #[derive(Clone)]
 pub(super) struct Remote {
-    pub client: Arc<dyn ObjectStore>,
+    pub client: Arc<Client>,
     pub key: Path,
     pub url: String,
 }
@@ -38,10 +40,10 @@ pub(super) enum Work {
 
 impl Remote {
     pub async fn head(&self) -> Result<ObjectMeta> {
-        match self.ask("read", self.client.head(&self.key)).await {
+        match self.ask("read", self.client.api.head(&self.key)).await {
             // The reply to a HEAD has no body to say why, and a wrong clock, which may pass, looks the same.
             Err(Error::Refused(_)) => {
-                self.ask("read", self.client.get(&self.key)).await.map(|unread| unread.meta)
+                self.ask("read", self.client.api.get(&self.key)).await.map(|unread| unread.meta)
             }
             outcome => outcome,
         }
@@ -53,7 +55,7 @@ impl Remote {
             Existing::Replace => PutMode::Overwrite,
             Existing::Keep => PutMode::Create,
         };
-        let put = self.client.put_opts(&self.key, content.into(), mode.into());
+        let put = self.client.api.put_opts(&self.key, content.into(), mode.into());
         self.ask_for(work, "write", put).await.map(drop)
     }
 
@@ -95,10 +97,12 @@ impl Remote {
     }
 
     async fn until_server_is_silent(&self) {
-        loop {
+        let began = Instant::now();
+        let silence = || began.max(self.client.manners.last_reply()).elapsed();
+        while silence() < SILENCE_LIMIT {
             sleep(PROBE_INTERVAL).await;
-            if let Err(Error::Unavailable(_)) = self.head().await {
-                return;
+            if silence() >= PROBE_INTERVAL {
+                let _any_reply_will_do = self.head().await;
             }
         }
     }

@@ -37,7 +37,7 @@ impl BucketUpload {
         let remote = self.remote.clone();
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
-            none => none.insert(remote.ask("write", remote.client.put_multipart(&remote.key)).await?),
+            none => none.insert(remote.ask("write", remote.client.api.put_multipart(&remote.key)).await?),
         };
         let bytes = self.part.len() as u64;
         self.sent_bytes += bytes;

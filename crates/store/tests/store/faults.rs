@@ -1,10 +1,12 @@
 //! A bucket behind a bad network, and servers that must be refused.
 
+use std::collections::HashMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_store::{Error, Store};
 use lockstep_testkit::{Direction, S3Server};
+use parking_lot::Mutex;
 
 use crate::fixtures::{MIB, Proxied, assert_fails, paths, pattern, proxied_bucket};
 
@@ -140,6 +142,39 @@ fn a_transfer_may_take_longer_than_a_silent_server_is_given() {
         scope.spawn(|| assert!(store.get("down").unwrap() == content));
     });
     assert!(direct.get("up").unwrap() == content);
+}
+
+#[test]
+fn a_busy_server_is_asked_again_for_only_what_it_turned_away() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    let tries = Mutex::new(HashMap::<String, u32>::new());
+    proxy.turn_away(move |line| {
+        *tries.lock().entry(line.to_owned()).and_modify(|it| *it += 1).or_default() < 3
+    });
+    let content = pattern(9 * MIB);
+    let mut writer = store.writer("object").unwrap();
+    writer.write(&content).unwrap();
+    writer.finish().unwrap();
+    assert_eq!(proxy.requests().iter().filter(|line| is_put(line)).count(), 2 * 4);
+    assert!(direct.get("object").unwrap() == content);
+}
+
+#[test]
+fn a_server_that_stays_busy_is_asked_seldom_and_keeps_the_uploads_that_it_has_taken() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    proxy.turn_away(|line| !is_put(line));
+    proxy.hold_requests(is_put);
+    thread::scope(|scope| {
+        let upload = scope.spawn(|| store.put("slow", "content".into()));
+        assert_fails!(store.get("other"), Unavailable, "503");
+        // Long enough for a question on the side to be turned away for good.
+        assert_fails!(store.get("other"), Unavailable, "503");
+        proxy.heal();
+        upload.join().unwrap().unwrap();
+    });
+    assert_eq!(direct.get("slow").unwrap(), "content");
+    let tries = proxy.requests().iter().filter(|line| line.contains("other")).count();
+    assert!(tries <= 2 * 13, "{tries} tries");
 }
 
 #[test]

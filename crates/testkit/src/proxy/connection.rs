@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Direction, Shared, http};
@@ -63,22 +63,28 @@ async fn carry(client: &mut TcpStream, server: &mut TcpStream, shared: &Shared) 
     server.set_nodelay(true)?;
     let (from_client, to_client) = client.split();
     let (from_server, to_server) = server.split();
-    let swallow_reply = &AtomicBool::new(false);
+    let (swallow_reply, turn_away) = (&AtomicBool::new(false), &Notify::new());
     let requests = async |wire: &Wire| {
         let mut reader = BufReader::with_capacity(CHUNK_BYTES, from_client);
-        http::forward_requests(&mut reader, wire, shared, swallow_reply).await?;
+        http::forward_requests(&mut reader, wire, shared, swallow_reply, turn_away).await?;
         while forward_chunk(&mut reader, usize::MAX, wire).await? > 0 {}
         Ok(())
     };
     let replies = async |wire: &Wire| {
         let mut reader = BufReader::with_capacity(CHUNK_BYTES, from_server);
-        while !reader.fill_buf().await?.is_empty() {
+        loop {
+            tokio::select! {
+                ready = reader.fill_buf() => if ready?.is_empty() { return Ok(()) },
+                () = turn_away.notified() => {
+                    wire.send(Ok(http::BUSY_REPLY.to_vec())).await;
+                    continue;
+                }
+            }
             if swallow_reply.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::ConnectionReset.into());
             }
             forward_chunk(&mut reader, usize::MAX, wire).await?;
         }
-        Ok(())
     };
     tokio::try_join!(
         flow(Direction::ToTarget, requests, to_server, shared),

@@ -5,12 +5,14 @@
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tokio::io::AsyncBufReadExt;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, copy, sink};
+use tokio::sync::Notify;
 
 use super::connection::{Reader, Wire, forward_chunk};
 use super::{Faults, Selector, Shared};
 
 const METHODS: [&str; 5] = ["DELETE /", "GET /", "HEAD /", "POST /", "PUT /"];
+pub(super) const BUSY_REPLY: &[u8] = b"HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n";
 
 /// Forwards requests, and returns at the first bytes that are not one.
 pub(super) async fn forward_requests(
@@ -18,11 +20,17 @@ pub(super) async fn forward_requests(
     wire: &Wire,
     shared: &Shared,
     swallow_reply: &AtomicBool,
+    turn_away: &Notify,
 ) -> io::Result<()> {
     while let Some(mut head) = Head::read(reader).await? {
         let line = head.request_line().to_owned();
         shared.requests.lock().unwrap().push(line.clone());
         let _ = shared.faults.subscribe().wait_for(|faults| !selects(&faults.held_requests, &line)).await;
+        if selects(&shared.faults.borrow().turned_away, &line) {
+            copy(&mut reader.take(head.content_length() as u64), &mut sink()).await?;
+            turn_away.notify_one();
+            continue;
+        }
         if shared.faults.borrow().stripping_if_none_match && head.remove("if-none-match") {
             // The signature covered the header, so the request goes on unsigned.
             head.remove("authorization");

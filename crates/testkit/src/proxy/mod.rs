@@ -36,6 +36,7 @@ struct Faults {
     delay: Duration,
     bytes_per_second: Option<u64>,
     held_requests: Option<Selector>,
+    turned_away: Option<Selector>,
     swallowed_replies: Option<Selector>,
     replies_left_to_swallow: usize,
     stripping_if_none_match: bool,
@@ -106,6 +107,11 @@ impl Proxy {
     /// sender had been frozen just before sending them.
     pub fn hold_requests(&self, select: impl Fn(&str) -> bool + Send + Sync + 'static) {
         self.set(|faults| faults.held_requests = Some(Box::new(select)));
+    }
+
+    /// Answers HTTP requests whose first line is selected as a busy S3 server does, with a 503.
+    pub fn turn_away(&self, select: impl Fn(&str) -> bool + Send + Sync + 'static) {
+        self.set(|faults| faults.turned_away = Some(Box::new(select)));
     }
 
     /// Lets the next `count` HTTP requests whose first line is selected reach the target and take
