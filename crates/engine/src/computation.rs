@@ -41,7 +41,7 @@ pub struct Settings {
 
 /// One member's part in running a program. All members make the same calls with a mesh, in the same
 /// order. After an error a computation is good for nothing.
-pub trait Computation: Sync {
+pub trait Computation: Send + Sync {
     fn position(&self) -> Position;
 
     /// Runs one superstep. `vote` is asked just before the barrier.

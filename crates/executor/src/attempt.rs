@@ -136,6 +136,7 @@ impl Executor {
             save::restore(
                 assignment,
                 &self.store,
+                &self.budget,
                 checkpoint,
                 in_memory.map(Arc::as_ref),
                 &mut *computation,

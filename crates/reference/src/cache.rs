@@ -5,8 +5,8 @@
 
 use lockstep_formats::Listing;
 use lockstep_protocol::InputSpec;
-use lockstep_store::Store;
 use lockstep_store::bundle::{BundleReader, BundleWriter};
+use lockstep_store::{Pace, Store};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Error;
@@ -52,7 +52,7 @@ fn write(folder: &Store, name: &str, answer: &Answer) -> lockstep_store::Result<
 }
 
 fn read(folder: &Store, name: &str) -> lockstep_store::Result<Answer> {
-    let bundle = BundleReader::open(folder, name, None)?;
+    let bundle = BundleReader::open(folder, name, Pace::new(None))?;
     let numbers = |key, expected: usize| {
         bundle.pieces(key).try_fold(Vec::with_capacity(expected), |mut numbers: Vec<u64>, piece| {
             numbers.extend(piece?.as_chunks().0.iter().map(|&bytes| u64::from_ne_bytes(bytes)));

@@ -23,6 +23,10 @@ const MAGIC: u64 = u64::from_le_bytes(*b"LKSTBND1");
 const RECORD_BYTES: u64 = 24;
 /// A large piece is written in slices of this size, so that a paced upload flows evenly.
 const SLICE_BYTES: usize = 1 << 20;
+/// The first read of a bundle's end, which holds the trailer and most indexes.
+const TAIL_BYTES: u64 = 16 << 10;
+/// Neighbouring pieces are read together up to this size, since each read of a bucket is a request.
+const GATHER_BYTES: u64 = 2 << 20;
 
 /// Writes a bundle, which is invisible until finished and abandoned if dropped.
 pub struct BundleWriter {
@@ -71,8 +75,8 @@ struct Piece {
 }
 
 impl BundleReader {
-    /// Reads and verifies the index. All threads together will read at most `bytes_per_second`.
-    pub fn open(store: &Store, path: &str, bytes_per_second: Option<u64>) -> Result<Self> {
+    /// Reads and verifies the index. All threads together will read pieces at no more than `pace`.
+    pub fn open(store: &Store, path: &str, pace: Pace) -> Result<Self> {
         let source = Source { store: store.clone(), object: store.head(path)? };
         let (index, index_start) = source.read_index(path)?;
         let mut pieces = HashMap::<u64, Vec<Piece>>::new();
@@ -85,18 +89,39 @@ impl BundleReader {
         if start != index_start {
             return Err(source.corrupt("its size disagrees with its index"));
         }
-        Ok(Self { source, pieces, pace: Pace::new(bytes_per_second) })
+        Ok(Self { source, pieces, pace })
     }
 
-    /// Reads and verifies a key's pieces one at a time. A key that was never appended has none.
+    /// Reads and verifies a key's pieces a few at a time. A key that was never appended has none.
     pub fn pieces(&self, key: u64) -> impl Iterator<Item = Result<Vec<u8>>> + '_ {
-        self.pieces.get(&key).into_iter().flatten().map(|Piece { range, checksum }| {
-            let bytes = self.pace.transfer(range.end - range.start, || self.source.read(range.clone()))?;
-            if xxh3_64(&bytes) != *checksum {
-                return Err(self.source.corrupt(&format!("bytes {range:?} fail their checksum")));
+        let mut unread = self.pieces.get(&key).map_or(&[][..], Vec::as_slice);
+        let next_run = move || {
+            let start = unread.first()?.range.start;
+            let count =
+                1 + unread[1..].iter().take_while(|piece| piece.range.end - start <= GATHER_BYTES).count();
+            unread.split_off(..count)
+        };
+        std::iter::from_fn(next_run).flat_map(|run| self.read_run(run))
+    }
+
+    /// Reads some pieces, and whatever lies between them, at once.
+    fn read_run(&self, run: &[Piece]) -> Vec<Result<Vec<u8>>> {
+        let (start, end) = (run[0].range.start, run[run.len() - 1].range.end);
+        let verified = |Piece { range, checksum }: &Piece, bytes: Vec<u8>| match xxh3_64(&bytes) == *checksum
+        {
+            true => Ok(bytes),
+            false => Err(self.source.corrupt(&format!("bytes {range:?} fail their checksum"))),
+        };
+        match (self.pace.transfer(end - start, || self.source.read(start..end)), run) {
+            (Err(error), _) => vec![Err(error)],
+            (Ok(bytes), [piece]) => vec![verified(piece, bytes)],
+            (Ok(bytes), _) => {
+                let cut = |range: &Range<u64>| {
+                    bytes[(range.start - start) as usize..(range.end - start) as usize].to_vec()
+                };
+                run.iter().map(|piece| verified(piece, cut(&piece.range))).collect()
             }
-            Ok(bytes)
-        })
+        }
     }
 }
 
@@ -111,12 +136,18 @@ impl Source {
     fn read_index(&self, path: &str) -> Result<(Vec<u8>, u64)> {
         let truncated = || self.corrupt("it is truncated, or its trailer is damaged");
         let index_end = self.object.bytes.checked_sub(RECORD_BYTES).ok_or_else(truncated)?;
-        let [piece_count, checksum, magic] = decode_record(&self.read(index_end..self.object.bytes)?);
+        let tail_start = self.object.bytes.saturating_sub(TAIL_BYTES);
+        let tail = self.read(tail_start..self.object.bytes)?;
+        let (before_trailer, trailer) = tail.split_at((index_end - tail_start) as usize);
+        let [piece_count, checksum, magic] = decode_record(trailer);
         if magic != MAGIC || piece_count > index_end / RECORD_BYTES {
             return Err(truncated());
         }
         let index_start = index_end - piece_count * RECORD_BYTES;
-        let index = self.read(index_start..index_end)?;
+        let index = match index_start.checked_sub(tail_start) {
+            Some(offset) => before_trailer[offset as usize..].to_vec(),
+            None => self.read(index_start..index_end)?,
+        };
         if index_checksum(path, &index) != checksum {
             return Err(self.corrupt("its index is damaged, or it was written under another path"));
         }

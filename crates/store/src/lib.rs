@@ -30,6 +30,7 @@ mod writer;
 pub use bucket::BUCKET_WRITER_BYTES;
 pub use bytes::Bytes;
 pub use error::{Error, Result};
+pub use pace::Pace;
 pub use store::{Object, Store};
 pub use url::{absolute_url, split_url};
 pub use writer::Writer;

@@ -1,25 +1,29 @@
-//! A limit on bytes a second, shared by the threads of one transfer.
+//! A limit on bytes a second, shared by the threads and files of one transfer.
 //!
 //! Idle time earns no credit, so a transfer that pauses does not come back with a burst.
 
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-pub(crate) struct Pace {
+/// A limit on bytes a second, which its clones share.
+#[derive(Clone)]
+pub struct Pace {
     bytes_per_second: Option<u64>,
     /// When all that has been admitted will have been paid for.
-    paid_until: Mutex<Instant>,
+    paid_until: Arc<Mutex<Instant>>,
 }
 
 impl Pace {
+    /// `None` is no limit.
     pub fn new(bytes_per_second: Option<u64>) -> Pace {
-        Pace { bytes_per_second, paid_until: Mutex::new(Instant::now()) }
+        Pace { bytes_per_second, paid_until: Arc::new(Mutex::new(Instant::now())) }
     }
 
     /// Runs a transfer of `bytes`, and returns no sooner than the limit allows.
-    pub fn transfer<T>(&self, bytes: u64, transfer: impl FnOnce() -> T) -> T {
+    pub(crate) fn transfer<T>(&self, bytes: u64, transfer: impl FnOnce() -> T) -> T {
         let Some(bytes_per_second) = self.bytes_per_second else { return transfer() };
         let cost = Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64);
         let turn = {

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use lockstep_engine::Result;
 use lockstep_protocol::{Bandwidth, JobSetup, Permit, StoreTimes, Times};
-use lockstep_store::Store;
 use lockstep_store::bundle::{BundleReader, BundleWriter};
+use lockstep_store::{Pace, Store};
 
 use super::watchdog::Watchdog;
 use super::{noise, note};
@@ -122,7 +122,7 @@ fn write(store: &Store, path: &str, permit: Permit, until: Instant) -> lockstep_
 }
 
 fn read(store: &Store, path: &str, permit: Permit, until: Instant) -> lockstep_store::Result<u64> {
-    let (bundle, mut bytes) = (BundleReader::open(store, path, permit.bytes_per_second)?, 0);
+    let (bundle, mut bytes) = (BundleReader::open(store, path, Pace::new(permit.bytes_per_second))?, 0);
     for piece in bundle.pieces(0) {
         bytes += piece?.len() as u64;
         if Instant::now() >= until {

@@ -101,12 +101,9 @@ impl Loader {
     /// All members call this together.
     pub fn acquire(&mut self, assignment: &Assignment) -> Result<(Arc<Survey>, Partitions)> {
         self.held.retain(|partition, _| assignment.plan.owners[partition.index()] == assignment.mesh.rank());
-        if let Some((survey, partitions)) =
-            save::read_graph(assignment, &self.store, &self.missing(assignment))?
-        {
-            self.survey.get_or_insert(Arc::new(survey));
-            self.held.extend(partitions.into_iter().map(|(id, partition)| (id, Held::new(partition, true))));
-        }
+        let missing = self.missing(assignment);
+        let saved = save::read_graph(assignment, &self.store, &self.budget, &missing, &mut self.survey)?;
+        self.held.extend(saved.into_iter().map(|(id, partition)| (id, Held::new(partition, true))));
         let inventory = Inventory {
             has_survey: self.survey.is_some(),
             missing: self.missing(assignment),

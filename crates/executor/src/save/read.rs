@@ -1,55 +1,53 @@
 //! Reads back only what this member does not have in memory.
 
+use std::sync::Arc;
+
 use lockstep_engine::{Computation, Error, Result, Snapshot, parallel_map};
 use lockstep_graph::Partition;
-use lockstep_protocol::{Checkpoint, PartitionId, Permit, SavedFile, Trouble};
-use lockstep_store::Store;
+use lockstep_protocol::{Checkpoint, PartitionId, SavedFile, Trouble};
 use lockstep_store::bundle::BundleReader;
+use lockstep_store::{Pace, Store};
 
 use super::HEADER_KEY;
 use crate::assignment::{Assignment, Need};
-use crate::failure;
 use crate::load::Survey;
+use crate::memory::Budget;
+use crate::{failure, overlap};
 
 type Found = Vec<(PartitionId, Partition)>;
 
-/// Reads those of the `missing` partitions that are saved and sound; `None` if there are none.
+/// Reads those of the `missing` partitions that are saved and sound, and the `survey` if this member has none.
 pub fn read_graph(
     assignment: &Assignment,
     store: &Store,
+    budget: &Budget,
     missing: &[PartitionId],
-) -> Result<Option<(Survey, Found)>> {
+    survey: &mut Option<Arc<Survey>>,
+) -> Result<Found> {
     let files: Vec<&SavedFile> =
         assignment.plan.graph.iter().rev().filter(|file| holds_any(file, missing)).collect();
     if files.is_empty() {
-        return Ok(None);
+        return Ok(Found::new());
     }
-    transfer(assignment, |permit| {
-        let (mut survey, mut found) = (None, Found::new());
-        for file in &files {
-            let still_missing = |id: &&PartitionId| {
-                missing.binary_search(id).is_ok() && found.iter().all(|(other, _)| other != *id)
-            };
-            let wanted: Vec<PartitionId> = file.partitions.iter().filter(still_missing).copied().collect();
-            if wanted.is_empty() {
-                continue;
-            }
-            let open = || {
-                let bundle = open(store, file, permit)?;
-                let survey = Survey::from_bytes(&only_piece(&bundle, HEADER_KEY)?)
-                    .ok_or_else(|| failure::damaged(&file.path))?;
-                Ok((bundle, survey))
-            };
-            let Some((bundle, its_survey)) = unless_damaged(open())? else { continue };
-            survey = Some(its_survey);
-            let read = |id: PartitionId| {
-                assignment.check()?;
-                let partition = Partition::take(&mut &only_piece(&bundle, id.0.into())?[..]);
-                Ok((id, partition.ok_or_else(|| failure::damaged(&file.path))?))
-            };
-            found.extend(parallel_map(wanted, |(), id| unless_damaged(read(id)))?.into_iter().flatten());
+    transfer(assignment, store, budget, |pace| {
+        let opened = parallel_map(&files, |(), &file| unless_damaged(Opened::new(store, file, pace)))?;
+        let opened: Vec<Opened> = opened.into_iter().flatten().collect();
+        if survey.is_none() {
+            *survey =
+                first_sound(opened.iter().map(|it| it.decode(HEADER_KEY, Survey::from_bytes)))?.map(Arc::new);
         }
-        Ok(survey.map(|survey| (survey, found)))
+        if survey.is_none() {
+            return Ok(Found::new());
+        }
+        let found = parallel_map(missing, |(), &id| {
+            assignment.check()?;
+            let copies = opened.iter().filter(|it| it.file.partitions.contains(&id));
+            let partition = first_sound(
+                copies.map(|it| it.decode(id.0.into(), |mut bytes| Partition::take(&mut bytes))),
+            )?;
+            Ok(partition.map(|partition| (id, partition)))
+        })?;
+        Ok(found.into_iter().flatten().collect())
     })
 }
 
@@ -57,6 +55,7 @@ pub fn read_graph(
 pub fn restore(
     assignment: &Assignment,
     store: &Store,
+    budget: &Budget,
     checkpoint: &Checkpoint,
     in_memory: Option<&Snapshot>,
     computation: &mut dyn Computation,
@@ -67,21 +66,22 @@ pub fn restore(
     if let Some(snapshot) = in_memory.filter(|_| missing.is_empty()) {
         return computation.restore(&snapshot.header, &|partition, take| snapshot.read(partition, take));
     }
-    transfer(assignment, |permit| {
-        let files = checkpoint.files.iter().filter(|file| holds_any(file, &missing));
-        let bundles: Vec<_> =
-            files.map(|file| Ok((file, open(store, file, permit)?))).collect::<Result<_>>()?;
+    transfer(assignment, store, budget, |pace| {
+        let files: Vec<&SavedFile> =
+            checkpoint.files.iter().filter(|file| holds_any(file, &missing)).collect();
+        let opened = parallel_map(files, |(), file| Opened::new(store, file, pace))?;
         let incomplete = || failure::damaged("the checkpoint lacks a partition");
-        let header = only_piece(&bundles.first().ok_or_else(incomplete)?.1, HEADER_KEY)?;
+        let header = match in_memory {
+            Some(snapshot) => snapshot.header.clone(),
+            None => opened.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?,
+        };
         computation.restore(&header, &|partition, take| {
             if let Some(snapshot) = in_memory.filter(|_| remembered.contains(&partition)) {
                 return snapshot.read(partition, take);
             }
-            let (_, bundle) = bundles
-                .iter()
-                .find(|(file, _)| file.partitions.contains(&partition))
-                .ok_or_else(incomplete)?;
-            bundle.pieces(partition.0.into()).try_for_each(|piece| {
+            let holder =
+                opened.iter().find(|it| it.file.partitions.contains(&partition)).ok_or_else(incomplete)?;
+            holder.bundle.pieces(partition.0.into()).try_for_each(|piece| {
                 assignment.check()?;
                 take(&piece.map_err(failure::of_saved)?)
             })
@@ -89,8 +89,18 @@ pub fn restore(
     })
 }
 
-fn transfer<T>(assignment: &Assignment, mut read: impl FnMut(Permit) -> Result<T>) -> Result<T> {
-    assignment.retry(Need::Essential, || assignment.with_permit(&mut read))
+fn transfer<T: Send>(
+    assignment: &Assignment,
+    store: &Store,
+    budget: &Budget,
+    mut read: impl FnMut(&Pace) -> Result<T> + Send,
+) -> Result<T> {
+    let readers = if store.is_local() { 1 } else { budget.bucket_readers() };
+    overlap::on_threads(readers, || {
+        assignment.retry(Need::Essential, || {
+            assignment.with_permit(|permit| read(&Pace::new(permit.bytes_per_second)))
+        })
+    })
 }
 
 /// `partitions` ascend.
@@ -98,16 +108,30 @@ fn holds_any(file: &SavedFile, partitions: &[PartitionId]) -> bool {
     file.partitions.iter().any(|partition| partitions.binary_search(partition).is_ok())
 }
 
-fn open(store: &Store, file: &SavedFile, permit: Permit) -> Result<BundleReader> {
-    BundleReader::open(store, &file.path, permit.bytes_per_second).map_err(failure::of_saved)
+struct Opened<'a> {
+    file: &'a SavedFile,
+    bundle: BundleReader,
 }
 
-fn only_piece(bundle: &BundleReader, key: u64) -> Result<Vec<u8>> {
-    bundle
-        .pieces(key)
-        .next()
-        .ok_or_else(|| failure::damaged("a saved file lacks a section"))?
-        .map_err(failure::of_saved)
+impl<'a> Opened<'a> {
+    fn new(store: &Store, file: &'a SavedFile, pace: &Pace) -> Result<Self> {
+        let bundle = BundleReader::open(store, &file.path, pace.clone()).map_err(failure::of_saved)?;
+        Ok(Opened { file, bundle })
+    }
+
+    fn only_piece(&self, key: u64) -> Result<Vec<u8>> {
+        let piece = self.bundle.pieces(key).next();
+        piece.ok_or_else(|| failure::damaged("a saved file lacks a section"))?.map_err(failure::of_saved)
+    }
+
+    fn decode<T>(&self, key: u64, decode: impl FnOnce(&[u8]) -> Option<T>) -> Result<T> {
+        decode(&self.only_piece(key)?).ok_or_else(|| failure::damaged(&self.file.path))
+    }
+}
+
+/// Reads no more copies than it must.
+fn first_sound<T>(mut copies: impl Iterator<Item = Result<T>>) -> Result<Option<T>> {
+    copies.find_map(|copy| unless_damaged(copy).transpose()).transpose()
 }
 
 fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {

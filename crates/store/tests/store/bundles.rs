@@ -5,9 +5,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_store::bundle::{BundleReader, BundleWriter};
-use lockstep_store::{Result, Store};
+use lockstep_store::{Pace, Result, Store};
 
-use crate::fixtures::{MIB, assert_fails, folder, pattern};
+use crate::fixtures::{MIB, assert_fails, folder, pattern, proxied_bucket};
 
 on_every_backend!(
     pieces_come_back_by_key_and_in_order,
@@ -25,7 +25,7 @@ fn write(store: &Store, path: &str, pieces: &[(u64, &[u8])], bytes_per_second: O
 }
 
 fn read(store: &Store, path: &str, keys: &[u64]) -> Result<Vec<Vec<u8>>> {
-    let reader = BundleReader::open(store, path, None)?;
+    let reader = BundleReader::open(store, path, Pace::new(None))?;
     keys.iter().flat_map(|&key| reader.pieces(key)).collect()
 }
 
@@ -47,14 +47,30 @@ fn a_bundle_may_be_empty(store: &Store) {
 fn a_bundle_under_another_path_is_corrupt(store: &Store) {
     write(store, "attempt-1/state", &PIECES, None);
     store.publish("attempt-1/state", "attempt-2/state").unwrap();
-    assert_fails!(BundleReader::open(store, "attempt-2/state", None), Corrupt, "attempt-2/state");
+    assert_fails!(BundleReader::open(store, "attempt-2/state", Pace::new(None)), Corrupt, "attempt-2/state");
 }
 
 fn a_bundle_truncated_after_opening_is_corrupt(store: &Store) {
     write(store, "bundle", &PIECES, None);
-    let reader = BundleReader::open(store, "bundle", None).unwrap();
+    let reader = BundleReader::open(store, "bundle", Pace::new(None)).unwrap();
     store.put("bundle", "fi".into()).unwrap();
     assert_fails!(reader.pieces(u64::MAX).next().unwrap(), Corrupt);
+}
+
+#[test]
+fn many_small_pieces_take_few_requests() {
+    let bucket = proxied_bucket();
+    let content = pattern(3 * MIB);
+    // The first index is within the tail that is read first, and the second is not.
+    for (piece_bytes, reads) in [(64 << 10, 3), (1 << 10, 4)] {
+        let pieces: Vec<(u64, &[u8])> =
+            (0..).zip(content.chunks(piece_bytes)).map(|(nth, it)| (nth % 2, it)).collect();
+        write(&bucket.direct, "bundle", &pieces, None);
+        let before = bucket.proxy.requests().len();
+        let odd = content.chunks(piece_bytes).skip(1).step_by(2);
+        assert!(read(&bucket.store, "bundle", &[1]).unwrap().iter().eq(odd));
+        assert_eq!(bucket.proxy.requests().len() - before, 1 + reads);
+    }
 }
 
 /// Asserts that each of the damaged forms of a bundle is caught.
@@ -94,7 +110,7 @@ fn pacing_bounds_a_writer_and_all_readers_together() {
     assert!(start.elapsed() >= Duration::from_millis(300));
 
     let start = Instant::now();
-    let reader = &BundleReader::open(&store, "bundle", bytes_per_second).unwrap();
+    let reader = &BundleReader::open(&store, "bundle", Pace::new(bytes_per_second)).unwrap();
     thread::scope(|scope| {
         for key in 0..3 {
             scope.spawn(move || reader.pieces(key).next().unwrap().unwrap());
