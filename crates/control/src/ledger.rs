@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, AttemptPlan, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec,
-    JobState, JobStatus, Member, Phases, Rank, SavedFile, Term, WorkerInfo,
+    Attempt, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState, JobStatus,
+    Phases, Rank, SavedFile, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +83,8 @@ pub struct Roster {
     /// Indexed by rank.
     pub seats: Vec<Seat>,
     /// Indexed by partition.
-    pub owners: Vec<Rank>,
+    #[serde(with = "lockstep_protocol::runs")]
+    pub owners: Arc<[Rank]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,6 +113,8 @@ pub struct Tally {
     pub loaded: bool,
     /// The largest that any member has reported.
     pub footprint: Option<Footprint>,
+    /// The newest that the status counts.
+    pub counted_checkpoint: Option<CheckpointId>,
 }
 
 #[derive(Debug, Default)]
@@ -154,9 +157,20 @@ pub enum Stage {
     Ended,
 }
 
+/// Who holds what in one attempt, and where it starts.
+#[derive(Debug)]
+pub struct Plan {
+    pub attempt: Attempt,
+    /// Indexed by partition.
+    pub owners: Arc<[Rank]>,
+    /// Oldest first.
+    pub graph: Vec<SavedFile>,
+    pub restore: Option<Checkpoint>,
+}
+
 #[derive(Debug)]
 pub struct AttemptRecord {
-    pub plan: Arc<AttemptPlan>,
+    pub plan: Arc<Plan>,
     pub seats: Vec<Seat>,
     /// Why the attempt before this one ended.
     pub reason: Option<String>,
@@ -276,11 +290,8 @@ impl JobRecord {
     }
 
     fn begin_attempt(&mut self, roster: Roster, reason: Option<String>) {
-        let member =
-            |seat: &Seat| Member { name: seat.worker.name.clone(), address: seat.worker.address.clone() };
-        let plan = AttemptPlan {
+        let plan = Plan {
             attempt: self.next_attempt(),
-            members: roster.seats.iter().map(member).collect(),
             owners: roster.owners,
             graph: self.graph.clone(),
             restore: self.checkpoints.last().cloned(),

@@ -38,7 +38,7 @@ impl Assignment {
 
     /// This member's, ascending.
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
-        let owned = (0..).zip(&self.plan.owners).filter(|&(_, &owner)| owner == self.mesh.rank());
+        let owned = (0..).zip(&*self.plan.owners).filter(|&(_, &owner)| owner == self.mesh.rank());
         owned.map(|(partition, _)| PartitionId(partition))
     }
 

@@ -99,7 +99,7 @@ impl Executor {
         assignment.begin(Activity::Plan);
         let working_bytes =
             self.budget.admit_built(assignment, &survey, partitions.iter().map(|(_, it)| &**it))?;
-        let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.clone());
+        let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
         let plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, self.combine, working_bytes)?;
         if let Some(id) = self.traits.required_vertices.iter().find(|&&id| plan.lacks(id)) {
             let program = &self.job.spec.program.name;

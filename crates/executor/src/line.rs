@@ -115,12 +115,12 @@ impl Line {
         let own = Share { input_bytes_read, footprint, ..Share::default() };
         state.progress = Progress { attempt: plan.attempt, graph, own, ..Progress::default() };
         state.activity = Some((Activity::Link, Instant::now()));
-        let addresses = plan.members.iter().map(|member| member.address.clone()).collect();
         let options = MeshOptions {
             job: job.key,
             attempt: plan.attempt,
             rank,
-            addresses,
+            members: plan.members as usize,
+            addresses: plan.addresses.clone(),
             exchange: job.spec.exchange,
             failure_timeout: job.failure_timeout,
         };

@@ -3,6 +3,7 @@
 //! A failed transfer does not tell: a disk may be full, or the input's bucket down, for all members alike.
 //! Only the coordinator knows whether the silence is this member's alone, and it decides what follows.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::Arc;
 use std::thread;
@@ -19,7 +20,10 @@ const MOST_PROBES_AT_ONCE: usize = 16;
 /// Keeps [`lockstep_protocol::Progress::store_silence`] up to date.
 pub fn start(line: Arc<Line>, store: Store, job: &JobSetup) -> io::Result<()> {
     let (interval, absent) = (job.failure_timeout / 2, Arc::new(format!("{}/probe", job.folder)));
+    // A cluster's executors start together, and must not probe in step.
+    let offset = interval * (RandomState::new().hash_one(()) % 1024) as u32 / 1024;
     let watch = move || {
+        thread::sleep(offset);
         loop {
             thread::sleep(interval);
             let mut state = line.state.lock();
@@ -29,7 +33,8 @@ pub fn start(line: Arc<Line>, store: Store, job: &JobSetup) -> io::Result<()> {
             }
             // Counted in advance and not by a clock, so that a pause of this process adds nothing.
             state.progress.store_silence += interval;
-            if Arc::strong_count(&absent) <= MOST_PROBES_AT_ONCE {
+            // Most work is over sooner, and a whole cluster may be waiting its turn for a permit.
+            if state.progress.store_silence > interval && Arc::strong_count(&absent) <= MOST_PROBES_AT_ONCE {
                 let (line, store, absent) = (line.clone(), store.clone(), absent.clone());
                 let _goes_unanswered = thread::Builder::new().spawn(move || {
                     if let Ok(_) | Err(Error::NotFound(_)) = store.get(&absent) {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-/// No worker is dealt fewer at the start.
+/// No worker is dealt fewer at the start, unless over 256 share a graph that is too small to strain them.
 const RUN: usize = 16;
 
 /// Gives the ranges, whose `edges` and `vertices` are in id order, in the order of their partitions' numbers.

@@ -55,7 +55,7 @@ fn keep_dialling(mesh: &Shared, peer: Rank) {
 
 fn dial(mesh: &Shared, to: Rank, timeout: Duration) -> io::Result<()> {
     let options = &mesh.options;
-    let mut addresses = options.addresses[to.index()].to_socket_addrs()?;
+    let mut addresses = options.addresses[&to].to_socket_addrs()?;
     let connected = addresses.find_map(|address| TcpStream::connect_timeout(&address, timeout).ok());
     let mut socket = connected.ok_or(ErrorKind::NotConnected)?;
     socket.set_read_timeout(Some(timeout))?;

@@ -16,13 +16,14 @@ impl Mesh {
         failure_timeout: Duration,
     ) -> io::Result<Vec<Mesh>> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
-        let addresses = vec![listener.local_addr()?.to_string(); members];
+        let address = listener.local_addr()?.to_string();
         let start = |rank| {
-            let addresses = addresses.clone();
+            let addresses = (0..members as u32).map(|peer| (Rank(peer), address.clone())).collect();
             Mesh::start(MeshOptions {
                 job: JobKey(0),
                 attempt: Attempt(1),
                 rank,
+                members,
                 addresses,
                 exchange: Some(exchange),
                 failure_timeout,

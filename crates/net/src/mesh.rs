@@ -3,6 +3,7 @@
 //! The mesh connects, and keeps its links alive with pings, on threads of its own. So a member that
 //! computes for long, waits for the store, or has given the attempt up does not look dead to its peers.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
@@ -23,8 +24,9 @@ pub struct MeshOptions {
     pub job: JobKey,
     pub attempt: Attempt,
     pub rank: Rank,
-    /// Of every member's worker, by rank.
-    pub addresses: Vec<String>,
+    pub members: usize,
+    /// Of each neighbour's worker.
+    pub addresses: BTreeMap<Rank, String>,
     pub exchange: Option<Exchange>,
     pub failure_timeout: Duration,
 }
@@ -68,7 +70,7 @@ impl Neighbour {
 impl Mesh {
     /// Starts to connect, in the background.
     pub fn start(options: MeshOptions) -> io::Result<Mesh> {
-        let routes = Routes::new(options.addresses.len(), options.exchange);
+        let routes = Routes::new(options.members, options.exchange);
         let neighbour = |rank| {
             let leg = routes.leg(options.rank, rank).expect("neighbours have a link");
             Neighbour { rank, leg, link: OnceLock::new() }

@@ -153,7 +153,12 @@ impl Driver<Coordinator> for Hands {
 
     fn perform(&mut self, action: Action) -> Result<(), Error> {
         match action {
-            Action::Send(id, message) => {
+            Action::Send(id, mut message) => {
+                if let FromCoordinator::Reply(reply) = &mut message
+                    && let Reply::Cluster { status, .. } = &mut **reply
+                {
+                    status.coordinator = host::own_usage();
+                }
                 if let Some(outlet) = self.outlets.get(&id) {
                     outlet.send(message).ok();
                 }

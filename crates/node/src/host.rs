@@ -4,8 +4,11 @@ use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io::ErrorKind;
 use std::path::Path;
+use std::time::Duration;
 
 use lockstep_control::io::ProcessName;
+use lockstep_protocol::Usage;
+use rustix::time::{ClockId, clock_gettime};
 
 /// The machine's memory, or the least limit of the cgroups that this process is in if that is lower.
 pub fn machine_memory_bytes() -> u64 {
@@ -28,6 +31,11 @@ fn cgroup_limits(line: &str) -> Vec<u64> {
 
 pub(crate) fn own_peak_memory_bytes() -> u64 {
     kibibytes_in("/proc/self/status", "VmHWM:").unwrap_or(0) << 10
+}
+
+pub(crate) fn own_usage() -> Usage {
+    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    Usage { cpu_seconds: cpu_time.as_secs_f64(), peak_memory_bytes: own_peak_memory_bytes() }
 }
 
 fn kibibytes_in(path: &str, label: &str) -> Option<u64> {

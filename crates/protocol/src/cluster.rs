@@ -96,14 +96,17 @@ pub struct Work {
 }
 
 impl Work {
-    /// Whether the leader should hear of this and act at once. Any other change can wait its turn.
+    /// Whether the leader should hear of this and take a new look at the job.
     pub fn calls_for_a_decision(&self, before: &Work) -> bool {
         let (old, new) = (&before.progress, &self.progress);
-        (before.transfer, before.halted) != (self.transfer, self.halted)
-            || (old.phase, old.wants_permit, old.graph.len())
-                != (new.phase, new.wants_permit, new.graph.len())
+        (before.halted, old.phase, old.graph.len()) != (self.halted, new.phase, new.graph.len())
             || old.checkpoint != new.checkpoint
             || old.trouble != new.trouble
+    }
+
+    /// Whether a wish for a permit has begun or ended.
+    pub fn changes_wish(&self, before: &Work) -> bool {
+        (before.transfer, before.progress.wants_permit) != (self.transfer, self.progress.wants_permit)
     }
 }
 
@@ -112,6 +115,8 @@ impl Work {
 pub struct Directive {
     pub term: Term,
     pub failure_timeout: Duration,
+    /// How many the cluster has. The more there are, the less often each reports or searches the store.
+    pub workers: u32,
     /// The sender has not seen the log lately and may have been deposed: obey, but look for another.
     pub in_doubt: bool,
     /// Comes with the first duty of each attempt on each connection.

@@ -1,6 +1,7 @@
 //! Between the coordinator and an executor, the process that runs one job on one worker.
 //! The worker passes these along in both directions.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,25 +49,23 @@ pub struct Resources {
     pub scratch: PathBuf,
 }
 
-/// Who holds what in one attempt, and where it starts. It is in the log before anyone acts on it.
+/// What one member needs to know of an attempt. It follows from the log before anyone acts on it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AttemptPlan {
     pub attempt: Attempt,
-    /// Indexed by [`Rank`]. Sums are taken in this order, so a replacement takes the rank and the
-    /// partitions of the worker it replaces, and results keep their bits.
-    pub members: Vec<Member>,
+    /// Sums are taken in the order of their ranks, so a replacement takes the rank and the partitions of
+    /// the worker it replaces, and results keep their bits.
+    pub members: u32,
+    /// Of the workers that this member has links to.
+    pub addresses: BTreeMap<Rank, String>,
     /// Indexed by [`PartitionId`]. Every member owns at least one.
-    pub owners: Vec<Rank>,
-    /// Oldest first. A partition that is in none of these, or is damaged, is built from the input.
+    #[serde(with = "crate::runs")]
+    pub owners: Arc<[Rank]>,
+    /// The files that hold any of this member's partitions, oldest first. A partition that is in none of
+    /// these, or is damaged, is built from the input.
     pub graph: Vec<SavedFile>,
-    /// `None` starts from superstep 0.
+    /// With only the files that hold any of this member's partitions. `None` starts from superstep 0.
     pub restore: Option<Checkpoint>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Member {
-    pub name: String,
-    pub address: String,
 }
 
 /// A durable object in the store. Its path has the writer's attempt and rank, so no other writes it.

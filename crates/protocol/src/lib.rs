@@ -9,6 +9,7 @@ mod cluster;
 mod executor;
 mod ids;
 mod job;
+pub mod runs;
 mod status;
 mod timing;
 

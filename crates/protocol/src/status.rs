@@ -10,6 +10,14 @@ pub struct ClusterStatus {
     pub jobs: Vec<JobStatus>,
     /// The most workers that have had leave to move saved state at once, under this leader.
     pub peak_store_transfers: u32,
+    pub coordinator: Usage,
+}
+
+/// Of one process, since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu_seconds: f64,
+    pub peak_memory_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,6 +76,7 @@ pub struct JobStatus {
     pub spilled_bytes: u64,
     pub seconds: Seconds,
     pub phases: Phases,
+    pub saving: Saving,
     /// The workers that now hold part of the job, or held it at its end.
     pub workers: Vec<MemberStatus>,
     /// What a checkup has found, once it has begun.
@@ -84,6 +93,21 @@ pub struct Seconds {
     pub recovery: f64,
     /// From the last superstep to `_SUCCESS`.
     pub write: f64,
+}
+
+/// What the job has asked of the store, over all attempts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Saving {
+    pub graph_bytes: u64,
+    /// The complete ones. The next two are their sums.
+    pub checkpoints: u32,
+    pub checkpoint_bytes: u64,
+    /// Each from the first member's wish to upload it until the last member's file is durable.
+    pub checkpoint_seconds: f64,
+    /// Of the checkpoint that was written fastest.
+    pub peak_bytes_per_second: u64,
+    /// The most members that have had leave to write the graph or a checkpoint at once.
+    pub peak_writers: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

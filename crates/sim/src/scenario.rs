@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_protocol::{Footprint, InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
+use lockstep_protocol::{Exchange, Footprint, InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
 
 use crate::world::{Dice, millis, seconds};
 
@@ -138,8 +138,8 @@ impl Scenario {
             min_workers: min_workers.map(|count| count as u32),
             checkpoint_every,
             combine: true,
-            exchange: None,
             checkup: None,
+            exchange: dice.one_in(3).then_some(Exchange::Relayed),
         };
         // The clusters use the same ids, as real ones may.
         let id = JobId(format!("job{}", self.jobs.iter().filter(|job| job.cluster == cluster).count()));

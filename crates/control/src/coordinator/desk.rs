@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, ClusterStatus, JobId, JobKey, JobSpec, JobState, JobStatus, Reply, Request, WorkerInfo,
+    Attempt, ClusterStatus, JobId, JobKey, JobSpec, JobState, JobStatus, Reply, Request, Usage, WorkerInfo,
     WorkerStatus,
 };
 use lockstep_store::Error;
@@ -229,6 +229,8 @@ impl View<'_> {
             workers: self.membership.joined().map(worker_status).collect(),
             jobs: records.into_iter().map(|record| self.job(record)).collect(),
             peak_store_transfers: self.peak_store_transfers,
+            // Only the driver can know.
+            coordinator: Usage::default(),
         }
     }
 }

@@ -3,9 +3,10 @@
 //! Invariant: one append is in flight at most, and decisions reached meanwhile are dropped and reached
 //! again afterwards. So no two decisions can conflict, and each is acted on only once it is in the ledger.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use lockstep_protocol::{Incarnation, JobId, JobKey, Request, Work};
+use rustc_hash::FxHashSet;
 
 use super::desk::{Desk, View};
 use super::membership::{Membership, Standing};
@@ -26,6 +27,8 @@ pub(super) struct Leader {
     desk: Desk,
     /// When the store last seemed not to answer, or this leader began.
     doubted_at: Tick,
+    /// As of the last step.
+    in_doubt: bool,
     /// Deletions of what ended jobs leave in the store.
     cleanups: Vec<Task<()>>,
 }
@@ -40,6 +43,7 @@ impl Leader {
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
             desk: Desk::new(io),
             doubted_at: io.now(),
+            in_doubt: false,
             cleanups: vec![Task::start(io, |io| delete_leftovers(io, config.store_url.clone(), ended))],
         }
     }
@@ -52,6 +56,11 @@ impl Leader {
     pub fn handle_work(&mut self, worker: Incarnation, work: Work) {
         if let Some(job) = self.jobs.iter_mut().find(|job| job.key() == work.job) {
             job.handle_work(worker, work);
+            if let Some(attempt) = job.live_attempt()
+                && let Some(rank) = attempt.rank_of(worker)
+            {
+                self.permits.note(worker, attempt.wish(rank));
+            }
         }
     }
 
@@ -66,17 +75,27 @@ impl Leader {
     pub fn step(&mut self, config: &Config, log: &mut Log, membership: &mut Membership, outbox: &mut Outbox) {
         self.follow_ledger(config, log.ledger());
         let in_doubt = log.unconfirmed_for() > config.failure_timeout / 2;
+        self.in_doubt = in_doubt;
         if in_doubt {
             self.doubted_at = self.io.now();
         }
         let mut entries = self.step_jobs(config, log, membership);
-        self.direct_workers(in_doubt, membership, outbox);
+        let attempts = self.jobs.iter().filter_map(Job::live_attempt);
+        self.permits.update(attempts.flat_map(|attempt| attempt.wishes(membership)));
+        self.grant_permits(membership);
+        self.direct_workers(None, membership, outbox);
         let peak_store_transfers = self.permits.peak_holders();
         let view = View { config, membership, jobs: &self.jobs, in_doubt, peak_store_transfers };
         entries.extend(self.desk.step(&view, log, outbox));
         if log.is_ready() && !entries.is_empty() {
             log.append(entries);
         }
+    }
+
+    /// Passes freed permits on between steps, since a checkpoint waits for this once for each member.
+    pub fn hand_over(&mut self, membership: &mut Membership, outbox: &mut Outbox) {
+        let granted = self.grant_permits(membership);
+        self.direct_workers(Some(&granted), membership, outbox);
     }
 
     fn follow_ledger(&mut self, config: &Config, ledger: &Ledger) {
@@ -96,7 +115,7 @@ impl Leader {
     fn step_jobs(&mut self, config: &Config, log: &Log, membership: &Membership) -> Vec<Entry> {
         let ledger = log.ledger();
         let seats = ledger.open_records().flat_map(JobRecord::seats);
-        let seated: BTreeSet<Incarnation> = seats.map(|seat| seat.worker.incarnation).collect();
+        let seated: FxHashSet<Incarnation> = seats.map(|seat| seat.worker.incarnation).collect();
         let free = membership.joined().filter(|worker| {
             !seated.contains(&worker.incarnation) && membership.standing(worker) == Standing::Present
         });
@@ -120,16 +139,24 @@ impl Leader {
         entries
     }
 
-    fn direct_workers(&mut self, in_doubt: bool, membership: &mut Membership, outbox: &mut Outbox) {
-        let attempts = || self.jobs.iter().filter_map(Job::live_attempt);
-        let wishes: BTreeMap<_, _> = attempts().flat_map(|attempt| attempt.transfers(membership)).collect();
-        self.permits.update(&wishes);
+    fn grant_permits(&mut self, membership: &Membership) -> Vec<Incarnation> {
+        let mut granted = Vec::new();
         // A worker that is on its way back may hold a permit that we have not heard of.
         if !membership.expects_anyone() {
-            self.permits.grant(attempts().map(|attempt| attempt.seats().len()).sum());
+            let attempts = self.jobs.iter().filter_map(Job::live_attempt);
+            granted = self.permits.grant(attempts.map(|attempt| attempt.seats().len()).sum());
         }
+        if !granted.is_empty() {
+            self.jobs.iter_mut().for_each(|job| job.count_writers(self.permits.holders()));
+        }
+        granted
+    }
+
+    fn direct_workers(&self, only: Option<&[Incarnation]>, membership: &mut Membership, outbox: &mut Outbox) {
+        let attempts = || self.jobs.iter().filter_map(Job::live_attempt);
         membership.direct(
-            in_doubt,
+            only,
+            self.in_doubt,
             |worker| attempts().find_map(|attempt| attempt.duty(worker, |wish| self.permits.held_for(wish))),
             |worker| attempts().find_map(|attempt| attempt.assignment(worker)),
             outbox,

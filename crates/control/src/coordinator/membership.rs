@@ -9,11 +9,12 @@ use std::time::Duration;
 use lockstep_protocol::{
     Assignment, Attempt, Directive, Duty, FromCoordinator, Incarnation, JobKey, Report, Term, WorkerInfo,
 };
+use rustc_hash::FxHashMap;
 
 use super::{Action, Outbox};
 use crate::io::Io;
 use crate::ledger::Ledger;
-use crate::time::heartbeat_interval;
+use crate::time::{heartbeat_interval, search_spread, step_gap};
 use crate::{ConnectionId, Tick};
 
 /// Arrivals no further apart than this are one wave.
@@ -40,7 +41,7 @@ pub(crate) struct Membership {
     term: Option<Term>,
     links: BTreeMap<ConnectionId, Link>,
     by_name: BTreeMap<String, ConnectionId>,
-    by_incarnation: BTreeMap<Incarnation, ConnectionId>,
+    by_incarnation: FxHashMap<Incarnation, ConnectionId>,
     /// By name, with the deadline. Another worker of that name ends the wait.
     expected: BTreeMap<String, (Incarnation, Tick)>,
     last_arrival: Tick,
@@ -73,7 +74,7 @@ impl Membership {
             term: None,
             links: BTreeMap::new(),
             by_name: BTreeMap::new(),
-            by_incarnation: BTreeMap::new(),
+            by_incarnation: FxHashMap::default(),
             expected: BTreeMap::new(),
             last_arrival: io.now(),
             wave_began: io.now(),
@@ -81,7 +82,7 @@ impl Membership {
         }
     }
 
-    /// The members of running attempts have one failure timeout in which to find the new leader.
+    /// The members of running attempts have a failure timeout, or more in a large cluster, to find the new leader.
     pub fn lead(&mut self, ledger: &Ledger) {
         self.stand_by();
         self.term = Some(ledger.term());
@@ -123,7 +124,7 @@ impl Membership {
         let link =
             Link { worker, has_joined: false, heard_at, following: None, working_on: None, told: None };
         self.links.insert(connection, link);
-        self.io.step_soon();
+        self.io.step_shortly();
     }
 
     /// Gives the sender, if it follows this coordinator.
@@ -143,11 +144,11 @@ impl Membership {
                 self.wave_began = self.io.now();
             }
             self.last_arrival = self.io.now();
-            self.io.step_soon();
+            self.io.step_shortly();
         }
         let working_on = report.work.as_ref().map(|work| work.job);
         if std::mem::replace(&mut link.working_on, working_on) != working_on {
-            self.io.step_soon();
+            self.io.step_shortly();
         }
         Some(link.worker.incarnation)
     }
@@ -173,7 +174,8 @@ impl Membership {
             outbox.push_back(Action::Close(connection));
         }
         self.expected.retain(|_, (_, deadline)| !self.io.has_reached(*deadline));
-        let workers = self.joined().count() as u32;
+        self.io.leave_gap(step_gap(self.links.len() as u32));
+        let workers = self.links.values().filter(|link| link.has_joined).count() as u32;
         if workers > self.most_workers {
             (self.most_workers, self.wave_began) = (workers, self.io.now());
         }
@@ -228,39 +230,48 @@ impl Membership {
 
     pub fn reassure_knockers(&mut self, outbox: &mut Outbox) {
         let (now, failure_timeout) = (self.io.now(), self.failure_timeout);
+        let interval = heartbeat_interval(failure_timeout, self.links.len() as u32);
         for (connection, link) in &mut self.links {
-            if link.told.is_none_or(|told| now - told.at >= heartbeat_interval(failure_timeout)) {
+            if link.told.is_none_or(|told| now - told.at >= interval) {
                 link.told = Some(Told { at: now, duty: None, in_doubt: false });
                 outbox.push_back(Action::Send(*connection, FromCoordinator::Standby { failure_timeout }));
             }
         }
     }
 
-    /// Tells each worker its duty, if that has changed or a heartbeat is due.
+    /// Tells each of `only`, or every worker, its duty, if that has changed or a heartbeat is due.
     pub fn direct(
         &mut self,
+        only: Option<&[Incarnation]>,
         in_doubt: bool,
         duty_of: impl Fn(Incarnation) -> Option<Duty>,
         assignment_of: impl Fn(Incarnation) -> Option<Assignment>,
         outbox: &mut Outbox,
     ) {
         let term = self.term.expect("only a leader directs");
-        let (now, failure_timeout) = (self.io.now(), self.failure_timeout);
+        let (now, failure_timeout, workers) = (self.io.now(), self.failure_timeout, self.links.len() as u32);
+        let interval = heartbeat_interval(failure_timeout, workers);
         let attempt_of = |duty: Option<Duty>| -> Option<(JobKey, Attempt)> {
             duty.map(|duty| (duty.job, duty.orders.attempt))
         };
-        for (connection, link) in &mut self.links {
+        let mut tell = |connection: ConnectionId, link: &mut Link| {
             let duty = duty_of(link.worker.incarnation);
-            let is_recent = |told: Told| now - told.at < heartbeat_interval(failure_timeout);
-            if link.told.is_some_and(|told| told.duty == duty && told.in_doubt == in_doubt && is_recent(told))
-            {
-                continue;
+            let is_current =
+                |told: Told| told.duty == duty && told.in_doubt == in_doubt && now - told.at < interval;
+            if link.told.is_some_and(is_current) {
+                return;
             }
             let before = link.told.replace(Told { at: now, duty, in_doubt }).and_then(|told| told.duty);
             let is_new_attempt = attempt_of(before) != attempt_of(duty);
             let assignment = is_new_attempt.then(|| assignment_of(link.worker.incarnation)).flatten();
-            let directive = Directive { term, failure_timeout, in_doubt, assignment, duty };
-            outbox.push_back(Action::Send(*connection, FromCoordinator::Directive(directive)));
+            let directive = Directive { term, failure_timeout, workers, in_doubt, assignment, duty };
+            outbox.push_back(Action::Send(connection, FromCoordinator::Directive(directive)));
+        };
+        let Some(only) = only else {
+            return self.links.iter_mut().for_each(|(connection, link)| tell(*connection, link));
+        };
+        for connection in only.iter().filter_map(|worker| self.by_incarnation.get(worker)) {
+            tell(*connection, self.links.get_mut(connection).expect("the maps agree"));
         }
     }
 
@@ -269,7 +280,8 @@ impl Membership {
     }
 
     fn expect(&mut self, worker: &WorkerInfo) {
-        self.expected.insert(worker.name.clone(), (worker.incarnation, self.io.now() + self.failure_timeout));
+        let patience = self.failure_timeout + search_spread(self.failure_timeout, self.most_workers);
+        self.expected.insert(worker.name.clone(), (worker.incarnation, self.io.now() + patience));
     }
 
     fn remove(&mut self, connection: ConnectionId) -> Option<Link> {

@@ -179,8 +179,12 @@ impl Machine for Coordinator {
 
     fn poll_action(&mut self, now: Tick) -> Option<Action> {
         self.io.advance(now);
-        if self.outbox.is_empty() && self.io.begin_step() {
-            self.step();
+        if self.outbox.is_empty() {
+            if self.io.begin_step() {
+                self.step();
+            } else if let Some(leader) = &mut self.leader {
+                leader.hand_over(&mut self.membership, &mut self.outbox);
+            }
         }
         let operation = self.io.next_operation().map(|(id, operation)| Action::Perform(id, operation));
         operation.or_else(|| self.outbox.pop_front())

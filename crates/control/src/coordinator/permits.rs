@@ -1,11 +1,13 @@
 //! Leave to move saved state, so that a whole cluster never floods the store at once.
 //!
 //! Invariant: this leader never grants a permit that takes the holders past the limit, or their rates
-//! past the total. Members are served in the order in which they asked.
+//! past the total. Members are served in the order in which they asked. Passing one permit on takes a
+//! time that does not grow with the cluster.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_protocol::{Attempt, Incarnation, JobKey, Permit};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// One member's wish for one permit. A loss or a new attempt ends it, and so frees the permit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,41 +18,75 @@ pub(crate) struct Transfer {
     pub number: u32,
 }
 
+/// With the permit that the member says it has, perhaps from another leader.
+pub(crate) type Wish = (Transfer, Option<Permit>);
+
 pub(super) struct Permits {
     limit: usize,
     bytes_per_second: Option<u64>,
+    wishes: FxHashMap<Incarnation, Transfer>,
     holders: BTreeMap<Transfer, Permit>,
+    /// Those that have ended or been met since they joined it are passed over.
     queue: VecDeque<Transfer>,
     peak_holders: usize,
 }
 
 impl Permits {
     pub fn new(limit: u32, bytes_per_second: Option<u64>) -> Permits {
-        let limit = limit.max(1) as usize;
-        Permits { limit, bytes_per_second, holders: BTreeMap::new(), queue: VecDeque::new(), peak_holders: 0 }
+        Permits {
+            limit: limit.max(1) as usize,
+            bytes_per_second,
+            wishes: FxHashMap::default(),
+            holders: BTreeMap::new(),
+            queue: VecDeque::new(),
+            peak_holders: 0,
+        }
     }
 
-    /// Takes in all current wishes, each with the permit that it already has, perhaps from another leader.
-    pub fn update(&mut self, wishes: &BTreeMap<Transfer, Option<Permit>>) {
-        self.holders.retain(|transfer, _| wishes.contains_key(transfer));
-        self.holders.extend(wishes.iter().filter_map(|(transfer, held)| Some((*transfer, (*held)?))));
-        let is_waiting =
-            |transfer: &Transfer| wishes.contains_key(transfer) && !self.holders.contains_key(transfer);
-        self.queue.retain(is_waiting);
-        let queued: BTreeSet<Transfer> = self.queue.iter().copied().collect();
-        self.queue
-            .extend(wishes.keys().filter(|transfer| is_waiting(transfer) && !queued.contains(transfer)));
+    /// Takes in what one worker now wishes for.
+    pub fn note(&mut self, worker: Incarnation, wish: Option<Wish>) {
+        let transfer = wish.map(|(transfer, _)| transfer);
+        let before = match transfer {
+            Some(transfer) => self.wishes.insert(worker, transfer),
+            None => self.wishes.remove(&worker),
+        };
+        if before != transfer {
+            before.and_then(|ended| self.holders.remove(&ended));
+            self.queue.extend(transfer);
+        }
+        self.holders.extend(wish.and_then(|(transfer, held)| Some((transfer, held?))));
     }
 
-    /// A transfer keeps its rate to the end, so each gets the share that holds if all `members` ask.
-    pub fn grant(&mut self, members: usize) {
+    /// Takes in all current wishes, and ends any others.
+    pub fn update(&mut self, wishes: impl Iterator<Item = Wish>) {
+        let mut current = FxHashSet::default();
+        for wish @ (transfer, _) in wishes {
+            self.note(transfer.worker, Some(wish));
+            current.insert(transfer.worker);
+        }
+        self.wishes.retain(|worker, _| current.contains(worker));
+        self.holders.retain(|transfer, _| current.contains(&transfer.worker));
+    }
+
+    /// Gives the new holders. A transfer keeps its rate to the end, so each gets the share that holds if
+    /// all `members` ask.
+    pub fn grant(&mut self, members: usize) -> Vec<Incarnation> {
         let share = self.bytes_per_second.map(|total| (total / members.clamp(1, self.limit) as u64).max(1));
+        let mut granted = Vec::new();
         while self.has_room_for(share)
             && let Some(transfer) = self.queue.pop_front()
         {
-            self.holders.insert(transfer, Permit { bytes_per_second: share });
+            if self.wishes.get(&transfer.worker) == Some(&transfer) && !self.holders.contains_key(&transfer) {
+                self.holders.insert(transfer, Permit { bytes_per_second: share });
+                granted.push(transfer.worker);
+            }
         }
         self.peak_holders = self.peak_holders.max(self.holders.len());
+        granted
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = Incarnation> {
+        self.holders.keys().map(|transfer| transfer.worker)
     }
 
     pub fn held_for(&self, transfer: Transfer) -> Option<Permit> {
@@ -62,8 +98,8 @@ impl Permits {
     }
 
     fn has_room_for(&self, share: Option<u64>) -> bool {
-        let granted: u64 = self.holders.values().filter_map(|permit| permit.bytes_per_second).sum();
-        let fits = self.bytes_per_second.is_none_or(|total| granted + share.unwrap_or(0) <= total);
+        let granted = || self.holders.values().filter_map(|permit| permit.bytes_per_second).sum::<u64>();
+        let fits = self.bytes_per_second.is_none_or(|total| granted() + share.unwrap_or(0) <= total);
         self.holders.is_empty() || (self.holders.len() < self.limit && fits)
     }
 }

@@ -38,6 +38,8 @@ struct Shared {
     clock: Clock,
     /// When the next step is due, in awake time.
     alarm: Tick,
+    /// See [`Io::step_shortly`].
+    gap_ends: Tick,
     random: fastrand::Rng,
     operations_started: u64,
     unsent: VecDeque<(OperationId, Operation)>,
@@ -52,6 +54,7 @@ impl Io {
         let shared = Shared {
             clock: Clock::new(now),
             alarm: now,
+            gap_ends: now,
             random: fastrand::Rng::with_seed(seed),
             operations_started: 0,
             unsent: VecDeque::new(),
@@ -111,6 +114,17 @@ impl Io {
         shared.alarm = shared.clock.awake;
     }
 
+    /// Asks for a step once the gap that the last one left has passed, so that a burst of news shares it.
+    pub fn step_shortly(&self) {
+        let mut shared = self.shared.borrow_mut();
+        shared.alarm = shared.alarm.min(shared.gap_ends);
+    }
+
+    pub fn leave_gap(&self, gap: Duration) {
+        let mut shared = self.shared.borrow_mut();
+        shared.gap_ends = shared.clock.awake + gap;
+    }
+
     /// Whether the deadline has come. If not, there will be a step when it does.
     pub fn has_reached(&self, deadline: Tick) -> bool {
         let mut shared = self.shared.borrow_mut();
@@ -123,6 +137,11 @@ impl Io {
 
     pub fn nonce(&self) -> u64 {
         self.shared.borrow_mut().random.u64(..)
+    }
+
+    /// Up to `longest`, at random.
+    pub fn jitter(&self, longest: Duration) -> Duration {
+        longest * (self.nonce() % 1024) as u32 / 1024
     }
 
     /// The operation goes out at once, awaited or not: to overlap several, start all and then await each.
@@ -209,12 +228,30 @@ pub(crate) struct Pending {
     id: OperationId,
 }
 
+impl Pending {
+    /// Waits for whichever of `several` is answered first, and takes it out. `None` if there are none.
+    pub async fn first_of<T>(several: &mut Vec<(Pending, T)>) -> Option<(Outcome, T)> {
+        poll_fn(|_| {
+            let mut outcomes = several.iter().enumerate();
+            match outcomes.find_map(|(index, (pending, _))| Some((index, pending.take_outcome()?))) {
+                Some((index, outcome)) => Poll::Ready(Some((outcome, several.swap_remove(index).1))),
+                None if several.is_empty() => Poll::Ready(None),
+                None => Poll::Pending,
+            }
+        })
+        .await
+    }
+
+    fn take_outcome(&self) -> Option<Outcome> {
+        self.shared.borrow_mut().awaited.get_mut(&self.id)?.take()
+    }
+}
+
 impl Future for Pending {
     type Output = Outcome;
 
     fn poll(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Outcome> {
-        let outcome = self.shared.borrow_mut().awaited.get_mut(&self.id).and_then(Option::take);
-        outcome.map_or(Poll::Pending, Poll::Ready)
+        self.take_outcome().map_or(Poll::Pending, Poll::Ready)
     }
 }
 

@@ -3,30 +3,33 @@
 //! Invariant: a report counts only if it names this attempt and comes from the very process that the
 //! log gave the rank to.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Assignment, AttemptPlan, CheckpointId, Duty, Incarnation, JobSetup, Orders, Permit, Phase, Progress,
-    Rank, Trouble, Work,
+    Assignment, CheckpointId, Duty, Incarnation, JobSetup, Orders, Permit, Phase, Progress, Rank, Trouble,
+    Work,
 };
+use rustc_hash::FxHashMap;
 
+use super::briefing::Briefing;
 use super::stragglers::Effort;
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::membership::{Membership, Standing};
-use crate::coordinator::permits::Transfer;
+use crate::coordinator::permits::{Transfer, Wish};
 use crate::io::Io;
-use crate::ledger::{JobRecord, Seat};
+use crate::ledger::{JobRecord, Plan, Seat};
 use crate::output::Output;
 
 pub(crate) struct LiveAttempt {
     io: Io,
     setup: Arc<JobSetup>,
-    plan: Arc<AttemptPlan>,
+    plan: Arc<Plan>,
+    briefing: Briefing,
     seats: Vec<Seat>,
-    ranks: BTreeMap<Incarnation, Rank>,
+    ranks: FxHashMap<Incarnation, Rank>,
     /// Indexed by rank. A lost member's last report stays: what it made durable still counts.
     heard: Vec<Option<Heard>>,
     orders: Orders,
@@ -39,6 +42,10 @@ struct Heard {
     moved_at: Tick,
     /// For how long it had not moved when it last reported as sound, or first reported trouble.
     stalled_for: Duration,
+    /// When it last asked for a permit.
+    wished_at: Tick,
+    /// From the wish to the news of its latest checkpoint file.
+    upload: Range<Tick>,
 }
 
 impl LiveAttempt {
@@ -67,6 +74,7 @@ impl LiveAttempt {
             io: io.clone(),
             setup: Arc::new(setup),
             plan: logged.plan.clone(),
+            briefing: Briefing::new(logged.plan.clone(), logged.seats.len(), record.spec.exchange),
             seats: logged.seats.clone(),
             ranks: logged.seats.iter().map(|seat| seat.worker.incarnation).zip((0..).map(Rank)).collect(),
             heard: logged.seats.iter().map(|_| None).collect(),
@@ -87,8 +95,14 @@ impl LiveAttempt {
         };
         let now = self.io.now();
         let Some(heard) = &mut self.heard[rank.index()] else {
-            self.heard[rank.index()] = Some(Heard { work, moved_at: now, stalled_for: Duration::ZERO });
-            return self.io.step_soon();
+            self.heard[rank.index()] = Some(Heard {
+                work,
+                moved_at: now,
+                stalled_for: Duration::ZERO,
+                wished_at: now,
+                upload: now..now,
+            });
+            return self.io.step_shortly();
         };
         let position = |progress: &Progress| (progress.phase, progress.superstep, progress.loaded_fraction);
         if heard.work.progress.trouble.is_none() {
@@ -97,8 +111,14 @@ impl LiveAttempt {
             }
             heard.stalled_for = now - heard.moved_at;
         }
+        if work.progress.checkpoint != heard.work.progress.checkpoint {
+            heard.upload = heard.wished_at..now;
+        }
+        if work.changes_wish(&heard.work) && work.progress.wants_permit {
+            heard.wished_at = now;
+        }
         if work.calls_for_a_decision(&heard.work) {
-            self.io.step_soon();
+            self.io.step_shortly();
         }
         heard.work = work;
     }
@@ -110,7 +130,8 @@ impl LiveAttempt {
     pub fn assignment(&self, worker: Incarnation) -> Option<Assignment> {
         let rank = *self.ranks.get(&worker)?;
         let member_since = self.seats[rank.index()].since;
-        Some(Assignment { setup: self.setup.clone(), plan: self.plan.clone(), rank, member_since })
+        let plan = Arc::new(self.briefing.plan_for(rank, &self.seats));
+        Some(Assignment { setup: self.setup.clone(), plan, rank, member_since })
     }
 
     pub fn duty(&self, worker: Incarnation, permit_for: impl Fn(Transfer) -> Option<Permit>) -> Option<Duty> {
@@ -120,12 +141,17 @@ impl LiveAttempt {
         Some(Duty { job: self.setup.key, orders: Orders { permit, ..self.orders }, transfer })
     }
 
-    /// The members' wishes for permits, each with the one that it says it has.
-    pub fn transfers(&self, membership: &Membership) -> impl Iterator<Item = (Transfer, Option<Permit>)> {
-        let wishes = self.reports().filter(|(_, work)| work.progress.wants_permit);
-        wishes
-            .filter(|(rank, _)| !self.is_lost(*rank, membership))
-            .map(|(rank, work)| (self.transfer(rank, work.transfer), work.permit))
+    pub fn wish(&self, rank: Rank) -> Option<Wish> {
+        let work = self.work(rank).filter(|work| work.progress.wants_permit)?;
+        Some((self.transfer(rank, work.transfer), work.permit))
+    }
+
+    pub fn wishes(&self, membership: &Membership) -> impl Iterator<Item = Wish> {
+        self.ranks().filter_map(|rank| self.wish(rank).filter(|_| !self.is_lost(rank, membership)))
+    }
+
+    pub fn rank_of(&self, worker: Incarnation) -> Option<Rank> {
+        self.ranks.get(&worker).copied()
     }
 
     fn transfer(&self, rank: Rank, number: u32) -> Transfer {
@@ -145,7 +171,7 @@ impl LiveAttempt {
 
 /// Questions that the job's other parts ask.
 impl LiveAttempt {
-    pub(super) fn plan(&self) -> &AttemptPlan {
+    pub(super) fn plan(&self) -> &Plan {
         &self.plan
     }
 
@@ -159,10 +185,6 @@ impl LiveAttempt {
 
     pub(super) fn ranks(&self) -> impl Iterator<Item = Rank> + use<> {
         (0..self.seats.len() as u32).map(Rank)
-    }
-
-    pub(super) fn rank_of(&self, worker: Incarnation) -> Option<Rank> {
-        self.ranks.get(&worker).copied()
     }
 
     pub(super) fn name(&self, rank: Rank) -> &str {
@@ -183,6 +205,13 @@ impl LiveAttempt {
 
     pub(super) fn stalled_for(&self, rank: Rank) -> Duration {
         self.heard[rank.index()].as_ref().map_or(Duration::ZERO, |heard| heard.stalled_for)
+    }
+
+    /// For the checkpoint that all members have just saved.
+    pub(super) fn upload_time(&self) -> Duration {
+        let uploads = self.heard.iter().flatten().map(|heard| heard.upload.clone());
+        let whole = uploads.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        whole.map_or(Duration::ZERO, |whole| whole.end - whole.start)
     }
 
     pub(super) fn reports(&self) -> impl Iterator<Item = (Rank, &Work)> {

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use lockstep_protocol::{Attempt, Checkpoint, CheckpointId, SavedFile, Trouble};
+use rustc_hash::FxHashSet;
 
 use super::LiveAttempt;
 use crate::io::{Io, Task};
@@ -15,7 +16,7 @@ use crate::ledger::{JobEvent, JobRecord};
 /// or when the attempt is over and no more will come.
 pub(super) fn news(record: &JobRecord, attempt: &LiveAttempt, is_over: bool) -> Vec<JobEvent> {
     let partitions = attempt.plan().owners.len();
-    let logged: BTreeSet<&str> = record.graph.iter().map(|file| file.path.as_str()).collect();
+    let logged: FxHashSet<&str> = record.graph.iter().map(|file| file.path.as_str()).collect();
     let reported = attempt.reports().flat_map(|(_, work)| &work.progress.graph);
     let unlogged: Vec<&SavedFile> = reported.filter(|file| !logged.contains(file.path.as_str())).collect();
     let graph_is_saved = || hold_all(partitions, record.graph.iter().chain(unlogged.iter().copied()));

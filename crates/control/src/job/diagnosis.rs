@@ -24,6 +24,9 @@ const SETTLE: Duration = Duration::from_millis(2);
 /// The same, when the last verdict proved too hasty, and for a broken link's far end to be found dead.
 const LONG_SETTLE: Duration = Duration::from_millis(100);
 
+/// The more members there are, the more a hasty attempt costs, and the longer a wave of losses takes.
+const WAVE_GAP_PER_MEMBER: Duration = Duration::from_micros(500);
+
 const MOST_BREAKDOWNS_WITHOUT_PROGRESS: u32 = 5;
 const MOST_LINK_RETRIES_WITHOUT_PROGRESS: u32 = 2;
 const LONGEST_BAR_TIMEOUTS: u32 = 8;
@@ -49,6 +52,8 @@ pub(super) struct Bar {
 #[derive(Default)]
 pub(super) struct Diagnosis {
     failing_since: Option<Tick>,
+    /// How many members this attempt has lost, and since when it has been that many.
+    losses: (usize, Tick),
     verdict: Option<Health>,
     bars: BTreeMap<Incarnation, Bar>,
     evictions: BTreeMap<Incarnation, u32>,
@@ -75,7 +80,7 @@ impl Diagnosis {
     }
 
     pub fn begin_attempt(&mut self, seats: &[Seat]) {
-        (self.failing_since, self.verdict) = (None, None);
+        (self.failing_since, self.losses, self.verdict) = Default::default();
         for seat in seats {
             self.bars.remove(&seat.worker.incarnation);
         }
@@ -109,12 +114,18 @@ impl Diagnosis {
         let since = *self.failing_since.get_or_insert(io.now());
         let timeout = context.config.failure_timeout;
         let links_persist = evidence.only_links && self.links_persist(&evidence, attempt, timeout);
-        let is_aftershock = attempt.plan().attempt.0 > 1 && since - attempt.known_since() < LONG_SETTLE;
+        if evidence.lost.len() != self.losses.0 {
+            self.losses = (evidence.lost.len(), io.now());
+        }
+        let wave_gap = LONG_SETTLE.max(WAVE_GAP_PER_MEMBER * attempt.seats().len() as u32);
+        let is_aftershock = attempt.plan().attempt.0 > 1 && since - attempt.known_since() < wave_gap;
         let patience = if evidence.anyone_in_doubt {
             timeout
         } else if links_persist {
             timeout / 5
-        } else if evidence.only_links || is_aftershock {
+        } else if is_aftershock {
+            (self.losses.1 - since + wave_gap).min(timeout)
+        } else if evidence.only_links {
             LONG_SETTLE
         } else {
             SETTLE

@@ -7,6 +7,9 @@ use crate::io::{Answer, Io, Operation};
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
 
+/// Every member keeps tables of all partitions, so a small graph on a wide cluster is not cut much finer.
+const AMPLE_PARTITIONS: u32 = 4096;
+
 #[derive(Clone)]
 pub(super) struct Listed {
     /// In the store.
@@ -17,8 +20,9 @@ pub(super) struct Listed {
 impl Listed {
     /// Enough that a lost worker's share can be spread evenly, and few enough to keep plans small.
     pub fn partitions(&self, workers: u32) -> u32 {
-        workers
-            * (self.estimated_edges / u64::from(workers)).div_ceil(EDGES_PER_PARTITION).clamp(16, 256) as u32
+        let fewest_each = (AMPLE_PARTITIONS / workers).clamp(4, 16);
+        let each = (self.estimated_edges / u64::from(workers)).div_ceil(EDGES_PER_PARTITION);
+        workers * each.clamp(fewest_each.into(), 256) as u32
     }
 }
 

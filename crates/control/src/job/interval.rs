@@ -10,6 +10,7 @@ use lockstep_protocol::{CheckpointId, Phase};
 
 use super::LiveAttempt;
 use crate::Tick;
+use crate::coordinator::Config;
 use crate::io::Io;
 use crate::ledger::JobRecord;
 
@@ -28,7 +29,7 @@ const FRUITLESS_ATTEMPTS_BEFORE_HURRY: u32 = 2;
 pub(super) struct Pacer {
     /// The newest complete checkpoint, as of the last step.
     newest: Option<CheckpointId>,
-    /// The computing time that the last checkpoint took from its slowest member.
+    /// The time that the last checkpoint took from the computation.
     cost: Duration,
     /// From ordering the last checkpoint to its being in the log.
     latency: Duration,
@@ -65,8 +66,15 @@ impl Pacer {
         }
     }
 
-    pub fn is_due(&mut self, io: &Io, record: &JobRecord, attempt: &LiveAttempt, job_age: Duration) -> bool {
-        self.observe(io.now(), record, attempt);
+    pub fn is_due(
+        &mut self,
+        io: &Io,
+        config: &Config,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        job_age: Duration,
+    ) -> bool {
+        self.observe(io.now(), config, record, attempt);
         let hurried = self.hurry.map(|hurry| hurry.interval);
         let interval = match record.spec.checkpoint_every {
             Some(0) => None,
@@ -86,7 +94,7 @@ impl Pacer {
         is_due
     }
 
-    fn observe(&mut self, now: Tick, record: &JobRecord, attempt: &LiveAttempt) {
+    fn observe(&mut self, now: Tick, config: &Config, record: &JobRecord, attempt: &LiveAttempt) {
         let newest = record.newest_checkpoint();
         let is_news = std::mem::replace(&mut self.newest, newest) != newest;
         let Some(furthest) = attempt.furthest().filter(|_| attempt.common_phase() >= Phase::Running) else {
@@ -104,13 +112,21 @@ impl Pacer {
         }
         if is_news && newest.is_some_and(|id| id.attempt == attempt.plan().attempt) {
             let parts = attempt.reports().filter_map(|(_, work)| work.progress.checkpoint.as_ref());
-            self.cost = parts.map(|part| part.cost).max().unwrap_or(self.cost);
+            let costs: Vec<Duration> = parts.map(|part| part.cost).collect();
+            self.cost = cost_in_turns(&costs, config.max_store_transfers).unwrap_or(self.cost);
             self.latency = run.due_since.take().map_or(self.latency, |since| now - since);
             (run.unsaved_since, run.has_checkpointed) = (now, true);
             self.fruitless_attempts = 0;
             self.hurry.take_if(|hurry| now - run.began > SHORTEST_INTERVAL.max(4 * hurry.life));
         }
     }
+}
+
+/// Members upload in turns of `permits`, and the barrier waits for each turn, not only for the slowest member.
+fn cost_in_turns(costs: &[Duration], permits: u32) -> Option<Duration> {
+    let (slowest, members) = (*costs.iter().max()?, costs.len() as u32);
+    let later_turns = members.div_ceil(permits.max(1)) - 1;
+    Some(slowest + costs.iter().sum::<Duration>() / members * later_turns)
 }
 
 /// From one checkpoint's completion to the order for the next.

@@ -6,6 +6,7 @@
 
 mod admission;
 mod attempt;
+mod briefing;
 mod checkpoints;
 mod checkup;
 mod diagnosis;
@@ -32,7 +33,7 @@ use self::ending::{Ending, Precommit};
 use self::interval::Pacer;
 use self::staffing::{Staffing, Vacancies};
 use self::status::Meter;
-use self::stragglers::Stragglers;
+use self::stragglers::{Rollback, Stragglers};
 use crate::coordinator::Config;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
@@ -142,6 +143,13 @@ impl Job {
         }
     }
 
+    /// Of the workers that hold permits, members that are past loading write, and the others read.
+    pub fn count_writers(&mut self, holders: impl Iterator<Item = Incarnation>) {
+        let Some(attempt) = &self.attempt else { return };
+        let members = holders.filter_map(|worker| attempt.progress(attempt.rank_of(worker)?));
+        self.meter.count_writers(members.filter(|progress| progress.phase > Phase::Loading).count() as u32);
+    }
+
     pub fn step(&mut self, record: &JobRecord, context: &mut Context) -> Option<Entry> {
         self.meter.advance();
         self.follow(record, context.config);
@@ -220,7 +228,7 @@ impl Job {
         };
         attempt.order(
             record.newest_checkpoint(),
-            self.pacer.is_due(&self.io, record, attempt, self.meter.age()),
+            self.pacer.is_due(&self.io, context.config, record, attempt, self.meter.age()),
         );
         if let Health::Hopeless(reason) = health {
             return vec![failure(reason)];
@@ -246,6 +254,11 @@ impl Job {
         }
 
         let mut events = checkpoints::news(record, attempt, matches!(health, Health::Over(_)));
+        for event in &events {
+            if let JobEvent::CheckpointComplete(checkpoint) = event {
+                self.meter.count_checkpoint(checkpoint, attempt.upload_time());
+            }
+        }
         match health {
             Health::Failing(reason) => {
                 context.ahead.get_or_insert_with(|| self.id.clone());
@@ -254,28 +267,43 @@ impl Job {
             Health::Over(reason) => events.extend(self.replace_attempt(record, reason, context)),
             _ => {
                 self.meter.show_progress(record, attempt);
-                self.shed_straggler(record, context);
+                self.shed_stragglers(record, context);
             }
         }
         events
     }
 
-    /// Only if the job can go on at once without it, and the rollback costs less than it has so far.
-    fn shed_straggler(&mut self, record: &JobRecord, context: &Context) {
+    /// Only if the job can go on at once without them, and that is worth a rollback.
+    fn shed_stragglers(&mut self, record: &JobRecord, context: &Context) {
         let attempt = self.attempt.as_ref().expect("the caller has checked");
-        let Some(straggler) = self.stragglers.observe(self.io.now(), || attempt.efforts()) else { return };
-        let reached = attempt.furthest().map_or(0, |progress| progress.superstep);
-        let to_redo = reached.saturating_sub(record.newest_checkpoint().map_or(0, |id| id.superstep));
+        let now = self.io.now();
+        let Some(suspicion) = self.stragglers.observe(now, || attempt.efforts()).cloned() else { return };
+        let Some(furthest) = attempt.furthest() else { return };
+        let saved = record.newest_checkpoint().map_or(0, |id| id.superstep);
+        // Only an attempt that began with a rollback shows what the next would take.
+        let is_rollback = attempt.plan().restore.is_some() && !attempt.is_inherited();
+        let rollback = Rollback {
+            members: attempt.seats().len() as u32,
+            last_took: self
+                .stragglers
+                .computing_since()
+                .filter(|_| is_rollback)
+                .map(|it| it - attempt.known_since()),
+            supersteps_to_redo: furthest.superstep.saturating_sub(saved),
+            supersteps_left: furthest.last_superstep.map(|last| last.saturating_sub(furthest.superstep)),
+        };
         // If ever more members turn out slow, the cause is more likely in their partitions.
-        let is_worthwhile = self.stragglers_evicted < attempt.seats().len().div_ceil(4)
-            && to_redo as f64 <= straggler.supersteps as f64 * straggler.slowdown;
+        let evicted = self.stragglers_evicted + suspicion.ranks.len();
         let (bars, footprint) = (self.diagnosis.bars(), self.meter.footprint());
-        if is_worthwhile
-            && staffing::can_do_without(straggler.rank, record, attempt, bars, footprint, context)
+        if evicted <= attempt.seats().len().div_ceil(4)
+            && suspicion.is_worth(&rollback)
+            && staffing::can_do_without(&suspicion.ranks, record, attempt, bars, footprint, context)
         {
-            let why = format!("is {:.1} times as slow as the others", straggler.slowdown);
-            self.diagnosis.evict(&self.io, &attempt.seats()[straggler.rank.index()], &why, context);
-            self.stragglers_evicted += 1;
+            let why = format!("is {:.1} times as slow as the others", suspicion.slowdown);
+            for rank in suspicion.ranks {
+                self.diagnosis.evict(&self.io, &attempt.seats()[rank.index()], &why, context);
+            }
+            self.stragglers_evicted = evicted;
         }
     }
 

@@ -1,7 +1,8 @@
 //! Who the members of the next attempt are, or what the job lacks.
 //!
 //! Invariant: when there is a spare with the memory for each vacant rank, every rank has the same
-//! partitions as before. Sums are then taken in the same order, and results keep their bits.
+//! partitions as before. Sums are then taken in the same order, and results keep their bits. A rank
+//! that stays vacant goes to the last member, so that all others keep their ranks, and so their neighbours.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -87,9 +88,9 @@ impl Vacancies {
     }
 }
 
-/// Whether a next attempt could begin now without the member at `rank`.
+/// Whether a next attempt could begin now without the members at `ranks`.
 pub(super) fn can_do_without(
-    rank: Rank,
+    ranks: &[Rank],
     record: &JobRecord,
     attempt: &LiveAttempt,
     bars: &BTreeMap<Incarnation, Bar>,
@@ -97,9 +98,11 @@ pub(super) fn can_do_without(
     context: &Context,
 ) -> bool {
     let start = record.start.as_ref().expect("a job with an attempt has started");
-    let unwanted = attempt.seats()[rank.index()].worker.incarnation;
-    let is_eligible =
-        |worker: &WorkerInfo| worker.incarnation != unwanted && !bars.contains_key(&worker.incarnation);
+    let unwanted: Vec<_> =
+        ranks.iter().map(|rank| attempt.seats()[rank.index()].worker.incarnation).collect();
+    let is_eligible = |worker: &WorkerInfo| {
+        !unwanted.contains(&worker.incarnation) && !bars.contains_key(&worker.incarnation)
+    };
     assemble(start, footprint, &posts(record, attempt, context), context.free.clone(), is_eligible).is_ok()
 }
 
@@ -171,10 +174,10 @@ fn assemble<'a>(
     spares.sort_by_key(|spare| Reverse(spare.memory_bytes));
     let mut spares = VecDeque::from(spares);
 
-    let mut team = Team::new();
-    for (post, keeper) in posts.iter().zip(keepers) {
-        team.extend(keeper.or_else(|| spares.pop_front()).map(|worker| (worker, holder(worker, Some(post)))));
-    }
+    let staff = |(post, keeper): (_, Option<_>)| {
+        keeper.or_else(|| spares.pop_front()).map(|worker| (worker, holder(worker, Some(post))))
+    };
+    let mut team = close_ranks(posts.iter().zip(keepers).map(staff));
     let newcomers = spares.len().min(start.workers as usize - team.len());
     team.extend(spares.drain(..newcomers).map(|worker| (worker, holder(worker, None))));
     if team.len() < start.min_workers as usize {
@@ -194,11 +197,22 @@ fn assemble<'a>(
             }
         }
     }
-    team.retain(|(_, holder)| holder.capacity > 0);
+    let mut team = close_ranks(team.into_iter().map(|member| (member.1.capacity > 0).then_some(member)));
     if team.len() == start.workers as usize {
         placement::restore_first_layout(start.partitions, &mut team);
     }
     Ok(team)
+}
+
+/// Fills each vacancy with the last member.
+fn close_ranks<T>(ranks: impl Iterator<Item = Option<T>>) -> Vec<T> {
+    let mut ranks = Vec::from_iter(ranks);
+    for rank in (0..ranks.len()).rev() {
+        if ranks[rank].is_none() {
+            ranks.swap_remove(rank);
+        }
+    }
+    ranks.into_iter().flatten().collect()
 }
 
 /// A worker that has room for no partition is no member.
@@ -210,7 +224,7 @@ fn are_enough(start: &Start, capacities: impl Iterator<Item = u32> + Clone) -> b
 fn roster(start: &Start, team: &Team, seat: impl Fn(&WorkerInfo) -> Seat) -> Roster {
     let (seats, holders): (_, Vec<_>) =
         team.iter().map(|(worker, holder)| (seat(worker), holder.clone())).unzip();
-    Roster { seats, owners: placement::deal(start.partitions, &holders) }
+    Roster { seats, owners: placement::deal(start.partitions, &holders).into() }
 }
 
 fn next_seat(attempt: &LiveAttempt, next: Attempt, worker: &WorkerInfo) -> Seat {

@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    AttemptPlan, CheckupStatus, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Trouble, seconds,
+    Checkpoint, CheckupStatus, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Trouble, seconds,
 };
 
 use super::LiveAttempt;
 use crate::Tick;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
-use crate::ledger::{JobEvent, JobRecord, Stage, Tally};
+use crate::ledger::{JobEvent, JobRecord, Plan, Stage, Tally};
 
 pub(super) struct Meter {
     io: Io,
@@ -69,7 +69,7 @@ impl Meter {
     }
 
     /// Rolls the counters back, unless the leader that began the attempt has done so in the log.
-    pub fn begin_attempt(&mut self, plan: &AttemptPlan) {
+    pub fn begin_attempt(&mut self, plan: &Plan) {
         self.halted_superstep = None;
         let status = &mut self.tally.status;
         if status.attempt < plan.attempt {
@@ -96,6 +96,7 @@ impl Meter {
             (status.network_bytes, status.spilled_bytes) = (totals.network_bytes, totals.spilled_bytes);
         }
         status.checkpoint_superstep = record.newest_checkpoint().map(|id| shown(id.superstep, status));
+        status.saving.graph_bytes = record.graph.iter().map(|file| file.bytes).sum();
         let mut input_bytes = record.attempt.as_ref().map_or(0, |logged| logged.input_bytes_before);
         let mut loaded = 0.0;
         for (rank, work) in attempt.reports() {
@@ -119,6 +120,26 @@ impl Meter {
         status.input_bytes_read = status.input_bytes_read.max(input_bytes);
         self.tally.loaded |= attempt.common_phase() >= Phase::Running;
         status.loaded_fraction = if self.tally.loaded { 1.0 } else { loaded / attempt.seats().len() as f64 };
+    }
+
+    /// A checkpoint is proposed in every step until it is logged, and counts once.
+    pub fn count_checkpoint(&mut self, checkpoint: &Checkpoint, upload_time: Duration) {
+        if self.tally.counted_checkpoint.replace(checkpoint.id) == Some(checkpoint.id) {
+            return;
+        }
+        let (saving, seconds) = (&mut self.tally.status.saving, upload_time.as_secs_f64());
+        let bytes: u64 = checkpoint.files.iter().map(|file| file.bytes).sum();
+        saving.checkpoints += 1;
+        saving.checkpoint_bytes += bytes;
+        saving.checkpoint_seconds += seconds;
+        if seconds > 0.0 {
+            saving.peak_bytes_per_second = saving.peak_bytes_per_second.max((bytes as f64 / seconds) as u64);
+        }
+    }
+
+    pub fn count_writers(&mut self, writers: u32) {
+        let saving = &mut self.tally.status.saving;
+        saving.peak_writers = saving.peak_writers.max(writers);
     }
 
     pub fn show(&mut self, state: JobState, reason: Option<String>) {

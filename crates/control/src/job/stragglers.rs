@@ -1,9 +1,10 @@
-//! Finds a member that is alive but so slow that the job is better off without it.
+//! Finds members that are alive but so slow that the job is better off without them.
 //!
-//! Members report how long they were busy, and how much work that was. A straggler takes several times
-//! as long as the others for the same work, and is busy while they wait, for several windows in a row.
+//! Members report how long they were busy, and how much work that was. Stragglers take several times as
+//! long as most for the same work, and are busy while all others wait, for several windows in a row.
 //! A member that merely has more to do is none, and on a machine that is overloaded as a whole all are
-//! slow alike, or take turns.
+//! slow alike, or take turns. Among a thousand machines some are always slow, and the next slowest would
+//! take their place; so the delay is measured against the slowest member that would stay.
 
 use std::time::Duration;
 
@@ -20,6 +21,11 @@ const SLOWDOWN: f64 = 2.5;
 /// whenever it was stopped at a barrier.
 const BUSY_SHARE: f64 = 0.4;
 
+/// Of the window, for which the busiest of the others waits for the stragglers.
+const DELAY_SHARE: f64 = 0.2;
+/// The least that it takes to begin an attempt, for each member.
+const RESTART_PER_MEMBER: Duration = Duration::from_millis(2);
+
 /// One member's counters for this attempt.
 #[derive(Clone, Copy)]
 pub(super) struct Effort {
@@ -28,45 +34,70 @@ pub(super) struct Effort {
     pub work: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Straggler {
-    pub rank: Rank,
+#[derive(Clone)]
+pub(super) struct Suspicion {
+    /// Those that were slow in every window, ascending.
+    pub ranks: Vec<Rank>,
+    /// Of the least slow of them.
     pub slowdown: f64,
-    /// How many it has held up.
-    pub supersteps: u64,
+    /// Seconds that a superstep takes, and how many of them are the stragglers' doing.
+    pace: f64,
+    delay: f64,
+    /// In all windows together.
+    lost_seconds: f64,
     windows: u32,
+}
+
+/// What an eviction would set off.
+pub(super) struct Rollback {
+    pub members: u32,
+    /// From the last one's start until all members computed.
+    pub last_took: Option<Duration>,
+    pub supersteps_to_redo: u64,
+    /// If the program knows.
+    pub supersteps_left: Option<u64>,
+}
+
+impl Suspicion {
+    /// Once the stragglers have cost as much as the rollback would, and there is time to win that back.
+    pub fn is_worth(&self, rollback: &Rollback) -> bool {
+        let restart = (RESTART_PER_MEMBER * rollback.members).max(rollback.last_took.unwrap_or_default());
+        let cost = restart.as_secs_f64() + rollback.supersteps_to_redo as f64 * (self.pace - self.delay);
+        self.lost_seconds >= cost
+            && rollback.supersteps_left.is_none_or(|left| left as f64 * self.delay > cost)
+    }
 }
 
 /// For one attempt.
 #[derive(Default)]
 pub(super) struct Stragglers {
+    computing_since: Option<Tick>,
     window: Option<(Tick, Vec<Effort>)>,
-    suspect: Option<Straggler>,
+    suspicion: Option<Suspicion>,
 }
 
 impl Stragglers {
     /// `efforts` gives every member's, by rank, or `None` unless all are computing.
-    pub fn observe(&mut self, now: Tick, efforts: impl FnOnce() -> Option<Vec<Effort>>) -> Option<Straggler> {
+    pub fn observe(
+        &mut self,
+        now: Tick,
+        efforts: impl FnOnce() -> Option<Vec<Effort>>,
+    ) -> Option<&Suspicion> {
         if self.window.as_ref().is_none_or(|(began, _)| now - *began >= WINDOW) {
             let efforts = efforts()?;
+            self.computing_since.get_or_insert(now);
             if let Some((began, before)) = &self.window {
-                let spent: Vec<Effort> =
-                    efforts.iter().zip(before).map(|(now, before)| now.since(before)).collect();
-                if spent.iter().any(|effort| effort.superstep < WINDOW_SUPERSTEPS) {
-                    return None;
-                }
-                self.suspect = slowest(&spent, now - *began).map(|found| match self.suspect {
-                    Some(old) if old.rank == found.rank => Straggler {
-                        supersteps: old.supersteps + found.supersteps,
-                        windows: old.windows + 1,
-                        ..found
-                    },
-                    _ => found,
-                });
+                let window = Window::between(before, &efforts, now - *began)?;
+                let lasting = self.suspicion.take().and_then(|old| window.judge(Some(&old)));
+                self.suspicion = lasting.or_else(|| window.judge(None));
             }
             self.window = Some((now, efforts));
         }
-        self.suspect.filter(|suspect| suspect.windows >= WINDOWS_IN_A_ROW)
+        self.suspicion.as_ref().filter(|suspicion| suspicion.windows >= WINDOWS_IN_A_ROW)
+    }
+
+    pub fn computing_since(&self) -> Option<Tick> {
+        self.computing_since
     }
 }
 
@@ -80,43 +111,117 @@ impl Effort {
     }
 }
 
-fn slowest(spent: &[Effort], window: Duration) -> Option<Straggler> {
-    let (index, busiest) = spent.iter().enumerate().max_by_key(|(_, effort)| effort.busy)?;
-    let over_median = |measure: fn(&Effort) -> f64| {
-        let others = spent.iter().enumerate().filter(|&(other, _)| other != index);
-        let mut measures: Vec<f64> = others.map(|(_, effort)| measure(effort)).collect();
-        measures.sort_by(f64::total_cmp);
-        Some(measure(busiest) / measures.get(measures.len() / 2)?)
-    };
-    let for_its_work = over_median(|effort| effort.busy.as_secs_f64() / effort.work.max(1) as f64)?;
-    let slowdown = for_its_work.min(over_median(|effort| effort.busy.as_secs_f64())?);
-    let holds_up = slowdown >= SLOWDOWN && busiest.busy >= window.mul_f64(BUSY_SHARE);
-    holds_up.then_some(Straggler {
-        rank: Rank(index as u32),
-        slowdown,
-        supersteps: busiest.superstep,
-        windows: 1,
-    })
+/// Members' reports are of different ages, so all is in seconds a superstep.
+struct Window {
+    supersteps: f64,
+    pace: f64,
+    /// By rank.
+    busy: Vec<f64>,
+    slowdowns: Vec<f64>,
+}
+
+impl Window {
+    /// `None` if it is too short to judge by.
+    fn between(before: &[Effort], after: &[Effort], length: Duration) -> Option<Window> {
+        let spent: Vec<Effort> = after.iter().zip(before).map(|(now, before)| now.since(before)).collect();
+        if spent.iter().any(|effort| effort.superstep < WINDOW_SUPERSTEPS) {
+            return None;
+        }
+        let furthest = |efforts: &[Effort]| efforts.iter().map(|effort| effort.superstep).max();
+        let supersteps = (furthest(after)? - furthest(before)?) as f64;
+        let busy_per = |units: fn(&Effort) -> u64| -> Vec<f64> {
+            spent.iter().map(|effort| effort.busy.as_secs_f64() / units(effort).max(1) as f64).collect()
+        };
+        let (busy, for_its_work) = (busy_per(|effort| effort.superstep), busy_per(|effort| effort.work));
+        let slowdowns = over_median(&busy).zip(over_median(&for_its_work)).map(|(a, b)| a.min(b)).collect();
+        Some(Window { supersteps, pace: length.as_secs_f64() / supersteps, busy, slowdowns })
+    }
+
+    /// Whether the slow members, or those of them that were suspected before, held the others up.
+    fn judge(&self, before: Option<&Suspicion>) -> Option<Suspicion> {
+        let is_slow = |rank: &Rank| {
+            self.slowdowns[rank.index()] >= SLOWDOWN
+                && before.is_none_or(|before| before.ranks.binary_search(rank).is_ok())
+        };
+        let (slow, others): (Vec<_>, Vec<_>) = (0..self.busy.len() as u32).map(Rank).partition(is_slow);
+        let busiest = |ranks: &[Rank]| ranks.iter().map(|rank| self.busy[rank.index()]).reduce(f64::max);
+        let busy = busiest(&slow)?.min(self.pace);
+        let delay = busy - busiest(&others)?;
+        let slowdown = slow.iter().map(|rank| self.slowdowns[rank.index()]).reduce(f64::min)?;
+        (busy >= self.pace * BUSY_SHARE && delay >= self.pace * DELAY_SHARE).then(|| Suspicion {
+            ranks: slow,
+            slowdown,
+            pace: self.pace,
+            delay,
+            lost_seconds: before.map_or(0.0, |before| before.lost_seconds) + delay * self.supersteps,
+            windows: before.map_or(0, |before| before.windows) + 1,
+        })
+    }
+}
+
+fn over_median(measures: &[f64]) -> impl Iterator<Item = f64> {
+    let median = *measures.to_vec().select_nth_unstable_by((measures.len() - 1) / 2, f64::total_cmp).1;
+    measures.iter().map(move |measure| measure / median)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Each second, each member is busy for so many milliseconds with so much work.
-    fn first_straggler(seconds: impl Fn(u64) -> [(u64, u64); 4]) -> Option<(u64, Rank)> {
+    /// Each second has five supersteps, and each member is busy for so many milliseconds with so much work.
+    fn first_suspicion<const N: usize>(seconds: impl Fn(u64) -> [(u64, u64); N]) -> Option<(u64, Suspicion)> {
         let mut stragglers = Stragglers::default();
-        let mut efforts = vec![Effort { superstep: 0, busy: Duration::ZERO, work: 0 }; 4];
+        let mut efforts = vec![Effort { superstep: 0, busy: Duration::ZERO, work: 0 }; N];
         (0..30).find_map(|second| {
-            let found =
-                stragglers.observe(Tick::default() + Duration::from_secs(second), || Some(efforts.clone()));
+            let now = Tick::default() + Duration::from_secs(second);
+            let found = stragglers.observe(now, || Some(efforts.clone())).cloned();
             for (effort, (milliseconds, work)) in efforts.iter_mut().zip(seconds(second)) {
                 effort.superstep += 5;
                 effort.busy += Duration::from_millis(milliseconds);
                 effort.work += work;
             }
-            Some((second, found?.rank))
+            Some((second, found?))
         })
+    }
+
+    fn first_straggler(seconds: impl Fn(u64) -> [(u64, u64); 4]) -> Option<(u64, Rank)> {
+        let (second, suspicion) = first_suspicion(seconds)?;
+        assert_eq!(suspicion.ranks.len(), 1);
+        Some((second, suspicion.ranks[0]))
+    }
+
+    /// A thousand machines, whose speeds differ by up to twice, of which some are `slow`.
+    fn thousand(slow: impl Fn(u64) -> Option<u64>) -> [(u64, u64); 1000] {
+        std::array::from_fn(|rank| (slow(rank as u64).unwrap_or(150 + rank as u64 * 37 % 150), 10))
+    }
+
+    #[test]
+    fn the_slowest_of_many_stays_if_the_next_is_nearly_as_slow() {
+        assert!(first_suspicion(|_| thousand(|rank| (rank < 40).then(|| 700 - 10 * rank))).is_none());
+    }
+
+    #[test]
+    fn several_that_are_far_slower_than_the_rest_are_found_together_but_not_passing_noise() {
+        let slow = |second| {
+            thousand(|rank| {
+                [7, 500, 900, 10 + second].contains(&rank).then_some(if rank % 100 == 0 || rank == 7 {
+                    950
+                } else {
+                    600
+                })
+            })
+        };
+        assert_eq!(first_suspicion(slow).unwrap().1.ranks, [7, 500, 900].map(Rank));
+    }
+
+    #[test]
+    fn an_eviction_must_have_been_paid_for_and_have_time_to_pay_back() {
+        let (_, suspicion) = first_suspicion(|_| thousand(|rank| (rank == 7).then_some(1000))).unwrap();
+        let cheap = Rollback { members: 1000, last_took: None, supersteps_to_redo: 1, supersteps_left: None };
+        assert!(suspicion.is_worth(&cheap));
+        assert!(!suspicion.is_worth(&Rollback { supersteps_to_redo: 10, ..cheap }));
+        assert!(!suspicion.is_worth(&Rollback { last_took: Some(Duration::from_secs(3)), ..cheap }));
+        assert!(!suspicion.is_worth(&Rollback { supersteps_left: Some(10), ..cheap }));
     }
 
     #[test]

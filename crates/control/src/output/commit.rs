@@ -3,7 +3,7 @@
 //! Any number of coordinators may run this for one commit, at once or long after: each copy is
 //! create-only, and finds nothing to copy once the staging is deleted.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use lockstep_protocol::JobKey;
 use lockstep_store::{Error, Object};
@@ -73,11 +73,10 @@ async fn try_each(io: &Io, output: &Output, copies: Vec<Copy>) -> Vec<(Copy, Err
     let store = io.store(&output.parent_url);
     let start = |copy: Copy| (store.publish(&copy.from, copy.to.clone()), copy);
     let mut waiting = copies.into_iter();
-    let mut in_flight: VecDeque<(Pending, Copy)> =
-        waiting.by_ref().take(MOST_COPIES_AT_ONCE).map(start).collect();
+    let mut in_flight = Vec::from_iter(waiting.by_ref().take(MOST_COPIES_AT_ONCE).map(start));
     let mut failed = Vec::new();
-    while let Some((pending, copy)) = in_flight.pop_front() {
-        if let Err(error) = pending.await {
+    while let Some((outcome, copy)) = Pending::first_of(&mut in_flight).await {
+        if let Err(error) = outcome {
             failed.push((copy, error));
         }
         in_flight.extend(waiting.next().map(start));

@@ -14,7 +14,7 @@ use lockstep_store::Error;
 
 use super::{Action, Outbox};
 use crate::io::{Io, Task};
-use crate::time::{beat_interval, heartbeat_interval};
+use crate::time::{beat_interval, heartbeat_interval, search_spread};
 use crate::{ConnectionId, Tick};
 
 /// Holds until a coordinator says what the cluster's is.
@@ -22,6 +22,10 @@ const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A worker that starts together with its coordinator looks for it this often at first.
 const FIRST_SEARCH_DELAY: Duration = Duration::from_millis(4);
+
+/// A store that is slow may be so because of all the workers that search it. So each rests this many times
+/// as long as its last search took.
+const REST_PER_SEARCH: u32 = 16;
 
 /// By their paths in the store. A beacon's coordinator and address never change, so each is read once.
 type Beacons = BTreeMap<String, Beacon>;
@@ -31,10 +35,14 @@ pub(super) struct Coordinators {
     store_url: String,
     info: WorkerInfo,
     failure_timeout: Duration,
+    /// How many the cluster had when a leader last said.
+    workers: u32,
     beacons: Beacons,
     lookup: Option<Task<Result<Beacons, Error>>>,
     started_at: Tick,
-    next_search: Tick,
+    lookup_began: Tick,
+    /// `None` while there is a sure leader.
+    next_search: Option<Tick>,
     links: BTreeMap<ConnectionId, Link>,
     links_dialled: u64,
     highest_term: Term,
@@ -62,10 +70,12 @@ impl Coordinators {
             store_url: store_url.to_owned(),
             info,
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
+            workers: 0,
             beacons: Beacons::new(),
             lookup: None,
             started_at: io.now(),
-            next_search: io.now(),
+            lookup_began: io.now(),
+            next_search: None,
             links: BTreeMap::new(),
             links_dialled: 0,
             highest_term: Term(0),
@@ -94,6 +104,7 @@ impl Coordinators {
                     self.report_soon();
                 }
                 (self.highest_term, self.failure_timeout) = (directive.term, directive.failure_timeout);
+                self.workers = directive.workers;
                 return Some(directive);
             }
             FromCoordinator::Standby { .. } => {
@@ -128,30 +139,40 @@ impl Coordinators {
     }
 
     fn search(&mut self, is_wanted: bool, outbox: &mut Outbox) {
-        match Task::take_result(&mut self.lookup) {
-            Some(Ok(beacons)) => {
-                let before = std::mem::replace(&mut self.beacons, beacons);
-                self.dial(|path| !before.contains_key(path), outbox);
+        let now = self.io.now();
+        if let Some(found) = Task::take_result(&mut self.lookup) {
+            let longest_rest = (now - self.started_at).min(self.failure_timeout / 2);
+            let rest = ((now - self.lookup_began) * REST_PER_SEARCH).min(longest_rest);
+            self.next_search =
+                self.next_search.map(|next| next.max(now + rest / 2 + self.io.jitter(rest / 2)));
+            match found {
+                Ok(beacons) => {
+                    let before = std::mem::replace(&mut self.beacons, beacons);
+                    self.dial(|path| !before.contains_key(path), outbox);
+                }
+                Err(error) => self.complain(format!("cannot look for a coordinator: {error}")),
             }
-            Some(Err(error)) => self.complain(format!("cannot look for a coordinator: {error}")),
-            None => {}
         }
-        if is_wanted && self.io.has_reached(self.next_search) {
+        if !is_wanted {
+            self.next_search = None;
+            return;
+        }
+        // All workers lose their leader at the same moment.
+        let spread = search_spread(self.failure_timeout, self.workers);
+        if self.io.has_reached(*self.next_search.get_or_insert_with(|| now + self.io.jitter(spread))) {
             // The coordinators that we know of do not wait for the store, which may be down.
             self.dial(|_| true, outbox);
-            let start =
-                || Task::start(&self.io, |io| look_up(io, self.store_url.clone(), self.beacons.clone()));
-            self.lookup.get_or_insert_with(start);
-            self.next_search = self.io.now() + self.search_delay();
-            self.io.has_reached(self.next_search);
+            if self.lookup.is_none() {
+                let start = |io| look_up(io, self.store_url.clone(), self.beacons.clone());
+                (self.lookup, self.lookup_began) = (Some(Task::start(&self.io, start)), now);
+            }
+            // It grows with the worker's age, and is spread at random so that workers do not list in step.
+            let delay = FIRST_SEARCH_DELAY.max((now - self.started_at) / 4);
+            let delay = delay.min(beat_interval(self.failure_timeout)) + spread;
+            let next_search = now + delay / 2 + self.io.jitter(delay / 2);
+            self.next_search = Some(next_search);
+            self.io.has_reached(next_search);
         }
-    }
-
-    /// Grows with the worker's age, and is spread at random so that a cluster's workers do not list in step.
-    fn search_delay(&self) -> Duration {
-        let delay = FIRST_SEARCH_DELAY.max((self.io.now() - self.started_at) / 4);
-        let delay = delay.min(beat_interval(self.failure_timeout));
-        delay / 2 + delay / 2 * (self.io.nonce() % 64) as u32 / 64
     }
 
     fn dial(&mut self, is_wanted: impl Fn(&str) -> bool, outbox: &mut Outbox) {
@@ -168,7 +189,7 @@ impl Coordinators {
     }
 
     fn report(&mut self, following: Option<Term>, work: impl FnOnce() -> Option<Work>, outbox: &mut Outbox) {
-        let interval = heartbeat_interval(self.failure_timeout);
+        let interval = heartbeat_interval(self.failure_timeout, self.workers);
         if self
             .reported
             .is_some_and(|(at, claimed)| claimed == following && !self.io.has_reached(at + interval))

@@ -14,8 +14,11 @@ use crate::Tick;
 use crate::io::Io;
 
 /// Each member spaces its routine reports by this much for every member, so that the coordinator hears
-/// about 2,000 a second from a job of any size, heartbeats aside.
-const REPORT_GAP_PER_MEMBER: Duration = Duration::from_micros(500);
+/// about 1,000 a second from a job of any size.
+const REPORT_GAP_PER_MEMBER: Duration = Duration::from_millis(1);
+
+/// But this many report all along. Members are in step, so that keeps the job's superstep up to date.
+const FREQUENT_REPORTERS: usize = 4;
 
 pub(super) struct Post {
     io: Io,
@@ -89,7 +92,10 @@ impl Post {
         let progress = Progress { attempt: plan.attempt, own, ..Progress::default() };
         self.work = Work { job: setup.key, progress, ..Work::default() };
         (self.attempt_began, self.orders) = (self.io.clock().real, None);
-        self.routine_gap = REPORT_GAP_PER_MEMBER * plan.members.len() as u32;
+        self.routine_gap = match rank.index() < FREQUENT_REPORTERS {
+            true => Duration::ZERO,
+            false => REPORT_GAP_PER_MEMBER * plan.members,
+        };
         let executor = self.executor.get_or_insert_with(|| {
             let id = ExecutorId(self.io.nonce());
             outbox.extend([
@@ -124,7 +130,8 @@ impl Post {
             progress.own.peak_memory_bytes.max(self.work.progress.own.peak_memory_bytes);
         let transfer_has_ended = self.work.progress.wants_permit && !progress.wants_permit;
         let work = Work { progress, ..self.work };
-        if work.calls_for_a_decision(&self.work) || self.io.now() - self.last_news_at >= self.routine_gap {
+        let is_urgent = work.calls_for_a_decision(&self.work) || work.changes_wish(&self.work);
+        if is_urgent || self.io.now() - self.last_news_at >= self.routine_gap {
             (self.has_news, self.last_news_at) = (true, self.io.now());
         }
         self.work = work;

@@ -6,9 +6,7 @@ use lockstep_protocol::{AttemptPlan, Footprint, JobSpec, Phase, Rank, Trouble};
 use crate::world::*;
 
 fn partitions_of_each(plan: &AttemptPlan) -> Vec<usize> {
-    (0..plan.members.len() as u32)
-        .map(|rank| plan.owners.iter().filter(|owner| owner.0 == rank).count())
-        .collect()
+    (0..plan.members).map(|rank| plan.owners.iter().filter(|owner| owner.0 == rank).count()).collect()
 }
 
 /// Workers have 100 MiB.
@@ -31,15 +29,23 @@ fn a_spare_takes_the_lost_rank_with_exactly_its_partitions() {
 #[test]
 fn without_spares_survivors_keep_their_partitions_and_share_the_rest_in_one_attempt() {
     let mut world = World::running(6, spec("out", 6));
-    let before = world.plan();
+    let (before, names_before) = (world.plan(), world.member_names());
     [1, 4].into_iter().for_each(|worker| world.kill_worker(worker));
     world.run(MOMENT);
     world.assert_job(Running, 2, "");
     let after = world.plan();
     assert_eq!(partitions_of_each(&after), [24; 4]);
-    for (old, new) in before.owners.iter().zip(&after.owners).filter(|(old, _)| ![1, 4].contains(&old.0)) {
-        assert_eq!(before.members[old.index()], after.members[new.index()]);
+    for (old, new) in before.owners.iter().zip(&*after.owners).filter(|(old, _)| ![1, 4].contains(&old.0)) {
+        assert_eq!(names_before[old.index()], world.member_names()[new.index()]);
     }
+}
+
+#[test]
+fn a_vacant_rank_goes_to_the_last_member_and_nobody_else_moves() {
+    let mut world = World::running(8, spec("out", 8));
+    [1, 3, 7].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.run(MOMENT);
+    assert_eq!(world.member_names(), ["w0", "w5", "w2", "w6", "w4"]);
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! An executor's place in one attempt. Once that is abandoned, all its waits are interrupted.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lockstep_net::Routes;
 use lockstep_protocol::{AttemptPlan, Orders, PartitionId, Progress, Rank};
 
-use super::{Error, Line, Link, REPORT_EVERY, Result};
+use super::{Error, Line, Neighbour, REPORT_EVERY, Result};
 use crate::checks::Transfer;
 use crate::world::{millis, seconds, until};
 
@@ -17,8 +18,9 @@ pub struct Assignment {
     pub line: Rc<Line>,
     pub plan: Arc<AttemptPlan>,
     pub rank: Rank,
-    /// By rank.
-    pub links: RefCell<Vec<Option<Link>>>,
+    pub routes: Routes,
+    /// Ascending.
+    pub neighbours: Vec<Neighbour>,
     pub rounds: Cell<u32>,
     is_abandoned: Cell<bool>,
 }
@@ -31,12 +33,21 @@ pub enum Need {
 
 impl Assignment {
     pub fn new(line: Rc<Line>, plan: Arc<AttemptPlan>, rank: Rank) -> Assignment {
-        let links = RefCell::new(plan.members.iter().map(|_| None).collect());
-        Assignment { line, plan, rank, links, rounds: Cell::new(0), is_abandoned: Cell::new(false) }
+        let routes = Routes::new(plan.members as usize, line.job.spec.exchange);
+        let neighbours = routes.neighbours(rank).map(|peer| Neighbour::new(routes, rank, peer)).collect();
+        Assignment {
+            line,
+            plan,
+            rank,
+            routes,
+            neighbours,
+            rounds: Cell::new(0),
+            is_abandoned: Cell::new(false),
+        }
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
-        (0..).map(PartitionId).zip(&self.plan.owners).filter(|(_, it)| **it == self.rank).map(|(id, _)| id)
+        (0..).map(PartitionId).zip(&*self.plan.owners).filter(|(_, it)| **it == self.rank).map(|(id, _)| id)
     }
 
     pub fn abandon(&self) {

@@ -187,7 +187,7 @@ impl Executor {
         }
         state.superstep += 1;
         self.world.see(Seen::Superstep);
-        Ok(exchange.ayes == assignment.plan.members.len())
+        Ok(exchange.ayes == assignment.plan.members as usize)
     }
 
     fn show(&self, assignment: &Assignment, state: &File) {

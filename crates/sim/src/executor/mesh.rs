@@ -1,19 +1,15 @@
-//! Links and rounds, with the real [`Barrier`] accounting for every frame.
-//!
-//! The real mesh closes an attempt's links when the next begins, which is a first fence against sleepers.
-//! This one goes on reading them, and holds each stale frame back until the new attempt is in the same
-//! round. So the attempt number on a frame is all that keeps it out.
+//! Making and keeping links to the neighbours that the real [`Routes`] name.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_net::{Arrival, Barrier, Header, Kind};
+use lockstep_net::{Header, Leg, Routes};
 use lockstep_protocol::{PartitionId, PeerHello, Rank, Trouble};
 
 use super::{Assignment, Error, Result};
-use crate::coverage::Seen;
 use crate::world::millis;
-use crate::world::network::{Received, Socket};
+use crate::world::network::Socket;
 
 pub type Link = Socket<PeerMessage, PeerMessage>;
 pub type Messages = Vec<(PartitionId, u64)>;
@@ -23,38 +19,33 @@ pub enum PeerMessage {
     Hello(PeerHello),
     Welcome,
     Ping,
-    /// A data frame has messages, and the end of a round has a vote.
-    Frame(Header, Messages, bool),
+    /// A data frame has messages, and the end of a round has a count of votes.
+    Frame(Header, Messages, usize),
 }
 
-/// What one round brings.
-pub struct Exchange {
-    barrier: Barrier,
-    pub messages: Messages,
-    pub ayes: usize,
+pub struct Neighbour {
+    pub rank: Rank,
+    pub leg: Leg,
+    pub link: RefCell<Option<Link>>,
 }
 
-impl Exchange {
-    fn take(&mut self, from: Rank, message: PeerMessage) -> Result<()> {
-        let PeerMessage::Frame(header, messages, vote) = message else { return Ok(()) };
-        match self.barrier.handle(from, header) {
-            Ok(Arrival::Data) => self.messages.extend(messages),
-            Ok(Arrival::Note) => self.ayes += usize::from(vote),
-            Ok(Arrival::Discard) => {}
-            Err(mismatch) => return Err(Error::Trouble(Trouble::Broken(mismatch.to_string()))),
+impl Neighbour {
+    pub fn new(routes: Routes, own: Rank, rank: Rank) -> Neighbour {
+        Neighbour {
+            rank,
+            leg: routes.leg(own, rank).expect("neighbours have a link"),
+            link: RefCell::default(),
         }
-        Ok(())
     }
 }
 
 fn dials(from: Rank, to: Rank) -> bool {
-    from != to && (from < to) == (from.0 + to.0).is_multiple_of(2)
+    (from < to) == (from.0 ^ to.0).count_ones().is_multiple_of(2)
 }
 
-/// Making and keeping links.
 impl Assignment {
     pub fn connect(self: &Rc<Self>) {
-        for peer in self.peers().filter(|&peer| dials(self.rank, peer)) {
+        for peer in self.in_turn().map(|it| it.rank).filter(|&peer| dials(self.rank, peer)) {
             self.line.process.spawn(self.clone().keep_dialling(peer));
         }
         self.line.process.spawn(self.clone().keep_alive());
@@ -74,16 +65,13 @@ impl Assignment {
     }
 
     pub fn retire_links(&self) {
-        let mut links = self.links.borrow_mut();
-        for (rank, link) in (0..).map(Rank).zip(links.iter_mut()) {
-            let link = link.take().inspect(Link::shut_down);
-            self.line.stale_links.borrow_mut().extend(link.map(|link| (rank, link)));
-        }
+        let links = self.neighbours.iter().filter_map(|it| Some((it.rank, it.link.take()?)));
+        self.line.stale_links.borrow_mut().extend(links.inspect(|(_, link)| link.shut_down()));
     }
 
     pub async fn wait_until_linked(&self) -> Result<()> {
         let process = &self.line.process;
-        let unlinked = || self.peers().filter(|peer| self.links.borrow()[peer.index()].is_none());
+        let unlinked = || self.in_turn().filter(|it| it.link.borrow().is_none()).map(|it| it.rank);
         while let Some(missing) = unlinked().next() {
             let (before, deadline) = (unlinked().count(), process.now() + self.timeout());
             let has_grown = || unlinked().count() < before;
@@ -99,7 +87,7 @@ impl Assignment {
         let process = &self.line.process;
         let (mut patience, mut pause) = (self.timeout() / 8, millis(1));
         loop {
-            let link = process.world.network.workers.dial(process, &self.plan.members[peer.index()].address);
+            let link = process.world.network.workers.dial(process, &self.plan.addresses[&peer]);
             link.send(PeerMessage::Hello(self.hello(self.rank, peer)));
             if link.next(process, patience).await.is_some() {
                 link.send(PeerMessage::Welcome);
@@ -115,12 +103,14 @@ impl Assignment {
 
     async fn keep_alive(self: Rc<Self>) {
         while self.sleep(self.timeout() * 3 / 10).await.is_ok() {
-            self.links.borrow().iter().flatten().for_each(|link| link.send(PeerMessage::Ping));
+            for neighbour in &self.neighbours {
+                neighbour.link.borrow().iter().for_each(|link| link.send(PeerMessage::Ping));
+            }
         }
     }
 
     fn install(&self, peer: Rank, link: Link) {
-        self.links.borrow_mut()[peer.index()].get_or_insert(link);
+        self.neighbour(peer).expect("only neighbours call").link.borrow_mut().get_or_insert(link);
         self.line.process.wake();
     }
 
@@ -128,91 +118,18 @@ impl Assignment {
         PeerHello { job: self.line.job.key, attempt: self.plan.attempt, from, to }
     }
 
-    fn peers(&self) -> impl Iterator<Item = Rank> + use<> {
-        let (own, members) = (self.rank.0, self.plan.members.len() as u32);
-        (1..members).map(move |step| Rank((own + step) % members))
+    pub fn neighbour(&self, rank: Rank) -> Option<&Neighbour> {
+        self.neighbours.binary_search_by_key(&rank, |it| it.rank).ok().map(|index| &self.neighbours[index])
     }
 
-    fn timeout(&self) -> Duration {
+    /// The neighbours, starting after this member.
+    pub fn in_turn(&self) -> impl Iterator<Item = &Neighbour> {
+        let (below, above) =
+            self.neighbours.split_at(self.neighbours.partition_point(|it| it.rank < self.rank));
+        above.iter().chain(below)
+    }
+
+    pub fn timeout(&self) -> Duration {
         self.line.job.failure_timeout
-    }
-}
-
-/// Rounds.
-impl Assignment {
-    /// Sends each message to the owner of its target and `vote` to all, and waits for the barrier.
-    pub async fn round(&self, messages: Messages, vote: bool) -> Result<Exchange> {
-        self.check()?;
-        let (members, round) = (self.plan.members.len(), self.rounds.replace(self.rounds.get() + 1));
-        let barrier = Barrier::new(self.plan.attempt, round, (0..members as u32).map(Rank));
-        let mut exchange = Exchange { barrier, messages: Vec::new(), ayes: 0 };
-        for to in self.peers().chain([self.rank]) {
-            let is_for_it = |(target, _): &&(PartitionId, u64)| self.plan.owners[target.index()] == to;
-            let batch: Messages = messages.iter().filter(is_for_it).copied().collect();
-            if !batch.is_empty() {
-                let header = exchange.barrier.data_for(to, batch.len() as u64);
-                self.send(&mut exchange, to, PeerMessage::Frame(header, batch, false))?;
-            }
-            let header = exchange.barrier.end_for(to);
-            self.send(&mut exchange, to, PeerMessage::Frame(header, Vec::new(), vote))?;
-        }
-        let mut heard_at = vec![self.line.process.now(); members];
-        self.wait_for(|| {
-            let read =
-                self.read_stale(&mut exchange, round).and_then(|()| self.read(&mut exchange, &mut heard_at));
-            (read.is_err() || exchange.barrier.is_open()).then_some(read)
-        })
-        .await??;
-        Ok(exchange)
-    }
-
-    fn send(&self, exchange: &mut Exchange, to: Rank, frame: PeerMessage) -> Result<()> {
-        let links = self.links.borrow();
-        let Some(link) = &links[to.index()] else { return exchange.take(to, frame) };
-        let is_data = matches!(frame, PeerMessage::Frame(Header { kind: Kind::Data, .. }, ..));
-        if is_data && self.line.node.garbles_a_frame.take() {
-            let world = &self.line.process.world;
-            world.see(Seen::FrameGarbled);
-            world.checks.garbled_at.borrow_mut().push(world.now());
-            if world.dice.one_in(2) {
-                return Ok(());
-            }
-            link.send(frame.clone());
-        }
-        link.send(frame);
-        Ok(())
-    }
-
-    fn read(&self, exchange: &mut Exchange, heard_at: &mut [Duration]) -> Result<()> {
-        let (process, links) = (&self.line.process, self.links.borrow());
-        for peer in self.peers() {
-            let link = links[peer.index()].as_ref().expect("rounds begin once all links are made");
-            while exchange.barrier.awaits(peer) {
-                match link.receive(process) {
-                    Some(Received::Message(message)) => exchange.take(peer, message)?,
-                    None if !process.has_reached(heard_at[peer.index()] + self.timeout()) => break,
-                    None | Some(Received::Closed) => return Err(Error::Trouble(Trouble::Unreachable(peer))),
-                }
-                heard_at[peer.index()] = process.now();
-            }
-        }
-        Ok(())
-    }
-
-    fn read_stale(&self, exchange: &mut Exchange, round: u32) -> Result<()> {
-        let process = &self.line.process;
-        let is_due = |it: &PeerMessage| !matches!(it, PeerMessage::Frame(header, ..) if header.round > round);
-        for (from, link) in self.line.stale_links.borrow().iter() {
-            while from.index() < self.plan.members.len()
-                && exchange.barrier.awaits(*from)
-                && let Some(Received::Message(message)) = link.receive_if(process, is_due)
-            {
-                if matches!(message, PeerMessage::Frame(header, ..) if header.round == round) {
-                    process.world.see(Seen::StaleFrameInItsRound);
-                }
-                exchange.take(*from, message)?;
-            }
-        }
-        Ok(())
     }
 }

@@ -6,6 +6,7 @@ mod assignment;
 mod attempt;
 mod mesh;
 mod probe;
+mod round;
 mod save;
 
 use std::cell::{Cell, RefCell};
@@ -19,6 +20,7 @@ use lockstep_protocol::{
 
 use self::assignment::Assignment;
 use self::attempt::Executor;
+use self::mesh::Neighbour;
 pub use self::mesh::{Link, PeerMessage};
 use crate::node::Node;
 use crate::world::network::{Received, Socket};
@@ -51,7 +53,7 @@ struct Line {
     orders: Cell<Orders>,
     /// How many threads are using storage, or waiting to try again.
     storage_calls: Cell<usize>,
-    /// From earlier attempts. See [`mesh`].
+    /// From earlier attempts. See [`round`].
     stale_links: RefCell<Vec<(Rank, Link)>>,
 }
 

@@ -10,6 +10,7 @@ use crate::world::storage;
 
 pub async fn watch(line: Rc<Line>) {
     let interval = line.job.failure_timeout / 2;
+    line.process.sleep(line.process.world.dice.up_to(interval)).await;
     loop {
         line.process.sleep(interval).await;
         let silence = &mut line.progress.borrow_mut().store_silence;
@@ -17,6 +18,8 @@ pub async fn watch(line: Rc<Line>) {
             *silence = Duration::ZERO;
         } else {
             *silence += interval;
+        }
+        if *silence > interval {
             line.process.spawn(probe(line.clone()));
         }
     }

@@ -104,8 +104,14 @@ impl World {
         plans.max_by_key(|plan| plan.attempt).expect("an attempt has begun").clone()
     }
 
+    /// By rank, as one member of the newest attempt has been told.
     pub fn member_names(&self) -> Vec<String> {
-        self.plan().members.into_iter().map(|member| member.name).collect()
+        let attempt_of = |executor: &Executor| executor.plan.as_ref().map(|plan| plan.attempt);
+        let (worker, executor) =
+            self.executors.iter().max_by_key(|(_, it)| attempt_of(it)).expect("a member");
+        let mut addresses = self.plan().addresses;
+        addresses.insert(executor.rank, format!("worker {worker}"));
+        addresses.values().map(|address| address.replace("worker ", "w")).collect()
     }
 
     pub fn complain(&mut self, worker: usize, trouble: Trouble) {

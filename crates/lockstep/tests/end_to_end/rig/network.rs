@@ -15,7 +15,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{
-    Attempt, AttemptPlan, Directive, FromCoordinator, JobKey, PeerHello, ToCoordinator, channel,
+    Attempt, Directive, FromCoordinator, JobKey, PeerHello, Rank, ToCoordinator, channel,
 };
 use parking_lot::{Condvar, Mutex};
 
@@ -40,7 +40,7 @@ struct State {
     gate_is_open: bool,
     ticks: u64,
     tick_bytes: usize,
-    plans: BTreeMap<(JobKey, Attempt), Arc<AttemptPlan>>,
+    members: BTreeMap<(JobKey, Attempt, Rank), String>,
     connections: Vec<(Route, Weak<[TcpStream; 2]>)>,
     fronts: Vec<SocketAddr>,
     is_dismantled: bool,
@@ -145,8 +145,8 @@ impl Network {
         }
         let hello: PeerHello = channel::receive(caller)?;
         let state = self.state.lock();
-        let plan = state.plans.get(&(hello.job, hello.attempt)).ok_or(io::ErrorKind::InvalidData)?;
-        Ok((plan.members[hello.from.index()].name.clone(), channel::encode(&hello)))
+        let name = state.members.get(&(hello.job, hello.attempt, hello.from));
+        Ok((name.ok_or(io::ErrorKind::InvalidData)?.clone(), channel::encode(&hello)))
     }
 
     fn carry(&self, mut from: &TcpStream, mut to: &TcpStream, route: &Route, gated: bool) -> io::Result<()> {
@@ -171,8 +171,8 @@ impl Network {
         loop {
             let message = channel::receive(from)?;
             if let FromCoordinator::Directive(Directive { assignment: Some(assignment), .. }) = &message {
-                let attempt = (assignment.setup.key, assignment.plan.attempt);
-                self.state.lock().plans.insert(attempt, assignment.plan.clone());
+                let seat = (assignment.setup.key, assignment.plan.attempt, assignment.rank);
+                self.state.lock().members.insert(seat, route.1.clone());
             }
             self.await_route(route);
             channel::send(to, &message)?;

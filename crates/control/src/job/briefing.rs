@@ -1,0 +1,65 @@
+//! What each member is told of an attempt: only its own part, so that what a coordinator sends does not
+//! grow with the square of the cluster.
+
+use std::sync::Arc;
+
+use lockstep_net::Routes;
+use lockstep_protocol::{AttemptPlan, Checkpoint, Exchange, Rank, SavedFile};
+
+use crate::ledger::{Plan, Seat};
+
+pub(super) struct Briefing {
+    plan: Arc<Plan>,
+    routes: Routes,
+    graph: Readers,
+    checkpoint: Readers,
+}
+
+impl Briefing {
+    pub fn new(plan: Arc<Plan>, members: usize, exchange: Option<Exchange>) -> Briefing {
+        let checkpoint_files = plan.restore.as_ref().map_or(&[][..], |checkpoint| &checkpoint.files);
+        Briefing {
+            routes: Routes::new(members, exchange),
+            graph: Readers::of(&plan.graph, &plan.owners, members),
+            checkpoint: Readers::of(checkpoint_files, &plan.owners, members),
+            plan,
+        }
+    }
+
+    pub fn plan_for(&self, rank: Rank, seats: &[Seat]) -> AttemptPlan {
+        let with_address = |peer: Rank| (peer, seats[peer.index()].worker.address.clone());
+        let own_part = |whole: &Checkpoint| Checkpoint {
+            id: whole.id,
+            files: self.checkpoint.files_for(rank, &whole.files),
+        };
+        AttemptPlan {
+            attempt: self.plan.attempt,
+            members: seats.len() as u32,
+            addresses: self.routes.neighbours(rank).map(with_address).collect(),
+            owners: self.plan.owners.clone(),
+            graph: self.graph.files_for(rank, &self.plan.graph),
+            restore: self.plan.restore.as_ref().map(own_part),
+        }
+    }
+}
+
+/// By rank, the positions in a list of the files that hold any of that member's partitions, ascending.
+struct Readers(Vec<Vec<usize>>);
+
+impl Readers {
+    fn of(files: &[SavedFile], owners: &[Rank], members: usize) -> Readers {
+        let mut positions = vec![Vec::new(); members];
+        for (position, file) in files.iter().enumerate() {
+            for owner in file.partitions.iter().filter_map(|partition| owners.get(partition.index())) {
+                if positions[owner.index()].last() != Some(&position) {
+                    positions[owner.index()].push(position);
+                }
+            }
+        }
+        Readers(positions)
+    }
+
+    fn files_for(&self, rank: Rank, files: &[SavedFile]) -> Vec<SavedFile> {
+        self.0[rank.index()].iter().map(|&position| files[position].clone()).collect()
+    }
+}
