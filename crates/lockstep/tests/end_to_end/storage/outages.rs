@@ -136,7 +136,8 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_the_store() {
             tap.await_struck(STAGING);
             tap.take_down(outage);
         }
-        let is_without = |status: &JobStatus| status.workers.iter().map(|it| &it.name).eq(["w0", "w1"]);
+        // It had the first rank, which goes to the last member.
+        let is_without = |status: &JobStatus| status.workers.iter().map(|it| &it.name).eq(["w1", "w0"]);
         let resumed = job.statuses.until(is_without);
         if moment != Writing {
             job.statuses.until(|status| {
