@@ -13,14 +13,14 @@ use crate::support::{Signal, side_by_side};
 
 const OFTEN: &str = "--checkpoint-every 10";
 
-fn names(status: &JobStatus) -> Vec<&str> {
+pub fn names(status: &JobStatus) -> Vec<&str> {
     let mut names: Vec<&str> = status.workers.iter().map(|worker| &*worker.name).collect();
     names.sort();
     names
 }
 
 /// Stops the job when all of the input has been read, and too little has been sent to shuffle it.
-fn hold_while_loading(rig: &Rig, job: &Job) -> JobStatus {
+pub fn hold_while_loading(rig: &Rig, job: &Job) -> JobStatus {
     let input_bytes = rig.place.site.store(&rig.place.url("edges")).head("edges.tsv").unwrap().bytes;
     let status = job.creep_until(|_| 4, |status| status.input_bytes_read >= input_bytes);
     assert_eq!(status.state, JobState::Loading);

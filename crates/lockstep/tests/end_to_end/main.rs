@@ -17,6 +17,7 @@ mod jobs;
 mod local_cluster;
 mod partitions;
 mod readme;
+mod relays;
 mod rig;
 mod skew;
 mod sleepers;

@@ -89,6 +89,10 @@ impl Fault {
         let mut members: Vec<String> = job.workers.iter().map(|worker| worker.name.clone()).collect();
         members.retain(|name| rig.is_running(name));
         rng.shuffle(&mut members);
+        // With relays most pairs have no link, and a fault between them would hit nothing.
+        if let Some((first, others)) = members.split_first_mut() {
+            others.sort_by_key(|other| !rig.network().are_linked(first, other));
+        }
         let first = |count: usize| members.get(..count).map(<[String]>::to_vec);
         let member_and_leader = || Some(vec![members.first()?.clone(), rig.leader()?]);
         let mut victims = match self.kind {

@@ -32,6 +32,7 @@ impl Summary {
             let rollbacks = record.statuses.last().map_or(0, |status| status.attempt.0.saturating_sub(1));
             count("jobs".into(), 1);
             count(format!("jobs faulted on a {}", round.storage), was_struck.into());
+            count("jobs faulted with relayed exchange".into(), (was_struck && round.is_relayed).into());
             count("jobs that rolled back".into(), (rollbacks > 0).into());
             count("jobs compared byte for byte".into(), record.must_keep_bits.into());
             count("rollbacks".into(), rollbacks as usize);
@@ -76,8 +77,9 @@ fn campaign(seeds: Range<u64>, at_once: u64, folder: &Path) -> BTreeMap<String, 
 
 #[test]
 fn a_short_campaign_breaks_no_promise() {
-    let counts = campaign(1..3, 2, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("short-campaign"));
+    let counts = campaign(1..4, 3, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("short-campaign"));
     assert!(counts["jobs faulted on a folder"] > 0 && counts["jobs faulted on a bucket"] > 0);
+    assert!(counts["jobs faulted with relayed exchange"] > 0);
 }
 
 #[test]

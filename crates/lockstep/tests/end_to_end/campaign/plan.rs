@@ -8,13 +8,14 @@ use lockstep_protocol::{JobState, JobStatus};
 use super::fault::{Fault, Kind};
 use crate::rig::{Order, Storage};
 
-pub const WORKERS: usize = 6;
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Plan {
     pub storage: Storage,
     /// Large jobs at full speed, rather than small ones that the network's gate paces.
     pub is_heavy: bool,
+    /// Jobs that exchange by row and column. They take 5 to 7 workers, so that most have a short row.
+    pub is_relayed: bool,
     /// Each client runs its jobs in turn, into one folder that it empties between them.
     pub clients: Vec<Vec<PlannedJob>>,
 }
@@ -49,12 +50,18 @@ impl Plan {
     pub fn draw(seed: u64) -> Plan {
         let mut rng = Rng::with_seed(seed);
         let storage = if seed.is_multiple_of(2) { Storage::Bucket } else { Storage::Folder };
-        let mut plan = Plan { storage, is_heavy: seed % 10 >= 8, clients: Vec::new() };
+        let (is_heavy, is_relayed) = (seed % 10 >= 8, matches!(seed % 4, 0 | 3));
+        let mut plan = Plan { storage, is_heavy, is_relayed, clients: Vec::new() };
         for (client, jobs) in [2, 1, 1].into_iter().enumerate() {
             let jobs = (0..jobs).map(|turn| plan.draw_job(&mut rng, client, turn)).collect();
             plan.clients.push(jobs);
         }
         plan
+    }
+
+    /// Two jobs of the mean size fit, so that some queue, and a lost worker often has no spare.
+    pub fn workers(&self) -> usize {
+        if self.is_relayed { 12 } else { 6 }
     }
 
     fn draw_job(&self, rng: &mut Rng, client: usize, turn: usize) -> PlannedJob {
@@ -78,8 +85,10 @@ impl Plan {
         let interval =
             rng.choice([None, None, None, Some(0), Some(1), Some(5), Some(20), Some(1000)]).unwrap();
         let interval = interval.map_or(String::new(), |every| format!("--checkpoint-every {every}"));
-        let how = format!("{combiner} {interval} --output-format {}", pick(rng, &["parquet", "tsv", "csv"]));
-        let (id, output, workers) = (format!("job-{client}-{turn}"), format!("out-{client}"), rng.u32(2..5));
+        let (exchange, sizes) = if self.is_relayed { ("--exchange relayed", 5..8) } else { ("", 2..5) };
+        let format = pick(rng, &["parquet", "tsv", "csv"]);
+        let how = format!("{combiner} {interval} {exchange} --output-format {format}");
+        let (id, output, workers) = (format!("job-{client}-{turn}"), format!("out-{client}"), rng.u32(sizes));
         let min_workers = if rng.bool() { workers } else { rng.u32(1..workers) };
         let order = Order { id, question: program, output, workers, min_workers, how };
         let faults =

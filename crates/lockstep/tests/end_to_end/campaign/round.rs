@@ -10,7 +10,7 @@ use lockstep_protocol::JobState;
 use serde::Serialize;
 
 use super::fault::{Fault, Kind, Repair};
-use super::plan::{FAILURE_TIMEOUT, Plan, PlannedJob, Trigger, WORKERS};
+use super::plan::{FAILURE_TIMEOUT, Plan, PlannedJob, Trigger};
 use crate::rig::promises::{self, CleanRun, Record};
 use crate::rig::{Job, Order, Place, Rig};
 use crate::support::StatusRecorder;
@@ -21,6 +21,7 @@ const TICK: Duration = Duration::from_millis(10);
 #[derive(Serialize)]
 pub struct Round {
     pub storage: String,
+    pub is_relayed: bool,
     pub records: Vec<Record>,
     pub strikes: Vec<Strike>,
     pub violations: Vec<String>,
@@ -52,8 +53,9 @@ struct Saboteur {
 }
 
 pub fn play(seed: u64) -> Round {
-    let Plan { storage, is_heavy, clients } = Plan::draw(seed);
-    let mut rig = Rig::with_timeout(storage, WORKERS, FAILURE_TIMEOUT);
+    let plan = Plan::draw(seed);
+    let (workers, Plan { storage, is_heavy, is_relayed, clients }) = (plan.workers(), plan);
+    let mut rig = Rig::with_timeout(storage, workers, FAILURE_TIMEOUT);
     rig.launch("c1");
     rig.network().set_gate_open(is_heavy);
     let (place, mut quarries) = (rig.place.clone(), Vec::new());
@@ -76,7 +78,7 @@ pub fn play(seed: u64) -> Round {
     }
 
     // Every sleeper is awake by now, and has had its chance to do harm once it has joined again.
-    let mut listed: Vec<_> = place.await_cluster(|status| status.workers.len() == WORKERS).jobs;
+    let mut listed: Vec<_> = place.await_cluster(|status| status.workers.len() == workers).jobs;
     listed.sort_by(|a, b| a.job.cmp(&b.job));
     let (mut records, mut violations) = (Vec::new(), Vec::new());
     if !listed.iter().map(|status| &status.job.0).eq(&ids) {
@@ -97,7 +99,8 @@ pub fn play(seed: u64) -> Round {
         violations.extend(promises::check(record).into_iter().map(describe));
     }
     let Saboteur { rig, strikes, .. } = saboteur;
-    Round { storage: format!("{storage:?}").to_lowercase(), records, strikes, violations, logs: rig.logs() }
+    let storage = format!("{storage:?}").to_lowercase();
+    Round { storage, is_relayed, records, strikes, violations, logs: rig.logs() }
 }
 
 /// Makes a job's graph, and runs the job once without faults.

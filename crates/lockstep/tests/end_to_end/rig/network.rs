@@ -76,10 +76,18 @@ impl Network {
 
     /// Closes the connections that two processes have now, and says how many there were.
     pub fn disconnect(&self, one: &str, other: &str) -> usize {
+        self.connections(one, other).iter().map(|ends| close(ends)).count()
+    }
+
+    pub fn are_linked(&self, one: &str, other: &str) -> bool {
+        !self.connections(one, other).is_empty()
+    }
+
+    fn connections(&self, one: &str, other: &str) -> Vec<Arc<[TcpStream; 2]>> {
         let state = self.state.lock();
         let is_theirs = |(from, to): &Route| BTreeSet::from([&**from, to]) == BTreeSet::from([one, other]);
         let theirs = state.connections.iter().filter(|(route, _)| is_theirs(route));
-        theirs.filter_map(|(_, ends)| ends.upgrade()).map(|ends| close(&ends)).count()
+        theirs.filter_map(|(_, ends)| ends.upgrade()).collect()
     }
 
     /// Lets each link between executors deliver, once, up to `bytes` of what waits on it. As a round of
