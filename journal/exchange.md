@@ -5,7 +5,7 @@
 touches a frame is a context switch.
 
 **Choice.** The barrier travels with the data: a member's last frame to each peer carries its counts,
-aggregates and hubs' messages, and each member folds all notes in rank order. The coordinator is not
+aggregates and hubs' messages, and each member folds the notes in a fixed order. The coordinator is not
 involved, and a job computes on while there is none.
 
 There is no network thread. The threads that compute write to non-blocking sockets, and read whenever
@@ -16,6 +16,4 @@ is simply not read, so no second set of buffers is needed for a peer that is a s
 Pings come from a separate thread, so a peer that computes for minutes is slow, not dead. TCP keep-alives
 would not do: a proxy or a frozen process's kernel answers them.
 
-**Not yet built.** Every member talks to every other. The study found relaying by row and column worth
-6 times on an empty exchange of 400 machines, and a loss on 16. Everything above `net` sees only
-`Round::send` and the notes, which is where relays will go.
+On large clusters frames and notes are relayed: see `relays.md`.

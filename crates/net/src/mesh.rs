@@ -15,10 +15,14 @@ use lockstep_protocol::{Attempt, Exchange, JobKey, PeerHello, Rank};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::SockRef;
 
 use crate::frame::Path;
 use crate::link::{Incoming, Outgoing};
 use crate::{Error, Header, Interrupt, Kind, Leg, Round, Routes, connect};
+
+/// What the kernel may hold back for all links together. Left to itself, it allows megabytes for each.
+const UNSENT_BYTES: u32 = 32 << 20;
 
 pub struct MeshOptions {
     pub job: JobKey,
@@ -233,6 +237,7 @@ impl Shared {
     pub fn install(&self, peer: Rank, socket: TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
+        SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES / self.neighbours.len() as u32)?;
         let link = Link { socket, outgoing: Mutex::default(), incoming: Mutex::default() };
         let neighbour = self.neighbour(peer).ok_or(io::ErrorKind::InvalidData)?;
         neighbour.link.set(link).map_err(|_| io::ErrorKind::AlreadyExists)?;
