@@ -14,6 +14,9 @@ import threading
 import time
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+import common
+
 S3_PORT, COORDINATOR_PORT, WORKER_PORT, STATUS_PORT = 8333, 7000, 7001, 7080
 BUCKETS = ["cluster", "graphs", "answers", "notes"]
 ACCESS_KEY, SECRET_KEY = "bench", "not-secret"
@@ -29,6 +32,7 @@ def option_parser(description):
     add("--coordinators", type=names, required=True, metavar="HOST,...", help="the coordinators' machines")
     add("--store", default="s3://cluster/main", help="the cluster's store (%(default)s)")
     add("--binary", default="lockstep", help="the `lockstep` to run")
+    add("--bind", default="0.0.0.0", metavar="ADDRESS", help="where servers listen (%(default)s)")
     add("--results", type=Path, required=True, help="this machine's folder for logs and records")
     add("--scratch", type=Path, default=Path(tempfile.gettempdir()), help="this machine's folder for data")
     return parser
@@ -40,6 +44,10 @@ def parse(parser):
     options.scratch.mkdir(parents=True, exist_ok=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     return options
+
+
+def record_machine(options, role):
+    (options.results / f"{role}.machine").write_text(common.describe_machine(os.cpu_count()))
 
 
 def names(text):
