@@ -125,3 +125,77 @@ fn streets_join_neighbours_both_ways_and_some_are_missing() {
     assert!((2.7..2.9).contains(&(edges.len() as f64 / f64::from(1 << 14))));
     assert!((64 * 128..64 * 128 + 127).all(|junction| streets[&(junction, junction + 1)] < 10.0));
 }
+
+#[test]
+fn a_grid_of_any_side_has_that_many_junctions() {
+    let graph = Graph::new(&GraphSpec { side: Some(100_000), ..GraphSpec::new(Kind::Road, 2) }).unwrap();
+    assert_eq!((graph.positions(), graph.id_bits()), (10_000_000_000, 34));
+    let last = edges_of(&graph, graph.positions() - 1000..graph.positions());
+    let is_street = |edge: &Edge| [1, 100_000].contains(&edge.source.abs_diff(edge.target));
+    assert!(last.len() > 1000 && last.iter().all(|edge| is_street(edge) && edge.target < graph.positions()));
+}
+
+#[test]
+fn a_lift_keeps_near_edges_in_their_copy_and_spreads_far_ones_over_all() {
+    let lift = Lift::new(17, 24).unwrap();
+    let shift = |copy, source, target| {
+        let (arrival, vertex) = lift.place_of(lift.target(copy, source, target));
+        assert!(arrival < 17 && vertex == target);
+        (arrival + 17 - copy) % 17
+    };
+    let sources = 1 << 20..(1 << 20) + 17_000;
+    assert!(
+        sources
+            .clone()
+            .all(|source| shift(5, source, source + 65_535) + shift(5, source, source - 65_535) == 0)
+    );
+    assert!(sources.clone().all(|source| (1..17).all(|copy| shift(copy, source, 3) == shift(0, source, 3))));
+    let to_a_hub = degrees(sources.map(|source| shift(0, source, 3)));
+    assert!(to_a_hub.len() == 17 && to_a_hub.values().all(|count| (850..1150).contains(count)));
+}
+
+/// Files that were written earlier can be checked against their URL only while this holds.
+#[test]
+fn a_lift_gives_the_graph_that_it_always_gave() {
+    let lift = Lift::new(17, 24).unwrap();
+    let arrivals = [0, 1, 2, 3, 4, 5].map(|source| lift.target(16, source, 9_999_999) >> 24);
+    assert_eq!(arrivals, [15, 14, 4, 13, 8, 3]);
+}
+
+#[test]
+fn a_recipe_has_one_spelling_that_reads_back() {
+    for (url, spelling) in [
+        ("web?copies=17&scale=24", "web?scale=24&seed=1&ids=natural&copies=17"),
+        (
+            "web?scale=9&directory-links=5&ids=random",
+            "web?scale=9&seed=1&ids=random&directory-links=5&copies=1",
+        ),
+        ("road?side=30000&seed=7", "road?side=30000&seed=7&ids=natural&copies=1"),
+        ("files?copies=2&scale=4&base=s3://b/x?&y=*", "files?scale=4&copies=2&base=s3://b/x?&y=*"),
+    ] {
+        let recipe = Recipe::from_url(&format!("generated:{url}")).unwrap().unwrap();
+        assert_eq!(recipe.to_string(), format!("generated:{spelling}"));
+        assert_eq!(Recipe::from_url(&recipe.to_string()).unwrap(), Some(recipe));
+    }
+    assert_eq!(Recipe::from_url("/data/generated:web").unwrap(), None);
+}
+
+#[test]
+fn a_url_that_names_no_graph_says_why() {
+    for (url, reason) in [
+        ("tree?scale=4", "power-law, web, road"),
+        ("web", "scale=24"),
+        ("web?scale=big", "whole number"),
+        ("web?scale=4&copy=2", "\"copy\""),
+        ("web?scale=4&scale=5", "twice"),
+        ("web?scale=4&copies=0", "from 1 to"),
+        ("web?scale=4&ids=random&copies=2", "no room"),
+        ("web?side=10", "only a road"),
+        ("road?side=5000000000", "from 2 to"),
+        ("files?scale=4&copies=2", "base="),
+        ("files?scale=63&copies=3&base=/edges", "no room"),
+    ] {
+        let error = Recipe::from_url(&format!("generated:{url}")).unwrap_err().to_string();
+        assert!(error.contains(reason), "{url}: {error}");
+    }
+}

@@ -175,3 +175,15 @@ fn lesser_hubs_are_done_without_if_their_edges_would_pile_up_at_one_target() {
     let cuts = Alone::cut(&chunk_of(&edges), Sample::stride(edges.len() as u64, 16), 16, true);
     assert_eq!(cuts.hubs().ids(), []);
 }
+
+#[test]
+fn cuts_count_past_2_to_the_32() {
+    // 64 billion edges between 8 billion vertices, in partitions that each have more than 2^32 edges.
+    const STRIDE: u64 = 1 << 23;
+    let vertices: Vec<u64> = (0..1 << 10).map(|nth| nth * STRIDE).collect();
+    let edges = vertices.iter().flat_map(|&id| [(id, id + 1); 8]).collect();
+    let Ok(cuts) = Cuts::choose(&Alone, &Sample { edges, vertices }, STRIDE, 8, None);
+    assert_eq!((cuts.edges(), cuts.vertices()), (&[1 << 33; 8][..], &[1 << 30; 8][..]));
+    assert_eq!([(1 << 32) - 1, 1 << 32, (1 << 33) - 1].map(|id| cuts.partition_of(id).0), [3, 4, 7]);
+    assert_eq!(Cuts::from_bytes(&cuts.to_bytes()), Some(cuts));
+}

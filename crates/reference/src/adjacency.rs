@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use rayon::prelude::*;
+use bytemuck::zeroed_vec;
 
 use crate::Error;
 use crate::graph::{Edge, Graph};
@@ -43,8 +43,8 @@ impl Adjacency {
             AtomicU64::new(before - degree)
         };
         let cursors: Vec<AtomicU64> = degrees.into_sums().into_iter().map(start).collect();
-        let neighbours: Vec<AtomicU32> = zeros(graph.edges);
-        let weights: Vec<AtomicU64> = zeros(if graph.is_weighted { graph.edges } else { 0 });
+        let neighbours: Vec<AtomicU32> = zeroed_vec(graph.edges as usize);
+        let weights: Vec<AtomicU64> = zeroed_vec(if graph.is_weighted { neighbours.len() } else { 0 });
         graph.scan(|edges| {
             for edge in edges {
                 let (own, other) = own_and_other(edge);
@@ -73,8 +73,4 @@ impl Adjacency {
     fn places(&self, vertex: usize) -> Range<usize> {
         vertex.checked_sub(1).map_or(0, |before| self.ends[before]) as usize..self.ends[vertex] as usize
     }
-}
-
-fn zeros<T: Default + Send>(count: u64) -> Vec<T> {
-    (0..count as usize).into_par_iter().map(|_| T::default()).collect()
 }

@@ -133,7 +133,7 @@ struct Seen {
 
 impl Seen {
     fn new(places: u64) -> Seen {
-        Seen { words: (0..places.div_ceil(64)).map(|_| AtomicU64::new(0)).collect(), places }
+        Seen { words: bytemuck::zeroed_vec(places.div_ceil(64) as usize), places }
     }
 
     /// Whether the place is new.
@@ -147,5 +147,21 @@ impl Seen {
             .zip(self.words.into_iter().map(AtomicU64::into_inner))
             .find(|&(_, bits)| bits != u64::MAX)?;
         Some(word * 64 + u64::from(bits.trailing_ones())).filter(|&place| place < self.places)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Pages that are never touched take no memory.
+    #[test]
+    fn places_that_are_2_to_the_32_apart_are_told_apart() {
+        let seen = Seen::new((1 << 32) + 64);
+        assert_eq!(
+            [1 << 32, 0, 1 << 32, (1 << 32) + 1].map(|place| seen.insert(place)),
+            [true, true, false, true]
+        );
+        assert_eq!(seen.first_missing(), Some(1));
     }
 }

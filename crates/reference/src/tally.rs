@@ -3,15 +3,13 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rayon::prelude::*;
-
 const RECENT_VERTICES: usize = 1024;
 
 pub(crate) struct Tally(Vec<AtomicU64>);
 
 impl Tally {
     pub fn new(vertices: usize) -> Tally {
-        Tally((0..vertices).into_par_iter().map(|_| AtomicU64::new(0)).collect())
+        Tally(bytemuck::zeroed_vec(vertices))
     }
 
     /// Terms for a vertex that was seen recently are added up first, or threads would queue at the hubs.

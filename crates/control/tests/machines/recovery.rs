@@ -312,3 +312,21 @@ fn a_job_that_is_too_large_for_the_first_worker_to_arrive_waits_for_the_next() {
     world.run(MOMENT);
     world.assert_job(Running, 2, "");
 }
+
+#[test]
+fn counts_past_2_to_the_32_reach_the_status_and_the_log() {
+    let mut world = World::running(2, spec("out", 2));
+    for executor in world.executors.values_mut() {
+        let progress = &mut executor.progress;
+        (progress.totals.vertices, progress.totals.edges) = (5 << 32, 60 << 32);
+        (progress.totals.messages_sent, progress.totals.messages_received) = (600 << 32, 600 << 32);
+        (progress.own.edges, progress.own.input_bytes_read) = (30 << 32, 3 << 30);
+    }
+    world.advance_to(10);
+    world.finish();
+    let successor = world.add_coordinator();
+    world.run(SECOND);
+    let logged = &world.coordinators[successor].machine.ledger().jobs[&id("job")].tally.status;
+    assert_eq!([logged.vertices, logged.edges, logged.messages_received], [5 << 32, 60 << 32, 600 << 32]);
+    assert_eq!([logged.workers[1].edges, logged.input_bytes_read], [30 << 32, 6 << 30]);
+}

@@ -1,4 +1,5 @@
 mod cluster;
+mod large_counts;
 mod serial;
 
 use lockstep_program::{

@@ -1,13 +1,12 @@
 //! Input that is made as it is read, and the files that are written from it.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 
 use lockstep_formats::{ExportError, Files, Listing, Reader, Share, Weights, export};
 use lockstep_generate::Recipe;
 use lockstep_protocol::{InputSpec, OutputFormat};
 
-use crate::support::{Edge, Folder, assert_bad_input, edges, read};
+use crate::support::{Edge, Folder, assert_bad_input, edges, read, read_splits};
 
 fn generated(rest: &str) -> InputSpec {
     InputSpec { edges: format!("generated:{rest}"), ..InputSpec::default() }
@@ -36,18 +35,6 @@ fn the_splits_of_a_generated_graph_hold_its_edges_however_many_there_are() {
             assert!(read(&input, Weights::Any, splits).unwrap().edges == expected, "{rest} in {splits}");
         }
     }
-}
-
-#[test]
-fn a_sink_that_has_had_enough_is_not_called_again() {
-    let input = generated("power-law?scale=14&copies=2");
-    let (listing, mut calls) = (Listing::list(&input).unwrap(), 0);
-    let mut sink = |_: lockstep_formats::Batch<'_>| {
-        calls += 1;
-        ControlFlow::Break(())
-    };
-    Reader::new(&listing, &input, Weights::Any).unwrap().read(&listing.splits(1)[0], &mut sink).unwrap();
-    assert_eq!(calls, 1);
 }
 
 #[test]
@@ -126,4 +113,18 @@ fn other_programs_read_the_parquet_files() {
     folder.python(&format!(
         "for rows in (duckdb.sql(\"from 'out/*.parquet'\").fetchall(), pl.read_parquet('out/*.parquet').rows(), pl.from_arrow(pq.read_table('out')).rows()):\n    assert sum(src ^ dst for src, dst in rows) == {sum}"
     ));
+}
+
+#[test]
+fn the_splits_of_more_than_2_to_the_32_vertices_reach_the_last() {
+    for (rest, vertices) in [("web?scale=33", 1 << 33), ("web?scale=24&copies=300", 300 << 24)] {
+        let input = generated(rest);
+        let listing = Listing::list(&input).unwrap();
+        assert_eq!(listing.estimated_edges() / vertices, 16);
+        let (reader, splits) =
+            (Reader::new(&listing, &input, Weights::Any).unwrap(), listing.splits(1 << 18));
+        let edges = read_splits(&reader, &splits[splits.len() - 1..]).unwrap().edges;
+        assert!((vertices - 20..vertices).contains(&edges.last().unwrap().0), "{rest}");
+        assert!(edges.iter().all(|&(source, target, _)| source >= vertices - (1 << 15) && target < vertices));
+    }
 }

@@ -1,12 +1,13 @@
 //! Every line is in exactly one split, and splits are even.
 
 use std::ops::ControlFlow;
+use std::os::unix::fs::FileExt;
 
 use lockstep_formats::{Listing, Reader, Split, Weights};
-use lockstep_protocol::OutputFormat;
+use lockstep_protocol::{InputSpec, OutputFormat};
 use proptest::prelude::*;
 
-use crate::support::{Edge, Folder, edges, encode, gzip, read, sample_edges};
+use crate::support::{Edge, Folder, edges, encode, gzip, read, read_splits, sample_edges};
 
 fn naive_edges(text: &str) -> Vec<Edge> {
     let lines = text.trim_start_matches('\u{feff}').lines().filter(|line| !line.starts_with(['#', 's']));
@@ -74,8 +75,11 @@ fn uneven_files_give_bounded_splits_that_cover_every_byte() {
 #[test]
 fn reading_stops_when_the_sink_breaks() {
     let folder = Folder::new();
-    for format in [OutputFormat::Tsv, OutputFormat::Parquet] {
-        let input = folder.write("edges", encode(format, &sample_edges(200_000)));
+    let files = [OutputFormat::Tsv, OutputFormat::Parquet]
+        .map(|format| folder.write(format.extension(), encode(format, &sample_edges(200_000))));
+    let generated =
+        InputSpec { edges: "generated:power-law?scale=14&copies=2".into(), ..InputSpec::default() };
+    for input in files.into_iter().chain([generated]) {
         let listing = Listing::list(&input).unwrap();
         let mut batches = 0;
         let reader = Reader::new(&listing, &input, Weights::Any).unwrap();
@@ -86,4 +90,18 @@ fn reading_stops_when_the_sink_breaks() {
         reader.read(&listing.splits(1)[0], &mut stop).unwrap();
         assert_eq!(batches, 1);
     }
+}
+
+/// The file is mostly a hole, which takes no space.
+#[test]
+fn lines_beyond_4_gib_are_read() {
+    let folder = Folder::new();
+    let input = folder.write("edges.tsv", "1 2\n".repeat(4096));
+    let tail: String = (0..1 << 16).map(|line| format!("{line:07} {line:07}\n")).collect();
+    let file = std::fs::File::options().write(true).open(&input.edges).unwrap();
+    file.write_all_at(tail.as_bytes(), 1 << 32).unwrap();
+    let listing = Listing::list(&input).unwrap();
+    let splits = listing.splits(2 * 4097);
+    let last = read_splits(&Reader::new(&listing, &input, Weights::Any).unwrap(), &splits[2 * 4097 - 1..]);
+    assert!(last.unwrap().edges.into_iter().eq((1 << 15..1 << 16).map(|line| (line, line, 1.0))));
 }

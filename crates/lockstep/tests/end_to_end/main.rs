@@ -12,6 +12,7 @@ mod coordinator_faults;
 mod crashes;
 mod doctor;
 mod formats;
+mod generated;
 mod guarantees;
 mod jobs;
 mod local_cluster;

@@ -36,6 +36,9 @@ fn wrong_usage_exits_with_2_and_names_the_mistake() {
         ("generate tree --output out", "power-law"),
         ("generate web --output out --scale 99", "scale"),
         ("generate road --output out --directory-links 5", "web"),
+        ("generate web --output out --share 4/4", "N-1/N"),
+        ("generate --base in --copies 2 --output out", "--scale"),
+        ("run wcc --input generated:web?scale=99 --output out", "from 2 to 40"),
         ("verify sssp --input in --output out", "source"),
     ];
     for (line, phrase) in jobs.chain(others.map(|(line, phrase)| (line.to_owned(), phrase))) {

@@ -1,5 +1,7 @@
 //! The answers here are worked out by hand, or published.
 
+mod lifts;
+
 use std::fs;
 
 use lockstep_formats::{Column, ColumnKind, PartWriter};
