@@ -2,7 +2,7 @@
 
 ## A vertex's edges are a function of the seed and the vertex
 
-Workers will later read a generated graph in place, so any range of vertices must be computable alone.
+Workers read a generated graph in place, so any range of vertices must be computable alone.
 That ruled out, without building them, preferential attachment (each edge depends on all before it) and
 R-MAT (an edge is cheap, but the edges of one vertex are not). Instead:
 
@@ -26,7 +26,8 @@ Files are written side by side, but each by one thread, so `--files 1` is serial
 
 ## The reference is plain, and that is fast enough
 
-It sorts all edges, looks ids up in a hash table, and runs power iteration with Kahan sums, Dijkstra,
+The first version ([a later one](generated-input.md) needs far less memory) sorted all edges, looked ids up in a
+hash table, and ran power iteration with Kahan sums, Dijkstra,
 or union-find. It was checked against the answers of an unrelated C++ program, on that program's graphs
 (16 cores of a busy machine, one run each):
 

@@ -8,7 +8,6 @@ use bytemuck::zeroed_vec;
 
 use crate::Error;
 use crate::graph::{Edge, Graph};
-use crate::tally::Tally;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Direction {
@@ -34,15 +33,17 @@ impl Adjacency {
             Direction::In => (edge.target, edge.source),
             Direction::Out => (edge.source, edge.target),
         };
-        let degrees = Tally::new(vertices);
-        graph.scan(|edges| degrees.add(edges.iter().map(|edge| (own_and_other(edge).0, 1))))?;
+        let mut cursors: Vec<AtomicU64> = zeroed_vec(vertices);
+        graph.scan(|edges| {
+            for edge in edges {
+                cursors[own_and_other(edge).0].fetch_add(1, Relaxed);
+            }
+        })?;
+        let mut start = 0;
+        for cursor in &mut cursors {
+            start += std::mem::replace(cursor.get_mut(), start);
+        }
 
-        let mut before = 0;
-        let start = |degree| {
-            before += degree;
-            AtomicU64::new(before - degree)
-        };
-        let cursors: Vec<AtomicU64> = degrees.into_sums().into_iter().map(start).collect();
         let neighbours: Vec<AtomicU32> = zeroed_vec(graph.edges as usize);
         let weights: Vec<AtomicU64> = zeroed_vec(if graph.is_weighted { neighbours.len() } else { 0 });
         graph.scan(|edges| {

@@ -11,7 +11,6 @@ use rayon::prelude::*;
 use crate::Error;
 use crate::adjacency::{Adjacency, Direction};
 use crate::graph::Graph;
-use crate::tally::Tally;
 
 /// Kahan's summation, whose error does not grow with the number of terms. That of a plain sum over a
 /// hub's in-edges could use up the whole bound that the engine is held to.
@@ -135,11 +134,16 @@ pub(crate) fn checksum(graph: &Graph, iterations: u64) -> Result<Vec<u64>, Error
 pub(crate) fn streamed_checksum(graph: &Graph, iterations: u64) -> Result<Vec<u64>, Error> {
     let mut values = Vec::with_capacity(graph.vertices.len());
     values.extend(graph.vertices.ids());
+    let mut received: Vec<AtomicU64> = bytemuck::zeroed_vec(values.len());
     for _ in 0..iterations {
-        let received = Tally::new(values.len());
-        graph.scan(|edges| received.add(edges.iter().map(|edge| (edge.target, values[edge.source]))))?;
-        let update = |(value, received): (&mut u64, u64)| *value = split_mix(value.wrapping_add(received));
-        values.par_iter_mut().zip(received.into_sums()).for_each(update);
+        graph.scan(|edges| {
+            for edge in edges {
+                received[edge.target].fetch_add(values[edge.source], Relaxed);
+            }
+        })?;
+        values.par_iter_mut().zip(&mut received).for_each(|(value, received)| {
+            *value = split_mix(value.wrapping_add(std::mem::take(received.get_mut())));
+        });
     }
     Ok(values)
 }

@@ -19,7 +19,6 @@ mod compare;
 mod graph;
 mod output;
 mod program;
-mod tally;
 #[cfg(test)]
 mod tests;
 mod vertices;

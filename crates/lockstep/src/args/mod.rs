@@ -114,4 +114,5 @@ Examples:
 const VERIFY_EXAMPLES: &str = "\
 Examples:
   lockstep verify pagerank --input links/ --output ranks/ --iterations 50
+  lockstep verify pagerank --input 'generated:files?scale=24&copies=17&base=links' --output big/ --cache answers/
   lockstep verify sssp --input roads/ --source 42 --output distances/";

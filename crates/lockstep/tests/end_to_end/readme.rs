@@ -28,6 +28,13 @@ fn a_graph_is_generated_ranked_and_verified() {
 }
 
 #[test]
+fn a_graph_without_files_is_ranked_and_verified() {
+    let site = Site::new();
+    shell(&site, &example("--cache").collect::<Vec<_>>().join("\n")).finish().succeeded();
+    assert_eq!(site.names_in("answers").len(), 1);
+}
+
+#[test]
 fn a_cluster_on_a_bucket_runs_a_job() {
     let (site, bucket) = (Site::with_env(S3Server::shared().env()), S3Server::shared().new_bucket_url());
     site.store(&bucket).put("links/edges.tsv", graphs::chain(100).tsv().into()).unwrap();
