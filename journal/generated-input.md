@@ -32,7 +32,7 @@ The same 17.2M edges of 17 copies of `web24`, read back on one thread (best of f
 Plain Parquet, as written before, is 16 bytes an edge by construction. One of 64 shares (70.7M edges, 274 MB) took
 1.9 s and 14 MB on one core, from a base in the page cache to memory, so the upload will be what counts.
 A listing guesses 8 bytes an edge for Parquet, so it takes these files for half as many edges as they have, and a job
-on them gets half as many partitions.
+on them may get half as many partitions.
 
 ## The reference
 
