@@ -23,7 +23,8 @@ const LATENCY_REQUESTS: usize = 5;
 /// No piece is begun after this, so a large cluster or a slow store moves fewer bytes and takes no longer.
 const WINDOW: Duration = Duration::from_secs(2);
 const PIECE_BYTES: u64 = 4 << 20;
-const MOST_BYTES: u64 = 16 << 20;
+const MOST_MEMBER_BYTES: u64 = 16 << 20;
+const MOST_TOTAL_BYTES: u64 = 2 << 30;
 /// For what was begun within the window, or held up by other jobs' permits.
 const TRANSFER_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -64,6 +65,9 @@ impl<'a> StoreTrial<'a> {
         let samples = mesh.all_reduce(own.unwrap_or_default(), |a, b| [a, b].concat())?;
         let (writes, reads) = samples.into_iter().unzip();
 
+        let most_bytes = MOST_MEMBER_BYTES.min(MOST_TOTAL_BYTES / mesh.members() as u64);
+        let write =
+            move |store: &Store, path: &str, permit, until| write(store, path, permit, until, most_bytes);
         let (writing, written_bytes) = self.time_transfers(watchdog, true, write)?;
         let (reading, _) = self.time_transfers(watchdog, written_bytes > 0, read)?;
         let times =
@@ -76,7 +80,7 @@ impl<'a> StoreTrial<'a> {
         &mut self,
         watchdog: &Watchdog,
         takes_part: bool,
-        transfer: fn(&Store, &str, Permit, Instant) -> lockstep_store::Result<u64>,
+        transfer: impl FnOnce(&Store, &str, Permit, Instant) -> lockstep_store::Result<u64> + Send + 'static,
     ) -> Result<(Bandwidth, u64)> {
         watchdog.expect("waiting for turns at the store", WINDOW + TRANSFER_PATIENCE);
         let (assignment, began) = (self.assignment, Instant::now());
@@ -110,11 +114,18 @@ impl<'a> StoreTrial<'a> {
     }
 }
 
-fn write(store: &Store, path: &str, permit: Permit, until: Instant) -> lockstep_store::Result<u64> {
+fn write(
+    store: &Store,
+    path: &str,
+    permit: Permit,
+    until: Instant,
+    most_bytes: u64,
+) -> lockstep_store::Result<u64> {
     // No piece takes more than a second of a limited rate.
-    let piece = noise(permit.bytes_per_second.unwrap_or(PIECE_BYTES).min(PIECE_BYTES) as usize);
+    let piece =
+        noise(permit.bytes_per_second.unwrap_or(PIECE_BYTES).min(PIECE_BYTES).min(most_bytes) as usize);
     let (mut bundle, mut bytes) = (BundleWriter::create(store, path, permit.bytes_per_second)?, 0);
-    while bytes == 0 || (bytes < MOST_BYTES && Instant::now() < until) {
+    while bytes == 0 || (bytes + piece.len() as u64 <= most_bytes && Instant::now() < until) {
         bundle.append(0, &piece)?;
         bytes += piece.len() as u64;
     }

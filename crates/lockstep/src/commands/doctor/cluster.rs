@@ -10,6 +10,7 @@ use lockstep_node::Client;
 use lockstep_protocol::{
     CheckupSpec, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat, Problem, ProgramSpec,
 };
+use lockstep_store::Store;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::{Report, within};
@@ -21,18 +22,23 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const WORKER_PATIENCE: Duration = Duration::from_secs(3);
 /// For a checkup that is queued, or held up by the store. While it runs, its members keep it in bounds.
 const WAITING_PATIENCE: Duration = Duration::from_secs(60);
-const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
+/// For cancelling, and for deleting. The coordinator sees either through without us.
+const TIDYING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// An error is one more problem.
 pub(super) fn check(args: &DoctorArgs, id: JobId, report: &mut Report) -> Result<()> {
     let url = &args.store.url;
-    let mut client = Client::connect(url)?;
+    let store = Store::open(url)?;
+    let mut client = Client::of(store.clone());
     let present = await_workers(&mut client, url)?;
     let interrupted = catch_signals()?;
     let job = report.job.insert(client.submit(Some(id.clone()), spec(args, &id))?);
     let status = follow(&mut client, job, &interrupted).inspect_err(|_| {
-        within(CANCEL_PATIENCE, move || client.cancel(&id));
+        within(TIDYING_PATIENCE, move || client.cancel(&id));
     })?;
+    // The coordinator deletes this too, but the cluster may be stopped as soon as we have ended.
+    let folder = job.folder();
+    within(TIDYING_PATIENCE, move || store.delete_folder(&folder));
 
     let checkup = status.checkup.clone().unwrap_or_default();
     (report.problems, report.cluster) = (checkup.problems, checkup.measurements);
