@@ -10,8 +10,8 @@ use crate::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, InputFile};
 use crate::parquet::Footer;
 
-/// Splits are read in order, so few files are open at once. A footer can take megabytes.
-const REMEMBERED_FILES: usize = 4;
+/// Splits are read a few files at a time, and a footer can take megabytes.
+const REMEMBERED_FILES: usize = 8;
 
 pub(crate) enum Opened {
     Text { encoding: Encoding, first_bytes: Vec<u8> },

@@ -26,6 +26,7 @@ use crate::{failure, overlap};
 
 /// The most that a member samples before the size of the input is known.
 const MOST_GUESSED_SAMPLES: usize = 1 << 19;
+const BUCKET_FILES_AT_ONCE: usize = 4;
 
 pub struct Spools {
     job: Arc<JobSetup>,
@@ -120,8 +121,14 @@ impl Spools {
     pub fn fill(&self, assignment: &Assignment, budget: &Budget, splits: &[usize]) -> Result<()> {
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
-        let readers = if self.input().reader.is_remote() { budget.bucket_readers() } else { 1 };
-        overlap::on_threads(readers.min(unread.len()), || self.read_all(assignment, unread))
+        if !self.input().reader.is_remote() {
+            return self.read_all(assignment, unread);
+        }
+        // Readers that kept to one file would all stand idle while the next is opened.
+        let stride = unread.len().div_ceil(BUCKET_FILES_AT_ONCE);
+        let by_turns =
+            (0..stride).flat_map(|first| unread[first..].iter().step_by(stride)).copied().collect();
+        overlap::on_threads(budget.bucket_readers().min(unread.len()), || self.read_all(assignment, by_turns))
     }
 
     fn read_all(&self, assignment: &Assignment, unread: Vec<usize>) -> Result<()> {

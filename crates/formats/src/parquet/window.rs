@@ -79,7 +79,9 @@ impl Window {
             let passed =
                 start.checked_sub(*held_start).map_or(held.len(), |passed| held.len().min(passed as usize));
             let mut buffer = rest_of(std::mem::take(held), passed);
-            let end = self.end.min(start + (bytes + GLANCE_BYTES).max(least_bytes));
+            let end = start + (bytes + GLANCE_BYTES).max(least_bytes);
+            // A small remainder is not worth another request.
+            let end = if end + least_bytes / 4 < self.end { end } else { self.end };
             let unread = start + buffer.len() as u64..end;
             buffer.reserve_exact((unread.end - unread.start) as usize);
             file.read(unread, &mut buffer).map_err(|error| {
