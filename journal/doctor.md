@@ -43,7 +43,9 @@ Findings travel in the reports, since neither the store nor the links can be tru
 |---|---|---|
 | 8 | the default | 0.8 s |
 | 64 | 200 MB, direct / relayed | 5.1 s / 6.8 s |
-| 1,000 | the default | 20 s |
+| 1,000 | the default | 9.8 s; 20 s on a busier machine, before the limit of 2 GiB below |
+
+With one of 1,000 workers killed and another frozen while it ran, it named those two and no others, some 6 s later.
 
 ## What failed
 
