@@ -21,10 +21,10 @@ const MOST_PROBES_AT_ONCE: usize = 16;
 pub fn start(line: Arc<Line>, store: Store, job: &JobSetup) -> io::Result<()> {
     let (interval, absent) = (job.failure_timeout / 2, Arc::new(format!("{}/probe", job.folder)));
     // A cluster's executors start together, and must not probe in step.
-    let offset = interval * (RandomState::new().hash_one(()) % 1024) as u32 / 1024;
+    let random = RandomState::new().hash_one(());
     let watch = move || {
-        thread::sleep(offset);
-        loop {
+        thread::sleep(interval * (random >> 54) as u32 / 1024);
+        for tick in random % 2.. {
             thread::sleep(interval);
             let mut state = line.state.lock();
             if state.storage_calls == 0 {
@@ -33,8 +33,9 @@ pub fn start(line: Arc<Line>, store: Store, job: &JobSetup) -> io::Result<()> {
             }
             // Counted in advance and not by a clock, so that a pause of this process adds nothing.
             state.progress.store_silence += interval;
-            // Most work is over sooner, and a whole cluster may be waiting its turn for a permit.
-            if state.progress.store_silence > interval && Arc::strong_count(&absent) <= MOST_PROBES_AT_ONCE {
+            // Once in a failure timeout: a whole cluster may be waiting for permits, or for a store that
+            // more requests would only make slower.
+            if tick.is_multiple_of(2) && Arc::strong_count(&absent) <= MOST_PROBES_AT_ONCE {
                 let (line, store, absent) = (line.clone(), store.clone(), absent.clone());
                 let _goes_unanswered = thread::Builder::new().spawn(move || {
                     if let Ok(_) | Err(Error::NotFound(_)) = store.get(&absent) {

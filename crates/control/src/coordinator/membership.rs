@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::{Action, Outbox};
 use crate::io::Io;
 use crate::ledger::Ledger;
-use crate::time::{heartbeat_interval, search_spread, step_gap};
+use crate::time::{beat_interval, heartbeat_interval, search_spread, step_gap};
 use crate::{ConnectionId, Tick};
 
 /// Arrivals no further apart than this are one wave.
@@ -44,6 +44,8 @@ pub(crate) struct Membership {
     by_incarnation: FxHashMap<Incarnation, ConnectionId>,
     /// By name, with the deadline. Another worker of that name ends the wait.
     expected: BTreeMap<String, (Incarnation, Tick)>,
+    /// Until then, going by the last of them to arrive, those that are expected may still be coming in.
+    returns_end: Tick,
     last_arrival: Tick,
     wave_began: Tick,
     most_workers: u32,
@@ -76,6 +78,7 @@ impl Membership {
             by_name: BTreeMap::new(),
             by_incarnation: FxHashMap::default(),
             expected: BTreeMap::new(),
+            returns_end: io.now(),
             last_arrival: io.now(),
             wave_began: io.now(),
             most_workers: 0,
@@ -139,7 +142,9 @@ impl Membership {
         self.term?;
         if !std::mem::replace(&mut link.has_joined, true) {
             tracing::info!("worker {} joined, at {}", link.worker.name, link.worker.address);
-            self.expected.remove(&link.worker.name);
+            if self.expected.remove(&link.worker.name).is_some() {
+                self.returns_end = self.io.now() + 2 * beat_interval(self.failure_timeout);
+            }
             if self.io.now() - self.last_arrival > WAVE_GAP {
                 self.wave_began = self.io.now();
             }
@@ -173,7 +178,9 @@ impl Membership {
             }
             outbox.push_back(Action::Close(connection));
         }
-        self.expected.retain(|_, (_, deadline)| !self.io.has_reached(*deadline));
+        // Of many workers, some always have a slow answer from the store.
+        let extended = |deadline: Tick| self.returns_end.clamp(deadline, deadline + self.failure_timeout);
+        self.expected.retain(|_, (_, deadline)| !self.io.has_reached(extended(*deadline)));
         self.io.leave_gap(step_gap(self.links.len() as u32));
         let workers = self.links.values().filter(|link| link.has_joined).count() as u32;
         if workers > self.most_workers {

@@ -23,9 +23,9 @@ const DEFAULT_FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A worker that starts together with its coordinator looks for it this often at first.
 const FIRST_SEARCH_DELAY: Duration = Duration::from_millis(4);
 
-/// A store that is slow may be so because of all the workers that search it. So each rests this many times
-/// as long as its last search took.
-const REST_PER_SEARCH: u32 = 16;
+/// A store that is slow may be so because of all the workers that search it. So the time from one search
+/// to the next is up to this many times what the first took.
+const SPACING_PER_SEARCH: u32 = 16;
 
 /// By their paths in the store. A beacon's coordinator and address never change, so each is read once.
 type Beacons = BTreeMap<String, Beacon>;
@@ -141,10 +141,10 @@ impl Coordinators {
     fn search(&mut self, is_wanted: bool, outbox: &mut Outbox) {
         let now = self.io.now();
         if let Some(found) = Task::take_result(&mut self.lookup) {
-            let longest_rest = (now - self.started_at).min(self.failure_timeout / 2);
-            let rest = ((now - self.lookup_began) * REST_PER_SEARCH).min(longest_rest);
-            self.next_search =
-                self.next_search.map(|next| next.max(now + rest / 2 + self.io.jitter(rest / 2)));
+            let widest = (4 * (now - self.started_at)).min(self.failure_timeout / 2);
+            let spacing = ((now - self.lookup_began) * SPACING_PER_SEARCH).min(widest);
+            let earliest = self.lookup_began + spacing / 2 + self.io.jitter(spacing / 2);
+            self.next_search = self.next_search.map(|next| next.max(earliest));
             match found {
                 Ok(beacons) => {
                     let before = std::mem::replace(&mut self.beacons, beacons);
