@@ -12,7 +12,7 @@
 //! | `checks`, `coverage` | The promises, and how often each path was taken |
 //!
 //! ```
-//! assert!(lockstep_sim::run(7, None).is_ok());
+//! assert!(lockstep_sim::run(7, lockstep_sim::Scale::Small, None).failures.is_empty());
 //! ```
 
 mod checks;
@@ -33,8 +33,12 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 
+pub use crate::checks::{Load, Measure};
 pub use crate::coverage::{Coverage, Seen};
 use crate::faults::Saboteur;
+use crate::node::Role;
+pub use crate::scenario::Scale;
+use crate::scenario::Theme;
 pub use crate::world::Tracer;
 use crate::world::{Host, Process, World, seconds};
 
@@ -47,24 +51,28 @@ const LONGEST_RUN: Duration = seconds(900);
 #[derive(Debug, thiserror::Error)]
 #[error(
     "seed {seed} fails at {at:.3?}: {broken_promise}\n  \
-     to see its trace: cargo run -p lockstep-sim -- --trace {seed}"
+     to see its trace: cargo run -p lockstep-sim -- --trace {seed}{}",
+    if let Scale::Wide(workers) = scale { format!(" --workers {workers}") } else { String::new() }
 )]
 pub struct Failure {
     pub seed: u64,
+    pub scale: Scale,
     pub at: Duration,
     pub broken_promise: String,
 }
 
-/// Of many seeds together.
+/// Of one seed, or of many together.
 #[derive(Default)]
 pub struct Summary {
     pub coverage: Coverage,
+    /// Only of wide clusters.
+    pub load: Load,
     /// In the order of their seeds.
     pub failures: Vec<Failure>,
 }
 
-pub fn run(seed: u64, tracer: Option<Tracer>) -> Result<Coverage, Failure> {
-    let world = World::new(seed, tracer);
+pub fn run(seed: u64, scale: Scale, tracer: Option<Tracer>) -> Summary {
+    let world = World::new(seed, scale, tracer);
     world.trace("", format_args!("{:#?}", world.scenario));
     let director = world.start_process("director", Host::OUTSIDE);
     director.spawn(direct(director.clone()));
@@ -72,20 +80,19 @@ pub fn run(seed: u64, tracer: Option<Tracer>) -> Result<Coverage, Failure> {
     let verdict =
         catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|_| Err("a panic".to_owned()));
     world.dissolve();
-    verdict.map(|()| world.coverage()).map_err(|broken_promise| Failure {
-        seed,
-        at: world.now(),
-        broken_promise,
-    })
+    let failure =
+        verdict.err().map(|broken_promise| Failure { seed, scale, at: world.now(), broken_promise });
+    Summary {
+        coverage: world.coverage(),
+        load: world.checks.load.peaks.take(),
+        failures: Vec::from_iter(failure),
+    }
 }
 
 /// Uses every thread of the current rayon pool.
-pub fn run_all(seeds: Range<u64>) -> Summary {
-    let summarise = |seed| match run(seed, None) {
-        Ok(coverage) => Summary { coverage, failures: Vec::new() },
-        Err(failure) => Summary { coverage: Coverage::default(), failures: vec![failure] },
-    };
-    seeds.into_par_iter().map(summarise).reduce(Summary::default, |mut all, later| {
+pub fn run_all(seeds: Range<u64>, scale: Scale) -> Summary {
+    seeds.into_par_iter().map(|seed| run(seed, scale, None)).reduce(Summary::default, |mut all, later| {
+        all.load.add(&later.load);
         all.coverage.add(&later.coverage);
         all.failures.extend(later.failures);
         all
@@ -98,6 +105,10 @@ async fn direct(director: Rc<Process>) {
     let mut nodes = Vec::new();
     for plan in &scenario.clusters {
         nodes.extend(node::cluster(world, plan, nodes.len() + 1));
+    }
+    if scenario.theme == Theme::Wide {
+        nodes.iter().filter(|node| node.role == Role::Coordinator).for_each(|node| node.start());
+        director.sleep(seconds(1)).await;
     }
     nodes.iter().for_each(|node| node.start());
     for (job, _) in scenario.jobs.iter().enumerate().filter(|(_, job)| job.follows.is_none()) {

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
+use lockstep_sim::Scale;
 
 /// Drives Lockstep's control code through simulated faults. RAYON_NUM_THREADS limits the threads.
 #[derive(Parser)]
@@ -14,6 +15,9 @@ struct Options {
     /// How many seeds to run
     #[arg(long, default_value_t = 100_000)]
     seeds: u64,
+    /// Run one job on this many workers in each seed, and bound the load on the coordinator and the store
+    #[arg(long, value_parser = clap::value_parser!(u32).range(100..))]
+    workers: Option<u32>,
     /// Run only this seed, and print all that happens
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds"])]
     trace: Option<u64>,
@@ -21,6 +25,7 @@ struct Options {
 
 fn main() -> ExitCode {
     let options = Options::parse();
+    let scale = options.workers.map_or(Scale::Small, |workers| Scale::Wide(workers as usize));
     let failures = match options.trace {
         Some(seed) => {
             // The machines' own log lines fall between the trace's.
@@ -29,12 +34,12 @@ fn main() -> ExitCode {
                 .with_ansi(false)
                 .with_max_level(tracing::Level::DEBUG)
                 .init();
-            Vec::from_iter(lockstep_sim::run(seed, Some(Box::new(|line| println!("{line}")))).err())
+            lockstep_sim::run(seed, scale, Some(Box::new(|line| println!("{line}")))).failures
         }
         None => {
             let began = Instant::now();
-            let summary = lockstep_sim::run_all(options.from..options.from + options.seeds);
-            print!("{}", summary.coverage);
+            let summary = lockstep_sim::run_all(options.from..options.from + options.seeds, scale);
+            print!("{}{}", summary.coverage, summary.load);
             println!(
                 "{} of {} seeds failed, in {:.1?}",
                 summary.failures.len(),

@@ -11,14 +11,26 @@ pub const INPUTS: &str = "/in";
 pub const OUTPUTS: &str = "/out";
 pub const STORES: [&str; 2] = ["/first", "/second"];
 
-/// So a worker of n + 1 MiB holds n partitions. A job has 16 for each of its workers.
+/// So a worker of n + 1 MiB holds n partitions. A small job has 16 for each of its workers.
 pub const FOOTPRINT: Footprint = Footprint { fixed_bytes: 1 << 20, partition_bytes: 1 << 20 };
 pub const AMPLE_MEMORY_BYTES: u64 = 1 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Scale {
+    /// Up to nine workers, and any trouble.
+    Small,
+    /// One job on this many workers, through each of the faults that a large cluster expects.
+    Wide(usize),
+}
 
 #[derive(Debug)]
 pub struct Scenario {
     pub theme: Theme,
     pub failure_timeout: Duration,
+    /// The grain of time.
+    pub tick: Duration,
+    /// The most by which members differ in the time that they take for a piece of work.
+    pub skew: Duration,
     /// The longest that a message, or each way of a store's operation, takes when all is well.
     pub network_delay: Duration,
     pub store_delay: Duration,
@@ -45,6 +57,8 @@ pub enum Theme {
     Rift,
     /// Workers die sooner than the job's own checkpoint interval, for as long as it runs.
     Storm,
+    /// See [`Scale::Wide`]. What the cluster asks of the coordinator and the store is bounded.
+    Wide,
 }
 
 #[derive(Debug)]
@@ -68,13 +82,54 @@ pub struct JobPlan {
 }
 
 impl Scenario {
-    pub fn draw(dice: &Dice) -> Scenario {
+    pub fn draw(dice: &Dice, scale: Scale) -> Scenario {
+        match scale {
+            Scale::Small => Scenario::small(dice),
+            Scale::Wide(workers) => Scenario::wide(dice, workers),
+        }
+    }
+
+    /// With the command's defaults. Time is coarse, or every frame would be a turn of its own.
+    fn wide(dice: &Dice, workers: usize) -> Scenario {
+        let worker_memory_bytes = vec![AMPLE_MEMORY_BYTES; workers];
+        let cluster =
+            ClusterPlan { store_url: STORES[0], coordinators: dice.among(1..=2), worker_memory_bytes };
+        let spares = dice.pick(&[0, 0, 3]);
+        let job = JobPlan {
+            id: JobId("job0".to_owned()),
+            cluster: 0,
+            spec: JobSpec { workers: Some((workers - spares) as u32), ..plain_spec(0, 0) },
+            last_superstep: 7,
+            superstep_time: millis(1200),
+            load_time: millis(500),
+            follows: None,
+        };
+        Scenario {
+            theme: Theme::Wide,
+            failure_timeout: seconds(5),
+            tick: millis(2),
+            skew: millis(1),
+            network_delay: millis(2),
+            store_delay: millis(8),
+            transfer_time: millis(8),
+            stores_are_remote: true,
+            max_queued_jobs: 16,
+            max_store_transfers: 32,
+            store_bytes_per_second: None,
+            clusters: vec![cluster],
+            jobs: vec![job],
+        }
+    }
+
+    fn small(dice: &Dice) -> Scenario {
         use Theme::*;
         let theme = dice.pick(&[Calm, Faults, Faults, Faults, Faults, Faults, Sleeper, Sleeper, Rift, Storm]);
         let is_storm = theme == Storm;
         let mut scenario = Scenario {
             theme,
             failure_timeout: dice.pick(&[seconds(1), seconds(2), seconds(5)]),
+            tick: Duration::from_nanos(1),
+            skew: Duration::MAX,
             network_delay: dice.pick(&[Duration::from_micros(200), millis(2), millis(20)]),
             store_delay: if is_storm { millis(2) } else { dice.pick(&[millis(1), millis(8), millis(40)]) },
             transfer_time: if !is_storm && dice.one_in(5) { seconds(2) } else { millis(1) },
@@ -130,16 +185,11 @@ impl Scenario {
             false => dice.pick(&[None, None, Some(0), Some(1), Some(2), Some(4)]),
         };
         let spec = JobSpec {
-            program: ProgramSpec { name: "checksum".to_owned(), parameters: BTreeMap::new() },
-            input: InputSpec { edges: format!("{INPUTS}/{}", self.jobs.len()), ..InputSpec::default() },
-            output: format!("{OUTPUTS}/{output}"),
-            output_format: OutputFormat::Tsv,
             workers: workers.map(|count| count as u32),
             min_workers: min_workers.map(|count| count as u32),
             checkpoint_every,
-            combine: true,
-            checkup: None,
             exchange: dice.one_in(3).then_some(Exchange::Relayed),
+            ..plain_spec(self.jobs.len(), output)
         };
         // The clusters use the same ids, as real ones may.
         let id = JobId(format!("job{}", self.jobs.iter().filter(|job| job.cluster == cluster).count()));
@@ -156,6 +206,21 @@ impl Scenario {
             load_time: dice.pick(&[millis(20), millis(500)]),
             follows,
         });
+    }
+}
+
+fn plain_spec(input: usize, output: usize) -> JobSpec {
+    JobSpec {
+        program: ProgramSpec { name: "checksum".to_owned(), parameters: BTreeMap::new() },
+        input: InputSpec { edges: format!("{INPUTS}/{input}"), ..InputSpec::default() },
+        output: format!("{OUTPUTS}/{output}"),
+        output_format: OutputFormat::Tsv,
+        workers: None,
+        min_workers: None,
+        checkpoint_every: None,
+        combine: true,
+        exchange: None,
+        checkup: None,
     }
 }
 

@@ -19,7 +19,7 @@ async fn own(process: Rc<Process>, job: usize) {
     let (world, mut client) = (&process.world, Client::new(&process, job));
     let plan = &world.scenario.jobs[job];
     process.sleep(world.dice.at_any_scale(seconds(3))).await;
-    if world.scenario.theme != Theme::Sleeper && world.dice.one_in(8) {
+    if !matches!(world.scenario.theme, Theme::Sleeper | Theme::Wide) && world.dice.one_in(8) {
         process.spawn(cancel(process.clone(), job));
     }
     while !submit(&process, &mut client, job).await {

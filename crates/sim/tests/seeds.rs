@@ -5,12 +5,12 @@ use std::fs;
 use std::path::Path;
 use std::rc::Rc;
 
-use lockstep_sim::{Seen, run, run_all};
+use lockstep_sim::{Measure, Scale, Seen, run, run_all};
 use xxhash_rust::xxh3::Xxh3;
 
 #[test]
 fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
-    let summary = run_all(0..10_000);
+    let summary = run_all(0..10_000, Scale::Small);
     println!("{}", summary.coverage);
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
@@ -20,12 +20,26 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     assert!(unseen.is_empty(), "no run had {unseen:?}");
 }
 
+/// The bounds are in `src/checks/load.rs`, and what each fault may cost in `src/faults/wide.rs`.
+#[test]
+fn two_thousand_workers_come_through_their_faults_without_flooding_the_coordinator_or_the_store() {
+    let summary = run(0, Scale::Wide(2000), None);
+    println!("{}{}", summary.coverage, summary.load);
+    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+    assert_eq!(summary.coverage.count(Seen::WorkerKilled), 11);
+    for event in [Seen::SpreadOverSurvivors, Seen::RestoredFromStore, Seen::Takeover, Seen::Done] {
+        assert!(summary.coverage.count(event) > 0, "the run had no {event:?}");
+    }
+    let unmeasured = Measure::ALL.into_iter().find(|&measure| summary.load.peak(measure) == 0);
+    assert_eq!(unmeasured, None);
+}
+
 #[test]
 fn a_seed_replays_exactly_and_no_two_are_alike() {
     let hash_of_trace = |seed| {
         let hasher = Rc::new(RefCell::new(Xxh3::new()));
         let sink = hasher.clone();
-        run(seed, Some(Box::new(move |line| sink.borrow_mut().update(line.as_bytes())))).ok();
+        run(seed, Scale::Small, Some(Box::new(move |line| sink.borrow_mut().update(line.as_bytes()))));
         hasher.borrow().digest()
     };
     let mut hashes: Vec<u64> = (0..100).map(hash_of_trace).collect();

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_control::ledger::{Entry, JobEvent, Roster};
+use lockstep_control::ledger::{Entry, JobEvent, Roster, Seat};
 use lockstep_control::log;
 use lockstep_protocol::{Checkpoint, JobSpec, PartitionId, SavedFile, Term};
 
-use super::{AttemptFacts, JobFacts, Verdict, ending, output};
+use super::{AttemptFacts, JobFacts, Verdict, ending, output, wide};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph};
 use crate::scenario::{AMPLE_MEMORY_BYTES, STORES, Theme};
@@ -99,6 +99,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
         }
         JobEvent::Attempt { roster, .. } => {
             check_roster(world, job, &plan.spec, &roster)?;
+            wide::check_attempt(world, job, &roster)?;
             world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
             let restore = job.checkpoints.last().map(|checkpoint| checkpoint.id);
             job.attempts.push(AttemptFacts { roster, restore, logged_at: world.now(), has_paused: false });
@@ -129,6 +130,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
         JobEvent::Committed(commit) => {
             ensure!(!job.must_notice_input, "the job is committed although its input changed while it ran");
             output::check_commit(world, job, &commit)?;
+            job.committed_paths = output::staged(world, job, &commit).into_iter().collect();
             (job.commit, job.decided_at) = (Some(commit), Some(world.now()));
             world.see(Seen::Committed);
         }
@@ -173,6 +175,10 @@ fn check_roster(world: &World, job: &JobFacts, spec: &JobSpec, roster: &Roster) 
     }
     if roster.seats.len() < before.seats.len() {
         world.see(Seen::SpreadOverSurvivors);
+        let is_new = |(new, old): &(&Seat, &Seat)| new.worker.name != old.worker.name;
+        let moved = roster.seats.iter().zip(&before.seats).filter(is_new);
+        let displaced = moved.filter(|(_, old)| names.contains(&old.worker.name)).count();
+        ensure!(displaced == 0 || !is_ample(first), "{displaced} survivors lose a rank that is still there");
     } else if roster.seats.iter().zip(&before.seats).any(|(new, old)| new.worker.name != old.worker.name) {
         world.see(Seen::SpareTookOver);
     }

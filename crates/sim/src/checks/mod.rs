@@ -10,6 +10,7 @@
 //! | `permits` | At the start of each transfer |
 //! | `replies` | At each answer that a client accepts |
 //! | `ending` | When a job ends, and when the run does |
+//! | `load`, `wide` | On a wide cluster: at each request, message and attempt |
 
 /// Returns from the function with this complaint, unless the condition holds.
 macro_rules! ensure {
@@ -22,11 +23,13 @@ macro_rules! ensure {
 }
 
 mod ending;
+mod load;
 mod log;
 mod output;
 mod permits;
 mod reach;
 mod replies;
+mod wide;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +39,7 @@ use lockstep_control::ledger::{Commit, Roster, Start};
 use lockstep_protocol::{AttemptPlan, Checkpoint, CheckpointId, JobKey, JobState, Rank, SavedFile};
 
 pub use self::ending::at_the_end;
+pub use self::load::{Load, Measure, coordinator_hears, coordinator_says, linked, store_asked};
 pub use self::permits::Transfer;
 pub use self::replies::Witness;
 use crate::coverage::Seen;
@@ -49,6 +53,8 @@ type Verdict = Result<(), String>;
 pub struct Checks {
     pub permits: permits::Permits,
     pub reach: reach::Reach,
+    pub load: load::Meter,
+    pub allowance: wide::Allowance,
     /// By cluster.
     logs: RefCell<[log::LogFacts; 2]>,
     /// By their index in the scenario.
@@ -87,6 +93,7 @@ struct JobFacts {
     /// Of the workers that followed the leader when it decided that.
     memories_in_sight: Vec<u64>,
     commit: Option<Commit>,
+    committed_paths: BTreeSet<String>,
     has_published_success: bool,
     end: Option<(JobState, Duration)>,
 }
@@ -124,6 +131,13 @@ impl Checks {
         let jobs = self.jobs.borrow();
         let active = jobs.values().filter(|job| job.is_active());
         active.flat_map(|job| job.saved_files().map(|file| job.path_of(file))).collect()
+    }
+
+    /// The names of the members of the first job's newest attempt.
+    pub fn members(&self) -> Vec<String> {
+        let jobs = self.jobs.borrow();
+        let seats = jobs.get(&0).and_then(|job| job.attempts.last()).map_or(&[][..], |it| &it.roster.seats);
+        seats.iter().map(|seat| seat.worker.name.clone()).collect()
     }
 
     pub fn input_changed(&self, job: usize) {

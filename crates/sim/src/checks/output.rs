@@ -32,19 +32,16 @@ pub fn check_commit(world: &World, job: &JobFacts, commit: &Commit) -> Verdict {
 pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Option<&str>) -> Verdict {
     let (folder, name) = path.rsplit_once('/').expect("paths are absolute");
     let mut jobs = world.checks.jobs.borrow_mut();
-    let has_committed = |job: &JobFacts, path: &str| {
-        job.commit.as_ref().is_some_and(|commit| staged(world, job, commit).iter().any(|it| it == path))
-    };
     if folder[OUTPUTS.len()..].starts_with("/.") {
         // It could come back after the staging is deleted, for a sleeper to publish.
-        let is_rewritten = bytes.is_some() && jobs.values().any(|job| has_committed(job, path));
+        let is_rewritten = bytes.is_some() && jobs.values().any(|job| job.committed_paths.contains(path));
         ensure!(!is_rewritten, "{path} is written after it was committed");
         return Ok(());
     }
     let (Some(bytes), Some(source)) = (bytes, source) else {
         return Err(format!("{path} is changed by something other than a copy from staging"));
     };
-    let job = jobs.values_mut().find(|job| has_committed(job, source));
+    let job = jobs.values_mut().find(|job| job.committed_paths.contains(source));
     let job = job.ok_or_else(|| format!("{path} is copied from {source}, which is not committed"))?;
     ensure!(world.scenario.jobs[job.index].spec.output == folder, "{path} is in another job's output");
     ensure!(job.end.is_none(), "{path} is published after its job has ended");
@@ -52,7 +49,9 @@ pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Op
 
     let parts: Vec<Bytes> = world.storage.list(folder).into_iter().map(|(_, stored)| stored.bytes).collect();
     let answer = job.reference.last().expect("a committed job has started");
-    let is_own = |part| File::decode(part).is_some_and(|it| answer.contains(&it.vertices[0]));
+    let is_own = |part| {
+        File::decode(part).is_some_and(|it| answer.get(it.vertices[0].id.index()) == Some(&it.vertices[0]))
+    };
     ensure!(parts.iter().all(|part| is_own(part)), "{path} joins the files of another job");
     if name == "_SUCCESS" {
         ensure!(bytes.is_empty() && is_the_answer(job, &parts), "{path} appears without the whole answer");

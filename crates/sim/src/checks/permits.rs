@@ -56,6 +56,7 @@ impl Transfer {
 fn check_limits(world: &World, transfers: &[Rc<Transfer>]) -> Verdict {
     let (count, limit) = (transfers.len() as u32, world.scenario.max_store_transfers);
     ensure!(count <= limit, "{count} members move saved state at once, with {limit} permits");
+    super::load::transferring(world, transfers.len());
     if count == limit {
         world.see(Seen::AllPermitsInUse);
     }

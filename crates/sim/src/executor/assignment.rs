@@ -18,6 +18,8 @@ pub struct Assignment {
     pub line: Rc<Line>,
     pub plan: Arc<AttemptPlan>,
     pub rank: Rank,
+    /// This member's, ascending.
+    partitions: Vec<PartitionId>,
     pub routes: Routes,
     /// Ascending.
     pub neighbours: Vec<Neighbour>,
@@ -35,7 +37,9 @@ impl Assignment {
     pub fn new(line: Rc<Line>, plan: Arc<AttemptPlan>, rank: Rank) -> Assignment {
         let routes = Routes::new(plan.members as usize, line.job.spec.exchange);
         let neighbours = routes.neighbours(rank).map(|peer| Neighbour::new(routes, rank, peer)).collect();
+        let owned = (0..).map(PartitionId).zip(&*plan.owners).filter(|(_, owner)| **owner == rank);
         Assignment {
+            partitions: owned.map(|(id, _)| id).collect(),
             line,
             plan,
             rank,
@@ -47,7 +51,7 @@ impl Assignment {
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
-        (0..).map(PartitionId).zip(&*self.plan.owners).filter(|(_, it)| **it == self.rank).map(|(id, _)| id)
+        self.partitions.iter().copied()
     }
 
     pub fn abandon(&self) {
@@ -94,7 +98,8 @@ impl Assignment {
 
     /// Takes between half of `longest` and all of it.
     pub async fn work_for(&self, longest: Duration) -> Result<()> {
-        self.sleep(self.line.process.world.dice.between(longest / 2..longest)).await
+        let world = &self.line.process.world;
+        self.sleep(longest - world.dice.up_to(world.scenario.skew.min(longest / 2))).await
     }
 
     pub async fn with_permit<T>(&self, transfer: impl AsyncFnOnce() -> Result<T>) -> Result<T> {

@@ -1,6 +1,6 @@
 //! Making and keeping links to the neighbours that the real [`Routes`] name.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -27,6 +27,8 @@ pub struct Neighbour {
     pub rank: Rank,
     pub leg: Leg,
     pub link: RefCell<Option<Link>>,
+    /// Whether a frame has gone out since the last time for a ping.
+    pub is_active: Cell<bool>,
 }
 
 impl Neighbour {
@@ -35,6 +37,7 @@ impl Neighbour {
             rank,
             leg: routes.leg(own, rank).expect("neighbours have a link"),
             link: RefCell::default(),
+            is_active: Cell::new(false),
         }
     }
 }
@@ -80,6 +83,7 @@ impl Assignment {
                 return Err(Error::Trouble(Trouble::Unreachable(missing)));
             }
         }
+        crate::checks::linked(&process.world, self.neighbours.len());
         Ok(())
     }
 
@@ -103,7 +107,7 @@ impl Assignment {
 
     async fn keep_alive(self: Rc<Self>) {
         while self.sleep(self.timeout() * 3 / 10).await.is_ok() {
-            for neighbour in &self.neighbours {
+            for neighbour in self.neighbours.iter().filter(|it| !it.is_active.take()) {
                 neighbour.link.borrow().iter().for_each(|link| link.send(PeerMessage::Ping));
             }
         }

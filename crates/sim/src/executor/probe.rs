@@ -11,16 +11,16 @@ use crate::world::storage;
 pub async fn watch(line: Rc<Line>) {
     let interval = line.job.failure_timeout / 2;
     line.process.sleep(line.process.world.dice.up_to(interval)).await;
-    loop {
+    for tick in line.process.world.dice.among(0..=1).. {
         line.process.sleep(interval).await;
         let silence = &mut line.progress.borrow_mut().store_silence;
         if line.storage_calls.get() == 0 {
             *silence = Duration::ZERO;
         } else {
             *silence += interval;
-        }
-        if *silence > interval {
-            line.process.spawn(probe(line.clone()));
+            if tick.is_multiple_of(2) {
+                line.process.spawn(probe(line.clone()));
+            }
         }
     }
 }

@@ -143,6 +143,7 @@ impl Round<'_> {
 }
 
 fn send(member: &Assignment, to: &Neighbour, frame: PeerMessage) {
+    to.is_active.set(true);
     let link = to.link.borrow();
     let link = link.as_ref().expect("rounds begin once all links are made");
     let is_data = matches!(frame, PeerMessage::Frame(Header { kind: Kind::Data, .. }, ..));

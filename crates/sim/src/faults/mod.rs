@@ -2,6 +2,7 @@
 
 mod lasting;
 mod passing;
+mod wide;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -56,7 +57,7 @@ impl Saboteur {
     pub async fn run(&self) {
         let (world, dice) = (self.world(), self.dice());
         let (threads, most_faults) = match world.scenario.theme {
-            Theme::Calm | Theme::Rift | Theme::Storm => (0, 0),
+            Theme::Calm | Theme::Rift | Theme::Storm | Theme::Wide => (0, 0),
             Theme::Sleeper => (dice.among(0..=1), 2),
             Theme::Faults => (dice.among(1..=4), 3),
         };
@@ -73,6 +74,7 @@ impl Saboteur {
             Theme::Sleeper => self.sleep_into_next_job().await,
             Theme::Rift => self.open_rift().await,
             Theme::Storm => self.storm().await,
+            Theme::Wide => self.strike_wide().await,
             Theme::Calm | Theme::Faults => {}
         }
         while world.times_seen(Seen::FaultsPassed) < threads as u64 {

@@ -71,6 +71,7 @@ impl Driver {
                     self.machine.handle(now, Event::Closed(id));
                     return false;
                 };
+                crate::checks::coordinator_hears(&process.world, &message);
                 match &message {
                     ToCoordinator::Hello(_, worker) => drop(self.workers.insert(id, worker.clone())),
                     ToCoordinator::Report(Report { following: Some(term), .. }) => {
@@ -90,6 +91,7 @@ impl Driver {
         while let Some(action) = self.machine.poll_action(now) {
             match action {
                 Action::Send(id, message) => {
+                    crate::checks::coordinator_says(&process.world, &message);
                     if let Some(socket) = self.sockets.get(&id) {
                         socket.send(message);
                     }

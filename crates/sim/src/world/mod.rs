@@ -3,6 +3,7 @@
 //! Invariant: a run is a function of its seed. One thread runs one process at a time, in the order of
 //! their alarms, and every choice comes from one generator.
 
+mod agenda;
 mod dice;
 pub mod network;
 mod process;
@@ -13,19 +14,23 @@ use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
+use self::agenda::Agenda;
+pub use self::agenda::Alarm;
 pub use self::dice::{Dice, millis, seconds};
 use self::network::Network;
-pub use self::process::{Alarm, Host, Process, until};
+pub use self::process::{Host, Process, until};
 use self::storage::Storage;
 use crate::checks::Checks;
 use crate::coverage::{Coverage, Seen};
-use crate::scenario::Scenario;
+use crate::scenario::{Scale, Scenario};
 
 /// Takes the lines of a run's trace.
 pub type Tracer = Box<dyn Fn(&str)>;
 
 /// More turns than this at one instant mean that a process is spinning.
-const MOST_TURNS_AT_ONCE: u32 = 100_000;
+const MOST_TURNS_AT_ONCE: usize = 100_000;
+/// Or than this for each process, if that is more: a wide cluster makes all its links at one tick.
+const MOST_TURNS_EACH: usize = 200;
 
 pub struct World {
     pub scenario: Scenario,
@@ -34,8 +39,9 @@ pub struct World {
     pub storage: Storage,
     pub checks: Checks,
     now: Cell<Duration>,
-    processes: RefCell<Vec<Rc<Process>>>,
-    processes_started: Cell<u32>,
+    agenda: Rc<Agenda>,
+    /// By id, until they are over.
+    processes: RefCell<Vec<Option<Rc<Process>>>>,
     coverage: RefCell<Coverage>,
     /// The processes that wait for something to be seen.
     watchers: RefCell<Vec<(Seen, Alarm)>>,
@@ -44,17 +50,18 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, tracer: Option<Tracer>) -> Rc<World> {
+    pub fn new(seed: u64, scale: Scale, tracer: Option<Tracer>) -> Rc<World> {
         let dice = Dice::new(seed);
+        let scenario = Scenario::draw(&dice, scale);
         Rc::new(World {
-            scenario: Scenario::draw(&dice),
+            agenda: Agenda::new(scenario.tick),
+            scenario,
             dice,
             network: Network::default(),
             storage: Storage::default(),
             checks: Checks::default(),
             now: Cell::default(),
             processes: RefCell::default(),
-            processes_started: Cell::default(),
             coverage: RefCell::default(),
             watchers: RefCell::default(),
             tracer,
@@ -67,9 +74,9 @@ impl World {
     }
 
     pub fn start_process(self: &Rc<Self>, name: impl Into<String>, host: Host) -> Rc<Process> {
-        let id = self.processes_started.replace(self.processes_started.get() + 1);
+        let id = self.processes.borrow().len() as u32;
         let process = Rc::new(Process::new(self.clone(), id, name.into(), host));
-        self.processes.borrow_mut().push(process.clone());
+        self.processes.borrow_mut().push(Some(process.clone()));
         process
     }
 
@@ -82,25 +89,27 @@ impl World {
             }
             let (due, process) = self.next_turn().ok_or("every process waits for ever")?;
             turns_at_once = if due > self.now() { 0 } else { turns_at_once + 1 };
-            if turns_at_once > MOST_TURNS_AT_ONCE {
+            if turns_at_once > MOST_TURNS_AT_ONCE.max(MOST_TURNS_EACH * self.processes.borrow().len()) {
                 return Err(format!("{} spins", process.name));
             }
             self.now.set(due.max(self.now()));
             process.take_turn();
             if process.is_over() {
-                self.processes.borrow_mut().retain(|other| other.id != process.id);
+                self.processes.borrow_mut()[process.id as usize] = None;
             }
         }
     }
 
     fn next_turn(&self) -> Option<(Duration, Rc<Process>)> {
         let processes = self.processes.borrow();
-        let turns = processes.iter().filter_map(|process| Some((process.due()?, process)));
-        turns.min_by_key(|(due, _)| *due).map(|(due, process)| (due, process.clone()))
+        std::iter::from_fn(|| self.agenda.pop()).find_map(|(due, id)| {
+            let process = processes[id as usize].as_ref().filter(|process| process.takes_turn_at(due))?;
+            Some((due, process.clone()))
+        })
     }
 
     pub fn wake_all(&self) {
-        self.processes.borrow().iter().for_each(|process| process.wake());
+        self.processes.borrow().iter().flatten().for_each(|process| process.wake());
     }
 
     /// The first verdict stands.
@@ -110,7 +119,7 @@ impl World {
 
     /// Processes and the world refer to each other, so neither is freed without this.
     pub fn dissolve(&self) {
-        self.processes.take().iter().for_each(|process| process.drop_threads());
+        self.processes.take().iter().flatten().for_each(|process| process.drop_threads());
         self.storage.dissolve();
     }
 

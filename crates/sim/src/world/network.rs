@@ -19,21 +19,19 @@ const LOOPBACK_DELAY: Duration = Duration::from_micros(50);
 pub struct Network {
     pub coordinators: Ports<ToCoordinator, FromCoordinator>,
     pub workers: Ports<PeerMessage, PeerMessage>,
-    /// From sender to receiver. Cuts may overlap.
-    cuts: RefCell<Vec<(Host, Host)>>,
+    /// From sender to receiver. Cuts may overlap, so they are counted.
+    cuts: RefCell<BTreeMap<(Host, Host), u32>>,
     connections: RefCell<Vec<Weak<Connection>>>,
 }
 
 impl Network {
     pub fn cut(&self, from: Host, to: Host) {
-        self.cuts.borrow_mut().push((from, to));
+        *self.cuts.borrow_mut().entry((from, to)).or_default() += 1;
     }
 
     /// Whoever waits on the link must then be woken.
     pub fn heal(&self, from: Host, to: Host) {
-        let mut cuts = self.cuts.borrow_mut();
-        let index = cuts.iter().position(|cut| *cut == (from, to)).expect("only a cut is healed");
-        cuts.swap_remove(index);
+        *self.cuts.borrow_mut().get_mut(&(from, to)).expect("only a cut is healed") -= 1;
     }
 
     /// Both ends must then be woken.
@@ -45,7 +43,7 @@ impl Network {
     }
 
     fn is_cut(&self, from: Host, to: Host) -> bool {
-        self.cuts.borrow().contains(&(from, to))
+        self.cuts.borrow().get(&(from, to)).is_some_and(|cuts| *cuts > 0)
     }
 }
 

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use super::World;
+use super::{Alarm, World};
 
 /// A machine. Partitions lie between hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,16 +20,6 @@ pub struct Host(pub usize);
 impl Host {
     /// Where users, faults and the store's server are.
     pub const OUTSIDE: Host = Host(0);
-}
-
-/// When a process is next due for a turn, in the world's time.
-#[derive(Clone, Default)]
-pub struct Alarm(Rc<Cell<Option<Duration>>>);
-
-impl Alarm {
-    pub fn ring_by(&self, time: Duration) {
-        self.0.set(Some(self.0.get().map_or(time, |set| set.min(time))));
-    }
 }
 
 type Thread = Pin<Box<dyn Future<Output = ()>>>;
@@ -51,11 +41,11 @@ pub struct Process {
 impl Process {
     pub(super) fn new(world: Rc<World>, id: u32, name: String, host: Host) -> Process {
         Process {
+            alarm: world.agenda.alarm(id),
             world,
             id,
             name,
             host,
-            alarm: Alarm::default(),
             threads: RefCell::default(),
             is_alive: Cell::new(true),
             pauses: Cell::default(),
@@ -122,12 +112,12 @@ impl Process {
         }
     }
 
-    pub(super) fn due(&self) -> Option<Duration> {
-        self.alarm.0.get().filter(|_| self.pauses.get() == 0 || !self.is_alive())
+    /// One that is paused misses its turn, and gets another when it wakes.
+    pub(super) fn takes_turn_at(&self, time: Duration) -> bool {
+        self.alarm.rings_at(time) && (self.pauses.get() == 0 || !self.is_alive())
     }
 
     pub(super) fn take_turn(&self) {
-        self.alarm.0.set(None);
         let (mut threads, mut context) = (self.threads.take(), Context::from_waker(Waker::noop()));
         threads.retain_mut(|thread| self.is_alive() && thread.as_mut().poll(&mut context).is_pending());
         threads.append(&mut self.threads.borrow_mut());

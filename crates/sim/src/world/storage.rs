@@ -81,6 +81,7 @@ impl Storage {
 /// Gives `answer` the outcome, exactly once, and then wakes the caller.
 pub fn start(caller: &Rc<Process>, operation: Operation, answer: impl FnOnce(Outcome) + 'static) {
     let world = &caller.world;
+    crate::checks::store_asked(world, &operation);
     let has_left = world.scenario.stores_are_remote && world.dice.one_in(2);
     let runner = if has_left { world.storage.server(world) } else { caller.clone() };
     let request = Request { caller: caller.clone(), runner: runner.clone(), operation };

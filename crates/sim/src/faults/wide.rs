@@ -1,0 +1,88 @@
+//! The faults that a large cluster expects, one after another, so that each one's cost is known.
+
+use std::rc::Rc;
+
+use super::Saboteur;
+use crate::coverage::Seen;
+use crate::node::Node;
+use crate::world::storage::{Ailment, Symptom};
+use crate::world::{millis, seconds};
+
+#[derive(Clone, Copy)]
+enum Loss {
+    Killed,
+    TenKilled,
+    Frozen,
+    CutOff,
+}
+
+impl Saboteur {
+    /// Members compute on without a store or a leader, so those faults come last, lest the job end first.
+    pub(super) async fn strike_wide(&self) {
+        let (world, dice) = (self.world(), self.dice());
+        let mut losses = vec![Loss::Killed, Loss::TenKilled, Loss::Frozen, Loss::CutOff];
+        let left_at_checkpoint = dice.among(2..=4);
+        let mut moment = dice.pick(&[Seen::InputRead, Seen::MemberRunning]);
+        while !losses.is_empty() {
+            if losses.len() == left_at_checkpoint {
+                moment = Seen::CheckpointLogged;
+            }
+            world.await_seeing(&self.process, moment, seconds(60)).await;
+            self.process.sleep(dice.at_any_scale(millis(400))).await;
+            let rollbacks = world.times_seen(Seen::Rollback);
+            self.inflict(losses.swap_remove(dice.among(0..=losses.len() - 1))).await;
+            if world.times_seen(Seen::Rollback) == rollbacks {
+                world.await_seeing(&self.process, Seen::Rollback, seconds(60)).await;
+            }
+            // Long enough for the older attempt to have wound down.
+            self.process.sleep(millis(100)).await;
+            moment = Seen::Superstep;
+        }
+        world.await_seeing(&self.process, moment, seconds(60)).await;
+        world.checks.allowance.renew(std::iter::empty(), 0);
+        world.see(Seen::StoreSlow);
+        self.afflict(Ailment { symptom: Symptom::Slow(seconds(3)), prefix: "/", host: None }, seconds(4))
+            .await;
+        self.process.sleep(dice.up_to(seconds(4))).await;
+        world.see(Seen::CoordinatorKilled);
+        let leader = self.leader();
+        leader.kill();
+        self.process.sleep(dice.up_to(seconds(8))).await;
+        leader.start();
+    }
+
+    async fn inflict(&self, loss: Loss) {
+        let (world, dice) = (self.world(), self.dice());
+        let (count, attempts) = if matches!(loss, Loss::TenKilled) { (10, 2) } else { (1, 1) };
+        let victims = self.some_members(count);
+        world.checks.allowance.renew(victims.iter().map(|victim| victim.name.clone()), attempts);
+        for victim in victims {
+            match loss {
+                Loss::Killed | Loss::TenKilled => {
+                    world.see(Seen::WorkerKilled);
+                    victim.kill();
+                    self.process.sleep(dice.up_to(millis(80))).await;
+                }
+                Loss::Frozen => {
+                    world.see(Seen::WorkerPaused);
+                    let (sleepers, process) = (victim.freeze(), self.process.clone());
+                    self.process.spawn(async move {
+                        process.sleep(seconds(30)).await;
+                        sleepers.iter().for_each(|sleeper| sleeper.resume());
+                    });
+                }
+                // It still reaches the coordinator, so only its neighbours' word tells against it.
+                Loss::CutOff => {
+                    world.see(Seen::WorkerCutOffForGood);
+                    self.cut(&self.links(victim.host, self.workers().iter().map(|worker| worker.host)));
+                }
+            }
+        }
+    }
+
+    fn some_members(&self, count: usize) -> Vec<&Rc<Node>> {
+        let mut members = self.world().checks.members();
+        let names = (0..count).map(|_| members.swap_remove(self.dice().among(0..=members.len() - 1)));
+        names.filter_map(|name| self.workers().iter().find(|worker| worker.name == name)).collect()
+    }
+}
