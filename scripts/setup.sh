@@ -44,10 +44,11 @@ need_linters() {
     fi
 }
 
-# The tests start their processes with setpriv, and the benchmark that one of them runs is in Python.
+# The tests start their processes with setpriv, and the benchmarks that they run need Python and ss.
 need_test_commands() {
     setpriv --pdeathsig KILL true 2>/dev/null || install_system_packages util-linux
     have python3 || install_system_packages python3
+    have ss || install_system_packages iproute2
 }
 
 # The S3 server and the Parquet readers of crates/testkit, unless LOCKSTEP_TEST_VENV already has them.

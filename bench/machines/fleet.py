@@ -20,6 +20,7 @@ import common
 S3_PORT, COORDINATOR_PORT, WORKER_PORT, STATUS_PORT = 8333, 7000, 7001, 7080
 BUCKETS = ["cluster", "graphs", "answers", "notes"]
 ACCESS_KEY, SECRET_KEY = "bench", "not-secret"
+STORE_START_SECONDS = 120
 ENDED = {"done", "failed", "cancelled"}
 
 
@@ -33,6 +34,7 @@ def option_parser(description):
     add("--store", default="s3://cluster/main", help="the cluster's store (%(default)s)")
     add("--binary", default="lockstep", help="the `lockstep` to run")
     add("--bind", default="0.0.0.0", metavar="ADDRESS", help="where servers listen (%(default)s)")
+    add("--keep-warm", type=float, metavar="SECONDS", help="call on the gateways in use this often")
     add("--results", type=Path, required=True, help="this machine's folder for logs and records")
     add("--scratch", type=Path, default=Path(tempfile.gettempdir()), help="this machine's folder for data")
     return parser
@@ -54,10 +56,10 @@ def names(text):
     return text.split(",")
 
 
-def environment(gateway):
+def environment(gateway, port=S3_PORT):
     return {
         **os.environ,
-        "AWS_ENDPOINT_URL": f"http://{gateway}:{S3_PORT}",
+        "AWS_ENDPOINT_URL": f"http://{gateway}:{port}",
         "AWS_REGION": "us-east-1",
         "AWS_ACCESS_KEY_ID": ACCESS_KEY,
         "AWS_SECRET_ACCESS_KEY": SECRET_KEY,
@@ -94,6 +96,12 @@ def wait_until(is_ready, limit_seconds, pause_seconds=0.2):
     while not (outcome := is_ready()) and time.monotonic() < deadline:
         time.sleep(pause_seconds)
     return outcome
+
+
+def wait_for_store(gateways):
+    for gateway in gateways:
+        if not wait_until(lambda: s3(gateway, "HEAD", f"notes/ready/{gateway}")[0] == 200, STORE_START_SECONDS):
+            sys.exit(f"the store on {gateway} is not ready")
 
 
 def append(file, record):

@@ -9,4 +9,4 @@ mod tools;
 
 pub use proxy::{Direction, Proxy};
 pub use s3::S3Server;
-pub use tools::python;
+pub use tools::{python, weed};

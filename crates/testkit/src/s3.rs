@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 
-use crate::tools::tool;
+use crate::tools::weed;
 
 /// Runs its arguments as the server, which takes over the shell's process id. SeaweedFS names a socket in
 /// `/tmp` after each gRPC port, and cannot be told not to.
@@ -117,7 +117,7 @@ impl S3Server {
         fs::write(folder.path().join("identities.json"), IDENTITIES)?;
         let log = File::create(folder.path().join("log"))?;
         let mut command = Command::new("sh");
-        command.args(["-c", WATCHED, "sh"]).arg(std::path::absolute(tool("weed"))?);
+        command.args(["-c", WATCHED, "sh"]).arg(std::path::absolute(weed())?);
         command.args(["-logtostderr", "server"]).args(FLAGS);
         let ports = free_ports(2 * SERVICES.len());
         for (service, ports) in SERVICES.iter().zip(ports.chunks(2)) {

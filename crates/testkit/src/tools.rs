@@ -8,7 +8,12 @@ pub fn python() -> PathBuf {
     tool("python")
 }
 
-pub(crate) fn tool(name: &str) -> PathBuf {
+/// The path of SeaweedFS's one program.
+pub fn weed() -> PathBuf {
+    tool("weed")
+}
+
+fn tool(name: &str) -> PathBuf {
     let default = || Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/venv");
     let environment = std::env::var_os("LOCKSTEP_TEST_VENV").map_or_else(default, PathBuf::from);
     let path = environment.join("bin").join(name);

@@ -1,8 +1,8 @@
-//! `bench/main-job`, run small. No time is asserted.
+//! `bench/main-job` and `bench/machines`, run small. No time is asserted.
 
 use serde_json::Value;
 
-use crate::support::{Process, Site};
+use crate::support::{Process, Site, private_address};
 
 /// Returns the trials that the last line lists. The script fails unless it has verified each.
 fn main_job(options: &str) -> Vec<Value> {
@@ -36,4 +36,39 @@ fn the_schedule_of_faults_costs_the_job_workers() {
     let trial = &main_job("--scale 10 --workers 4 --iterations 20000 --trials 1 --faults")[0];
     assert!(trial["faults"].as_array().unwrap().iter().any(|fault| fault["signal"] == "SIGSTOP"), "{trial}");
     assert!(trial["attempt"].as_u64() > Some(1) && trial["workers_left"].as_u64() < Some(4), "{trial}");
+}
+
+/// Only the freeze is sure to hit on a graph this small, so the driver must own up to any other that missed.
+#[test]
+fn the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults() {
+    let (site, host) = (Site::new(), private_address().ip());
+    let start = |script: &str, options: String| {
+        let mut command =
+            site.program(format!("{}/../../bench/machines/{script}", env!("CARGO_MANIFEST_DIR")));
+        command.args(options.split(' '));
+        Process::spawn(command)
+    };
+    let binary = env!("CARGO_BIN_EXE_lockstep");
+    let hosts = format!("--gateways={host}\n--coordinators={host}\n--bind={host}");
+    site.write("fleet", format!("{hosts}\n--results=results\n--scratch=tmp\n--binary={binary}"));
+    std::os::unix::fs::symlink(std::path::absolute(lockstep_testkit::weed()).unwrap(), site.path("weed"))
+        .unwrap();
+
+    let mut servers = vec![start("store", format!("@fleet --host {host} --weed ./weed"))];
+    site.lockstep("generate web --scale 10 --output edges").succeeded();
+    start("upload", "@fleet edges s3://graphs/edges".into()).finish().succeeded();
+    servers.push(start("coordinator", format!("@fleet --host {host}")));
+    servers.extend((0..5).map(|n| {
+        start("worker", format!("@fleet --host {host} --number {n} --port 701{n} --victim {n} --series a"))
+    }));
+    let job = "--workers 5 --input s3://graphs/edges --iterations 20000 main-1,wcc -- --min-workers 1";
+    start("drive", format!("@fleet --series a {job}")).finish();
+
+    let series: Value = start("collect", "a results".into()).finish().json();
+    let [main, next] = &series["steps"].as_array().unwrap()[..] else { panic!("{series}") };
+    assert!(main["faults"].as_array().unwrap().iter().any(|fault| fault["signal"] == "SIGSTOP"), "{main}");
+    assert!(main["report"]["workers"]["count"] == 2 || main["problems"][0].is_string(), "{main}");
+    assert_eq!(main["verified"]["edges"], main["report"]["edges"], "{main}");
+    assert_eq!(next["report"]["workers"]["count"], 5, "the victims are back: {next}");
+    assert_eq!(next["problems"], Value::Array(Vec::new()));
 }
