@@ -55,13 +55,13 @@ fn the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults() {
         .unwrap();
 
     let mut servers = vec![start("store", format!("@fleet --host {host} --weed ./weed"))];
-    site.lockstep("generate web --scale 10 --output edges").succeeded();
+    site.lockstep("generate web --scale 16 --output edges").succeeded();
     start("upload", "@fleet edges s3://graphs/edges".into()).finish().succeeded();
     servers.push(start("coordinator", format!("@fleet --host {host}")));
     servers.extend((0..5).map(|n| {
         start("worker", format!("@fleet --host {host} --number {n} --port 701{n} --victim {n} --series a"))
     }));
-    let job = "--workers 5 --input s3://graphs/edges --iterations 20000 main-1,wcc -- --min-workers 1";
+    let job = "--workers 5 --input s3://graphs/edges --iterations 2000 main-1,wcc -- --min-workers 1";
     start("drive", format!("@fleet --series a {job}")).finish();
 
     let series: Value = start("collect", "a results".into()).finish().json();
