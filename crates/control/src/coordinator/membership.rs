@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Assignment, Attempt, Directive, Duty, FromCoordinator, Incarnation, JobKey, Report, Term, WorkerInfo,
+    Assignment, Attempt, Directive, Duty, FromCoordinator, Incarnation, JobKey, Orders, Report, Term,
+    WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -66,6 +67,18 @@ struct Told {
     at: Tick,
     duty: Option<Duty>,
     in_doubt: bool,
+}
+
+impl Told {
+    /// A worker gives its permit up by itself, so the lack of one is no news.
+    fn covers(self, duty: Option<Duty>, in_doubt: bool) -> bool {
+        let gist = |duty: Duty| (duty.job, Orders { permit: None, ..duty.orders });
+        let is_same = match duty.and_then(|duty| duty.orders.permit) {
+            Some(_) => self.duty == duty,
+            None => self.duty.map(gist) == duty.map(gist),
+        };
+        is_same && self.in_doubt == in_doubt
+    }
 }
 
 impl Membership {
@@ -263,9 +276,7 @@ impl Membership {
         };
         let mut tell = |connection: ConnectionId, link: &mut Link| {
             let duty = duty_of(link.worker.incarnation);
-            let is_current =
-                |told: Told| told.duty == duty && told.in_doubt == in_doubt && now - told.at < interval;
-            if link.told.is_some_and(is_current) {
+            if link.told.is_some_and(|told| told.covers(duty, in_doubt) && now - told.at < interval) {
                 return;
             }
             let before = link.told.replace(Told { at: now, duty, in_doubt }).and_then(|told| told.duty);

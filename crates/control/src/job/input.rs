@@ -51,3 +51,17 @@ pub(super) async fn check_unchanged(io: Io, store_url: String, listing_path: Str
     let listing = io.persist(|| store.get(&listing_path)).await?;
     io.persist(|| io.start(Operation::CheckInput(listing.clone()))).await.map(drop)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wide_cluster_cuts_finely_only_what_is_large() {
+        let each = |estimated_edges, workers| {
+            Listed { path: String::new(), estimated_edges }.partitions(workers) / workers
+        };
+        assert_eq!([16, 256, 512, 1000, 2000].map(|workers| each(268_000_000, workers)), [16, 16, 8, 4, 4]);
+        assert_eq!(each(60_000_000_000, 800), 72);
+    }
+}

@@ -136,3 +136,16 @@ fn default_interval(cost: Duration, latency: Duration, job_age: Duration, failur
     let affordable = if failures == 0 { cost.div_f64(BUDGET) } else { Duration::ZERO };
     young.max(affordable).max(latency).max(SHORTEST_INTERVAL)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_costs_each_of_its_turns() {
+        let mut costs = [Duration::from_millis(3); 1000];
+        costs[0] = Duration::from_millis(1003);
+        assert_eq!(cost_in_turns(&costs[..32], 32), Some(costs[0]));
+        assert_eq!(cost_in_turns(&costs, 32), Some(costs[0] + 31 * Duration::from_millis(4)));
+    }
+}

@@ -47,14 +47,16 @@ pub(super) struct Coordinators {
     links_dialled: u64,
     highest_term: Term,
     leader: Option<Leader>,
-    /// When the last report went out, and whom it claimed to follow. `None` calls for one now.
-    reported: Option<(Tick, Option<Term>)>,
+    /// Whether the leader should have a report now.
+    has_news: bool,
     last_complaint: Option<String>,
 }
 
 struct Link {
     coordinator: CoordinatorId,
     heard_at: Tick,
+    /// When the last report went out, and whom it claimed to follow.
+    reported: Option<(Tick, Option<Term>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -80,7 +82,7 @@ impl Coordinators {
             links_dialled: 0,
             highest_term: Term(0),
             leader: None,
-            reported: None,
+            has_news: false,
             last_complaint: None,
         }
     }
@@ -90,7 +92,7 @@ impl Coordinators {
     }
 
     pub fn report_soon(&mut self) {
-        self.reported = None;
+        self.has_news = true;
     }
 
     /// Gives a directive only if it is to be obeyed.
@@ -182,7 +184,10 @@ impl Coordinators {
             }
             self.links_dialled += 1;
             let connection = ConnectionId(self.links_dialled);
-            self.links.insert(connection, Link { coordinator: *coordinator, heard_at: self.io.now() });
+            self.links.insert(
+                connection,
+                Link { coordinator: *coordinator, heard_at: self.io.now(), reported: None },
+            );
             outbox.push_back(Action::Dial(connection, address.clone()));
             outbox.push_back(Action::Send(connection, ToCoordinator::Hello(*coordinator, self.info.clone())));
         }
@@ -190,18 +195,16 @@ impl Coordinators {
 
     fn report(&mut self, following: Option<Term>, work: impl FnOnce() -> Option<Work>, outbox: &mut Outbox) {
         let interval = heartbeat_interval(self.failure_timeout, self.workers);
-        if self
-            .reported
-            .is_some_and(|(at, claimed)| claimed == following && !self.io.has_reached(at + interval))
-        {
-            return;
-        }
-        self.reported = Some((self.io.now(), following));
         let leader = following.and(self.leader).map(|leader| leader.connection);
-        let mut work = leader.and_then(|_| work()).map(Box::new);
-        for &connection in self.links.keys() {
-            let work = work.take_if(|_| Some(connection) == leader);
-            outbox.push_back(Action::Send(connection, ToCoordinator::Report(Report { following, work })));
+        let (has_news, mut work) = (std::mem::take(&mut self.has_news), Some(work));
+        for (&connection, link) in &mut self.links {
+            let leads = Some(connection) == leader;
+            let is_recent = |(at, claimed)| claimed == following && !self.io.has_reached(at + interval);
+            if (leads && has_news) || !link.reported.is_some_and(is_recent) {
+                link.reported = Some((self.io.now(), following));
+                let work = work.take_if(|_| leads).and_then(|work| work()).map(Box::new);
+                outbox.push_back(Action::Send(connection, ToCoordinator::Report(Report { following, work })));
+            }
         }
     }
 

@@ -27,6 +27,43 @@ fn a_checkpoint_needs_every_part_of_one_superstep_and_the_whole_graph() {
 }
 
 #[test]
+fn a_member_is_told_only_of_the_files_that_hold_its_partitions() {
+    let mut world = World::running(4, spec("out", 4));
+    world.checkpoint(3);
+    world.kill_worker(1);
+    world.run(MOMENT);
+    let plan = world.executor(2).plan.clone().unwrap();
+    for files in [&plan.graph, &plan.restore.as_ref().unwrap().files] {
+        assert_eq!(
+            Vec::from_iter(files.iter().map(|file| file.path.rsplit('/').next().unwrap())),
+            ["1", "2"]
+        );
+    }
+}
+
+#[test]
+fn the_status_counts_writers_and_each_checkpoint_once_under_any_leader() {
+    let mut world = World::running(3, spec("out", 3));
+    let want_permits = |world: &mut World, wants| {
+        (0..3).for_each(|worker| world.executor(worker).progress.wants_permit = wants);
+    };
+    want_permits(&mut world, true);
+    world.run(2 * SECOND);
+    want_permits(&mut world, false);
+    world.checkpoint(3);
+    let saving = world.status().saving;
+    assert_eq!((saving.checkpoint_seconds, saving.peak_bytes_per_second), (2.0, 7));
+
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(2 * SECOND);
+    world.checkpoint(6);
+    let saving = world.status().saving;
+    assert_eq!((saving.checkpoints, saving.checkpoint_bytes, saving.graph_bytes), (2, 30, 15));
+    assert_eq!(saving.peak_writers, 2);
+}
+
+#[test]
 fn only_the_last_two_checkpoints_and_the_one_being_written_are_kept() {
     let mut world = World::running(3, spec("out", 3));
     [2, 4, 6].into_iter().for_each(|superstep| world.checkpoint(superstep));
