@@ -74,7 +74,7 @@ def wait_for_moment(coordinators, job, fault, follows_others):
     while True:
         status = fleet.status(coordinators, job)
         if not status:
-            time.sleep(0.25)
+            time.sleep(0.5)
             continue
         if status["state"] in fleet.ENDED:
             return None
