@@ -2,6 +2,7 @@
 //! checked every path before it arrives here.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -20,6 +21,9 @@ pub(crate) trait Backend: Send + Sync {
     fn delete(&self, path: &str) -> Result<()>;
     fn delete_folder(&self, folder: &str) -> Result<()>;
     fn remove_folder_if_empty(&self, folder: &str) -> Result<()>;
+    fn background_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// What a write does to an object that is already there.

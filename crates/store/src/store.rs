@@ -64,6 +64,12 @@ impl Store {
         self.url.starts_with('/')
     }
 
+    /// How long other threads than the callers' have worked for stores of this kind, in the whole process.
+    /// They sign and send what goes to a bucket; a folder has none.
+    pub fn background_time(&self) -> Duration {
+        self.backend.background_time()
+    }
+
     /// Races creates of fresh objects, and refuses a store that lets two of them succeed.
     pub fn check_atomic_create(&self) -> Result<()> {
         atomicity::check(self, |path, content| self.create(path, content))

@@ -98,14 +98,15 @@ impl Uploads {
             let Taken { id, snapshot, cost } = snapshots.try_iter().last().unwrap_or(taken);
             let partitions: Vec<PartitionId> = snapshot.partitions().collect();
             let path = format!("{}/{}", id.folder(&self.job_folder), self.assignment.mesh.rank());
-            let began = thread_cpu_time();
+            let work_time = || thread_cpu_time() + self.store.background_time();
+            let began = work_time();
             let file = self.upload(path, &snapshot.header, partitions.clone(), |nth, append| {
                 snapshot.read(partitions[nth], append)
             })?;
             let part = CheckpointPart {
                 superstep: id.superstep,
                 file,
-                cost: cost + thread_cpu_time().saturating_sub(began),
+                cost: cost + work_time().saturating_sub(began),
             };
             self.assignment.announce(|progress| progress.checkpoint = Some(part));
         }

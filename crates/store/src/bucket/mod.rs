@@ -11,6 +11,7 @@ mod upload;
 
 use std::ops::Range;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -58,6 +59,11 @@ impl Bucket {
 }
 
 impl Backend for Bucket {
+    fn background_time(&self) -> Duration {
+        let metrics = RUNTIME.metrics();
+        (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum()
+    }
+
     fn get(&self, path: &str) -> Result<Bytes> {
         let remote = self.remote(path)?;
         RUNTIME.block_on(async {

@@ -212,3 +212,11 @@ fn paths_cannot_leave_the_store(store: &Store) {
     assert_fails!(store.put("a/../../b", "x".into()), Refused);
     assert_fails!(store.get("/etc/passwd"), Refused);
 }
+
+#[test]
+fn the_work_of_sending_to_a_bucket_is_counted() {
+    let store = crate::fixtures::bucket();
+    let before = store.background_time();
+    store.put("object", pattern(9 * MIB)).unwrap();
+    assert!(store.background_time() > before);
+}
