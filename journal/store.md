@@ -54,8 +54,8 @@ create that looks and then writes, a single pair showed two winners 31 times in 
 
 **The timeout.** A small write had 20 s, like a read, so the last of 32 racers called a healthy server
 unavailable. One limit cannot serve both a slow server and a dead one. Now a read may be silent for 20 s
-between chunks. A write gets 45 s plus an allowance for its size, but only while the server answers a
-`HEAD` on the side, so a silent server is still reported within 25 s. The tests hold both ends: a
+between chunks. A write gets 45 s plus an allowance for its size, but only while the server answers
+something, if only a `HEAD` on the side, so a silent server is still reported within 30 s. The tests hold both ends: a
 black-holed server fails every call, and a transfer throttled to last 27 s succeeds.
 
 ## Publishing is one request
