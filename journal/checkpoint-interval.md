@@ -5,7 +5,7 @@ minute. The interval should follow from what a checkpoint costs and how often fa
 known when the job starts.
 
 **Choice.** Young's rule, `sqrt(2 * cost * MTBF)`, where `cost` is what the slowest member measured for the last
-snapshot. The run's length is unknown, so the MTBF is the job's age over three, or over its failures if it has
+snapshot, plus the mean for each further turn of permits (`control-at-scale.md`). The run's length is unknown, so the MTBF is the job's age over three, or over its failures if it has
 had more. The first checkpoint is due at once, since it gives the cost, and with the saved graph it protects
 the loading. The interval is never shorter than:
 

@@ -8,6 +8,7 @@ reach the combinations that someone thought of.
 cargo test -p lockstep-sim -- --nocapture                  # 10,000 seeds, and how often each path was taken
 cargo run --release -p lockstep-sim -- --seeds 1000000     # on all cores
 cargo run -p lockstep-sim -- --trace 19                    # all that happens in one seed
+cargo run --release -p lockstep-sim -- --workers 2000 --seeds 40   # see control-at-scale.md
 scripts/planted-bugs
 ```
 
@@ -30,7 +31,8 @@ are models, and **a change to how either talks to `control` needs the same chang
 
 A seed has one of five themes: no faults, so nothing may be redone; up to 12 passing faults, four at a time; a
 sleeper that wakes into the next job in its output folder; partitions that never heal; or kills that come
-faster than the job's checkpoint interval. Clusters have 1 to 3 coordinators and 1 to 9 workers.
+faster than the job's checkpoint interval. Clusters have 1 to 3 coordinators and 1 to 9 workers, and a third
+of the jobs exchange by relays.
 
 ## Figures
 

@@ -13,5 +13,7 @@ on the argument that a process which is stopped while at a barrier counts that t
 It is evicted only if the job can go on at once, if the rollback is cheaper than the delay so far, and for
 a quarter of the members at most, since a cause that lies in the partitions would move with them.
 
+Among many machines the delay is measured against the next slowest; see `control-at-scale.md`.
+
 **What is left.** A slow link is not noticed, nor a worker that is slow only while loading. With
 `--min-workers` equal to `--workers` and no spare, a straggler stays. Figures are in `docs/performance.md`.
