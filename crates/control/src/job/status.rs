@@ -82,7 +82,8 @@ impl Meter {
 
     pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         let status = &mut self.tally.status;
-        if attempt.is_halted() {
+        // An earlier leader may have shown a pause that it could not log.
+        if attempt.is_halted() || attempt.reports().any(|(_, work)| work.halted) {
             self.halted_superstep.get_or_insert(status.superstep);
         }
         // What a member reports after the pause began will be rolled back, unless all have finished.

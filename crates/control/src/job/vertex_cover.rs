@@ -1,20 +1,50 @@
 //! Whom to evict so that no broken link is left between members.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Greedily takes the member on the most remaining links. Links run from the member that complained to the
-/// one that it named, and of equals the one named more often goes first.
-pub(super) fn vertex_cover<Member: Copy + Ord>(mut links: Vec<(Member, Member)>) -> Vec<Member> {
+/// one that it named, and of equals the one named more often goes first. But before them all goes a member
+/// with several partners of whom one has no other, since some smallest cover always holds it.
+pub(super) fn vertex_cover<M: Copy + Ord>(mut links: Vec<(M, M)>) -> Vec<M> {
     let mut cover = Vec::new();
     loop {
-        let mut blame: BTreeMap<Member, (u32, u32)> = BTreeMap::new();
+        let mut blame: BTreeMap<M, Blame<M>> = BTreeMap::new();
         for &(reporter, named) in &links {
-            blame.entry(reporter).or_default().0 += 1;
-            let (degree, times_named) = blame.entry(named).or_default();
-            (*degree, *times_named) = (*degree + 1, *times_named + 1);
+            for (member, partner) in [(reporter, named), (named, reporter)] {
+                let blame = blame.entry(member).or_insert(Blame {
+                    partners: BTreeSet::new(),
+                    links: 0,
+                    times_named: 0,
+                });
+                blame.partners.insert(partner);
+                blame.links += 1;
+                blame.times_named += u32::from(member == named);
+            }
         }
-        let Some((worst, _)) = blame.into_iter().max_by_key(|(_, blame)| *blame) else { return cover };
+        let is_certain = |it: &Blame<M>| {
+            it.partners.len() > 1 && it.partners.iter().any(|partner| blame[partner].partners.len() == 1)
+        };
+        let worst = blame.iter().max_by_key(|(_, it)| (is_certain(it), it.links, it.times_named));
+        let Some((&worst, _)) = worst else { return cover };
         links.retain(|&(reporter, named)| reporter != worst && named != worst);
         cover.push(worst);
+    }
+}
+
+struct Blame<M> {
+    partners: BTreeSet<M>,
+    links: u32,
+    times_named: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sound_member_between_two_that_are_cut_off_stays() {
+        let mut cover = vertex_cover(vec![(4, 6), (8, 6), (6, 8), (7, 8), (8, 7), (7, 5)]);
+        cover.sort_unstable();
+        assert_eq!(cover, [6, 7]);
     }
 }

@@ -143,14 +143,18 @@ impl Coordinators {
     fn search(&mut self, is_wanted: bool, outbox: &mut Outbox) {
         let now = self.io.now();
         if let Some(found) = Task::take_result(&mut self.lookup) {
-            let widest = (4 * (now - self.started_at)).min(self.failure_timeout / 2);
-            let spacing = ((now - self.lookup_began) * SPACING_PER_SEARCH).min(widest);
-            let earliest = self.lookup_began + spacing / 2 + self.io.jitter(spacing / 2);
-            self.next_search = self.next_search.map(|next| next.max(earliest));
+            let took = now - self.lookup_began;
+            let widest = ((now - self.started_at) / 4).min(self.failure_timeout / 2);
+            let spacing = (took * SPACING_PER_SEARCH).min(widest);
+            self.put_off_search(self.lookup_began + spacing / 2 + self.io.jitter(spacing / 2));
             match found {
                 Ok(beacons) => {
                     let before = std::mem::replace(&mut self.beacons, beacons);
                     self.dial(|path| !before.contains_key(path), outbox);
+                    // A coordinator that was just found gets the time to answer.
+                    if self.beacons.keys().any(|path| !before.contains_key(path)) {
+                        self.put_off_search(now + took.min(beat_interval(self.failure_timeout)));
+                    }
                 }
                 Err(error) => self.complain(format!("cannot look for a coordinator: {error}")),
             }
@@ -175,6 +179,10 @@ impl Coordinators {
             self.next_search = Some(next_search);
             self.io.has_reached(next_search);
         }
+    }
+
+    fn put_off_search(&mut self, until: Tick) {
+        self.next_search = self.next_search.map(|next| next.max(until));
     }
 
     fn dial(&mut self, is_wanted: impl Fn(&str) -> bool, outbox: &mut Outbox) {

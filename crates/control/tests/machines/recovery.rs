@@ -151,6 +151,24 @@ fn a_late_report_of_the_end_does_not_show_a_job_advancing_while_the_log_holds_it
 }
 
 #[test]
+fn a_new_leader_does_not_show_a_job_advancing_that_the_last_had_halted() {
+    let mut world = World::running(1, spec("out", 1));
+    world.cut_from_workers.push(0);
+    world.run(TIMEOUT + SECOND);
+    world.advance_to(5);
+    world.write_part(0);
+    world.storage.down_url = Some("/data");
+    world.cut_from_workers.clear();
+    world.run(3 * TIMEOUT);
+    let held = world.status();
+    assert_eq!((held.state, held.superstep, held.workers.len()), (Paused, 0, 1));
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(2 * SECOND);
+    assert_eq!((world.status().state, world.status().superstep), (Paused, 0));
+}
+
+#[test]
 fn of_two_paused_jobs_the_younger_gives_its_workers_to_the_older() {
     let both = |output| JobSpec { min_workers: Some(2), ..spec(output, 2) };
     let mut world = World::running(4, both("out"));
