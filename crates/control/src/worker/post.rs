@@ -20,6 +20,9 @@ const REPORT_GAP_PER_MEMBER: Duration = Duration::from_millis(1);
 /// But this many report all along. Members are in step, so that keeps the job's superstep up to date.
 const FREQUENT_REPORTERS: usize = 4;
 
+/// And each reports as it passes one of so many marks of loading, most of which may fit in one gap.
+const LOADING_MARKS: f64 = 4.0;
+
 pub(super) struct Post {
     io: Io,
     work: Work,
@@ -130,7 +133,10 @@ impl Post {
             progress.own.peak_memory_bytes.max(self.work.progress.own.peak_memory_bytes);
         let transfer_has_ended = self.work.progress.wants_permit && !progress.wants_permit;
         let work = Work { progress, ..self.work };
-        let is_urgent = work.calls_for_a_decision(&self.work) || work.changes_wish(&self.work);
+        let marks = |work: &Work| (work.progress.loaded_fraction * LOADING_MARKS) as u32;
+        let is_urgent = work.calls_for_a_decision(&self.work)
+            || work.changes_wish(&self.work)
+            || marks(&work) != marks(&self.work);
         if is_urgent || self.io.now() - self.last_news_at >= self.routine_gap {
             (self.has_news, self.last_news_at) = (true, self.io.now());
         }

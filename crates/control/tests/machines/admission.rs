@@ -1,7 +1,7 @@
 //! Submitting, queueing and cancelling jobs, and workers' names.
 
 use lockstep_protocol::JobState::{Cancelled, Failed, Queued, Running};
-use lockstep_protocol::{JobSpec, Reply, Request};
+use lockstep_protocol::{JobSpec, Phase, Reply, Request};
 
 use crate::world::*;
 
@@ -93,4 +93,17 @@ fn a_job_is_queued_with_a_reason_from_its_first_entry_on() {
     world.submit("job", spec("out", 1));
     let logged = &world.coordinators[0].machine.ledger().jobs[&id("job")].tally.status;
     assert!(logged.state == Queued && logged.reason.is_some());
+}
+
+#[test]
+fn a_wide_job_shows_that_it_is_half_loaded_without_waiting_for_routine_reports() {
+    let mut world = World::with_workers(500);
+    world.ask(Request::Submit(id("job"), spec("out", 500)));
+    for fraction in [0.0, 0.25, 0.5, 0.75] {
+        for executor in world.executors.values_mut() {
+            (executor.progress.phase, executor.progress.loaded_fraction) = (Phase::Loading, fraction);
+        }
+        world.run(MOMENT / 4);
+        assert_eq!(world.status().loaded_fraction, fraction);
+    }
 }
