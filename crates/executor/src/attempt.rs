@@ -153,7 +153,7 @@ impl Executor {
         computation: &mut dyn Computation,
         saver: Option<Saver>,
     ) -> Result<()> {
-        let mut last_snapshot_at = Instant::now();
+        let [mut earlier_snapshot_at, mut last_snapshot_at] = [Instant::now(); 2];
         self.show(assignment, computation.position());
         assignment.announce(|_| {});
         let mut stopwatch = Stopwatch::start();
@@ -182,13 +182,16 @@ impl Executor {
             if computation.position().finished {
                 assignment.begin(Activity::FinalCheckpoint);
                 assignment.announce(|_| {});
+                let saved_at =
+                    if self.snapshots.is_saving(&orders) { earlier_snapshot_at } else { last_snapshot_at };
                 let id = self.checkpoint(assignment, computation, saver)?;
                 // It is worth waiting for only as long as it would save much more.
-                let patience = (last_snapshot_at.elapsed() / 2).max(LEAST_PATIENCE);
+                let patience = (saved_at.elapsed() / 2).max(LEAST_PATIENCE);
                 assignment.await_orders(patience, |orders| orders.complete == Some(id))?;
             } else if step.unanimous {
                 self.checkpoint(assignment, computation, saver)?;
-                (last_snapshot_at, stopwatch) = (Instant::now(), Stopwatch::start());
+                earlier_snapshot_at = std::mem::replace(&mut last_snapshot_at, Instant::now());
+                stopwatch = Stopwatch::start();
             }
         }
         Ok(())

@@ -36,7 +36,12 @@ impl<S> Cadence<S> {
     /// Whether this member would take a snapshot of the start of `superstep`.
     pub fn vote(&self, superstep: u64, orders: &Orders) -> bool {
         let due = orders.checkpoint_due || self.every.is_some_and(|every| superstep.is_multiple_of(every));
-        self.saves_anything() && due && self.last <= orders.complete
+        self.saves_anything() && due && !self.is_saving(orders)
+    }
+
+    /// Whether the last snapshot is incomplete. If so, a rollback would go to the one before it.
+    pub fn is_saving(&self, orders: &Orders) -> bool {
+        self.last > orders.complete
     }
 
     /// Drops the snapshots that a complete checkpoint has replaced.

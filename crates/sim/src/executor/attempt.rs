@@ -139,7 +139,7 @@ impl Executor {
         saver: Option<Saver>,
     ) -> Result<()> {
         let process = &assignment.line.process;
-        let mut last_snapshot_at = process.now();
+        let [mut earlier_snapshot_at, mut last_snapshot_at] = [process.now(); 2];
         self.show(assignment, state);
         self.world.see(Seen::MemberRunning);
         assignment.announce(|_| {});
@@ -150,13 +150,15 @@ impl Executor {
             let Some(saver) = &saver else { continue };
             if self.has_halted(state) {
                 assignment.announce(|_| {});
+                let is_saving = self.snapshots.is_saving(&assignment.orders());
+                let saved_at = if is_saving { earlier_snapshot_at } else { last_snapshot_at };
                 let id = self.checkpoint(assignment, state, saver);
-                let deadline = process.now() + ((process.now() - last_snapshot_at) / 2).max(LEAST_PATIENCE);
+                let deadline = process.now() + ((process.now() - saved_at) / 2).max(LEAST_PATIENCE);
                 let is_over = || assignment.orders().complete == Some(id) || process.has_reached(deadline);
                 assignment.wait_for(|| is_over().then_some(())).await?;
             } else if is_unanimous {
                 self.checkpoint(assignment, state, saver);
-                last_snapshot_at = process.now();
+                earlier_snapshot_at = std::mem::replace(&mut last_snapshot_at, process.now());
             }
         }
         Ok(())
