@@ -83,11 +83,12 @@ impl Meter {
     pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         let status = &mut self.tally.status;
         // An earlier leader may have shown a pause that it could not log.
-        if attempt.is_halted() || attempt.reports().any(|(_, work)| work.halted) {
+        let is_halted = attempt.is_halted() || attempt.reports().any(|(_, work)| work.halted);
+        if is_halted {
             self.halted_superstep.get_or_insert(status.superstep);
         }
         // What a member reports after the pause began will be rolled back, unless all have finished.
-        let is_void = attempt.is_halted() && attempt.common_phase() < Phase::Finished;
+        let is_void = is_halted && attempt.common_phase() < Phase::Finished;
         if let Some(progress) = attempt.furthest().filter(|_| !is_void) {
             let totals = progress.totals;
             (status.superstep, status.last_superstep) = (progress.superstep, progress.last_superstep);
