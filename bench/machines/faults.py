@@ -1,11 +1,14 @@
 """The faults of each scenario: how a victim deals its own, and how the driver confirms that it hit.
 
-A victim knows its part from the start. It follows the job's status, signals its own worker at the moment,
+A victim knows its part from the start. It follows the job's progress, signals its own worker at the moment,
 and leaves a note in the store. When the job has ended it brings the worker back.
 """
 
 import json
+import os
+import re
 import signal
+import subprocess
 import time
 from dataclasses import dataclass
 
@@ -14,6 +17,7 @@ import fleet
 MIDDLE_SUPERSTEP = 25
 PAUSE_SECONDS = 30
 AT_ONCE_SECONDS = 1
+VICTIM_LOG = "warn,lockstep=info,lockstep_executor=debug"
 
 
 @dataclass(frozen=True)
@@ -23,16 +27,9 @@ class Fault:
     wakes: bool = False
 
     def is_due(self, status):
-        is_far_enough = {
-            "loading": status["loaded_fraction"] >= 0.5,
-            "running": status["superstep"] >= MIDDLE_SUPERSTEP,
-            "writing": True,
-        }
-        return status["state"] == self.state and is_far_enough[self.state]
-
-    def is_near(self, status):
-        """Writing can be over between two slow looks at the status."""
-        return self.state == "writing" and status["superstep"] >= (status["last_superstep"] or float("inf")) - 1
+        if status["state"] != self.state:
+            return False
+        return status["loaded_fraction"] >= 0.5 if self.state == "loading" else status["superstep"] >= MIDDLE_SUPERSTEP
 
 
 # Victim number n deals the nth fault.
@@ -51,12 +48,15 @@ def play_victim(options, worker, gateway, job, scenario):
     """Returns when `job` has ended. A fault whose moment passes unseen is left out, not dealt late."""
     faults = SCENARIOS[scenario]
     fault, are_simultaneous = faults[options.victim], len(faults) > 1 and len(set(faults)) == 1
-    status = wait_for_moment(options.coordinators, job, fault, are_simultaneous)
-    if not status:
-        return
+    if fault.state == "writing":
+        seen = wait_for_own_writing(worker.log, job)
+    else:
+        status = wait_for_moment(options.coordinators, job, fault, are_simultaneous)
+        if not status:
+            return
+        seen = {**moment(status), "was_member": any(member["name"] == options.name for member in status["workers"])}
     worker.send(fault.blow)
-    note = {"worker": options.name, "signal": fault.blow.name, "at": time.time(), **moment(status)}
-    note["was_member"] = any(member["name"] == options.name for member in status["workers"])
+    note = {"worker": options.name, "signal": fault.blow.name, "at": time.time(), **seen}
     if fault.wakes:
         time.sleep(PAUSE_SECONDS)
         worker.send(signal.SIGCONT)
@@ -67,6 +67,15 @@ def play_victim(options, worker, gateway, job, scenario):
     if not fault.wakes:
         worker.stop()
         worker.start()
+
+
+def wait_for_own_writing(log, job):
+    """On a wide cluster a part is written before any status shows it, so this goes by the executor's log."""
+    first_line = re.compile(rf"job={re.escape(job)} attempt=(\d+)}}: StageParts begins")
+    words = ["tail", "--follow", "--lines=0", f"--pid={os.getpid()}", log]
+    tail = subprocess.Popen(words, stdout=subprocess.PIPE, text=True)
+    found = next(filter(None, map(first_line.search, tail.stdout)))
+    return {"state": "writing", "attempt": int(found[1]), "was_member": True}
 
 
 def wait_for_moment(coordinators, job, fault, follows_others):
@@ -85,7 +94,7 @@ def wait_for_moment(coordinators, job, fault, follows_others):
             if status["state"] == "recovering" or status["attempt"] > last_running["attempt"]:
                 return last_running
         last_running = status if status["state"] == "running" else None
-        time.sleep(0.02 if fault.is_near(status) else 0.1 if status["state"] == fault.state else 0.2)
+        time.sleep(0.1 if status["state"] == fault.state else 0.2)
 
 
 def moment(status):

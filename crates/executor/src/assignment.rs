@@ -78,6 +78,7 @@ impl Assignment {
 
     pub fn begin(&self, activity: Activity) {
         self.turn_to(Some(activity));
+        tracing::debug!("{activity:?} begins");
     }
 
     /// For the fields of the progress that outlive an attempt: the saved graph and the input read.

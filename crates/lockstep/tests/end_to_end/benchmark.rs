@@ -38,7 +38,7 @@ fn the_schedule_of_faults_costs_the_job_workers() {
     assert!(trial["attempt"].as_u64() > Some(1) && trial["workers_left"].as_u64() < Some(4), "{trial}");
 }
 
-/// Only the freeze is sure to hit on a graph this small, so the driver must own up to any other that missed.
+/// On a graph this small a kill may come too late to cost a worker, and the driver must then say so.
 #[test]
 fn the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults() {
     let (site, host) = (Site::new(), private_address().ip());
@@ -66,7 +66,9 @@ fn the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults() {
 
     let series: Value = start("collect", "a results".into()).finish().json();
     let [main, next] = &series["steps"].as_array().unwrap()[..] else { panic!("{series}") };
-    assert!(main["faults"].as_array().unwrap().iter().any(|fault| fault["signal"] == "SIGSTOP"), "{main}");
+    for state in ["running", "writing"] {
+        assert!(main["faults"].as_array().unwrap().iter().any(|fault| fault["state"] == state), "{main}");
+    }
     assert!(main["report"]["workers"]["count"] == 2 || main["problems"][0].is_string(), "{main}");
     assert_eq!(main["verified"]["edges"], main["report"]["edges"], "{main}");
     assert_eq!(next["report"]["workers"]["count"], 5, "the victims are back: {next}");
