@@ -44,8 +44,9 @@ def finishes(record):
 
 
 def answer_is_right(record):
-    if (verified := record.last("verify")).get("code") != 0:
-        yield f"verify gave {verified}"
+    for verified in record.of("verify") or [{}]:
+        if verified.get("code") != 0:
+            yield f"verify gave {verified}"
 
 
 def messages_add_up(record):

@@ -1,6 +1,8 @@
-//! `docs/guarantees.md` cannot outlive the tests that it relies on.
+//! `docs/guarantees.md` cannot outlive the tests and the records that it relies on.
 
 use lockstep_store::{Store, absolute_url};
+
+use crate::support::{Process, Site};
 
 #[test]
 fn every_test_that_the_guarantees_name_exists() {
@@ -14,4 +16,19 @@ fn every_test_that_the_guarantees_name_exists() {
     assert!(names.len() > 50, "only {names:?} were recognised");
     let missing: Vec<_> = names.iter().filter(|name| !code.contains(&format!("fn {name}("))).collect();
     assert!(missing.is_empty(), "no such tests: {missing:?}");
+}
+
+#[test]
+fn the_kept_records_pass_their_checker_and_one_made_without_fsync_fails() {
+    let (site, bench) = (Site::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench"));
+    for (record, code, verdict) in [
+        ("faults", 0, "8 of 8 jobs pass"),
+        ("power-cuts", 0, "12 of 12 jobs pass"),
+        ("power-cuts-without-fsync", 1, "0 of 4 jobs pass"),
+    ] {
+        let mut command = site.program(format!("{bench}/machines/check-record"));
+        command.arg(format!("{bench}/results/scale/{record}.jsonl.gz"));
+        let outcome = Process::spawn(command).finish().exited_with(code, &[]);
+        assert_eq!(outcome.stdout.lines().last(), Some(verdict), "{}", outcome.stdout);
+    }
 }
