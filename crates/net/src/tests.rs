@@ -64,7 +64,10 @@ fn members_that_all_send_far_more_than_buffers_hold_do_not_deadlock() {
                 for to in (0..members as u32).cycle().take(300) {
                     exchange.send(Rank(to), 1, vec![round * 10 + mesh.rank().0 as u8; 300_001]).unwrap();
                 }
-                exchange.finish().unwrap();
+                let (crossing, row) = exchange.turn(mesh.rank()).unwrap();
+                let routes = mesh.routes();
+                let rows = Vec::from_iter((0..routes.rows()).map(|row| Vec::from_iter(routes.row(row))));
+                assert_eq!(crossing.finish(row).unwrap().0, rows);
                 assert_eq!(received.into_inner(), 300);
             }
         });
@@ -186,4 +189,25 @@ fn a_relay_that_waits_for_a_silent_member_is_not_blamed_for_it() {
     });
     let silent = || Err(Error::Unreachable(Rank(3)));
     assert_eq!(passed, [Err(Error::Interrupted), silent(), silent(), Err(Error::Interrupted)]);
+}
+
+#[test]
+fn a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_blamed() {
+    let last = Rank(4);
+    let received = on_each((5, Relayed), Duration::from_secs(1), |mesh| {
+        thread::sleep(Duration::from_secs(3) * u32::from(mesh.rank() == last));
+        let received = AtomicU64::new(0);
+        let receive = |_, messages, _| {
+            received.fetch_add(messages, Ordering::Relaxed);
+            Ok::<_, Error>(())
+        };
+        let round = mesh.round(&receive);
+        thread::scope(|scope| {
+            for _ in 0..3 {
+                scope.spawn(|| (0..30).for_each(|_| round.send(last, 1, vec![0; 1 << 20]).unwrap()));
+            }
+        });
+        round.finish().map(|()| received.load(Ordering::Relaxed))
+    });
+    assert_eq!(received, [0, 0, 0, 0, 5 * 3 * 30].map(Ok));
 }
