@@ -96,7 +96,12 @@ fn shares_make_up_the_graph_in_any_order_and_may_be_repeated() {
 
 #[test]
 fn a_folder_with_other_files_in_it_is_refused() {
-    for (older, share) in [("part-00000.tsv", None), ("part-00002.tsv", Share::new(0, 2))] {
+    for (older, share) in [
+        ("older.tsv", None),
+        ("part-00000.tsv", None),
+        ("older.tsv", Share::new(0, 2)),
+        ("part-00002.tsv", Share::new(0, 2)),
+    ] {
         let folder = Folder::new();
         folder.write(older, "1\t2\n");
         let files = Files { share, ..files(2, OutputFormat::Tsv) };

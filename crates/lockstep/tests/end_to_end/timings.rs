@@ -12,13 +12,15 @@ use crate::support::{Cluster, ENDLESS, Site, graphs};
 fn the_report_times_each_phase_and_counts_each_superstep_once() {
     let site = Site::new();
     site.write("edges.tsv", graphs::random(500, 4_000).tsv());
-    let report = Cluster::start(&site, 3).check("checksum --input edges.tsv", "--checkpoint-every 5");
+    let report = Cluster::start(&site, 3)
+        .check("checksum --iterations 2000 --input edges.tsv", "--checkpoint-every 5");
     let phases = serde_json::to_value(report.phases).unwrap();
     for (phase, seconds) in phases.as_object().unwrap() {
         assert!(seconds.as_f64() > Some(0.0), "{phase} of {phases}");
     }
     assert!(report.phases.publish <= report.seconds.write, "{report:?}");
-    // A member's first superstep includes its wait for the last to end loading.
+    // Each member counts from its own last link, so the border between loading and supersteps is blurred.
+    // The supersteps are many, lest loading leave room here for time that is counted twice.
     let Phases { read_saved, read, survey, shuffle, build, plan, restore, supersteps, .. } = report.phases;
     let since_linked = read_saved + read + survey + shuffle + build + plan + restore + supersteps;
     for member in &report.workers {
