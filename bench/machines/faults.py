@@ -94,7 +94,8 @@ def wait_for_moment(coordinators, job, fault, follows_others):
             if status["state"] == "recovering" or status["attempt"] > last_running["attempt"]:
                 return last_running
         last_running = status if status["state"] == "running" else None
-        time.sleep(0.1 if status["state"] == fault.state else 0.2)
+        # A wide job's status is large, and a victim that reads it often is evicted as a straggler.
+        time.sleep(0.1 if fault.state == "loading" else 0.3)
 
 
 def moment(status):
