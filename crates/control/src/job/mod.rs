@@ -262,7 +262,7 @@ impl Job {
         match health {
             Health::Failing(reason) => {
                 context.ahead.get_or_insert_with(|| self.id.clone());
-                self.meter.show_recovery(attempt, reason);
+                self.meter.show_recovery(record, attempt, reason);
             }
             Health::Over(reason) => events.extend(self.replace_attempt(record, reason, context)),
             _ => {
@@ -322,7 +322,7 @@ impl Job {
                 if context.log_obstacle.is_some() {
                     attempt.halt();
                 }
-                self.meter.show_recovery(attempt, reason.clone());
+                self.meter.show_recovery(record, attempt, reason.clone());
                 Some(JobEvent::Attempt { roster, reason: Some(reason) })
             }
             Staffing::Pause(need) => {

@@ -162,11 +162,7 @@ impl Meter {
             (_, Phase::Running | Phase::Halted) => self.show(JobState::Running, None),
             _ => self.show(JobState::Writing, None),
         }
-        if attempt.is_inherited() {
-            // No clock spans two leaders, but the members know how long the attempt has lasted.
-            let attempt_age = attempt.reports().map(|(_, work)| work.attempt_age).max().unwrap_or_default();
-            self.spend((logged.began_after + attempt_age).saturating_sub(self.age()));
-        }
+        self.make_up_for_handover(record, attempt);
         // Nobody computes until all have loaded, so an older report from before then is out of date.
         let least_phase = attempt.furthest_phase().min(Phase::Running);
         let mut current = attempt.reports().filter(|(_, work)| work.progress.phase >= least_phase);
@@ -176,9 +172,18 @@ impl Meter {
     }
 
     /// For an attempt that is not.
-    pub fn show_recovery(&mut self, attempt: &LiveAttempt, reason: String) {
+    pub fn show_recovery(&mut self, record: &JobRecord, attempt: &LiveAttempt, reason: String) {
         self.tally.loaded |= attempt.furthest().is_some();
         self.show_waiting(reason);
+        self.make_up_for_handover(record, attempt);
+    }
+
+    /// No clock spans two leaders, but the members know how long the attempt has lasted.
+    fn make_up_for_handover(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+        if let Some(logged) = record.attempt.as_ref().filter(|_| attempt.is_inherited()) {
+            let attempt_age = attempt.reports().map(|(_, work)| work.attempt_age).max().unwrap_or_default();
+            self.spend((logged.began_after + attempt_age).saturating_sub(self.age()));
+        }
     }
 
     /// For a job that needs its workers no more.

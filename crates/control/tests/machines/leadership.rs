@@ -35,6 +35,20 @@ fn a_standby_carries_the_attempt_on_however_the_leader_is_lost() {
 }
 
 #[test]
+fn time_without_a_coordinator_is_counted_even_if_the_attempt_broke_meanwhile() {
+    let mut world = World::running(3, spec("out", 3));
+    world.kill_coordinator(0);
+    world.run(10 * SECOND);
+    world.kill_executor(1);
+    world.run(20 * SECOND);
+    world.add_coordinator();
+    world.run(4 * TIMEOUT);
+    world.assert_job(Running, 2, "");
+    let seconds = world.status().seconds;
+    assert!((50.0..52.0).contains(&seconds.total), "{seconds:?}");
+}
+
+#[test]
 fn a_lone_coordinator_that_was_paused_evicts_nobody() {
     let mut world = World::running(3, spec("out", 3));
     world.coordinators[0].is_frozen = true;
