@@ -35,6 +35,21 @@ Combining costs about 0.3 to 0.4 ns of processor for each edge of the graph (64 
 memory for each value relayed. It saves 0.2 to 0.8 bytes an edge there, which at 100 MB/s a machine are
 2 to 8 ns. It stays. The shuffle and addressed messages are still relayed unread.
 
+**Where to switch.** The doctor on separate one-core machines, mean ms, direct / relayed unread:
+
+| Workers | Barrier | 1 MB a worker | 30 MB a worker | A PageRank superstep |
+|--:|--:|--:|--:|--:|
+| 4 | 0.9 / 1.5 | | | |
+| 16 | 3.9 / 5.8 | | 316 / 510 | |
+| 64 | 15 / 6.1 | | 465 / 775 (44 MB) | 1,360 / 1,650 (71M edges each) |
+| 128 | 55 / 11 | 76 / 51 | 470 / 852 | |
+| 256 | 125 / 19 | 168 / 139 | 631 / 708 | 256 / 88 (1M edges each) |
+
+So light supersteps want relays from somewhere below 64 workers, and heavy ones not until about 256. The engine
+switches above 64: there the heavy job still gains a fifth by going direct, and beyond it a light one loses
+three to seven times, while a heavy one would keep hundreds of links a worker for a gain that shrinks to nothing.
+A heavy job on 65 to 200 workers may do better with `--exchange direct`. Choosing by the input's size was not built.
+
 **What failed.**
 
 - On four separate machines workers were idle for 40% of a superstep, and I blamed the order of work: all
@@ -45,3 +60,14 @@ memory for each value relayed. It saves 0.2 to 0.8 bytes an edge there, which at
   computed for 122, 158, 165 and 210 ms.
 - With 1,000 workers on `web24` the profile was all bookkeeping: 16,000 partitions made 16,000 parcels of
   two values each. The cure was fewer partitions for wide, thin jobs, not a faster parcel.
+
+**What is left.** A dense superstep takes 1.32 to 1.53 times the slowest worker's computing plus the bare
+exchange (`docs/scale.md`). The slowest machines are busy throughout, so no order of work can help; they need
+less of it. Dealing partitions by measured speed might save a quarter, by the gap between the slowest and the mean
+machine. It was not built: it costs a rollback, a host's share changes from minute to minute, and PageRank's
+last bits would then differ between two runs without faults.
+
+**The cost on one machine.** 729fe1c against db352f3 on 16 pinned workers, 50 iterations, alternately. On a Xeon,
+medians of four: `web24` 3.10 and 3.20 s, `kron24` 3.70 and 3.78. On a noisy EPYC with fresh seeds: a web graph 8.3
+to 9.2 and 8.8 to 9.9; with three losses 15.9 to 17.0 and 16.8 to 17.9; a power-law graph 21.9 to 25.0 and 21.0 to
+24.8; a road graph's 2,055 supersteps 2.4 to 2.9 and 2.3 to 2.8. So perhaps 3 to 6%, which was not traced.
