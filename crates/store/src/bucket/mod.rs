@@ -26,6 +26,11 @@ use remote::{Remote, Work};
 pub use upload::BUCKET_WRITER_BYTES;
 use upload::BucketUpload;
 
+/// A server may delete a request's keys one by one. At SeaweedFS's 15 to 30 ms each, the 1,000 that S3 allows
+/// would outlast the limit on silence.
+const DELETE_BATCH_KEYS: usize = 32;
+const DELETE_BATCHES_AT_ONCE: usize = 16;
+
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(2).thread_name("store").enable_all().build().expect("two threads can be started")
@@ -142,15 +147,18 @@ impl Backend for Bucket {
         let remote = self.remote(folder)?;
         let keys = self.list(folder)?.into_iter().map(|object| Ok(self.remote(&object.path)?.key));
         let keys = keys.collect::<Result<Vec<Path>>>()?;
-        RUNTIME.block_on(async {
-            let mut deletions = remote.client.api.delete_stream(stream::iter(keys).map(Ok).boxed());
+        let delete = async |batch: &[Path]| {
+            let batch = stream::iter(batch.to_vec()).map(Ok).boxed();
+            let mut deletions = remote.client.api.delete_stream(batch);
             loop {
                 match remote.ask("delete", deletions.try_next()).await {
                     Ok(None) => return Ok(()),
                     outcome => ignore_absence(outcome.map(drop))?,
                 }
             }
-        })
+        };
+        let batches = stream::iter(keys.chunks(DELETE_BATCH_KEYS)).map(Ok);
+        RUNTIME.block_on(batches.try_for_each_concurrent(DELETE_BATCHES_AT_ONCE, delete))
     }
 
     fn remove_folder_if_empty(&self, _folder: &str) -> Result<()> {
