@@ -22,7 +22,7 @@ pub(super) struct Meter {
     counted_to: Option<Tick>,
     /// What holds the job up for now. It shows as a pause, whatever the job is doing.
     obstacle: Option<String>,
-    /// Where a halted attempt stood. That is shown until the commit, even if all turn out to have finished.
+    /// Where a halted attempt stood. Only a commit moves it on, even if all turn out to have finished.
     halted_superstep: Option<u64>,
     /// The last superstep is behind, so time counts as writing even while the state is `running`.
     has_halted: bool,
@@ -189,6 +189,9 @@ impl Meter {
     /// For a job that needs its workers no more.
     pub fn show_ending(&mut self, record: &JobRecord) {
         self.is_publishing = record.commit.is_some();
+        if let Some(superstep) = self.halted_superstep.filter(|_| record.commit.is_none()) {
+            self.tally.status.superstep = superstep;
+        }
         let logged = &record.tally.status;
         if self.tally.status.workers.len() != logged.workers.len() {
             self.tally.status.workers.clone_from(&logged.workers);
@@ -223,6 +226,9 @@ impl Meter {
     ) -> Tally {
         let mut tally = self.tally.clone();
         let status = &mut tally.status;
+        if let (JobEvent::Stopping { .. }, Some(superstep)) = (event, self.halted_superstep) {
+            status.superstep = superstep;
+        }
         match (event, &record.stage, attempt) {
             (JobEvent::Committed(_) | JobEvent::Stopping { .. }, _, Some(attempt)) => {
                 status.workers = members(attempt, membership);

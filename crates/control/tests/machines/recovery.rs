@@ -1,7 +1,7 @@
 //! Losing workers, executors and the links between them.
 
 use lockstep_protocol::JobState::{Done, Failed, Paused, Recovering, Running};
-use lockstep_protocol::{AttemptPlan, Footprint, JobSpec, Phase, Rank, Trouble};
+use lockstep_protocol::{AttemptPlan, Footprint, JobSpec, Phase, Rank, Request, Trouble};
 
 use crate::world::*;
 
@@ -151,6 +151,26 @@ fn a_late_report_of_the_end_does_not_show_a_job_advancing_while_the_log_holds_it
 }
 
 #[test]
+fn a_halted_job_that_is_stopped_does_not_show_the_end_that_its_members_reached() {
+    let mut world = World::running(1, spec("out", 1));
+    world.cut_from_workers.push(0);
+    world.run(TIMEOUT + SECOND);
+    world.advance_to(5);
+    world.write_part(0);
+    world.storage.down_url = Some("/data");
+    world.cut_from_workers.clear();
+    world.run(3 * TIMEOUT);
+    world.send(0, Request::Cancel(id("job")));
+    for leader in 0..2 {
+        world.run(3 * TIMEOUT);
+        let held = world.status();
+        assert_eq!((held.state, held.superstep), (Paused, 0), "under leader {leader}");
+        world.kill_coordinator(leader);
+        world.add_coordinator();
+    }
+}
+
+#[test]
 fn a_new_leader_does_not_show_a_job_advancing_that_the_last_had_halted() {
     let mut world = World::running(1, spec("out", 1));
     world.cut_from_workers.push(0);
@@ -164,8 +184,32 @@ fn a_new_leader_does_not_show_a_job_advancing_that_the_last_had_halted() {
     assert_eq!((held.state, held.superstep, held.workers.len()), (Paused, 0, 1));
     world.kill_coordinator(0);
     world.add_coordinator();
-    world.run(2 * SECOND);
-    assert_eq!((world.status().state, world.status().superstep), (Paused, 0));
+    for look in 1..40 {
+        world.run(MOMENT);
+        let status = world.status();
+        assert_eq!(status.superstep, 0);
+        // Until the worker has found it, the new leader knows only what the log says.
+        assert!(status.state == Paused || look * MOMENT < 2 * SECOND, "{:?}", status.state);
+    }
+}
+
+#[test]
+fn a_new_leader_does_not_log_a_superstep_that_a_halted_member_reached_meanwhile() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("out", 2) });
+    world.advance_to(4);
+    world.storage.down_url = Some("/store");
+    world.kill_worker(0);
+    world.run(MOMENT);
+    world.advance_to(5);
+    assert_eq!((world.status().state, world.status().superstep), (Paused, 4));
+    for leader in 0..2 {
+        world.kill_coordinator(leader);
+        world.storage.down_url = None;
+        world.add_coordinator();
+        world.run(3 * TIMEOUT);
+        let status = world.status();
+        assert!(status.state == Paused && status.superstep <= 4, "{status:?}");
+    }
 }
 
 #[test]
