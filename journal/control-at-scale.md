@@ -65,11 +65,12 @@ attempts, other losses one, and the last two faults none. The test suite runs on
 | The most in 40 seeds | 2,000 workers | Bound |
 |---|--:|--:|
 | Requests to find a coordinator, when all start at once | 6,015 | 8,000 |
-| Searches a second, with a slow store or no leader | 581 | 700 |
-| Probes a second | 437 | 716 |
+| Searches a second, with a slow store or no leader | 577 | 700 |
+| Probes a second | 439 | 716 |
 | Requests a second for the graph and checkpoints | 1,383 | 2,500 |
 | Requests an attempt for those, the log and the input's list | 6,032 | 24,500 |
-| Requests an attempt for the output | 3,980 | 4,100 |
+| Requests an attempt to stage the output | 1,994 | 2,050 |
+| Copies that a leader asks for, to publish it | 1,988 | 2,050 |
 | Members that save or restore at once | 32 | 32 |
 | Bytes to a worker to begin an attempt | 7,592 | 11,000 |
 | Bytes in a report | 203 | 400 |
@@ -85,7 +86,8 @@ workers). Part of that was new, as the rest after a slow search was added to its
 while members are still coming in.
 
 **Two of its own checks were wrong.** A leader that takes over a commit asks for every copy again, so requests to the
-output are counted for each leader. And the guard against a spinning process took 93,000 links made at one tick for one.
+output were counted for each leader. Now only the copies are, and a takeover fails the run unless the leader was killed.
+And the guard against a spinning process took 93,000 links made at one tick for one.
 
 **The small seeds,** dealt anew, found three more faults in a million:
 
@@ -98,5 +100,8 @@ output are counted for each leader. And the guard against a spinning process too
 The first form of that last fix held only what was shown, not what was logged, which 20629 and 869702 found. **At
 `1cd21b5` seeds 0 to 999,999 all pass,** as do 40 seeds on 2,000 workers. Four new planted bugs are caught: all graph files
 to every member, searches that are not spread, an attempt for each loss of a wave, and ranks that shift.
+
+At `a2756b5` one of those seeds failed, 373419: a halted job whose members had all finished was then stopped, and showed
+their last superstep while it was still paused. The held figure now goes into the log with the stop.
 
 **Not covered.** The simulated store never queues, and messages cost no time to send. Stragglers have only unit tests.

@@ -11,7 +11,7 @@ use crate::coverage::Seen;
 use crate::scenario::{OUTPUTS, Theme};
 use crate::world::World;
 
-/// Deleting a folder counts as one request, as a bucket takes a thousand names in each.
+/// Deleting a folder counts as one request, although a bucket is sent one for every 32 files.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Measure {
     /// To find a coordinator, when all workers start at the same moment.
@@ -23,8 +23,10 @@ pub enum Measure {
     SavedStateRequestsASecond,
     /// For the log, the list of input files and saved state.
     OtherRequestsAnAttempt,
-    /// To stage and publish the output. A new leader must ask for every copy again, so its count starts anew.
+    /// To claim and stage the output.
     OutputRequestsAnAttempt,
+    /// To publish it. A new leader must ask for every copy again, so its count starts anew.
+    CopiesALeader,
     TransfersAtOnce,
     /// In the message that begins an attempt.
     BytesToAWorker,
@@ -37,13 +39,14 @@ pub enum Measure {
 use Measure::*;
 
 impl Measure {
-    pub const ALL: [Measure; 11] = [
+    pub const ALL: [Measure; 12] = [
         SearchRequestsAtStart,
         SearchesASecond,
         ProbesASecond,
         SavedStateRequestsASecond,
         OtherRequestsAnAttempt,
         OutputRequestsAnAttempt,
+        CopiesALeader,
         TransfersAtOnce,
         BytesToAWorker,
         BytesInAReport,
@@ -60,7 +63,7 @@ impl Measure {
             // Set by the permits and the store's delay, whatever the size.
             SavedStateRequestsASecond => 2500,
             OtherRequestsAnAttempt => 12 * workers + 500,
-            OutputRequestsAnAttempt => 2 * workers + 100,
+            OutputRequestsAnAttempt | CopiesALeader => workers + 50,
             TransfersAtOnce => 32,
             // A run of partitions for each member, and the addresses of a few.
             BytesToAWorker => 4 * workers + 3000,
@@ -111,7 +114,10 @@ pub fn store_asked(world: &World, operation: &Operation) {
     } else if path == "absent" {
         count(world, ProbesASecond, second);
     } else if url.starts_with(OUTPUTS) {
-        count(world, OutputRequestsAnAttempt, attempt + world.times_seen(Seen::Takeover));
+        match call {
+            StoreCall::Publish { .. } => count(world, CopiesALeader, world.times_seen(Seen::Takeover)),
+            _ => count(world, OutputRequestsAnAttempt, attempt),
+        }
     } else {
         count(world, OtherRequestsAnAttempt, attempt);
         if path.contains("/graph/") || path.contains("/checkpoints") {

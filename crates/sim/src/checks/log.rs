@@ -41,6 +41,7 @@ pub fn before_write(writer: &Process, cluster: usize, path: &str, bytes: Option<
             if facts.leader.replace(writer.id).is_some() {
                 ensure!(world.scenario.theme != Theme::Calm, "a sound leader is deposed");
                 world.see(Seen::Takeover);
+                wide::check_takeover(world)?;
             }
             (facts.term, facts.term_began) = (leadership.term, world.now());
         }

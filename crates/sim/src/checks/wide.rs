@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use lockstep_control::ledger::Roster;
 
 use super::{JobFacts, Verdict};
+use crate::coverage::Seen;
 use crate::scenario::Theme;
 use crate::world::World;
 
@@ -22,6 +23,13 @@ impl Allowance {
         self.victims.replace(victims.collect());
         self.attempts.set(attempts);
     }
+}
+
+/// Each leader is allowed its own copies of the output, so their number must be bounded too.
+pub fn check_takeover(world: &World) -> Verdict {
+    let is_called_for = world.times_seen(Seen::Takeover) <= world.times_seen(Seen::CoordinatorKilled);
+    ensure!(is_called_for || world.scenario.theme != Theme::Wide, "a living leader is deposed");
+    Ok(())
 }
 
 pub fn check_attempt(world: &World, job: &JobFacts, roster: &Roster) -> Verdict {
