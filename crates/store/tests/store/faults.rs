@@ -164,6 +164,7 @@ fn a_server_that_stays_busy_is_asked_seldom_and_keeps_the_uploads_that_it_has_ta
     let Proxied { proxy, store, direct } = proxied_bucket();
     proxy.turn_away(|line| !is_put(line));
     proxy.hold_requests(is_put);
+    let began = Instant::now();
     thread::scope(|scope| {
         let upload = scope.spawn(|| store.put("slow", "content".into()));
         assert_fails!(store.get("other"), Unavailable, "503");
@@ -175,6 +176,19 @@ fn a_server_that_stays_busy_is_asked_seldom_and_keeps_the_uploads_that_it_has_ta
     assert_eq!(direct.get("slow").unwrap(), "content");
     let tries = proxy.requests().iter().filter(|line| line.contains("other")).count();
     assert!(tries <= 2 * 13, "{tries} tries");
+    assert!(began.elapsed() >= Duration::from_secs(2 * 10), "both gave up within {:?}", began.elapsed());
+}
+
+/// The upload outlasts two questions on the side, after which a silent server is given up.
+#[test]
+fn a_server_that_turns_questions_away_is_not_taken_for_silent() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    let content = pattern(40 * (128 << 10));
+    proxy.turn_away(|line| !is_put(line));
+    proxy.throttle(128 << 10);
+    store.put("slow", content.clone()).unwrap();
+    assert!(proxy.requests().iter().any(|line| line.starts_with("HEAD")));
+    assert!(direct.get("slow").unwrap() == content);
 }
 
 #[test]
