@@ -38,7 +38,7 @@ fn the_schedule_of_faults_costs_the_job_workers() {
     assert!(trial["attempt"].as_u64() > Some(1) && trial["workers_left"].as_u64() < Some(4), "{trial}");
 }
 
-/// On a graph this small a kill may come too late to cost a worker, and the driver must then say so.
+/// On a graph this small a kill may come too late to cost a worker, and the driver must then say just that.
 #[test]
 fn the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults() {
     let (site, host) = (Site::new(), private_address().ip());
@@ -69,7 +69,12 @@ fn the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults() {
     for state in ["running", "writing"] {
         assert!(main["faults"].as_array().unwrap().iter().any(|fault| fault["state"] == state), "{main}");
     }
-    assert!(main["report"]["workers"]["count"] == 2 || main["problems"][0].is_string(), "{main}");
+    let sparing = ["victim 0 dealt no fault", "victim 2 had finished its part, or was let back in"];
+    let late = ["victim 0 was hit after loading", "victim 2 cost the job no attempt"];
+    let problems = main["problems"].as_array().unwrap().iter().map(|problem| problem.as_str().unwrap());
+    let (spared, others): (Vec<_>, Vec<_>) = problems.partition(|problem| sparing.contains(problem));
+    assert!(others.iter().all(|problem| late.contains(problem)), "{main}");
+    assert_eq!(main["report"]["workers"]["count"], 2 + spared.len(), "{main}");
     assert_eq!(main["verified"]["edges"], main["report"]["edges"], "{main}");
     assert_eq!(next["report"]["workers"]["count"], 5, "the victims are back: {next}");
     assert_eq!(next["problems"], Value::Array(Vec::new()));
