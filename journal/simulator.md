@@ -86,9 +86,9 @@ then ended an attempt that its successor could have carried on. A pause is logge
 - *At most four rollbacks after the last fault.* A garbled frame counted as a fault when it was planned, not
   when it was sent (604450). Each that is sent later now allows one more.
 
-One is wrong still, and was left as it is. In 23395618, at `0adad02`, a job waits for the store, runs to its end when that
-is back, and then waits for the output. Its client is looking for a new leader meanwhile, and hears the same reason before
-and after, so *a paused job never advances* fails. The other 999,999 seeds from 23,000,000 pass.
+In 23395618, at `0adad02`, a job waits for the store, runs to its end when that is back, and then waits for the output.
+Its client is looking for a new leader meanwhile, and heard the same reason before and after, so *a paused job never
+advances* failed. The check was left as it is. The simulated errors now name the place that ails, as real ones do.
 
 ## Planted bugs
 

@@ -127,8 +127,9 @@ impl Request {
     async fn carry_out(&self) -> Outcome {
         let (world, runner) = (&self.caller.world, &self.runner);
         runner.sleep(self.delay()).await;
-        let Some(symptom) = self.symptom() else { return self.apply().await };
-        let failure = Err(Error::Unavailable(format!("the store is {symptom:?}")));
+        let Some(Ailment { symptom, prefix, .. }) = self.ailment() else { return self.apply().await };
+        // A real error names its place too, so a wait for the output does not read like one for the store.
+        let failure = Err(Error::Unavailable(format!("the store is {symptom:?} under {prefix}")));
         match symptom {
             Symptom::Down => runner.sleep(world.dice.at_any_scale(REQUEST_TIMEOUT)).await,
             Symptom::Slow(longest) => {
@@ -165,7 +166,7 @@ impl Request {
         }
     }
 
-    fn symptom(&self) -> Option<Symptom> {
+    fn ailment(&self) -> Option<Ailment> {
         let url = match &self.operation {
             Operation::Store { url, .. } | Operation::CheckOutputFolder(url) => url,
             Operation::ListInput(_) | Operation::CheckInput(_) => crate::scenario::INPUTS,
@@ -174,7 +175,7 @@ impl Request {
         let affects = |ailment: &&Ailment| {
             url.starts_with(ailment.prefix) && ailment.host.is_none_or(|host| host == self.caller.host)
         };
-        self.caller.world.storage.ailments.borrow().iter().find(affects).map(|ailment| ailment.symptom)
+        self.caller.world.storage.ailments.borrow().iter().find(affects).cloned()
     }
 
     fn needs_room(&self) -> bool {
