@@ -44,6 +44,7 @@ memory for each value relayed. It saves 0.2 to 0.8 bytes an edge there, which at
 | 64 | 15 / 6.1 | | 465 / 775 (44 MB) | 1,360 / 1,650 (71M edges each) |
 | 128 | 55 / 11 | 76 / 51 | 470 / 852 | |
 | 256 | 125 / 19 | 168 / 139 | 631 / 708 | 256 / 88 (1M edges each) |
+| 974 | not run / 45 to 59 | | | not run / 92 (0.3M edges each) |
 
 So light supersteps want relays from somewhere below 64 workers, and heavy ones not until about 256. The engine
 switches above 64: there the heavy job still gains a fifth by going direct, and beyond it a light one loses
