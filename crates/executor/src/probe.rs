@@ -3,7 +3,6 @@
 //! A failed transfer does not tell: a disk may be full, or the input's bucket down, for all members alike.
 //! Only the coordinator knows whether the silence is this member's alone, and it decides what follows.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::Arc;
 use std::thread;
@@ -20,11 +19,10 @@ const MOST_PROBES_AT_ONCE: usize = 16;
 /// Keeps [`lockstep_protocol::Progress::store_silence`] up to date.
 pub fn start(line: Arc<Line>, store: Store, job: &JobSetup) -> io::Result<()> {
     let (interval, absent) = (job.failure_timeout / 2, Arc::new(format!("{}/probe", job.folder)));
-    // A cluster's executors start together, and must not probe in step.
-    let random = RandomState::new().hash_one(());
     let watch = move || {
-        thread::sleep(interval * (random >> 54) as u32 / 1024);
-        for tick in random % 2.. {
+        // A cluster's executors start together, and must not probe in step.
+        thread::sleep(interval.mul_f64(fastrand::f64()));
+        for tick in fastrand::u64(..2).. {
             thread::sleep(interval);
             let mut state = line.state.lock();
             if state.storage_calls == 0 {

@@ -150,8 +150,8 @@ fn a_late_report_of_the_end_does_not_show_a_job_advancing_while_the_log_holds_it
     assert_eq!((end.state, end.attempt.0, end.superstep), (Done, 1, 5));
 }
 
-#[test]
-fn a_halted_job_that_is_stopped_does_not_show_the_end_that_its_members_reached() {
+/// The member reached its end while cut off, and is back, but the output cannot be reached.
+fn halted_while_its_member_ran_on() -> World {
     let mut world = World::running(1, spec("out", 1));
     world.cut_from_workers.push(0);
     world.run(TIMEOUT + SECOND);
@@ -160,6 +160,12 @@ fn a_halted_job_that_is_stopped_does_not_show_the_end_that_its_members_reached()
     world.storage.down_url = Some("/data");
     world.cut_from_workers.clear();
     world.run(3 * TIMEOUT);
+    world
+}
+
+#[test]
+fn a_halted_job_that_is_stopped_does_not_show_the_end_that_its_members_reached() {
+    let mut world = halted_while_its_member_ran_on();
     world.send(0, Request::Cancel(id("job")));
     for leader in 0..2 {
         world.run(3 * TIMEOUT);
@@ -172,14 +178,7 @@ fn a_halted_job_that_is_stopped_does_not_show_the_end_that_its_members_reached()
 
 #[test]
 fn a_new_leader_does_not_show_a_job_advancing_that_the_last_had_halted() {
-    let mut world = World::running(1, spec("out", 1));
-    world.cut_from_workers.push(0);
-    world.run(TIMEOUT + SECOND);
-    world.advance_to(5);
-    world.write_part(0);
-    world.storage.down_url = Some("/data");
-    world.cut_from_workers.clear();
-    world.run(3 * TIMEOUT);
+    let mut world = halted_while_its_member_ran_on();
     let held = world.status();
     assert_eq!((held.state, held.superstep, held.workers.len()), (Paused, 0, 1));
     world.kill_coordinator(0);
