@@ -51,7 +51,11 @@ impl Note {
             all.settled = all.settled.add(note.settled);
             all.spilled_bytes += note.spilled_bytes;
             all.veto |= note.veto;
-            all.from_hubs.extend(note.from_hubs);
+            // There can be megabytes of these, and a direct exchange has them all in its one row's note.
+            match all.from_hubs.is_empty() {
+                true => all.from_hubs = note.from_hubs,
+                false => all.from_hubs.extend(note.from_hubs),
+            }
             let more = Aggregate::<P>::decode(&mut &note.aggregate[..]).ok_or_else(Error::malformed_frame)?;
             P::Aggregator::fold(&mut aggregate, more);
         }

@@ -1,5 +1,6 @@
 //! Input in a real S3 server. This is the only test in its process, because it sets the environment.
 
+mod served;
 #[expect(dead_code, reason = "shared with the tests on folders")]
 #[path = "formats/support.rs"]
 mod support;
@@ -9,17 +10,11 @@ use std::ops::ControlFlow;
 use lockstep_formats::{Error, Listing, Reader, Weights};
 use lockstep_protocol::{InputSpec, OutputFormat};
 use lockstep_store::Store;
-use lockstep_testkit::{Proxy, S3Server};
 use support::{assert_bad_input, edges, encode, gzip, read_splits, sample_edges};
 
 #[test]
 fn a_bucket_is_read_like_a_folder_and_an_outage_is_not_bad_input() {
-    let server = S3Server::start();
-    let proxy = Proxy::to(server.address());
-    for (name, value) in server.env_through(proxy.address()) {
-        // SAFETY: the only other threads, the server's and the proxy's, do not read the environment.
-        unsafe { std::env::set_var(name, value) };
-    }
+    let (server, proxy) = served::start();
     let bucket = server.new_bucket_url();
     let store = Store::open(&bucket).unwrap();
     let input = |path: &str| InputSpec { edges: format!("{bucket}/{path}"), ..InputSpec::default() };

@@ -1,5 +1,6 @@
 //! What reading costs a real S3 server. This is the only test in its process, because it sets the environment.
 
+mod served;
 #[expect(dead_code, reason = "shared with the tests on folders")]
 #[path = "formats/support.rs"]
 mod support;
@@ -7,17 +8,12 @@ mod support;
 use lockstep_formats::Weights;
 use lockstep_protocol::{InputSpec, OutputFormat};
 use lockstep_store::Store;
-use lockstep_testkit::{Direction, Proxy, S3Server};
+use lockstep_testkit::Direction;
 use support::{encode, gzip, read, sample_edges};
 
 #[test]
 fn however_a_file_is_split_each_byte_is_fetched_about_once_and_in_few_requests() {
-    let server = S3Server::start();
-    let proxy = Proxy::to(server.address());
-    for (name, value) in server.env_through(proxy.address()) {
-        // SAFETY: the only other threads, the server's and the proxy's, do not read the environment.
-        unsafe { std::env::set_var(name, value) };
-    }
+    let (server, proxy) = served::start();
     let bucket = server.new_bucket_url();
     let store = Store::open(&bucket).unwrap();
 

@@ -62,7 +62,7 @@ pub fn make(
     split_hubs: bool,
 ) -> Result<Survey> {
     let mesh = &assignment.mesh;
-    let all: Counts = mesh.all_gather(spools.counts(splits))?.into_iter().sum();
+    let all = mesh.all_reduce(spools.counts(splits), |a, b| [a, b].into_iter().sum())?;
     if all.edges + all.listed == 0 {
         let input = &job.spec.input.edges;
         return Err(Error::fatal(format!(
