@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_net::Mesh;
-use lockstep_program::{Column, Combiner, Edges, Program, VertexId, Weights};
-use lockstep_protocol::{Footprint, Totals};
+use lockstep_program::{Column, Combiner, Delivery, Edges, Program, VertexId, Weights};
+use lockstep_protocol::{Footprint, JobSpec, Totals};
 use serde::{Deserialize, Serialize};
 
 use crate::superstep::Engine;
@@ -24,11 +24,20 @@ pub struct Traits {
     pub edges: Edges,
     pub weights: Weights,
     pub has_combiner: bool,
+    pub any_order: bool,
+    pub sends_by_id: bool,
     pub required_vertices: Vec<VertexId>,
     pub supersteps: Option<u64>,
     /// Without what they own on the heap.
     pub value_bytes: u64,
     pub message_bytes: u64,
+}
+
+impl Traits {
+    /// Whether a job's vertices settle within a superstep, rather than keep to strict ones.
+    pub fn settles(&self, spec: &JobSpec) -> bool {
+        self.any_order && spec.combine && !spec.strict
+    }
 }
 
 pub struct Settings {
@@ -83,10 +92,21 @@ pub fn erase<P: Program>(program: P) -> Arc<dyn AnyProgram> {
 
 impl<P: Program> AnyProgram for P {
     fn traits(&self) -> Traits {
+        let has_combiner = const {
+            let combines = <P::Combiner as Combiner<P::Message>>::COMBINES;
+            let sends_singly = P::SENDS_BY_ID || matches!(P::EDGES, Edges::Own);
+            assert!(
+                matches!(P::DELIVERY, Delivery::NextSuperstep) || (combines && !sends_singly),
+                "a program with Delivery::AnyOrder has a combiner, and sends only to all neighbours"
+            );
+            combines
+        };
         Traits {
             edges: P::EDGES,
             weights: P::WEIGHTS,
-            has_combiner: <P::Combiner as Combiner<P::Message>>::COMBINES,
+            has_combiner,
+            any_order: P::DELIVERY == Delivery::AnyOrder,
+            sends_by_id: P::SENDS_BY_ID,
             required_vertices: self.required_vertices(),
             supersteps: self.supersteps(),
             value_bytes: size_of::<P::Value>() as u64,

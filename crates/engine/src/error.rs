@@ -1,4 +1,5 @@
 use std::any::Any;
+use std::fmt::Display;
 
 use lockstep_protocol::Trouble;
 
@@ -22,6 +23,11 @@ impl Error {
 
     pub fn broken(reason: impl ToString) -> Error {
         Error::Trouble(Trouble::Broken(reason.to_string()))
+    }
+
+    /// `what` is a part of a checkpoint.
+    pub(crate) fn misfit(what: impl Display) -> Error {
+        Error::Trouble(Trouble::CheckpointDamaged(format!("{what} does not fit this job's graph")))
     }
 
     pub fn malformed_frame() -> Error {

@@ -36,6 +36,7 @@ mod sorter;
 mod state;
 mod stripe;
 mod superstep;
+mod tally;
 
 pub use computation::{AnyProgram, Computation, Position, Settings, Step, Traits, erase};
 pub use error::{Error, Result, panic_message};

@@ -13,7 +13,7 @@ use crate::{Error, Result};
 pub(crate) struct Note {
     pub any_awake: bool,
     pub sent: u64,
-    pub settled: Settled,
+    pub late: Late,
     pub spilled_bytes: u64,
     /// Against a snapshot.
     pub veto: bool,
@@ -27,14 +27,14 @@ pub(crate) struct Note {
 
 /// What is known of a superstep only after its barrier, and so is told at the next.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Settled {
+pub(crate) struct Late {
     pub received: u64,
     pub network_bytes: u64,
 }
 
-impl Settled {
-    pub fn add(self, other: Settled) -> Settled {
-        Settled {
+impl Late {
+    pub fn add(self, other: Late) -> Late {
+        Late {
             received: self.received + other.received,
             network_bytes: self.network_bytes + other.network_bytes,
         }
@@ -48,7 +48,7 @@ impl Note {
         for note in notes {
             all.any_awake |= note.any_awake;
             all.sent += note.sent;
-            all.settled = all.settled.add(note.settled);
+            all.late = all.late.add(note.late);
             all.spilled_bytes += note.spilled_bytes;
             all.veto |= note.veto;
             // There can be megabytes of these, and a direct exchange has them all in its one row's note.

@@ -7,13 +7,14 @@
 use std::sync::Arc;
 
 use lockstep_graph::bytes::{put_array, take_array};
-use lockstep_program::{Aggregate, Datum, Program};
-use lockstep_protocol::{PartitionId, Trouble};
+use lockstep_program::{Datum, Program};
+use lockstep_protocol::PartitionId;
 
 use crate::inbox::Waiting;
 use crate::sorter::{Run, Sorter};
 use crate::state::State;
-use crate::{Error, Plan, Position, Result, Shard, Spill, parallel_map};
+use crate::tally::Tally;
+use crate::{Error, Plan, Result, Shard, Spill, parallel_map};
 
 /// Hands each piece of a partition, in order, to the function given.
 pub type ReadPieces<'a> = dyn Fn(PartitionId, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> + Sync + 'a;
@@ -54,14 +55,7 @@ impl Snapshot {
 }
 
 /// The inboxes must be open.
-pub(crate) fn take<P: Program>(
-    position: Position,
-    aggregated: &Aggregate<P>,
-    plan: &Plan,
-    states: &[State<P>],
-) -> Result<Snapshot> {
-    let mut header = postcard::to_stdvec(&position).expect("a position is plain data");
-    aggregated.encode(&mut header);
+pub(crate) fn take<P: Program>(tally: &Tally<P>, plan: &Plan, states: &[State<P>]) -> Result<Snapshot> {
     let parts =
         parallel_map(plan.shards.iter().zip(states), |(), (shard, State { values, awake, inbox })| {
             let (combined, runs) = match &inbox.messages {
@@ -81,22 +75,18 @@ pub(crate) fn take<P: Program>(
             P::Message::encode_all(combined, &mut bytes);
             Ok(Part { partition: shard.id, vertices: bytes, runs })
         })?;
-    Ok(Snapshot { header, parts })
+    Ok(Snapshot { header: tally.header(), parts })
 }
 
 /// `states` must not have run a superstep. After an error this may be called on them again.
 pub(crate) fn restore<P: Program>(
-    header: &[u8],
     read: &ReadPieces,
     plan: &Plan,
     spill: &Arc<Spill>,
     states: &mut [State<P>],
-) -> Result<(Position, Aggregate<P>)> {
-    let damaged = |what: String| {
-        Error::Trouble(Trouble::CheckpointDamaged(format!("{what} does not fit this job's graph")))
-    };
+) -> Result<()> {
     parallel_map(plan.shards.iter().zip(states), |(), (shard, state)| {
-        let misfit = || damaged(format!("the saved state of partition {}", shard.id));
+        let misfit = || Error::misfit(format!("the saved state of partition {}", shard.id));
         let (mut sorter, mut has_vertices) = (Sorter::new(spill, plan.shards.len()), false);
         read(shard.id, &mut |mut piece| {
             if !std::mem::replace(&mut has_vertices, true) {
@@ -113,10 +103,7 @@ pub(crate) fn restore<P: Program>(
         }
         has_vertices.then_some(()).ok_or_else(misfit)
     })?;
-    let decoded = postcard::take_from_bytes(header)
-        .ok()
-        .and_then(|(position, mut rest)| Some((position, Datum::decode(&mut rest)?)));
-    decoded.ok_or_else(|| damaged("a checkpoint's header".into()))
+    Ok(())
 }
 
 fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut State<P>) -> Option<()> {

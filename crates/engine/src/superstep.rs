@@ -1,25 +1,19 @@
 //! One superstep: open the inboxes, compute, send, relay, meet at the barrier.
-//!
-//! Messages are counted three times over: by the vertices that send them, by the frames that carry
-//! them, and by the shards that take them in. The barrier checks each link's frames at once. The first
-//! and last counts meet at the next barrier, or before a snapshot, so no state that has lost or gained
-//! a message is ever saved or finished.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_net::{Mesh, Round};
-use lockstep_program::host::Superstep;
-use lockstep_program::{Aggregate, Column, Datum, Fold, Output, Program};
-use lockstep_protocol::Totals;
+use lockstep_program::{Column, Datum, Fold, Output, Program};
 
 use crate::hubs::FromHubs;
 use crate::inbox::{Arrivals, Trays};
-use crate::note::{Note, Settled};
+use crate::note::Note;
 use crate::outbox::{Outbox, Sent};
 use crate::rows::Broadcast;
 use crate::state::{Computed, State};
 use crate::stripe::Sending;
+use crate::tally::Tally;
 use crate::{
     Computation, Error, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map,
     snapshot,
@@ -33,16 +27,13 @@ pub(crate) struct Engine<P: Program> {
     program: Arc<P>,
     plan: Arc<Plan>,
     settings: Settings,
-    position: Position,
-    aggregated: Aggregate<P>,
+    tally: Tally<P>,
     /// For each shard.
     states: Vec<State<P>>,
     broadcasts: Vec<Broadcast<P::Message>>,
     /// The last superstep's.
     from_hubs: FromHubs<P::Message>,
     trays: Trays<P::Message>,
-    /// What this member sent in the last superstep, until it has told the others.
-    untold_network_bytes: u64,
 }
 
 /// Of computing one shard.
@@ -54,7 +45,7 @@ struct Outcome<P: Program> {
 
 impl<P: Program> Computation for Engine<P> {
     fn position(&self) -> Position {
-        self.position
+        self.tally.position
     }
 
     fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step> {
@@ -69,13 +60,12 @@ impl<P: Program> Computation for Engine<P> {
         let (crossing, row) = round.turn(self.note(shards, vote()))?;
         plan.junctions.pass_on::<P>(mesh.rank(), arrivals.take_relayed(), &crossing)?;
         let (rows, cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
-        self.untold_network_bytes = cost.sent_bytes;
-        let (all, aggregated) = Note::merge::<P>(rows)?;
-        self.advance(&all, aggregated)?;
+        let all = self.tally.advance(rows, cost)?;
+        self.hear_hubs(&all.from_hubs)?;
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
             state.inbox.unopened = Some(arrived);
         }
-        if self.position.finished {
+        if self.tally.position.finished {
             self.open_and_reconcile(mesh)?;
         }
         Ok(Step { unanimous: !all.veto, network_bytes: cost.sent_bytes, waited: cost.waited, work })
@@ -83,16 +73,15 @@ impl<P: Program> Computation for Engine<P> {
 
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
         // The last superstep has seen to it.
-        if !self.position.finished {
+        if !self.tally.position.finished {
             self.open_and_reconcile(mesh)?;
         }
-        snapshot::take(self.position, &self.aggregated, &self.plan, &self.states)
+        snapshot::take(&self.tally, &self.plan, &self.states)
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
-        (self.position, self.aggregated) =
-            snapshot::restore(header, read, &self.plan, &self.settings.spill, &mut self.states)?;
-        Ok(())
+        snapshot::restore(read, &self.plan, &self.settings.spill, &mut self.states)?;
+        self.tally.restore(header)
     }
 
     fn results(&self, shard: usize, vertices: Range<usize>) -> Column {
@@ -107,29 +96,21 @@ impl<P: Program> Engine<P> {
             Ok((State::new(shard, settings.combine), Broadcast { messages, mask: Vec::new() }))
         });
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
-        let totals = Totals { vertices: plan.vertices, edges: plan.edges, ..Totals::default() };
-        let position = Position { totals, ..Position::default() };
         Engine {
             program,
+            tally: Tally::new(&plan),
             plan,
             settings,
-            position,
-            aggregated: P::Aggregator::identity(),
             states,
             broadcasts,
             from_hubs: FromHubs::default(),
             trays: Trays::default(),
-            untold_network_bytes: 0,
         }
     }
 
     fn compute(&mut self, mesh: &Mesh, round: &Round<Error>) -> Result<Vec<Outcome<P>>> {
         let (program, plan) = (&*self.program, &*self.plan);
-        let superstep = Superstep {
-            number: self.position.superstep,
-            vertex_count: plan.vertices,
-            aggregated: self.aggregated.clone(),
-        };
+        let superstep = self.tally.superstep();
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
         parallel_map(shards, |(), ((shard, state), broadcast)| {
             mesh.interrupt().check()?;
@@ -175,15 +156,11 @@ impl<P: Program> Engine<P> {
     }
 
     fn note(&self, shards: Vec<Outcome<P>>, vote: bool) -> Note {
-        let mut note = Note {
-            settled: Settled { received: 0, network_bytes: self.untold_network_bytes },
-            spilled_bytes: self.settings.spill.take_spilled_bytes(),
-            veto: !vote,
-            ..Note::default()
-        };
+        let mut note =
+            Note { spilled_bytes: self.settings.spill.take_spilled_bytes(), ..self.tally.note(vote) };
         let mut aggregate = P::Aggregator::identity();
         for Outcome { received, computed, sent } in shards {
-            note.settled.received += received;
+            note.late.received += received;
             note.any_awake |= computed.any_awake;
             note.sent += computed.by_slot + sent.addressed + sent.along_hub_edges;
             P::Aggregator::fold(&mut aggregate, computed.aggregate);
@@ -193,19 +170,13 @@ impl<P: Program> Engine<P> {
         note
     }
 
-    /// Moves on to the next superstep by what `all` members noted.
-    fn advance(&mut self, all: &Note, aggregated: Aggregate<P>) -> Result<()> {
-        self.reconcile(all.settled)?;
-        (self.aggregated, self.from_hubs) = (aggregated, FromHubs::default());
-        let (hubs, mut input) = (self.plan.cuts.hubs().ids().len(), &all.from_hubs[..]);
+    fn hear_hubs(&mut self, mut input: &[u8]) -> Result<()> {
+        self.from_hubs = FromHubs::default();
+        let hubs = self.plan.cuts.hubs().ids().len();
         while !input.is_empty() {
             let (hub, message) = Datum::decode(&mut input).ok_or_else(Error::malformed_frame)?;
             self.from_hubs.add(hubs, hub, message);
         }
-        self.position.totals.messages_sent += all.sent;
-        self.position.totals.spilled_bytes += all.spilled_bytes;
-        self.position.superstep += 1;
-        self.position.finished = !all.any_awake && all.sent == 0;
         Ok(())
     }
 
@@ -214,23 +185,6 @@ impl<P: Program> Engine<P> {
         let received = parallel_map(self.plan.shards.iter().zip(&mut self.states), |(), (shard, state)| {
             state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays)
         })?;
-        let network_bytes = std::mem::take(&mut self.untold_network_bytes);
-        self.reconcile(
-            mesh.all_reduce(Settled { received: received.iter().sum(), network_bytes }, Settled::add)?,
-        )
-    }
-
-    /// Adds what all members have taken in since they last said, which must close the gap exactly.
-    fn reconcile(&mut self, settled: Settled) -> Result<()> {
-        let Position { superstep, totals, .. } = &mut self.position;
-        totals.messages_received += settled.received;
-        totals.network_bytes += settled.network_bytes;
-        let Totals { messages_sent: sent, messages_received: received, .. } = *totals;
-        if sent != received {
-            return Err(Error::broken(format!(
-                "before superstep {superstep}, {sent} messages were sent but {received} received"
-            )));
-        }
-        Ok(())
+        self.tally.close(mesh, received.iter().sum())
     }
 }

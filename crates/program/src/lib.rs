@@ -64,6 +64,9 @@ pub trait Program: Sized + Send + Sync + 'static {
 
     const EDGES: Edges = Edges::Out;
     const WEIGHTS: Weights = Weights::Ignored;
+    const DELIVERY: Delivery = Delivery::NextSuperstep;
+    /// Whether it calls [`Vertex::send`]. If not, the engine may renumber vertices to keep neighbours together.
+    const SENDS_BY_ID: bool = false;
 
     /// Builds the program from the job's options. An option that is not taken is a usage error.
     fn new(parameters: &mut Parameters) -> Result<Self, String>;
@@ -75,6 +78,12 @@ pub trait Program: Sized + Send + Sync + 'static {
     /// [`Self::WEIGHTS`] is not `Ignored`.
     fn along_edge(&self, message: Self::Message, _weight: f64) -> Self::Message {
         message
+    }
+
+    /// With [`Delivery::AnyOrder`], lower ones are delivered sooner. This changes how much work a job
+    /// takes, never its result.
+    fn priority(&self, _message: &Self::Message) -> f64 {
+        0.0
     }
 
     /// Ids that the options name. The job fails before its first superstep if one is no vertex.
@@ -98,6 +107,19 @@ pub enum Edges {
     /// As `Out`, and [`Vertex::edges`] lists them one by one. All edges of a vertex then stay on
     /// its worker, however many they are.
     Own,
+}
+
+/// When a program needs its messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// In the superstep after the one in which they were sent.
+    NextSuperstep,
+    /// At any time after superstep 0, because the result is the same in whatever order they come. The engine
+    /// then *settles* a worker's vertices: it calls them again and again within a superstep, by
+    /// [`Program::priority`], and holds back the messages that are far ahead of other workers'.
+    ///
+    /// Such a program has a combiner, and sends only to all neighbours.
+    AnyOrder,
 }
 
 /// Which weights a program accepts. Any other fails the job, naming its file and line.

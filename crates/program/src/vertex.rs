@@ -65,9 +65,11 @@ impl<P: Program> Vertex<'_, P> {
         }
     }
 
-    /// Sends `message` to any vertex. The job fails if there is none with that id.
+    /// Sends `message` to any vertex. The job fails if there is none with that id. The program must
+    /// declare [`Program::SENDS_BY_ID`].
     #[inline]
     pub fn send(&mut self, to: VertexId, message: P::Message) {
+        const { assert!(P::SENDS_BY_ID, "a program that sends to an id declares SENDS_BY_ID") };
         self.host.send(to, message);
     }
 

@@ -1,4 +1,4 @@
-use lockstep_program::{Messages, Min, Parameters, Program, Vertex, VertexId, Weights};
+use lockstep_program::{Delivery, Messages, Min, Parameters, Program, Vertex, VertexId, Weights};
 
 /// The least sum of weights along a path from the source, added up in `f64` from the source on;
 /// infinity where there is no path. Rounded addition is monotone, so this is Dijkstra's answer bit for bit.
@@ -13,6 +13,7 @@ impl Program for ShortestPaths {
     type Aggregator = ();
 
     const WEIGHTS: Weights = Weights::NonNegative;
+    const DELIVERY: Delivery = Delivery::AnyOrder;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         Ok(ShortestPaths { source: parameters.required("source")? })
@@ -37,6 +38,11 @@ impl Program for ShortestPaths {
     #[inline]
     fn along_edge(&self, distance: f64, weight: f64) -> f64 {
         distance + weight
+    }
+
+    #[inline]
+    fn priority(&self, distance: &f64) -> f64 {
+        *distance
     }
 
     fn required_vertices(&self) -> Vec<VertexId> {

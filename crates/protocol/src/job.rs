@@ -21,6 +21,8 @@ pub struct JobSpec {
     pub checkpoint_every: Option<u64>,
     /// Whether to use the program's combiner, if it has one.
     pub combine: bool,
+    /// Delivers each message in the next superstep, even if the program would take them in any order.
+    pub strict: bool,
     /// `None` lets the engine choose by the number of workers.
     pub exchange: Option<Exchange>,
     /// Makes the job a checkup, which reads no input, runs no program, and has an empty output.

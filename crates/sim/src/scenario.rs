@@ -219,6 +219,7 @@ fn plain_spec(input: usize, output: usize) -> JobSpec {
         min_workers: None,
         checkpoint_every: None,
         combine: true,
+        strict: false,
         exchange: None,
         checkup: None,
     }

@@ -93,6 +93,7 @@ impl Program for Erratic {
     type Aggregator = (Sum<u64>, Max<u64>);
 
     const WEIGHTS: Weights = Weights::Any;
+    const SENDS_BY_ID: bool = true;
 
     fn new(_: &mut Parameters) -> Result<Self, String> {
         Ok(Erratic)
@@ -161,6 +162,7 @@ impl Program for Trails {
     type Aggregator = ();
 
     const EDGES: Edges = Edges::Own;
+    const SENDS_BY_ID: bool = true;
     const WEIGHTS: Weights = Weights::Any;
 
     fn new(_: &mut Parameters) -> Result<Self, String> {
@@ -232,6 +234,8 @@ impl<const PANICS: bool> Program for Misbehaving<PANICS> {
     type Message = u64;
     type Combiner = Sum<u64>;
     type Aggregator = ();
+
+    const SENDS_BY_ID: bool = true;
 
     fn new(_: &mut Parameters) -> Result<Self, String> {
         Ok(Self)

@@ -87,6 +87,9 @@ pub struct JobArgs {
     /// Deliver every message singly
     #[arg(long)]
     no_combiner: bool,
+    /// Keep to strict supersteps, even if the program takes its messages in any order
+    #[arg(long)]
+    strict: bool,
     /// Link every pair of workers, or relay by row and column [default: by the number of workers]
     #[arg(long, value_name = "WAY", value_parser = values::exchange())]
     exchange: Option<Exchange>,
@@ -160,6 +163,7 @@ impl JobArgs {
             min_workers: self.min_workers,
             checkpoint_every: self.checkpoint_every,
             combine: !self.no_combiner,
+            strict: self.strict,
             exchange: self.exchange,
             checkup: None,
         })

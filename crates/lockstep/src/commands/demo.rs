@@ -33,6 +33,7 @@ pub fn demo() -> Result<()> {
         min_workers: None,
         checkpoint_every: None,
         combine: true,
+        strict: false,
         exchange: None,
         checkup: None,
     };

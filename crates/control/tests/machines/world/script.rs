@@ -26,6 +26,7 @@ pub fn spec(output: &str, workers: u32) -> JobSpec {
         min_workers: None,
         checkpoint_every: None,
         combine: true,
+        strict: false,
         exchange: None,
         checkup: None,
     }

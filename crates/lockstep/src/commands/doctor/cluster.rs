@@ -85,6 +85,7 @@ fn spec(args: &DoctorArgs, id: &JobId) -> JobSpec {
         min_workers: Some(1),
         checkpoint_every: Some(0),
         combine: false,
+        strict: false,
         exchange: args.exchange,
         checkup: Some(Box::new(CheckupSpec {
             exchange_bytes: args.exchange_bytes.clone(),
