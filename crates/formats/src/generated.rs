@@ -10,7 +10,7 @@ use crate::{Error, Result, Split};
 /// The most work that is wasted after the sink has had enough.
 const STRIDE_POSITIONS: u64 = 1 << 12;
 
-/// Generated weights are positive, so they suit any program.
+/// Generated weights are never negative, so they suit any program.
 pub(crate) fn read(graph: &Graph, weights: Weights, split: &Split, sink: &mut Sink<'_>) {
     let is_weighted = graph.is_weighted() && weights != Weights::Ignore;
     let (positions, mut rows) = (split.share_of(graph.positions()), Rows::new());

@@ -1,14 +1,16 @@
 //! A graph of any kind, under the ids that were asked for.
 
+use std::fmt::Display;
 use std::ops::{Range, RangeInclusive};
 
 use crate::power_law::PowerLaw;
 use crate::random::{Permutation, Random};
 use crate::road::Road;
 use crate::web::Web;
-use crate::{BadSpec, GraphSpec, Ids, Kind, SCALES};
+use crate::{BadSpec, GraphSpec, Ids, Kind, SCALES, Streets};
 
 const SIDES: RangeInclusive<u64> = 2..=1 << (*SCALES.end() / 2);
+const LENGTHS: RangeInclusive<u64> = 2..=1 << *SCALES.end();
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Edge {
@@ -34,35 +36,24 @@ enum Shape {
     PowerLaw(PowerLaw),
     Web(Web),
     Road(Road),
+    Chain,
 }
 
 impl Graph {
     pub fn new(spec: &GraphSpec) -> Result<Graph, BadSpec> {
-        let GraphSpec { kind, scale, seed, ids, directory_links, side } = *spec;
-        let scale = match side {
-            None => scale,
-            Some(_) if kind != Kind::Road => return Err(BadSpec("only a road graph has a side".into())),
-            Some(side) if SIDES.contains(&side) => (side * side).next_power_of_two().ilog2(),
-            Some(side) => {
-                let (least, most) = SIDES.into_inner();
-                return Err(BadSpec(format!("the side must be from {least} to {most}, not {side}")));
-            }
-        };
-        if !SCALES.contains(&scale) {
-            let (least, most) = SCALES.into_inner();
-            return Err(BadSpec(format!("the scale must be from {least} to {most}, not {scale}")));
-        }
-        if directory_links.is_some() && kind != Kind::Web {
-            return Err(BadSpec("only a web graph has a directory page".into()));
-        }
+        check_options(spec)?;
+        let GraphSpec { kind, seed, ids, directory_links, side, streets, .. } = *spec;
+        let positions = positions_of(spec)?;
+        let scale = positions.next_power_of_two().ilog2();
         let (for_shape, mut for_ids) = (Random::new(seed).fork(0), Random::new(seed).fork(1));
         let shape = match kind {
             Kind::PowerLaw => Shape::PowerLaw(PowerLaw::new(scale, for_shape)),
             Kind::Web => Shape::Web(Web::new(scale, directory_links, for_shape)),
             Kind::Road => {
                 let grid = side.map_or((1 << scale.div_ceil(2), 1 << (scale / 2)), |side| (side, side));
-                Shape::Road(Road::new(grid, for_shape))
+                Shape::Road(Road::new(grid, streets, for_shape))
             }
+            Kind::Chain => Shape::Chain,
         };
         let renaming = match ids {
             Ids::Natural => None,
@@ -70,7 +61,7 @@ impl Graph {
             Ids::Random => Some(Permutation::new(u64::BITS, &mut for_ids)),
         };
         let id_bits = if ids == Ids::Random { u64::BITS } else { scale };
-        Ok(Graph { positions: side.map_or(1 << scale, |side| side * side), id_bits, shape, renaming })
+        Ok(Graph { positions, id_bits, shape, renaming })
     }
 
     /// A few positions may be in no edge, and so be no vertex.
@@ -88,6 +79,7 @@ impl Graph {
             Shape::PowerLaw(_) => 16 * self.positions,
             Shape::Web(web) => web.directory_links().saturating_add(16 * self.positions),
             Shape::Road(_) => 3 * self.positions,
+            Shape::Chain => self.positions - 1,
         }
     }
 
@@ -98,7 +90,7 @@ impl Graph {
     /// The id of a vertex from which much of the graph can be reached.
     pub fn source(&self) -> u64 {
         self.id(match &self.shape {
-            Shape::PowerLaw(_) => 0,
+            Shape::PowerLaw(_) | Shape::Chain => 0,
             Shape::Web(web) => web.directory(),
             Shape::Road(road) => road.centre(),
         })
@@ -113,10 +105,41 @@ impl Graph {
             Shape::PowerLaw(power_law) => power_law.edges(positions, rename),
             Shape::Web(web) => web.edges(positions, rename),
             Shape::Road(road) => road.edges(positions, rename),
+            Shape::Chain => (positions.start..positions.end.min(self.positions - 1))
+                .map(|source| Edge { source, target: source + 1, weight: 1.0 })
+                .for_each(rename),
         }
     }
 
     fn id(&self, position: u64) -> u64 {
         self.renaming.as_ref().map_or(position, |renaming| renaming.apply(position))
     }
+}
+
+fn check_options(spec: &GraphSpec) -> Result<(), BadSpec> {
+    let options = [
+        (spec.directory_links.is_some(), Kind::Web, "only a web graph has a directory page"),
+        (spec.side.is_some(), Kind::Road, "only a road graph has a side"),
+        (spec.streets != Streets::USUAL, Kind::Road, "only a road graph has weights and one-way streets"),
+        (spec.length.is_some(), Kind::Chain, "only a chain has a length"),
+    ];
+    match options.into_iter().find(|&(is_given, kind, _)| is_given && kind != spec.kind) {
+        Some((.., reason)) => Err(BadSpec(reason.into())),
+        None => within("percentage of one-way streets", spec.streets.one_way_percent, 0..=100).map(drop),
+    }
+}
+
+fn positions_of(spec: &GraphSpec) -> Result<u64, BadSpec> {
+    match (spec.side, spec.length) {
+        (Some(side), _) => within("side", side, SIDES).map(|side| side * side),
+        (_, Some(length)) => within("length", length, LENGTHS),
+        _ => within("scale", spec.scale, SCALES).map(|scale| 1 << scale),
+    }
+}
+
+fn within<T: PartialOrd + Display>(name: &str, value: T, range: RangeInclusive<T>) -> Result<T, BadSpec> {
+    if range.contains(&value) {
+        return Ok(value);
+    }
+    Err(BadSpec(format!("the {name} must be from {} to {}, not {value}", range.start(), range.end())))
 }

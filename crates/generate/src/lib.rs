@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::graph::{Edge, Graph};
 pub use self::lift::Lift;
 pub use self::recipe::{Base, Recipe};
+pub use self::road::{StreetWeights, Streets};
 
 /// Above these, the 53 bits of an `f64` could no longer single out a vertex.
 pub const SCALES: RangeInclusive<u32> = 2..=40;
@@ -37,12 +38,25 @@ pub struct GraphSpec {
     pub directory_links: Option<u64>,
     /// For a road graph, a square grid with this many junctions a side, in place of the scale.
     pub side: Option<u64>,
+    /// For a road graph.
+    pub streets: Streets,
+    /// For a chain, this many vertices, in place of the scale.
+    pub length: Option<u64>,
 }
 
 impl GraphSpec {
     /// With natural ids, from seed 1.
     pub const fn new(kind: Kind, scale: u32) -> GraphSpec {
-        GraphSpec { kind, scale, seed: 1, ids: Ids::Natural, directory_links: None, side: None }
+        GraphSpec {
+            kind,
+            scale,
+            seed: 1,
+            ids: Ids::Natural,
+            directory_links: None,
+            side: None,
+            streets: Streets::USUAL,
+            length: None,
+        }
     }
 }
 
@@ -54,22 +68,24 @@ pub enum Kind {
     Web,
     /// A weighted street grid with gaps and fast roads.
     Road,
+    /// An edge from each vertex to the next: the longest component that so many vertices can make.
+    Chain,
 }
 
 /// How vertices are named. The graph's structure is the same under each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ids {
-    /// From 0 to 2^scale, in the order that has the graph's locality.
+    /// From 0 up, in the order that has the graph's locality.
     Natural,
-    /// The same numbers, shuffled.
+    /// Shuffled among the numbers below the next power of two.
     Scrambled,
     /// Any 64-bit numbers.
     Random,
 }
 
 impl Kind {
-    pub const NAMES: [(&str, Kind); 3] =
-        [("power-law", Kind::PowerLaw), ("web", Kind::Web), ("road", Kind::Road)];
+    pub const NAMES: [(&str, Kind); 4] =
+        [("power-law", Kind::PowerLaw), ("web", Kind::Web), ("road", Kind::Road), ("chain", Kind::Chain)];
 }
 
 impl Ids {

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! generated:web?scale=24&seed=1&ids=natural&copies=17      also power-law and road
-//! generated:road?side=30000
+//! generated:road?side=30000&weights=spread&one-way=20       also times, zero and fractional
+//! generated:chain?length=10000000&ids=scrambled
 //! generated:files?scale=24&copies=17&base=s3://crawl/links
 //! ```
 //!
@@ -11,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::{BadSpec, Graph, GraphSpec, Ids, Kind, Lift};
+use crate::{BadSpec, Graph, GraphSpec, Ids, Kind, Lift, StreetWeights, Streets};
 
 const SCHEME: &str = "generated:";
 const FILES: &str = "files";
@@ -92,12 +93,22 @@ impl fmt::Display for Recipe {
             Base::Files { url, scale } => {
                 write!(formatter, "{SCHEME}{FILES}?scale={scale}&copies={copies}&base={url}")
             }
-            Base::Generated(GraphSpec { kind, scale, seed, ids, directory_links, side }) => {
+            Base::Generated(GraphSpec { kind, scale, seed, ids, directory_links, side, streets, length }) => {
                 let (kind, ids) = (name_of(Kind::NAMES, *kind), name_of(Ids::NAMES, *ids));
-                let size = side.map_or(format!("scale={scale}"), |side| format!("side={side}"));
-                let directory =
-                    directory_links.map_or(String::new(), |links| format!("&directory-links={links}"));
-                write!(formatter, "{SCHEME}{kind}?{size}&seed={seed}&ids={ids}{directory}&copies={copies}")
+                let size = match (side, length) {
+                    (Some(side), _) => format!("side={side}"),
+                    (_, Some(length)) => format!("length={length}"),
+                    _ => format!("scale={scale}"),
+                };
+                write!(formatter, "{SCHEME}{kind}?{size}&seed={seed}&ids={ids}")?;
+                if let Some(links) = directory_links {
+                    write!(formatter, "&directory-links={links}")?;
+                }
+                if *streets != Streets::USUAL {
+                    let weights = name_of(StreetWeights::NAMES, streets.weights);
+                    write!(formatter, "&weights={weights}&one-way={}", streets.one_way_percent)?;
+                }
+                write!(formatter, "&copies={copies}")
             }
         }
     }
@@ -113,14 +124,22 @@ fn parse(text: &str) -> Result<Recipe, BadSpec> {
         Base::Files { url: url.into(), scale: options.number("scale")?.ok_or_else(no_scale)? }
     } else {
         let kind = named(Kind::NAMES, kind)?;
-        let side = options.number("side")?;
-        let scale = if side.is_some() { 0 } else { options.number("scale")?.ok_or_else(no_scale)? };
+        let (side, length) = (options.number("side")?, options.number("length")?);
+        let scale =
+            if side.or(length).is_some() { 0 } else { options.number("scale")?.ok_or_else(no_scale)? };
         let default = GraphSpec::new(kind, scale);
         Base::Generated(GraphSpec {
             seed: options.number("seed")?.unwrap_or(default.seed),
             ids: options.take("ids").map_or(Ok(default.ids), |name| named(Ids::NAMES, name))?,
             directory_links: options.number("directory-links")?,
             side,
+            streets: Streets {
+                weights: options
+                    .take("weights")
+                    .map_or(Ok(default.streets.weights), |name| named(StreetWeights::NAMES, name))?,
+                one_way_percent: options.number("one-way")?.unwrap_or(default.streets.one_way_percent),
+            },
+            length,
             ..default
         })
     };

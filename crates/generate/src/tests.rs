@@ -126,6 +126,47 @@ fn streets_join_neighbours_both_ways_and_some_are_missing() {
     assert!((64 * 128..64 * 128 + 127).all(|junction| streets[&(junction, junction + 1)] < 10.0));
 }
 
+fn road_with(weights: StreetWeights, one_way_percent: u64) -> BTreeMap<(u64, u64), f64> {
+    let spec = GraphSpec { streets: Streets { weights, one_way_percent }, ..GraphSpec::new(Kind::Road, 14) };
+    all_edges(spec).iter().map(|edge| ((edge.source, edge.target), edge.weight)).collect()
+}
+
+#[test]
+fn other_weights_go_on_the_same_streets() {
+    let share = |weights, range: std::ops::Range<f64>| {
+        let streets = road_with(weights, 0);
+        assert!(streets.keys().eq(road_with(StreetWeights::Times, 0).keys()));
+        streets.values().filter(|weight| range.contains(weight)).count() as f64 / streets.len() as f64
+    };
+    assert!((0.48..0.52).contains(&share(StreetWeights::Zero, 0.0..f64::MIN_POSITIVE)));
+    assert_eq!(share(StreetWeights::Fractional, 0.0..1.0), 1.0);
+    for decade in [1e-9, 1.0, 1e8] {
+        assert!((0.045..0.065).contains(&share(StreetWeights::Spread, decade..10.0 * decade)));
+    }
+}
+
+#[test]
+fn one_way_streets_run_either_way() {
+    let (both_ways, streets) = (road_with(StreetWeights::Times, 0), road_with(StreetWeights::Times, 40));
+    let one_way = streets.keys().filter(|&&(source, target)| !streets.contains_key(&(target, source)));
+    let (up, down): (Vec<(u64, u64)>, Vec<_>) = one_way.partition(|(source, target)| source < target);
+    assert_eq!(streets.len() + up.len() + down.len(), both_ways.len());
+    assert!([up, down].iter().all(|way| (0.09..0.1).contains(&(way.len() as f64 / both_ways.len() as f64))));
+}
+
+#[test]
+fn a_chain_passes_through_every_vertex_once() {
+    let spec = GraphSpec { length: Some(1000), ids: Ids::Scrambled, ..GraphSpec::new(Kind::Chain, 0) };
+    let graph = Graph::new(&spec).unwrap();
+    let edges = [edges_of(&graph, 0..7), edges_of(&graph, 7..1000)].concat();
+    assert!(edges[0].source == graph.source() && edges.windows(2).all(|two| two[0].target == two[1].source));
+    assert_eq!(
+        (edges.len(), degrees(edges.iter().flat_map(|edge| [edge.source, edge.target])).len()),
+        (999, 1000)
+    );
+    assert!(local_share(&edges, 16) < 0.05);
+}
+
 #[test]
 fn a_grid_of_any_side_has_that_many_junctions() {
     let graph = Graph::new(&GraphSpec { side: Some(100_000), ..GraphSpec::new(Kind::Road, 2) }).unwrap();
@@ -171,6 +212,9 @@ fn a_recipe_has_one_spelling_that_reads_back() {
             "web?scale=9&seed=1&ids=random&directory-links=5&copies=1",
         ),
         ("road?side=30000&seed=7", "road?side=30000&seed=7&ids=natural&copies=1"),
+        ("road?one-way=5&scale=9", "road?scale=9&seed=1&ids=natural&weights=times&one-way=5&copies=1"),
+        ("road?scale=9&weights=zero", "road?scale=9&seed=1&ids=natural&weights=zero&one-way=0&copies=1"),
+        ("chain?ids=scrambled&length=10", "chain?length=10&seed=1&ids=scrambled&copies=1"),
         ("files?copies=2&scale=4&base=s3://b/x?&y=*", "files?scale=4&copies=2&base=s3://b/x?&y=*"),
     ] {
         let recipe = Recipe::from_url(&format!("generated:{url}")).unwrap().unwrap();
@@ -191,6 +235,9 @@ fn a_url_that_names_no_graph_says_why() {
         ("web?scale=4&copies=0", "from 1 to"),
         ("web?scale=4&ids=random&copies=2", "no room"),
         ("web?side=10", "only a road"),
+        ("web?scale=4&weights=zero", "only a road"),
+        ("road?length=10", "only a chain"),
+        ("road?scale=4&one-way=101", "from 0 to 100"),
         ("road?side=5000000000", "from 2 to"),
         ("files?scale=4&copies=2", "base="),
         ("files?scale=63&copies=3&base=/edges", "no room"),

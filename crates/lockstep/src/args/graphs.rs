@@ -2,7 +2,7 @@
 
 use clap::Args;
 use lockstep_formats::Share;
-use lockstep_generate::{Base, GraphSpec, Ids, Kind, Recipe};
+use lockstep_generate::{Base, GraphSpec, Ids, Kind, Recipe, StreetWeights, Streets};
 use lockstep_protocol::OutputFormat;
 
 use super::values::{self, one_of};
@@ -10,12 +10,12 @@ use super::{InputArgs, ProgramArgs, UsageError};
 
 #[derive(Args)]
 pub struct GenerateArgs {
-    /// Skewed and without locality; sites, dangling pages and hubs; or a weighted grid
+    /// Skewed and without locality; sites, dangling pages and hubs; a weighted grid; or one long path
     #[arg(value_parser = one_of(Kind::NAMES), required_unless_present = "base")]
     kind: Option<Kind>,
     /// In place of a kind: take copies of the graph in these files, whose ids are below 2^SCALE
     #[arg(long, value_name = "URL", value_parser = values::url, requires = "scale")]
-    #[arg(conflicts_with_all = ["kind", "seed", "ids", "directory_links", "side"])]
+    #[arg(conflicts_with_all = ["kind", "seed", "ids", "directory_links", "side", "weights", "one_way", "length"])]
     base: Option<String>,
     /// The folder for the edge files; it must be new or empty
     #[arg(long, value_name = "URL", value_parser = values::url)]
@@ -47,13 +47,25 @@ pub struct GenerateArgs {
     /// road: make a square grid with this many junctions a side
     #[arg(long, value_name = "N", conflicts_with = "scale")]
     side: Option<u64>,
+    /// road: times to drive; half of them 0; fractions below 1; or spread over 18 decades
+    #[arg(long, default_value = "times", value_parser = one_of(StreetWeights::NAMES))]
+    weights: StreetWeights,
+    /// road: make this many streets in a hundred run one way only
+    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
+    one_way: u64,
+    /// chain: make this many vertices
+    #[arg(long, value_name = "N", conflicts_with = "scale")]
+    length: Option<u64>,
 }
 
 impl GenerateArgs {
     pub fn to_recipe(&self) -> Result<Recipe, UsageError> {
-        let GenerateArgs { scale, seed, ids, directory_links, side, .. } = *self;
+        let GenerateArgs { scale, seed, ids, directory_links, side, length, .. } = *self;
+        let streets = Streets { weights: self.weights, one_way_percent: self.one_way };
         let base = match self.kind {
-            Some(kind) => Base::Generated(GraphSpec { kind, scale, seed, ids, directory_links, side }),
+            Some(kind) => {
+                Base::Generated(GraphSpec { kind, scale, seed, ids, directory_links, side, streets, length })
+            }
             None => Base::Files { url: self.base.clone().expect("it is required without a kind"), scale },
         };
         Recipe::new(base, self.copies).map_err(|error| UsageError(error.to_string()))
