@@ -99,7 +99,7 @@ impl<'a, P: Program> Outbox<'a, P> {
 
 impl<P: Program> Host<P::Message> for Outbox<'_, P> {
     fn id(&self, vertex: usize) -> VertexId {
-        self.shard.ids.get(vertex)
+        self.shard.names().get(vertex)
     }
 
     fn edge(&self, vertex: usize, nth: u64) -> Edge {

@@ -5,7 +5,7 @@
 //! what each peer's slots mean.
 //! A plan is cheap next to loading, so a new attempt makes a new one rather than patching the old.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lockstep_graph::bytes::{put_count, take_count};
@@ -67,6 +67,7 @@ impl Plan {
             let shard = Shard::new(id, partition, lists, (&cuts, &hub_degrees), memory);
             Ok(if by_slot { shard } else { Shard { inflows: Inflows::default(), ..shard } })
         })?;
+        check_names(mesh, &shards)?;
         let mut plan = Plan { cuts, owners, shards, stripes, junctions, vertices: 0, edges: 0 };
         (plan.vertices, plan.edges) =
             mesh.all_reduce((plan.own_vertices(), plan.own_edges()), |a, b| (a.0 + b.0, a.1 + b.1))?;
@@ -86,10 +87,16 @@ impl Plan {
         self.shards.iter().map(|shard| shard.inflows.slots()).sum::<u64>() + self.junctions.inflow_slots()
     }
 
-    /// Whether `id` would be this member's, but is no vertex.
-    pub fn lacks(&self, id: u64) -> bool {
-        self.shard_index(self.cuts.partition_of(id))
-            .is_some_and(|shard| self.shards[shard].ids.find(0, id).is_none())
+    /// The least of `names` that no vertex has. All members call this together.
+    pub fn first_unknown(&self, mesh: &Mesh, names: &[u64]) -> Result<Option<u64>> {
+        if names.is_empty() {
+            return Ok(None);
+        }
+        let mut unknown: BTreeSet<u64> = names.iter().copied().collect();
+        for name in self.shards.iter().flat_map(|shard| shard.names().iter()) {
+            unknown.remove(&name);
+        }
+        Ok(mesh.all_reduce(unknown, |a, b| &a & &b)?.first().copied())
     }
 
     pub(crate) fn shard_index(&self, partition: PartitionId) -> Option<usize> {
@@ -141,6 +148,18 @@ fn exchange_slots(
     crossing.finish(())?;
     let junctions = if by_slot { junctions } else { Junctions::default() };
     Ok((stripes.into_iter().flatten().collect(), junctions, own.into_inner()))
+}
+
+/// Partitions of different renumberings would give wrong answers and no other sign.
+fn check_names(mesh: &Mesh, shards: &[Shard]) -> Result<()> {
+    let own: BTreeSet<_> = shards.iter().map(|shard| shard.partition.renumbering()).collect();
+    if mesh.all_reduce(own, |a, b| &a | &b)?.len() > 1 {
+        return Err(Error::broken("the partitions' vertices are not all numbered in the same way"));
+    }
+    match shards.iter().find(|shard| shard.names().len() != shard.ids.len()) {
+        Some(shard) => Err(Error::broken(format!("partition {} has not one name for each vertex", shard.id))),
+        None => Ok(()),
+    }
 }
 
 fn ids_in(lists: &SlotLists) -> u64 {

@@ -105,6 +105,12 @@ impl Shard {
         }
     }
 
+    /// What programs and their output call each vertex: its id, unless the graph is renumbered.
+    #[inline]
+    pub fn names(&self) -> &Packed {
+        self.partition.names.as_ref().map_or(&self.ids, |names| &names.by_vertex)
+    }
+
     pub(crate) fn outlet_places(&self) -> usize {
         self.partition.senders.len() + self.hubs.len() + 1
     }

@@ -124,7 +124,8 @@ fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut Sta
 }
 
 /// Guards against state that was saved for other vertices than a rebuilt partition has.
-fn fingerprint(shard: &Shard) -> (u64, u64, u64) {
-    let ids = &shard.ids;
-    ids.len().checked_sub(1).map_or((0, 0, 0), |last| (ids.len() as u64, ids.get(0), ids.get(last)))
+fn fingerprint(shard: &Shard) -> (u64, u64, (u64, u64)) {
+    let (ids, renumbering) = (&shard.ids, shard.partition.renumbering().map_or(0, |hash| hash.0));
+    let ends = ids.len().checked_sub(1).map_or((0, 0), |last| (ids.get(0), ids.get(last)));
+    (renumbering, ids.len() as u64, ends)
 }

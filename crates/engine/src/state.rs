@@ -108,7 +108,7 @@ impl<P: Program> State<P> {
             }
         }));
         let mut computed = outcome.unwrap_or_else(|panic| {
-            let (id, why) = (shard.ids.get(current.get()), panic_message(&*panic));
+            let (id, why) = (shard.names().get(current.get()), panic_message(&*panic));
             Err(Error::fatal(format!(
                 "the program panicked at vertex {id} in superstep {}: {why}",
                 superstep.number

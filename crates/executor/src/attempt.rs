@@ -101,7 +101,7 @@ impl Executor {
             self.budget.admit_built(assignment, &survey, partitions.iter().map(|(_, it)| &**it))?;
         let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
         let plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, self.combine, working_bytes)?;
-        if let Some(id) = self.traits.required_vertices.iter().find(|&&id| plan.lacks(id)) {
+        if let Some(id) = plan.first_unknown(&assignment.mesh, &self.traits.required_vertices)? {
             let program = &self.job.spec.program.name;
             return Err(Error::fatal(format!(
                 "{program} was given {id}, which is not a vertex; choose an id that occurs in an edge or in --vertices"

@@ -65,7 +65,7 @@ fn encode(
     let (kind, _) = view(&computation.results(shards.start, 0..0));
     let mut writer = PartWriter::new(format, kind, sink)?;
     for shard in shards {
-        let ids = &plan.shards[shard].ids;
+        let ids = plan.shards[shard].names();
         for first in (0..ids.len()).step_by(BATCH_VERTICES) {
             let vertices = first..ids.len().min(first + BATCH_VERTICES);
             let results = computation.results(shard, vertices.clone());

@@ -59,6 +59,7 @@ impl Builder {
             hub_degrees,
             hub_blocks,
             listed,
+            names: None,
             by_sender: OnceLock::new(),
         })
     }

@@ -7,7 +7,7 @@
 use std::sync::OnceLock;
 
 use crate::bytes::{put_array, put_count, take_array, take_count};
-use crate::{BLOCK_SENDERS, Block, Packed};
+use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering};
 
 #[derive(Debug, PartialEq)]
 pub struct Partition {
@@ -23,6 +23,8 @@ pub struct Partition {
     pub hub_blocks: Vec<Block>,
     /// The ids in this range that the job lists as vertices.
     pub listed: Packed,
+    /// If the graph is renumbered.
+    pub names: Option<Names>,
     /// Built on first use, as a program whose supersteps are all busy never needs it.
     pub(crate) by_sender: OnceLock<BySender>,
 }
@@ -37,6 +39,10 @@ pub(crate) struct BySender {
 }
 
 impl Partition {
+    pub fn renumbering(&self) -> Option<Renumbering> {
+        self.names.as_ref().map(|names| names.renumbering)
+    }
+
     /// Those of its own senders.
     pub fn block_edges(&self) -> u64 {
         self.blocks.iter().map(|block| block.senders.len() as u64).sum()
@@ -64,7 +70,8 @@ impl Partition {
         let ids =
             [&self.senders, &self.listed, &self.hub_degrees].map(Packed::heap_bytes).iter().sum::<usize>();
         let blocks = self.blocks.iter().chain(&self.hub_blocks).map(Block::heap_bytes).sum::<usize>();
-        ids + blocks + size_of_val(&*self.degrees)
+        let names = self.names.as_ref().map_or(0, |names| names.by_vertex.heap_bytes());
+        ids + names + blocks + size_of_val(&*self.degrees)
     }
 
     /// The target and weight of each of a sender's edges.
@@ -102,6 +109,7 @@ impl Partition {
 
     pub fn put(&self, out: &mut Vec<u8>) {
         [&self.senders, &self.hub_degrees, &self.listed].iter().for_each(|list| list.put(out));
+        Names::put(self.names.as_ref(), out);
         put_array(out, &self.degrees);
         for blocks in [&self.blocks, &self.hub_blocks] {
             put_count(out, blocks.len() as u64);
@@ -116,6 +124,7 @@ impl Partition {
             senders: Packed::take(input)?,
             hub_degrees: Packed::take(input)?,
             listed: Packed::take(input)?,
+            names: Names::take(input)?,
             degrees: take_array(input)?,
             blocks: take_blocks(input)?,
             hub_blocks: take_blocks(input)?,
