@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lockstep_net::Mesh;
 use lockstep_program::{Column, Combiner, Delivery, Edges, Program, VertexId, Weights};
-use lockstep_protocol::{Footprint, JobSpec, Totals};
+use lockstep_protocol::{Footprint, JobSpec, Layout, Totals};
 use serde::{Deserialize, Serialize};
 
 use crate::superstep::Engine;
@@ -37,6 +37,15 @@ impl Traits {
     /// Whether a job's vertices settle within a superstep, rather than keep to strict ones.
     pub fn settles(&self, spec: &JobSpec) -> bool {
         self.any_order && spec.combine && !spec.strict
+    }
+
+    /// The layout on which a job runs best.
+    pub fn layout(&self, spec: &JobSpec) -> Layout {
+        Layout {
+            both_ways: self.edges == Edges::Both || spec.input.undirected,
+            split_hubs: self.edges != Edges::Own,
+            regions: self.settles(spec),
+        }
     }
 }
 

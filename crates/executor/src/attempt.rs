@@ -42,8 +42,9 @@ impl Executor {
         let combine = job.spec.combine && traits.has_combiner;
         let uploads = !store.is_local() || !staging.is_local();
         let budget = Budget::new(&resources, &job.spec, &traits, combine, uploads);
+        let (scratch, layout) = (resources.scratch.clone(), traits.layout(&job.spec));
         Ok(Executor {
-            loader: Loader::new(job.clone(), store.clone(), resources.scratch.clone(), &traits, budget),
+            loader: Loader::new(job.clone(), store.clone(), scratch, layout, traits.weights, budget),
             spill: Arc::new(Spill::new(resources.scratch)),
             snapshots: Cadence::new(job.spec.checkpoint_every),
             job,

@@ -13,10 +13,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use lockstep_engine::{Error, Result, Traits, parallel_map_on};
+use lockstep_engine::{Error, Result, parallel_map_on};
 use lockstep_graph::{BuildError, Builder, Partition};
-use lockstep_program::Edges;
-use lockstep_protocol::{Activity, JobSetup, PartitionId};
+use lockstep_program::Weights;
+use lockstep_protocol::{Activity, JobSetup, Layout, PartitionId};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ pub struct Loader {
     job: Arc<JobSetup>,
     store: Store,
     budget: Budget,
-    split_hubs: bool,
+    layout: Layout,
     spools: Spools,
     survey: Option<Arc<Survey>>,
     held: BTreeMap<PartitionId, Held>,
@@ -83,19 +83,12 @@ impl Loader {
         job: Arc<JobSetup>,
         store: Store,
         scratch: PathBuf,
-        traits: &Traits,
+        layout: Layout,
+        weights: Weights,
         budget: Budget,
     ) -> Loader {
-        let spools = Spools::new(job.clone(), store.clone(), scratch, traits);
-        Loader {
-            job,
-            store,
-            budget,
-            split_hubs: traits.edges != Edges::Own,
-            spools,
-            survey: None,
-            held: BTreeMap::new(),
-        }
+        let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways);
+        Loader { job, store, budget, layout, spools, survey: None, held: BTreeMap::new() }
     }
 
     /// All members call this together.
@@ -145,9 +138,14 @@ impl Loader {
 
         let survey = match inventories.iter().position(|inventory| inventory.has_survey) {
             Some(holder) => survey::share(&assignment.mesh, holder, self.survey.as_deref())?,
-            None => {
-                survey::make(assignment, &self.job, &self.budget, &self.spools, &splits, self.split_hubs)?
-            }
+            None => survey::make(
+                assignment,
+                &self.job,
+                &self.budget,
+                &self.spools,
+                &splits,
+                self.layout.split_hubs,
+            )?,
         };
         let survey = self.survey.insert(Arc::new(survey)).clone();
         let builders = self.budget.admit_surveyed(assignment, &survey)?;

@@ -10,10 +10,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use lockstep_engine::{Error, Extent, Result, Scratch, Traits, parallel_map};
+use lockstep_engine::{Error, Extent, Result, Scratch, parallel_map};
 use lockstep_formats::{Batch, Listing, Reader, Split};
 use lockstep_graph::{Chunk, Sample, Sampler};
-use lockstep_program::{Edges, Weights};
+use lockstep_program::Weights;
 use lockstep_protocol::JobSetup;
 use lockstep_store::Store;
 use parking_lot::Mutex;
@@ -56,17 +56,14 @@ struct Spool {
 }
 
 impl Spools {
-    pub fn new(job: Arc<JobSetup>, store: Store, scratch: PathBuf, traits: &Traits) -> Spools {
-        let both_ways = job.spec.input.undirected || traits.edges == Edges::Both;
-        Spools {
-            job,
-            store,
-            scratch,
-            weights: traits.weights,
-            both_ways,
-            input: None,
-            by_split: Mutex::default(),
-        }
+    pub fn new(
+        job: Arc<JobSetup>,
+        store: Store,
+        scratch: PathBuf,
+        weights: Weights,
+        both_ways: bool,
+    ) -> Spools {
+        Spools { job, store, scratch, weights, both_ways, input: None, by_split: Mutex::default() }
     }
 
     pub fn splits(&self) -> Vec<usize> {
