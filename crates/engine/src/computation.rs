@@ -25,7 +25,9 @@ pub struct Traits {
     pub weights: Weights,
     pub has_combiner: bool,
     pub any_order: bool,
+    /// Messages or requests.
     pub sends_by_id: bool,
+    pub requests: bool,
     pub required_vertices: Vec<VertexId>,
     pub supersteps: Option<u64>,
     /// Without what they own on the heap.
@@ -103,7 +105,7 @@ impl<P: Program> AnyProgram for P {
     fn traits(&self) -> Traits {
         let has_combiner = const {
             let combines = <P::Combiner as Combiner<P::Message>>::COMBINES;
-            let sends_singly = P::SENDS_BY_ID || matches!(P::EDGES, Edges::Own);
+            let sends_singly = P::SENDS_BY_ID || P::REQUESTS || matches!(P::EDGES, Edges::Own);
             assert!(
                 matches!(P::DELIVERY, Delivery::NextSuperstep) || (combines && !sends_singly),
                 "a program with Delivery::AnyOrder has a combiner, and sends only to all neighbours"
@@ -115,7 +117,8 @@ impl<P: Program> AnyProgram for P {
             weights: P::WEIGHTS,
             has_combiner,
             any_order: P::DELIVERY == Delivery::AnyOrder,
-            sends_by_id: P::SENDS_BY_ID,
+            sends_by_id: P::SENDS_BY_ID || P::REQUESTS,
+            requests: P::REQUESTS,
             required_vertices: self.required_vertices(),
             supersteps: self.supersteps(),
             value_bytes: size_of::<P::Value>() as u64,

@@ -4,6 +4,8 @@
 //! in a plan  { partition  ids } ...
 //! BY_SLOT    { partition  messages  entries  length:u32  [slot:u32 ...]  message ... } ...
 //! ADDRESSED  partition  ids  message ...
+//! REQUESTS   partition  first  ids
+//! responses  partition  first  value ...
 //! ```
 //! A *parcel* in a `BY_SLOT` frame lists its slots only if it has fewer entries than the plan has slots.
 
@@ -16,6 +18,7 @@ use lockstep_protocol::PartitionId;
 
 pub const BY_SLOT: u8 = 0;
 pub const ADDRESSED: u8 = 1;
+pub const REQUESTS: u8 = 2;
 
 /// Says which vertices of `partition` the sender has slots for. `ids` ascend.
 pub fn put_slot_list(frame: &mut Vec<u8>, partition: PartitionId, ids: &[u64]) {
@@ -85,4 +88,51 @@ pub fn open_addressed(frame: &[u8]) -> Option<(PartitionId, Vec<u64>, &[u8])> {
     let partition = PartitionId(take_count(&mut input)?.try_into().ok()?);
     Packed::take_ids(&mut input, &mut ids)?;
     Some((partition, ids, input))
+}
+
+/// Where the responses to a frame of requests belong: the partition that asks, and a place among its values.
+#[derive(Clone, Copy)]
+pub struct ReturnAddress {
+    pub partition: PartitionId,
+    pub first: usize,
+}
+
+impl ReturnAddress {
+    fn put(self, frame: &mut Vec<u8>) {
+        put_count(frame, self.partition.0.into());
+        put_count(frame, self.first as u64);
+    }
+
+    fn take(input: &mut &[u8]) -> Option<ReturnAddress> {
+        let partition = PartitionId(take_count(input)?.try_into().ok()?);
+        Some(ReturnAddress { partition, first: take_count(input)? as usize })
+    }
+}
+
+/// `ids` ascend, and are of one partition.
+pub fn requests(from: ReturnAddress, ids: &[u64]) -> Vec<u8> {
+    let mut frame = vec![REQUESTS];
+    from.put(&mut frame);
+    Packed::put_ids(ids, &mut frame);
+    frame
+}
+
+/// Replaces the contents of `ids`.
+pub fn open_requests(frame: &[u8], ids: &mut Vec<u64>) -> Option<ReturnAddress> {
+    let mut input = frame.strip_prefix(&[REQUESTS])?;
+    let from = ReturnAddress::take(&mut input)?;
+    ids.clear();
+    Packed::take_ids(&mut input, ids).map(|()| from)
+}
+
+/// The start of a frame, with room for its values.
+pub fn responses(to: ReturnAddress, value_bytes: usize) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(16 + value_bytes);
+    to.put(&mut frame);
+    frame
+}
+
+/// Also gives the encoded values.
+pub fn open_responses(mut frame: &[u8]) -> Option<(ReturnAddress, &[u8])> {
+    Some((ReturnAddress::take(&mut frame)?, frame))
 }

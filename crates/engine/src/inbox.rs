@@ -11,7 +11,7 @@ use lockstep_program::{Combiner, Datum, Program, combine_all};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
-use crate::frames::{self, BY_SLOT};
+use crate::frames::{self, BY_SLOT, REQUESTS};
 use crate::hubs::FromHubs;
 use crate::inflow::Parcels;
 use crate::shard::Shard;
@@ -75,6 +75,7 @@ pub(crate) struct Arrivals<'a, M> {
     plan: &'a Plan,
     by_shard: Vec<Mutex<Arrived<M>>>,
     by_junction: Mutex<Vec<Parcels>>,
+    requests: Mutex<Vec<Vec<u8>>>,
 }
 
 pub(crate) struct Arrived<M> {
@@ -93,12 +94,21 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             Mutex::new(Arrived { parcels: Parcels::default(), sorter, addressees: Vec::new(), addressed: 0 })
         };
         let by_junction = Mutex::new((0..plan.junctions.len()).map(|_| Parcels::default()).collect());
-        Arrivals { plan, by_shard: plan.shards.iter().map(nothing).collect(), by_junction }
+        Arrivals {
+            plan,
+            by_shard: plan.shards.iter().map(nothing).collect(),
+            by_junction,
+            requests: Mutex::default(),
+        }
     }
 
     pub fn receive(&self, from: Rank, messages: u64, frame: Vec<u8>) -> Result<()> {
         if frame.first() == Some(&BY_SLOT) {
             return self.sort_parcels(from, Arc::new(frame)).ok_or_else(Error::malformed_frame);
+        }
+        if frame.first() == Some(&REQUESTS) {
+            self.requests.lock().push(frame);
+            return Ok(());
         }
         let (partition, ids, mut input) =
             frames::open_addressed(&frame).ok_or_else(Error::malformed_frame)?;
@@ -132,6 +142,11 @@ impl<'a, M: Datum> Arrivals<'a, M> {
     /// For when the row has sent all that it will.
     pub fn take_relayed(&self) -> Vec<Parcels> {
         std::mem::take(&mut self.by_junction.lock())
+    }
+
+    /// Their frames, for when the barrier has opened.
+    pub fn take_requests(&self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.requests.lock())
     }
 
     /// Ends the superstep's arrivals, and frees their buffers for the next one's.

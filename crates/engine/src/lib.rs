@@ -12,6 +12,8 @@
 //! - *Addressed.* All others travel with their target's id (`outbox.rs`), and are sorted on arrival
 //!   (`sorter.rs`), on disk if need be.
 //!
+//! A vertex can also ask for another's value, which takes no message (`requests.rs`).
+//!
 //! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
 //! same partitions at the same ranks and the same routes, a superstep gives the same bits.
 
@@ -28,6 +30,7 @@ mod outbox;
 mod parallel;
 mod plan;
 mod relay;
+mod requests;
 mod rows;
 mod scratch;
 mod shard;

@@ -12,6 +12,7 @@ use crate::{Error, Result};
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Note {
     pub any_awake: bool,
+    pub any_requests: bool,
     pub sent: u64,
     pub late: Late,
     pub spilled_bytes: u64,
@@ -47,6 +48,7 @@ impl Note {
         let (mut all, mut aggregate) = (Note::default(), P::Aggregator::identity());
         for note in notes {
             all.any_awake |= note.any_awake;
+            all.any_requests |= note.any_requests;
             all.sent += note.sent;
             all.late = all.late.add(note.late);
             all.spilled_bytes += note.spilled_bytes;

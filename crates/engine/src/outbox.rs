@@ -5,6 +5,7 @@ use lockstep_program::host::Host;
 use lockstep_program::{Edge, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
+use crate::requests::{Reader, Requests, Responses};
 use crate::rows::along;
 use crate::shard::{HUB, Shard};
 use crate::{Error, Plan, Result, Settings, frames};
@@ -22,6 +23,8 @@ pub(crate) struct Outbox<'a, P: Program> {
     batch: Vec<(VertexId, P::Message)>,
     batch_bytes: usize,
     sent: Sent<P::Message>,
+    requests: Requests,
+    responses: Reader<P::Value>,
     /// The program cannot be handed an error, so the first waits here, and later messages are dropped.
     failure: Option<Error>,
 }
@@ -43,6 +46,7 @@ impl<'a, P: Program> Outbox<'a, P> {
         shard: &'a Shard,
         round: &'a Round<'a, Error>,
         settings: &'a Settings,
+        responses: Responses<P::Value>,
     ) -> Self {
         Outbox {
             program,
@@ -53,13 +57,17 @@ impl<'a, P: Program> Outbox<'a, P> {
             batch: Vec::new(),
             batch_bytes: 0,
             sent: Sent::default(),
+            requests: Requests::default(),
+            responses: responses.into_reader(),
             failure: None,
         }
     }
 
-    pub fn finish(mut self) -> Result<Sent<P::Message>> {
+    /// Also gives the responses that the shard now waits for.
+    pub fn finish(mut self) -> Result<(Sent<P::Message>, Responses<P::Value>)> {
         self.flush();
-        self.failure.map_or(Ok(self.sent), Err)
+        self.failure.map_or(Ok(()), Err)?;
+        Ok((self.sent, self.requests.send(self.shard.id, self.plan, self.round)?))
     }
 
     fn flush(&mut self) {
@@ -97,7 +105,8 @@ impl<'a, P: Program> Outbox<'a, P> {
     }
 }
 
-impl<P: Program> Host<P::Message> for Outbox<'_, P> {
+impl<P: Program> Host<P> for Outbox<'_, P> {
+    #[inline]
     fn id(&self, vertex: usize) -> VertexId {
         self.shard.names().get(vertex)
     }
@@ -117,6 +126,16 @@ impl<P: Program> Host<P::Message> for Outbox<'_, P> {
         if self.batch_bytes >= BATCH_BYTES {
             self.flush();
         }
+    }
+
+    #[inline]
+    fn request(&mut self, vertex: usize, of: VertexId) {
+        self.requests.add(vertex as u32, of);
+    }
+
+    #[inline]
+    fn response(&self, vertex: usize) -> Option<&P::Value> {
+        self.responses.response_for(vertex as u32)
     }
 
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message) {

@@ -11,6 +11,7 @@ use lockstep_program::{Datum, Program};
 use lockstep_protocol::PartitionId;
 
 use crate::inbox::Waiting;
+use crate::requests::Responses;
 use crate::sorter::{Run, Sorter};
 use crate::state::State;
 use crate::tally::Tally;
@@ -56,8 +57,9 @@ impl Snapshot {
 
 /// The inboxes must be open.
 pub(crate) fn take<P: Program>(tally: &Tally<P>, plan: &Plan, states: &[State<P>]) -> Result<Snapshot> {
-    let parts =
-        parallel_map(plan.shards.iter().zip(states), |(), (shard, State { values, awake, inbox })| {
+    let parts = parallel_map(
+        plan.shards.iter().zip(states),
+        |(), (shard, State { values, awake, inbox, responses })| {
             let (combined, runs) = match &inbox.messages {
                 Waiting::Combined(combined) if inbox.mail.iter().any(|&word| word != 0) => {
                     (&combined[..values.len()], Vec::new())
@@ -72,9 +74,11 @@ pub(crate) fn take<P: Program>(tally: &Tally<P>, plan: &Plan, states: &[State<P>
             put_array(&mut bytes, awake);
             put_array(&mut bytes, &inbox.mail);
             P::Value::encode_all(values, &mut bytes);
+            responses.put(&mut bytes);
             P::Message::encode_all(combined, &mut bytes);
             Ok(Part { partition: shard.id, vertices: bytes, runs })
-        })?;
+        },
+    )?;
     Ok(Snapshot { header: tally.header(), parts })
 }
 
@@ -114,6 +118,7 @@ fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut Sta
     state.awake = take_array(&mut input)?;
     state.inbox.mail = take_array(&mut input)?;
     decode_into(&mut state.values, &mut input)?;
+    state.responses = Responses::take(&mut input)?;
     if let Waiting::Combined(combined) = &mut state.inbox.messages
         && !input.is_empty()
     {

@@ -10,6 +10,7 @@ use multiversion::multiversion;
 use crate::cache::prefetch_past;
 use crate::inbox::{Inbox, Waiting};
 use crate::outbox::Outbox;
+use crate::requests::Responses;
 use crate::rows::Broadcast;
 use crate::shard::{HUB, Shard};
 use crate::sorter::Merge;
@@ -25,6 +26,7 @@ pub(crate) struct State<P: Program> {
     /// The vertices that have not voted to halt.
     pub awake: Vec<u64>,
     pub inbox: Inbox<P::Message>,
+    pub responses: Responses<P::Value>,
 }
 
 /// What computing one shard came to.
@@ -57,6 +59,7 @@ impl<P: Program> State<P> {
             values: vec![P::Value::default(); vertices],
             awake: bits::all(vertices),
             inbox: Inbox::new(vertices, combine),
+            responses: Responses::default(),
         }
     }
 

@@ -1,9 +1,9 @@
-//! One superstep: open the inboxes, compute, send, relay, meet at the barrier.
+//! One superstep: open the inboxes, compute, send, relay, meet at the barrier, respond to requests.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use lockstep_net::{Mesh, Round};
+use lockstep_net::{Cost, Mesh, Round};
 use lockstep_program::{Column, Datum, Fold, Output, Program};
 
 use crate::hubs::FromHubs;
@@ -16,11 +16,12 @@ use crate::stripe::Sending;
 use crate::tally::Tally;
 use crate::{
     Computation, Error, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map,
-    snapshot,
+    requests, snapshot,
 };
 
-/// What a call of the program, and an addressed message, cost in edges.
+/// What a call of the program, a request and an addressed message cost in edges.
 const CALL_WORK: u64 = 4;
+const REQUEST_WORK: u64 = 16;
 const ADDRESSED_WORK: u64 = 64;
 
 pub(crate) struct Engine<P: Program> {
@@ -59,7 +60,11 @@ impl<P: Program> Computation for Engine<P> {
         let work = self.work(&shards);
         let (crossing, row) = round.turn(self.note(shards, vote()))?;
         plan.junctions.pass_on::<P>(mesh.rank(), arrivals.take_relayed(), &crossing)?;
-        let (rows, cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
+        let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
+        if rows.iter().any(|row| row.any_requests) {
+            let more = requests::respond(mesh, &plan, arrivals.take_requests(), &mut self.states)?;
+            cost = Cost { sent_bytes: cost.sent_bytes + more.sent_bytes, waited: cost.waited + more.waited };
+        }
         let all = self.tally.advance(rows, cost)?;
         self.hear_hubs(&all.from_hubs)?;
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
@@ -115,10 +120,13 @@ impl<P: Program> Engine<P> {
         parallel_map(shards, |(), ((shard, state), broadcast)| {
             mesh.interrupt().check()?;
             let received = state.inbox.open(program, shard, &self.from_hubs, &self.trays)?;
-            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings);
+            let responses = std::mem::take(&mut state.responses);
+            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings, responses);
             let computed = state.compute(program, &superstep, shard, broadcast, &mut outbox)?;
             state.inbox.close(&self.trays);
-            Ok(Outcome { received, computed, sent: outbox.finish()? })
+            let sent;
+            (sent, state.responses) = outbox.finish()?;
+            Ok(Outcome { received, computed, sent })
         })
     }
 
@@ -152,12 +160,18 @@ impl<P: Program> Engine<P> {
             let singly = sent.addressed + if self.settings.combine { 0 } else { *received };
             computed.calls * CALL_WORK + passed_over + shard.partition.hub_edges() + singly * ADDRESSED_WORK
         };
-        shards.iter().zip(&self.plan.shards).map(work).sum()
+        shards.iter().zip(&self.plan.shards).map(work).sum::<u64>() + self.askers() * REQUEST_WORK
+    }
+
+    /// How many of this member's vertices made a request in the last superstep.
+    fn askers(&self) -> u64 {
+        self.states.iter().map(|state| state.responses.askers()).sum()
     }
 
     fn note(&self, shards: Vec<Outcome<P>>, vote: bool) -> Note {
         let mut note =
             Note { spilled_bytes: self.settings.spill.take_spilled_bytes(), ..self.tally.note(vote) };
+        note.any_requests = self.askers() > 0;
         let mut aggregate = P::Aggregator::identity();
         for Outcome { received, computed, sent } in shards {
             note.late.received += received;

@@ -40,6 +40,7 @@ pub struct Budget {
     weight_bytes: u64,
     combine: bool,
     needs_index: bool,
+    requests: bool,
     snapshots: bool,
     /// Whether snapshots or results go to a bucket.
     uploads: bool,
@@ -84,6 +85,7 @@ impl Budget {
             weight_bytes: if traits.weights == Weights::Ignored { 0 } else { 8 },
             combine,
             needs_index: !combine || traits.edges == Edges::Own,
+            requests: traits.requests,
             snapshots: spec.checkpoint_every != Some(0),
             uploads,
             value_bytes: traits.value_bytes,
@@ -188,6 +190,10 @@ impl Budget {
             // Two snapshots, and the open inbox that one is made from or the values of a last one.
             let inbox_bytes = if self.combine { self.message_bytes } else { 0 };
             vertex_bytes += 2 * (self.value_bytes + inbox_bytes) + inbox_bytes.max(self.value_bytes);
+        }
+        if self.requests {
+            // A response with its asker and place, which snapshots hold too, and an id in a frame of requests.
+            vertex_bytes += (8 + self.value_bytes) * if self.snapshots { 3 } else { 1 } + 8;
         }
         // A slot has its vertex, and an entry in a frame, perhaps with its number.
         let slot_bytes = sizes.rows * 2 + sizes.inflow_slots * (8 + self.message_bytes);

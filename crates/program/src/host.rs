@@ -10,18 +10,20 @@ pub struct Superstep<P: Program> {
 }
 
 /// The less usual things that a vertex asks for. `vertex` is the host's own index.
-pub trait Host<M> {
+pub trait Host<P: Program> {
     fn id(&self, vertex: usize) -> VertexId;
     fn edge(&self, vertex: usize, nth: u64) -> Edge;
-    fn send(&mut self, to: VertexId, message: M);
+    fn send(&mut self, to: VertexId, message: P::Message);
     /// For all but the last such message of a call, which is in its [`Outcome`].
-    fn send_to_neighbours(&mut self, vertex: usize, message: M);
+    fn send_to_neighbours(&mut self, vertex: usize, message: P::Message);
+    fn request(&mut self, vertex: usize, of: VertexId);
+    fn response(&self, vertex: usize) -> Option<&P::Value>;
 }
 
 /// One call of the per-vertex function.
 pub struct Call<'a, P: Program> {
     pub superstep: &'a Superstep<P>,
-    pub host: &'a mut dyn Host<P::Message>,
+    pub host: &'a mut dyn Host<P>,
     pub vertex: usize,
     pub out_degree: u64,
     pub value: &'a mut P::Value,

@@ -67,6 +67,8 @@ pub trait Program: Sized + Send + Sync + 'static {
     const DELIVERY: Delivery = Delivery::NextSuperstep;
     /// Whether it calls [`Vertex::send`]. If not, the engine may renumber vertices to keep neighbours together.
     const SENDS_BY_ID: bool = false;
+    /// Whether it calls [`Vertex::request`], which takes memory for each vertex and also rules out renumbering.
+    const REQUESTS: bool = false;
 
     /// Builds the program from the job's options. An option that is not taken is a usage error.
     fn new(parameters: &mut Parameters) -> Result<Self, String>;

@@ -6,7 +6,7 @@ use crate::{Aggregate, Combiner, Edges, Fold, Program, VertexId, combine_all};
 pub struct Vertex<'a, P: Program> {
     pub value: &'a mut P::Value,
     pub(crate) superstep: &'a Superstep<P>,
-    pub(crate) host: &'a mut dyn Host<P::Message>,
+    pub(crate) host: &'a mut dyn Host<P>,
     pub(crate) index: usize,
     pub(crate) out_degree: u64,
     pub(crate) aggregate: &'a mut Aggregate<P>,
@@ -71,6 +71,21 @@ impl<P: Program> Vertex<'_, P> {
     pub fn send(&mut self, to: VertexId, message: P::Message) {
         const { assert!(P::SENDS_BY_ID, "a program that sends to an id declares SENDS_BY_ID") };
         self.host.send(to, message);
+    }
+
+    /// Asks for the value that any vertex has at the end of this superstep, without waking it. A later request
+    /// replaces an earlier one. Those for one id are merged, so a whole graph may ask for the same. The job
+    /// fails if there is no such vertex. The program must declare [`Program::REQUESTS`].
+    #[inline]
+    pub fn request(&mut self, of: VertexId) {
+        const { assert!(P::REQUESTS, "a program that requests values declares REQUESTS") };
+        self.host.request(self.index, of);
+    }
+
+    /// What this vertex requested in the superstep before. It is no message, and wakes nobody.
+    #[inline]
+    pub fn response(&self) -> Option<&P::Value> {
+        self.host.response(self.index)
     }
 
     /// Contributes to what [`Self::aggregated`] gives in the next superstep.

@@ -10,9 +10,11 @@ struct Post<'a, P: Program> {
     id: u64,
     edges: &'a [Edge],
     sent: &'a mut BTreeMap<u64, Vec<P::Message>>,
+    requests: &'a mut BTreeMap<u64, u64>,
+    response: Option<&'a P::Value>,
 }
 
-impl<P: Program> Host<P::Message> for Post<'_, P> {
+impl<P: Program> Host<P> for Post<'_, P> {
     fn id(&self, _: usize) -> u64 {
         self.id
     }
@@ -23,6 +25,14 @@ impl<P: Program> Host<P::Message> for Post<'_, P> {
 
     fn send(&mut self, to: u64, message: P::Message) {
         self.sent.entry(to).or_default().push(message);
+    }
+
+    fn request(&mut self, _: usize, of: u64) {
+        self.requests.insert(self.id, of);
+    }
+
+    fn response(&self, _: usize) -> Option<&P::Value> {
+        self.response
     }
 
     fn send_to_neighbours(&mut self, _: usize, message: P::Message) {
@@ -47,11 +57,20 @@ pub fn run<P: Program>(program: P, edges: &[super::cluster::Edge]) -> (BTreeMap<
     let mut superstep =
         Superstep { number: 0, vertex_count: vertices.len() as u64, aggregated: P::Aggregator::identity() };
     let (mut inboxes, mut messages) = (BTreeMap::<u64, Vec<P::Message>>::new(), 0);
+    let mut responses = BTreeMap::new();
     while !inboxes.is_empty() || vertices.values().any(|(_, halted, _)| !halted) {
         let (mut sent, mut aggregate) = (BTreeMap::new(), P::Aggregator::identity());
+        let mut requests = BTreeMap::new();
         for (&id, (value, halted, edges)) in &mut vertices {
             let Some(inbox) = inboxes.remove(&id).or((!*halted).then(Vec::new)) else { continue };
-            let mut post = Post { program: &program, id, edges, sent: &mut sent };
+            let mut post = Post {
+                program: &program,
+                id,
+                edges,
+                sent: &mut sent,
+                requests: &mut requests,
+                response: responses.get(&id),
+            };
             let out_degree = edges.len() as u64;
             let call = Call {
                 superstep: &superstep,
@@ -65,6 +84,7 @@ pub fn run<P: Program>(program: P, edges: &[super::cluster::Edge]) -> (BTreeMap<
             outcome.to_neighbours.into_iter().for_each(|message| post.send_to_neighbours(0, message));
             *halted = outcome.halted;
         }
+        responses = requests.into_iter().map(|(id, of)| (id, vertices[&of].0.clone())).collect();
         messages += sent.values().map(|inbox| inbox.len() as u64).sum::<u64>();
         (inboxes, superstep.number, superstep.aggregated) = (sent, superstep.number + 1, aggregate);
     }

@@ -1,0 +1,154 @@
+//! Requests for other vertices' values (Yan et al., *Effective techniques for message reduction and load
+//! balancing in distributed graph computation*, 2015).
+//!
+//! Requests travel with a superstep's messages. After its barrier, when values are final, the responses
+//! go back in a second round, which a superstep without requests does not have. A shard asks for each id
+//! once, however many of its vertices want it, so a vertex that all the graph asks for answers once a shard.
+
+use std::cell::Cell;
+
+use lockstep_graph::Numbering;
+use lockstep_graph::bytes::{put_array, take_array};
+use lockstep_net::{Cost, Mesh, Round};
+use lockstep_program::{Datum, Program, VertexId};
+use lockstep_protocol::PartitionId;
+use parking_lot::Mutex;
+
+use crate::frames::{self, ReturnAddress};
+use crate::state::State;
+use crate::{Error, Plan, Result, parallel_map};
+
+/// Those that one shard's vertices make in a superstep.
+#[derive(Default)]
+pub(crate) struct Requests {
+    /// Ascending, as vertices are called.
+    askers: Vec<u32>,
+    /// For each asker.
+    ids: Vec<VertexId>,
+}
+
+/// What one shard's vertices asked for in the last superstep.
+#[derive(Default)]
+pub(crate) struct Responses<V> {
+    /// Ascending.
+    askers: Vec<u32>,
+    /// For each asker, an index into `values`.
+    places: Vec<u32>,
+    values: Vec<V>,
+}
+
+/// Reads responses for ascending vertices.
+pub(crate) struct Reader<V> {
+    responses: Responses<V>,
+    next_asker: Cell<usize>,
+}
+
+impl Requests {
+    /// Replaces an earlier one of the same vertex.
+    #[inline]
+    pub fn add(&mut self, vertex: u32, id: VertexId) {
+        if self.askers.pop_if(|last| *last == vertex).is_some() {
+            self.ids.pop();
+        }
+        self.askers.push(vertex);
+        self.ids.push(id);
+    }
+
+    /// Gives the responses with their values still to come.
+    pub fn send<V: Datum>(
+        self,
+        from: PartitionId,
+        plan: &Plan,
+        round: &Round<Error>,
+    ) -> Result<Responses<V>> {
+        if self.ids.is_empty() {
+            return Ok(Responses::default());
+        }
+        let mut numbering = Numbering::default();
+        numbering.number(&self.ids);
+        let Numbering { distinct, numbers: places, .. } = numbering;
+        let mut first = 0;
+        while let Some(&id) = distinct.get(first) {
+            let to = plan.cuts.partition_of(id);
+            let count = distinct[first..].partition_point(|&id| plan.cuts.partition_of(id) == to);
+            let frame =
+                frames::requests(ReturnAddress { partition: from, first }, &distinct[first..][..count]);
+            round.send(plan.owners[to.index()], count as u64, frame)?;
+            first += count;
+        }
+        Ok(Responses { askers: self.askers, places, values: vec![V::default(); distinct.len()] })
+    }
+}
+
+impl<V: Datum> Responses<V> {
+    pub fn askers(&self) -> u64 {
+        self.askers.len() as u64
+    }
+
+    pub fn into_reader(self) -> Reader<V> {
+        Reader { responses: self, next_asker: Cell::new(0) }
+    }
+
+    pub fn put(&self, out: &mut Vec<u8>) {
+        put_array(out, &self.askers);
+        put_array(out, &self.places);
+        self.values.encode(out);
+    }
+
+    pub fn take(input: &mut &[u8]) -> Option<Self> {
+        Some(Responses {
+            askers: take_array(input)?,
+            places: take_array(input)?,
+            values: Vec::decode(input)?,
+        })
+    }
+}
+
+impl<V> Reader<V> {
+    #[inline]
+    pub fn response_for(&self, vertex: u32) -> Option<&V> {
+        let (Responses { askers, places, values }, mut next) = (&self.responses, self.next_asker.get());
+        while *askers.get(next)? < vertex {
+            next += 1;
+            self.next_asker.set(next);
+        }
+        (askers[next] == vertex).then(|| &values[places[next] as usize])
+    }
+}
+
+/// The second round. Answers the frames of `requests` that came in the first, and fills in the responses
+/// that this member's shards wait for.
+pub(crate) fn respond<P: Program>(
+    mesh: &Mesh,
+    plan: &Plan,
+    requests: Vec<Vec<u8>>,
+    states: &mut [State<P>],
+) -> Result<Cost> {
+    let (values, awaited): (Vec<&[P::Value]>, Vec<_>) =
+        states.iter_mut().map(|state| (&state.values[..], Mutex::new(&mut state.responses.values))).unzip();
+    let fill = |frame: &[u8], count: usize| {
+        let (to, mut input) = frames::open_responses(frame)?;
+        let mut values = awaited[plan.shard_index(to.partition)?].lock();
+        for value in values.get_mut(to.first..)?.get_mut(..count)? {
+            *value = Datum::decode(&mut input)?;
+        }
+        Some(())
+    };
+    let receive = |_, count, frame: Vec<u8>| fill(&frame, count as usize).ok_or_else(Error::malformed_frame);
+    let round = mesh.round(&receive);
+    parallel_map(requests, |ids: &mut Vec<VertexId>, request| {
+        let from = frames::open_requests(&request, ids).ok_or_else(Error::malformed_frame)?;
+        let shard = ids.first().and_then(|&id| plan.shard_index(plan.cuts.partition_of(id)));
+        let (shard, &asker) =
+            shard.zip(plan.owners.get(from.partition.index())).ok_or_else(Error::malformed_frame)?;
+        let (mut frame, mut vertex) = (frames::responses(from, ids.len() * size_of::<P::Value>()), 0);
+        for &id in &*ids {
+            let no_vertex = || Error::fatal(format!("the program requested {id}, which is not a vertex"));
+            vertex = plan.shards[shard].ids.find(vertex, id).ok_or_else(no_vertex)?;
+            values[shard][vertex].encode(&mut frame);
+        }
+        round.send(asker, ids.len() as u64, frame)
+    })?;
+    let (crossing, _) = round.turn(())?;
+    Ok(crossing.finish(())?.1)
+}
