@@ -63,11 +63,12 @@ impl<'a, P: Program> Outbox<'a, P> {
         }
     }
 
-    /// Also gives the responses that the shard now waits for.
-    pub fn finish(mut self) -> Result<(Sent<P::Message>, Responses<P::Value>)> {
+    /// Leaves the responses that the shard now waits for in `awaited`.
+    pub fn finish(mut self, awaited: &mut Responses<P::Value>) -> Result<Sent<P::Message>> {
         self.flush();
         self.failure.map_or(Ok(()), Err)?;
-        Ok((self.sent, self.requests.send(self.shard.id, self.plan, self.round)?))
+        *awaited = self.requests.send(self.shard.id, self.plan, self.round)?;
+        Ok(self.sent)
     }
 
     fn flush(&mut self) {

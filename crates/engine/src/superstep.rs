@@ -124,9 +124,7 @@ impl<P: Program> Engine<P> {
             let mut outbox = Outbox::new(program, plan, shard, round, &self.settings, responses);
             let computed = state.compute(program, &superstep, shard, broadcast, &mut outbox)?;
             state.inbox.close(&self.trays);
-            let sent;
-            (sent, state.responses) = outbox.finish()?;
-            Ok(Outcome { received, computed, sent })
+            Ok(Outcome { received, computed, sent: outbox.finish(&mut state.responses)? })
         })
     }
 

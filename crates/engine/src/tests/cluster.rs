@@ -43,6 +43,7 @@ pub const THREE: Cluster = Cluster {
 pub struct Outcome {
     /// Floats as their bits.
     pub values: BTreeMap<u64, u64>,
+    pub supersteps: u64,
     pub totals: Totals,
     pub snapshots: Vec<Snapshot>,
 }
@@ -82,6 +83,7 @@ impl Cluster<'_> {
             });
             Ok(Outcome {
                 values: values.collect(),
+                supersteps: computation.position().superstep,
                 totals: computation.position().totals,
                 snapshots: vec![snapshot],
             })
@@ -101,7 +103,7 @@ impl Cluster<'_> {
             let outcome = result?;
             all.values.extend(outcome.values);
             all.snapshots.extend(outcome.snapshots);
-            all.totals = outcome.totals;
+            (all.supersteps, all.totals) = (outcome.supersteps, outcome.totals);
         }
         Ok(all)
     }

@@ -1,5 +1,7 @@
 mod cluster;
+mod components;
 mod large_counts;
+mod requests;
 mod serial;
 
 use lockstep_program::{

@@ -56,9 +56,14 @@ fn a_killed_workers_part_is_spread_over_the_survivors() {
     side_by_side(cases, |(storage, target, program)| {
         let mut rig = Rig::start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], OFTEN);
-        let before = job.advance_past_checkpoint(10);
+        let before = match program {
+            // It has so few supersteps that each must take many ticks.
+            WCC => job.advance_by(256, |status| status.checkpoint_superstep >= Some(10)),
+            _ => job.advance_past_checkpoint(10),
+        };
         rig.kill("w1", target);
         let report = job.finish();
+        assert!(before.superstep < report.superstep, "the kill came too late");
         assert_eq!(names(&report), ["w0", "w2"]);
         assert_eq!(report.input_bytes_read, before.input_bytes_read);
         assert!(report.workers.iter().all(|worker| worker.edges > report.edges * 2 / 5), "{report:?}");

@@ -22,6 +22,16 @@ fn every_kind_of_generated_graph_is_read_in_place() {
 }
 
 #[test]
+fn components_of_long_graphs_take_few_supersteps() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 3);
+    for graph in ["chain?length=100000&ids=scrambled", "road?side=300"] {
+        let report = cluster.check(&format!("wcc --input generated:{graph}"), "--checkpoint-every 3");
+        assert!(report.superstep < 45, "{graph} took {} supersteps", report.superstep);
+    }
+}
+
+#[test]
 fn copies_of_files_may_have_ids_past_2_to_the_32() {
     let site = Site::new();
     let graph = graphs::random(300, 900).renamed(|id| id << 24);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, Target, WCC};
+use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, Target};
 use crate::support::{Signal, eventually, side_by_side};
 
 const OFTEN: &str = "--checkpoint-every 10";
@@ -142,7 +142,7 @@ fn a_coordinator_that_wakes_to_find_the_folder_reused_leaves_it_alone() {
         job.finish();
         job.empty_output();
 
-        let mut later = rig.submit("later", WCC, [2, 2], OFTEN);
+        let mut later = rig.submit("later", PAGERANK, [2, 2], OFTEN);
         later.advance_past_checkpoint(10);
         if held.is_some() {
             rig.store_proxy("c0").heal();

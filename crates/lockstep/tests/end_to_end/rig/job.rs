@@ -11,7 +11,7 @@ use super::promises::{self, CleanRun, Record};
 use crate::support::graphs::{self, Graph};
 use crate::support::{OutputWatcher, Process, StatusRecorder};
 
-/// Every program takes about this many on the rig's graph.
+/// Every program but `wcc` takes about this many on the rig's graph.
 pub const SUPERSTEPS: u64 = 300;
 
 /// Programs for that graph, each with its choice of combiner. With this damping PageRank does not settle.
@@ -88,12 +88,18 @@ impl Job {
     /// Lets the job go on until a status is seen. That may be ten or twenty supersteps after it was true.
     #[track_caller]
     pub fn advance_until(&self, wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {
+        self.advance_by(usize::MAX, wanted)
+    }
+
+    /// As [`Job::advance_until`], with each link delivering no more than `tick_bytes` in a tick.
+    #[track_caller]
+    pub fn advance_by(&self, tick_bytes: usize, wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {
         let (mut last, mut changed_at) = (None, Instant::now());
         let tick = |status: Option<&JobStatus>| {
             if status != last.as_ref() {
                 (last, changed_at) = (status.cloned(), Instant::now());
             }
-            self.place.network.tick(usize::MAX);
+            self.place.network.tick(tick_bytes);
             // The staler the status, the slower the job, so that it cannot get far unseen.
             thread::sleep((changed_at.elapsed() / 16).max(TICK));
         };

@@ -1,0 +1,86 @@
+//! Requests for other vertices' values.
+
+use lockstep_program::{Messages, Parameters, Program, Sum, Vertex};
+use lockstep_protocol::Trouble;
+
+use super::cluster::{Edge, THREE};
+use super::{VERTICES, assert_matches_serial_run, graph, scramble};
+use crate::Error;
+
+/// Makes no, one or two requests, of few vertices or of any, sleeps through some responses, and hashes all it sees.
+struct Curious;
+
+impl Program for Curious {
+    type Value = u64;
+    type Message = u64;
+    type Combiner = Sum<u64>;
+    type Aggregator = ();
+
+    const REQUESTS: bool = true;
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(Curious)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let seen = [vertex.id(), vertex.response().map_or(1, |value| value << 1), messages.combined()];
+        let dice = seen.into_iter().fold(*vertex.value, |hash, item| scramble(hash ^ item));
+        *vertex.value = dice;
+        let among = if vertex.superstep() % 2 == 0 { VERTICES } else { 3 };
+        let requests = if vertex.superstep() == 5 { 0 } else { dice % 3 };
+        for nth in 0..requests {
+            vertex.request(scramble(dice + nth) % among);
+        }
+        if vertex.superstep() < 8 && (dice >> 20) % 4 == 0 {
+            vertex.send_to_neighbours(dice);
+        }
+        if vertex.superstep() >= 8 || (dice >> 30) % 4 == 0 {
+            vertex.vote_to_halt();
+        }
+    }
+}
+
+#[test]
+fn responses_match_a_serial_run() {
+    assert_matches_serial_run::<Curious>(&[]);
+}
+
+/// Every vertex requests this one.
+struct Follow(u64);
+
+impl Program for Follow {
+    type Value = u64;
+    type Message = u64;
+    type Combiner = Sum<u64>;
+    type Aggregator = ();
+
+    const REQUESTS: bool = true;
+
+    fn new(parameters: &mut Parameters) -> Result<Self, String> {
+        parameters.required("leader").map(Follow)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
+        if let Some(&value) = vertex.response() {
+            *vertex.value = value;
+            vertex.vote_to_halt();
+        } else {
+            *vertex.value = vertex.id();
+            vertex.request(self.0);
+        }
+    }
+}
+
+#[test]
+fn requests_for_one_vertex_cross_the_network_merged() {
+    let chain: Vec<Edge> = (0..100_000).map(|id| (id, id + 1, 1.0)).collect();
+    let outcome = THREE.run(Follow(77), &chain).unwrap();
+    assert!(outcome.values.values().all(|&value| value == 77));
+    assert!(outcome.totals.network_bytes < 10_000, "{:?}", outcome.totals);
+}
+
+#[test]
+fn a_request_for_no_vertex_fails_the_job() {
+    let why = "the program requested 3000, which is not a vertex";
+    assert_eq!(THREE.run(Follow(VERTICES), &graph()).err(), Some(Error::Trouble(Trouble::Fatal(why.into()))));
+}
