@@ -1,5 +1,7 @@
 //! Sets of a shard's vertices, 64 to a word.
 
+use std::mem::take;
+
 pub fn none(vertices: usize) -> Vec<u64> {
     vec![0; vertices.div_ceil(64)]
 }
@@ -13,10 +15,6 @@ pub fn insert(words: &mut [u64], vertex: usize) {
     words[vertex / 64] |= 1 << (vertex % 64);
 }
 
-pub fn contains(words: &[u64], vertex: usize) -> bool {
-    words[vertex / 64] >> (vertex % 64) & 1 == 1
-}
-
 /// The positions of a word's set bits, ascending.
 #[inline]
 pub fn ones(mut word: u64) -> impl Iterator<Item = usize> {
@@ -27,6 +25,78 @@ pub fn ones(mut word: u64) -> impl Iterator<Item = usize> {
     })
 }
 
-pub fn members(words: &[u64]) -> impl Iterator<Item = usize> {
-    words.iter().enumerate().flat_map(|(index, &word)| ones(word).map(move |bit| index * 64 + bit))
+/// A set that knows which of its words have members, so that a few cost little to visit or remove.
+#[derive(Default)]
+pub struct Set {
+    words: Vec<u64>,
+    /// The numbers of the words that are not 0, each once.
+    occupied: Vec<u32>,
+}
+
+impl From<Vec<u64>> for Set {
+    fn from(words: Vec<u64>) -> Set {
+        let occupied = (0..words.len() as u32).filter(|&word| words[word as usize] != 0).collect();
+        Set { words, occupied }
+    }
+}
+
+impl Set {
+    pub fn none(vertices: usize) -> Set {
+        Set { words: none(vertices), occupied: Vec::new() }
+    }
+
+    pub fn words(&self) -> &[u64] {
+        &self.words
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.occupied.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.occupied.iter().map(|&word| self.words[word as usize].count_ones() as usize).sum()
+    }
+
+    pub fn contains(&self, vertex: usize) -> bool {
+        self.words[vertex / 64] >> (vertex % 64) & 1 == 1
+    }
+
+    #[inline]
+    pub fn insert(&mut self, vertex: usize) {
+        self.insert_word(vertex / 64, 1 << (vertex % 64));
+    }
+
+    #[inline]
+    pub fn insert_word(&mut self, word: usize, bits: u64) {
+        if self.words[word] == 0 && bits != 0 {
+            self.occupied.push(word as u32);
+        }
+        self.words[word] |= bits;
+    }
+
+    pub fn insert_all(&mut self, words: &[u64]) {
+        words.iter().enumerate().for_each(|(word, &bits)| self.insert_word(word, bits));
+    }
+
+    /// Makes the members come in ascending order, until one is inserted.
+    pub fn sort(&mut self) {
+        self.occupied.sort_unstable();
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = usize> {
+        let words = self.occupied.iter().map(|&word| word as usize);
+        words.flat_map(|word| ones(self.words[word]).map(move |bit| word * 64 + bit))
+    }
+
+    pub fn clear(&mut self) {
+        self.occupied.drain(..).for_each(|word| self.words[word as usize] = 0);
+    }
+
+    /// Empties both sets. Gives each word in which either had members, ascending: its number, and both its values.
+    pub fn drain_with(&mut self, other: &mut Set) -> Vec<(usize, u64, u64)> {
+        self.occupied.extend(other.occupied.drain(..).filter(|&word| self.words[word as usize] == 0));
+        self.sort();
+        let words = self.occupied.drain(..).map(|word| word as usize);
+        words.map(|word| (word, take(&mut self.words[word]), take(&mut other.words[word]))).collect()
+    }
 }

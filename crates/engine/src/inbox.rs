@@ -5,12 +5,14 @@
 //! They stay as they came until the inbox is opened, just before its shard computes, so that combined
 //! messages are written and read in a core's cache and never go out to memory.
 
+use std::ops::AddAssign;
 use std::sync::Arc;
 
 use lockstep_program::{Combiner, Datum, Program, combine_all};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
+use crate::bits::Set;
 use crate::frames::{self, BY_SLOT, REQUESTS};
 use crate::hubs::FromHubs;
 use crate::inflow::Parcels;
@@ -22,7 +24,7 @@ pub(crate) struct Inbox<M> {
     /// What is still to be folded into the rest.
     pub unopened: Option<Arrived<M>>,
     /// The vertices that have any message.
-    pub mail: Vec<u64>,
+    pub mail: Set,
     pub messages: Waiting<M>,
 }
 
@@ -33,6 +35,21 @@ pub(crate) enum Waiting<M> {
     Singly(Vec<Arc<Run>>),
 }
 
+/// Of opening an inbox.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Received {
+    /// As they were before combining.
+    pub messages: u64,
+    /// For those from hubs, in edges.
+    pub work: u64,
+}
+
+impl AddAssign for Received {
+    fn add_assign(&mut self, more: Received) {
+        *self = Received { messages: self.messages + more.messages, work: self.work + more.work };
+    }
+}
+
 /// Arrays of the combiner's identity, which shards take turns to use.
 #[derive(Default)]
 pub(crate) struct Trays<M>(Mutex<Vec<Vec<M>>>);
@@ -40,24 +57,26 @@ pub(crate) struct Trays<M>(Mutex<Vec<Vec<M>>>);
 impl<M: Datum> Inbox<M> {
     pub fn new(vertices: usize, combine: bool) -> Inbox<M> {
         let messages = if combine { Waiting::Combined(Vec::new()) } else { Waiting::Singly(Vec::new()) };
-        Inbox { unopened: None, mail: bits::none(vertices), messages }
+        Inbox { unopened: None, mail: Set::none(vertices), messages }
     }
 
-    /// Makes the messages readable. Gives how many that adds, as they were before combining.
+    /// Makes the messages readable. Gives what that adds.
     pub fn open<P: Program<Message = M>>(
         &mut self,
         program: &P,
         shard: &Shard,
         from_hubs: &FromHubs<M>,
         trays: &Trays<M>,
-    ) -> Result<u64> {
+    ) -> Result<Received> {
         if let Waiting::Combined(tray) = &mut self.messages
             && tray.is_empty()
         {
             *tray = trays.0.lock().pop().unwrap_or_default();
             tray.resize(tray.len().max(shard.ids.len()), P::Combiner::empty());
         }
-        self.unopened.take().map_or(Ok(0), |arrived| arrived.deliver(program, shard, from_hubs, self))
+        self.unopened
+            .take()
+            .map_or(Ok(Received::default()), |arrived| arrived.deliver(program, shard, from_hubs, self))
     }
 
     /// For an inbox whose messages have all been read.
@@ -81,17 +100,46 @@ pub(crate) struct Arrivals<'a, M> {
 pub(crate) struct Arrived<M> {
     parcels: Parcels,
     sorter: Sorter<M>,
-    /// The vertices of the sorter's messages; empty until there is one.
-    addressees: Vec<u64>,
+    addressees: Addressees,
     /// Before combining.
     addressed: u64,
+}
+
+/// The vertices of a sorter's messages: listed, until there are enough to be worth a bit for every vertex.
+#[derive(Default)]
+struct Addressees {
+    first: Vec<u32>,
+    later: Vec<u64>,
+}
+
+impl Addressees {
+    #[inline]
+    fn insert(&mut self, vertex: u32, vertices: usize) {
+        if !self.later.is_empty() {
+            return bits::insert(&mut self.later, vertex as usize);
+        }
+        self.first.push(vertex);
+        if self.first.len() > vertices / 64 {
+            self.later = bits::none(vertices);
+        }
+    }
+
+    fn add_to(&self, mail: &mut Set) {
+        mail.insert_all(&self.later);
+        self.first.iter().for_each(|&vertex| mail.insert(vertex as usize));
+    }
 }
 
 impl<'a, M: Datum> Arrivals<'a, M> {
     pub fn new(plan: &'a Plan, spill: &Arc<Spill>) -> Self {
         let nothing = |_| {
             let sorter = Sorter::new(spill, plan.shards.len());
-            Mutex::new(Arrived { parcels: Parcels::default(), sorter, addressees: Vec::new(), addressed: 0 })
+            Mutex::new(Arrived {
+                parcels: Parcels::default(),
+                sorter,
+                addressees: Addressees::default(),
+                addressed: 0,
+            })
         };
         let by_junction = Mutex::new((0..plan.junctions.len()).map(|_| Parcels::default()).collect());
         Arrivals {
@@ -162,14 +210,11 @@ impl<'a, M: Datum> Arrivals<'a, M> {
 impl<M: Datum> Arrived<M> {
     #[inline]
     fn push(&mut self, shard: &Shard, vertex: u32, message: M) -> Result<()> {
-        if self.addressees.is_empty() {
-            self.addressees = bits::none(shard.ids.len());
-        }
-        bits::insert(&mut self.addressees, vertex as usize);
+        self.addressees.insert(vertex, shard.ids.len());
         self.sorter.push(vertex, message)
     }
 
-    /// Fills the shard's empty `inbox`, and counts the messages as they were before combining.
+    /// Fills the shard's empty `inbox`.
     /// The order of folding is: parcels by rank, hubs by number, addressed messages as sorted.
     fn deliver<P: Program<Message = M>>(
         mut self,
@@ -177,18 +222,18 @@ impl<M: Datum> Arrived<M> {
         shard: &Shard,
         from_hubs: &FromHubs<M>,
         inbox: &mut Inbox<M>,
-    ) -> Result<u64> {
-        let mut received = self.addressed;
+    ) -> Result<Received> {
+        let mut received = Received { messages: self.addressed, work: 0 };
         match &mut inbox.messages {
             Waiting::Combined(combined) => {
                 let by_slot =
                     shard.inflows.fold::<P>(std::mem::take(&mut self.parcels), combined, &mut inbox.mail);
                 let by_slot = by_slot.ok_or_else(Error::malformed_frame)?;
-                if by_slot.all_full {
-                    inbox.mail.copy_from_slice(&shard.reached);
+                if by_slot.all_full && by_slot.messages > 0 {
+                    inbox.mail.insert_all(&shard.reached);
                 }
-                received += by_slot.messages;
-                received += from_hubs.fold(program, shard, combined, &mut inbox.mail);
+                received.messages += by_slot.messages;
+                received += from_hubs.fold(program, shard, combined, &mut inbox.mail)?;
             }
             Waiting::Singly(_) => {
                 received +=
@@ -196,7 +241,7 @@ impl<M: Datum> Arrived<M> {
             }
         }
 
-        inbox.mail.iter_mut().zip(&self.addressees).for_each(|(mail, more)| *mail |= more);
+        self.addressees.add_to(&mut inbox.mail);
         let runs = self.sorter.finish()?;
         match &mut inbox.messages {
             Waiting::Singly(waiting) => *waiting = runs,

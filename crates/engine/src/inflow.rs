@@ -6,7 +6,7 @@ use lockstep_graph::Packed;
 use lockstep_program::{Combiner, Datum, Program};
 use lockstep_protocol::Rank;
 
-use crate::bits;
+use crate::bits::Set;
 use crate::frames::Parcel;
 
 /// The ids that members' slots in one partition stand for, as they come in while a plan is made.
@@ -51,7 +51,7 @@ impl Inflows {
         &self,
         Parcels(mut parcels): Parcels,
         combined: &mut [P::Message],
-        mail: &mut [u64],
+        mail: &mut Set,
     ) -> Option<Folded> {
         parcels.sort_by_key(|&(from, ..)| from);
         let all_full = parcels.len() == self.0.len()
@@ -68,13 +68,13 @@ impl Inflows {
                     P::Combiner::combine(&mut combined[place as usize], Datum::decode(&mut input)?);
                 }
                 if !all_full {
-                    places.iter().for_each(|&place| bits::insert(mail, place as usize));
+                    places.iter().for_each(|&place| mail.insert(place as usize));
                 }
             } else {
                 for slot in input.split_off(..parcel.entries.checked_mul(4)?)?.as_chunks().0 {
                     let place = *places.get(u32::from_le_bytes(*slot) as usize)? as usize;
                     P::Combiner::combine(&mut combined[place], Datum::decode(&mut input)?);
-                    bits::insert(mail, place);
+                    mail.insert(place);
                 }
             }
             messages += parcel.messages;

@@ -12,6 +12,7 @@
 //! - *Addressed.* All others travel with their target's id (`outbox.rs`), and are sorted on arrival
 //!   (`sorter.rs`), on disk if need be.
 //!
+//! `neighbours.rs` chooses so that a superstep costs in proportion to its active vertices and messages.
 //! A vertex can also ask for another's value, which takes no message (`requests.rs`).
 //!
 //! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
@@ -25,6 +26,7 @@ mod frames;
 mod hubs;
 mod inbox;
 mod inflow;
+mod neighbours;
 mod note;
 mod outbox;
 mod parallel;

@@ -1,5 +1,8 @@
 //! What one shard sends in a superstep, other than by slot.
 
+use std::convert::Infallible;
+
+use lockstep_graph::{BLOCK_SENDERS, OutEdges};
 use lockstep_net::Round;
 use lockstep_program::host::Host;
 use lockstep_program::{Edge, Program, VertexId, combine_all};
@@ -19,11 +22,10 @@ pub(crate) struct Outbox<'a, P: Program> {
     plan: &'a Plan,
     shard: &'a Shard,
     round: &'a Round<'a, Error>,
-    pub settings: &'a Settings,
+    settings: &'a Settings,
     batch: Vec<(VertexId, P::Message)>,
     batch_bytes: usize,
     sent: Sent<P::Message>,
-    requests: Requests,
     responses: Reader<P::Value>,
     /// The program cannot be handed an error, so the first waits here, and later messages are dropped.
     failure: Option<Error>,
@@ -37,6 +39,10 @@ pub(crate) struct Sent<M> {
     pub from_hubs: Vec<(u32, M)>,
     /// How many messages those will be.
     pub along_hub_edges: u64,
+    /// What it took to find the senders' edges, in edges scanned.
+    pub finding: u64,
+    /// These are left for the caller to send.
+    pub requests: Requests,
 }
 
 impl<'a, P: Program> Outbox<'a, P> {
@@ -46,7 +52,6 @@ impl<'a, P: Program> Outbox<'a, P> {
         shard: &'a Shard,
         round: &'a Round<'a, Error>,
         settings: &'a Settings,
-        responses: Responses<P::Value>,
     ) -> Self {
         Outbox {
             program,
@@ -57,18 +62,43 @@ impl<'a, P: Program> Outbox<'a, P> {
             batch: Vec::new(),
             batch_bytes: 0,
             sent: Sent::default(),
-            requests: Requests::default(),
-            responses: responses.into_reader(),
+            responses: Responses::default().into_reader(),
             failure: None,
         }
     }
 
-    /// Leaves the responses that the shard now waits for in `awaited`.
-    pub fn finish(mut self, awaited: &mut Responses<P::Value>) -> Result<Sent<P::Message>> {
+    /// For a shard whose vertices may read `responses`.
+    pub fn with(self, responses: Responses<P::Value>) -> Self {
+        Outbox { responses: responses.into_reader(), ..self }
+    }
+
+    /// For a shard that has `sent` some already.
+    pub fn after(self, sent: Sent<P::Message>) -> Self {
+        Outbox { sent, ..self }
+    }
+
+    pub fn finish(mut self) -> Result<Sent<P::Message>> {
         self.flush();
-        self.failure.map_or(Ok(()), Err)?;
-        *awaited = self.requests.send(self.shard.id, self.plan, self.round)?;
-        Ok(self.sent)
+        self.failure.map_or(Ok(self.sent), Err)
+    }
+
+    pub fn send_from_hub(&mut self, vertex: usize, message: P::Message) {
+        let hub = self.shard.hub_at(self.shard.outlets[vertex]);
+        self.sent.from_hubs.push((hub.number, message));
+        self.sent.along_hub_edges += hub.degree;
+    }
+
+    /// Addresses the message of each of some ascending `senders` to all its neighbours.
+    pub fn send_along_edges<'m>(&mut self, senders: &[usize], message_of: impl Fn(usize) -> &'m P::Message) {
+        let (partition, may_index) = (&self.shard.partition, self.settings.index.is_ok());
+        let Ok(finding) = partition.find_edges(senders, may_index, |OutEdges { sender, rows, weights }| {
+            let (targets, message) = (&partition.blocks[sender / BLOCK_SENDERS].targets, message_of(sender));
+            for (nth, &row) in rows.iter().enumerate() {
+                self.send(targets.get(row as usize), along(self.program, message, weights, nth));
+            }
+            Ok::<_, Infallible>(())
+        });
+        self.sent.finding += finding;
     }
 
     fn flush(&mut self) {
@@ -131,7 +161,7 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
 
     #[inline]
     fn request(&mut self, vertex: usize, of: VertexId) {
-        self.requests.add(vertex as u32, of);
+        self.sent.requests.add(vertex as u32, of);
     }
 
     #[inline]
@@ -140,19 +170,16 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
     }
 
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message) {
-        let (shard, outlet) = (self.shard, self.shard.outlets[vertex]);
+        let outlet = self.shard.outlets[vertex];
         if outlet.degree == HUB {
-            let hub = shard.hub_at(outlet);
-            self.sent.from_hubs.push((hub.number, message));
-            self.sent.along_hub_edges += hub.degree;
+            self.send_from_hub(vertex, message);
         } else if outlet.degree > 0 && self.failure.is_none() {
+            // Without an index, each of these calls would search a block.
             if let Err(footprint) = self.settings.index {
                 self.failure = Some(Error::Trouble(Trouble::OutOfMemory(footprint)));
                 return;
             }
-            for (target, weight) in shard.partition.out_edges(outlet.place as usize) {
-                self.send(target, along(self.program, &message, &[weight], 0));
-            }
+            self.send_along_edges(&[outlet.place as usize], |_| &message);
         }
     }
 }

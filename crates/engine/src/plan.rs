@@ -29,6 +29,8 @@ pub struct Plan {
     /// This member's, ascending.
     pub shards: Vec<Shard>,
     pub(crate) stripes: Vec<Stripe>,
+    /// Of all stripes together.
+    pub(crate) slots: u64,
     pub(crate) junctions: Junctions,
     /// Of the whole graph.
     pub vertices: u64,
@@ -68,7 +70,8 @@ impl Plan {
             Ok(if by_slot { shard } else { Shard { inflows: Inflows::default(), ..shard } })
         })?;
         check_names(mesh, &shards)?;
-        let mut plan = Plan { cuts, owners, shards, stripes, junctions, vertices: 0, edges: 0 };
+        let slots = stripes.iter().map(|stripe| stripe.slots as u64).sum();
+        let mut plan = Plan { cuts, owners, shards, stripes, slots, junctions, vertices: 0, edges: 0 };
         (plan.vertices, plan.edges) =
             mesh.all_reduce((plan.own_vertices(), plan.own_edges()), |a, b| (a.0 + b.0, a.1 + b.1))?;
         Ok(plan)

@@ -11,9 +11,10 @@ use lockstep_net::Crossing;
 use lockstep_program::{Combiner, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
+use crate::bits::Set;
 use crate::frames::{self, BY_SLOT, put_parcel};
 use crate::inflow::{Inflows, Parcels, SlotLists};
-use crate::{Error, Result, bits, parallel_map, parallel_map_on};
+use crate::{Error, Result, parallel_map, parallel_map_on};
 
 /// A frame leaves once it has this much, so that the network works while the rest is folded.
 const FRAME_BYTES: usize = 256 << 10;
@@ -101,7 +102,6 @@ impl Junctions {
 #[derive(Default)]
 struct Tray<M> {
     totals: Vec<M>,
-    reached: Vec<u64>,
     slots: Vec<u32>,
 }
 
@@ -113,15 +113,15 @@ impl Junction {
         tray: &mut Tray<P::Message>,
         frame: &mut Vec<u8>,
     ) -> Option<u64> {
-        let Tray { totals, reached, slots } = tray;
+        let Tray { totals, slots } = tray;
         totals.clear();
         totals.resize(self.slots, P::Combiner::empty());
-        reached.clear();
-        reached.resize(self.slots.div_ceil(64), 0);
-        let folded = self.inflows.fold::<P>(parcels, totals, reached)?;
+        let mut reached = Set::none(self.slots);
+        let folded = self.inflows.fold::<P>(parcels, totals, &mut reached)?;
         slots.clear();
         if !folded.all_full {
-            slots.extend(bits::members(reached).map(|slot| slot as u32));
+            reached.sort();
+            slots.extend(reached.members().map(|slot| slot as u32));
             slots.iter().enumerate().for_each(|(entry, &slot)| totals.swap(entry, slot as usize));
             totals.truncate(slots.len());
         }

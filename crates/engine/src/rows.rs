@@ -5,11 +5,21 @@ use std::marker::PhantomData;
 use lockstep_graph::{BLOCK_SENDERS, Block, RowShape, Rows};
 use lockstep_program::{Combiner, Fold, Program, Weights};
 
+use crate::bits::Set;
+
 /// The messages to all neighbours of one superstep, by sender.
 pub struct Broadcast<M> {
     pub messages: Vec<M>,
     /// Which of them were sent; empty for none. Not kept up in a superstep in which all were.
     pub mask: Vec<bool>,
+    /// A shard's vertices, or the hubs' numbers.
+    pub senders: Set,
+}
+
+impl<M: Clone + Default> Broadcast<M> {
+    pub fn new(vertices: usize, places: usize) -> Self {
+        Broadcast { messages: vec![M::default(); places], mask: Vec::new(), senders: Set::none(vertices) }
+    }
 }
 
 /// A run of rows of one block.
@@ -22,8 +32,8 @@ pub struct Piece {
 
 /// Some rows, each with the slot that it is folded into.
 pub struct RowMap {
-    /// Each with the first of the 65,536 slots among which those of its rows lie.
-    pieces: Vec<(Piece, u32)>,
+    /// Each with the first of the 65,536 slots among which those of its rows lie, and its start in `slots`.
+    pieces: Vec<(Piece, u32, usize)>,
     /// The slot of each row, counted from its piece's first, piece after piece.
     slots: Vec<u16>,
 }
@@ -31,23 +41,36 @@ pub struct RowMap {
 impl RowMap {
     /// `slots` has one for each row, piece after piece. They ascend within a piece, as targets do.
     pub fn new(pieces: impl IntoIterator<Item = Piece>, slots: &[u32]) -> RowMap {
-        let (mut later_slots, mut paged) = (slots, Vec::new());
+        let (mut later_slots, mut paged, mut start) = (slots, Vec::new(), 0);
         for mut piece in pieces {
             let mut slots = later_slots.split_off(..piece.rows.range().len()).expect("a slot for each row");
             while let Some(page) = slots.first().map(|slot| slot >> 16) {
                 let count = slots.partition_point(|slot| slot >> 16 == page);
-                paged.push((Piece { rows: piece.rows.take_first(count), ..piece }, page << 16));
-                slots = &slots[count..];
+                paged.push((Piece { rows: piece.rows.take_first(count), ..piece }, page << 16, start));
+                (slots, start) = (&slots[count..], start + count);
             }
         }
         RowMap { pieces: paged, slots: slots.iter().map(|&slot| slot as u16).collect() }
     }
 
     /// Each piece, a first slot, and its rows' slots counted from that.
-    pub fn iter(&self) -> impl Iterator<Item = (&Piece, u32, &[u16])> {
-        let mut later_slots = &self.slots[..];
-        self.pieces.iter().map(move |(piece, first)| {
-            (piece, *first, later_slots.split_off(..piece.rows.range().len()).expect("a slot for each row"))
+    fn iter(&self) -> impl Iterator<Item = (&Piece, u32, &[u16])> {
+        let pieces = self.pieces.iter();
+        pieces.map(|(piece, first, start)| (piece, *first, &self.slots[*start..][..piece.rows.range().len()]))
+    }
+
+    /// The slots of some ascending `rows` of a block, if the map has all rows of one shard, in order.
+    pub fn slots_of(&self, block: usize, rows: &[u32]) -> impl Iterator<Item = u32> {
+        let mut pieces = &self.pieces[..];
+        rows.iter().map(move |&row| {
+            let is_before = |(piece, ..): &(Piece, _, _)| {
+                (piece.block as usize, piece.rows.range().end) <= (block, row as usize)
+            };
+            if is_before(&pieces[0]) {
+                pieces = &pieces[pieces.partition_point(is_before)..];
+            }
+            let (piece, first, start) = pieces[0];
+            first + u32::from(self.slots[start + row as usize - piece.rows.range().start])
         })
     }
 }
@@ -74,7 +97,7 @@ pub fn fold_masked<'a, P: Program>(
     totals: &mut [(P::Message, u64)],
 ) {
     for (piece, first_slot, slots) in rows.iter() {
-        let ((block, Broadcast { messages, mask }), first) =
+        let ((block, Broadcast { messages, mask, .. }), first) =
             (source(piece), piece.block as usize * BLOCK_SENDERS);
         if !mask.is_empty() {
             let sent = (&messages[first..], &mask[first..]);

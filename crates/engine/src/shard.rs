@@ -12,6 +12,9 @@ use crate::rows::{Piece, RowMap};
 pub struct Shard {
     pub id: PartitionId,
     pub partition: Arc<Partition>,
+    /// The partition's, counted once.
+    pub(crate) block_edges: u64,
+    pub(crate) hub_edges: u64,
     /// The vertices, ascending. Within the shard a vertex is known by its index here.
     pub ids: Packed,
     /// For each vertex.
@@ -94,6 +97,8 @@ impl Shard {
         let hub_rows = RowMap::new(pieces, hub_targets);
         Shard {
             id,
+            block_edges: partition.block_edges(),
+            hub_edges: partition.hub_edges(),
             partition,
             ids: Packed::new(&numbering.distinct),
             outlets,

@@ -61,18 +61,18 @@ pub(crate) fn take<P: Program>(tally: &Tally<P>, plan: &Plan, states: &[State<P>
         plan.shards.iter().zip(states),
         |(), (shard, State { values, awake, inbox, responses })| {
             let (combined, runs) = match &inbox.messages {
-                Waiting::Combined(combined) if inbox.mail.iter().any(|&word| word != 0) => {
+                Waiting::Combined(combined) if !inbox.mail.is_empty() => {
                     (&combined[..values.len()], Vec::new())
                 }
                 Waiting::Combined(_) => (&[][..], Vec::new()),
                 Waiting::Singly(runs) => (&[][..], runs.clone()),
             };
             let mut bytes = Vec::with_capacity(
-                64 + 2 * size_of_val(&**awake) + size_of_val(&**values) + size_of_val(combined),
+                64 + 2 * size_of_val(awake.words()) + size_of_val(&**values) + size_of_val(combined),
             );
             fingerprint(shard).encode(&mut bytes);
-            put_array(&mut bytes, awake);
-            put_array(&mut bytes, &inbox.mail);
+            put_array(&mut bytes, awake.words());
+            put_array(&mut bytes, inbox.mail.words());
             P::Value::encode_all(values, &mut bytes);
             responses.put(&mut bytes);
             P::Message::encode_all(combined, &mut bytes);
@@ -115,8 +115,8 @@ fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut Sta
         data.iter_mut().try_for_each(|datum| T::decode(input).map(|decoded| *datum = decoded))
     }
     (Datum::decode(&mut input) == Some(fingerprint(shard))).then_some(())?;
-    state.awake = take_array(&mut input)?;
-    state.inbox.mail = take_array(&mut input)?;
+    state.awake = take_array(&mut input)?.into();
+    state.inbox.mail = take_array(&mut input)?.into();
     decode_into(&mut state.values, &mut input)?;
     state.responses = Responses::take(&mut input)?;
     if let Waiting::Combined(combined) = &mut state.inbox.messages

@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use lockstep_program::host::{Call, Host, Outcome, Superstep};
+use lockstep_program::host::{Call, Outcome, Superstep};
 use lockstep_program::{Aggregate, Combiner, Fold, Program};
 use multiversion::multiversion;
 
+use crate::bits::Set;
 use crate::cache::prefetch_past;
 use crate::inbox::{Inbox, Waiting};
 use crate::outbox::Outbox;
@@ -16,15 +17,11 @@ use crate::shard::{HUB, Shard};
 use crate::sorter::Merge;
 use crate::{Error, Result, bits, panic_message};
 
-/// A shard goes by slot when its senders have at least one in this many of its edges. Below that,
-/// addressing each message costs less than passing over all rows.
-const BUSY_SHARE: u64 = 32;
-
 /// All that a checkpoint holds of a shard.
 pub(crate) struct State<P: Program> {
     pub values: Vec<P::Value>,
     /// The vertices that have not voted to halt.
-    pub awake: Vec<u64>,
+    pub awake: Set,
     pub inbox: Inbox<P::Message>,
     pub responses: Responses<P::Value>,
 }
@@ -34,22 +31,8 @@ pub(crate) struct Computed<P: Program> {
     pub aggregate: Aggregate<P>,
     pub calls: u64,
     pub any_awake: bool,
-    /// The vertices whose message is left in the broadcast to go by slot.
-    senders: Vec<u64>,
-    /// How many messages those will be.
-    pub by_slot: u64,
-}
-
-impl<P: Program> Computed<P> {
-    /// By outlet, the messages that are to go by slot; empty for none.
-    pub fn mask(&self, shard: &Shard) -> Vec<bool> {
-        if self.by_slot == 0 {
-            return Vec::new();
-        }
-        let mut mask = vec![false; shard.outlet_places()];
-        bits::members(&self.senders).for_each(|vertex| mask[shard.outlets[vertex].place as usize] = true);
-        mask
-    }
+    /// How many messages those left in the broadcast will be, but for the hubs'.
+    pub to_neighbours: u64,
 }
 
 impl<P: Program> State<P> {
@@ -57,14 +40,14 @@ impl<P: Program> State<P> {
         let vertices = shard.ids.len();
         State {
             values: vec![P::Value::default(); vertices],
-            awake: bits::all(vertices),
+            awake: bits::all(vertices).into(),
             inbox: Inbox::new(vertices, combine),
             responses: Responses::default(),
         }
     }
 
     /// Calls the program for each active vertex, which empties the opened inbox. Messages to all neighbours are
-    /// left in `broadcast` if the shard was busy, and go to the `outbox` with the rest if it was not.
+    /// left in `broadcast`, one for each vertex at most. The rest go to the `outbox`.
     pub fn compute(
         &mut self,
         program: &P,
@@ -74,10 +57,12 @@ impl<P: Program> State<P> {
         outbox: &mut Outbox<P>,
     ) -> Result<Computed<P>> {
         let current = Cell::new(0);
+        broadcast.senders.clear();
         let vertices = Vertices {
             values: &mut self.values,
+            active: &self.awake.drain_with(&mut self.inbox.mail),
             awake: &mut self.awake,
-            mail: &mut self.inbox.mail,
+            senders: &mut broadcast.senders,
             outgoing: &mut broadcast.messages,
             current: &current,
         };
@@ -110,35 +95,23 @@ impl<P: Program> State<P> {
                 merge.finish().map(|()| computed)
             }
         }));
-        let mut computed = outcome.unwrap_or_else(|panic| {
+        outcome.unwrap_or_else(|panic| {
             let (id, why) = (shard.names().get(current.get()), panic_message(&*panic));
             Err(Error::fatal(format!(
                 "the program panicked at vertex {id} in superstep {}: {why}",
                 superstep.number
             )))
-        })?;
-
-        let is_busy = computed.by_slot.saturating_mul(BUSY_SHARE) >= shard.partition.block_edges();
-        let by_slot = outbox.settings.combine && (is_busy || outbox.settings.index.is_err());
-        let mut send = |vertex: usize| {
-            let message = broadcast.messages[shard.outlets[vertex].place as usize].clone();
-            outbox.send_to_neighbours(vertex, message);
-        };
-        if by_slot {
-            let hubs = shard.hubs.iter().map(|hub| hub.vertex as usize);
-            hubs.filter(|&vertex| bits::contains(&computed.senders, vertex)).for_each(send);
-        } else {
-            bits::members(&computed.senders).for_each(&mut send);
-            computed.by_slot = 0;
-        }
-        Ok(computed)
+        })
     }
 }
 
 struct Vertices<'a, P: Program> {
     values: &'a mut [P::Value],
-    awake: &'a mut [u64],
-    mail: &'a mut [u64],
+    /// For each word that has any: its number, those that are awake, and those that have mail.
+    active: &'a [(usize, u64, u64)],
+    /// Both empty at first.
+    awake: &'a mut Set,
+    senders: &'a mut Set,
     outgoing: &'a mut [P::Message],
     /// The vertex being computed, for the report of a panic.
     current: &'a Cell<usize>,
@@ -159,15 +132,10 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     outbox: &mut Outbox<P>,
     mut run: R,
 ) -> Computed<P> {
-    let Vertices { values, awake, mail, outgoing, current } = vertices;
+    let Vertices { values, active, awake, senders, outgoing, current } = vertices;
     let outlets = &shard.outlets[..values.len()];
-    let mut senders = bits::none(values.len());
-    let (mut total, mut calls, mut by_slot) = (P::Aggregator::identity(), 0, 0);
-    for (word, ((awake, mail), senders)) in awake.iter_mut().zip(mail).zip(&mut senders).enumerate() {
-        let (mail, was_awake) = (std::mem::take(mail), *awake);
-        if mail | was_awake == 0 {
-            continue;
-        }
+    let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
+    for &(word, was_awake, mail) in active {
         let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
         for bit in bits::ones(mail | was_awake) {
             let vertex = word * 64 + bit;
@@ -188,12 +156,13 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             if let Some(message) = outcome.to_neighbours {
                 outgoing[outlet.place as usize] = message;
                 sent |= 1 << bit;
-                by_slot += block_degree;
+                to_neighbours += block_degree;
             }
         }
-        (*awake, *senders) = (stays_awake, sent);
+        awake.insert_word(word, stays_awake);
+        senders.insert_word(word, sent);
         calls += u64::from((mail | was_awake).count_ones());
         P::Aggregator::fold(&mut total, aggregate);
     }
-    Computed { aggregate: total, calls, any_awake: awake.iter().any(|&word| word != 0), senders, by_slot }
+    Computed { aggregate: total, calls, any_awake: !awake.is_empty(), to_neighbours }
 }

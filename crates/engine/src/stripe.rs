@@ -26,7 +26,7 @@ const STRIPES_A_THREAD: u64 = 4;
 
 pub(crate) struct Stripe {
     rows: RowMap,
-    slots: usize,
+    pub slots: usize,
     /// The slots of each partition, with those for one relay together.
     outflows: Vec<Outflow>,
 }

@@ -7,7 +7,7 @@ use lockstep_net::{Cost, Mesh, Round};
 use lockstep_program::{Column, Datum, Fold, Output, Program};
 
 use crate::hubs::FromHubs;
-use crate::inbox::{Arrivals, Trays};
+use crate::inbox::{Arrivals, Received, Trays};
 use crate::note::Note;
 use crate::outbox::{Outbox, Sent};
 use crate::rows::Broadcast;
@@ -15,8 +15,8 @@ use crate::state::{Computed, State};
 use crate::stripe::Sending;
 use crate::tally::Tally;
 use crate::{
-    Computation, Error, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map,
-    requests, snapshot,
+    Computation, Error, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step, neighbours,
+    parallel_map, requests, snapshot,
 };
 
 /// What a call of the program, a request and an addressed message cost in edges.
@@ -39,9 +39,11 @@ pub(crate) struct Engine<P: Program> {
 
 /// Of computing one shard.
 struct Outcome<P: Program> {
-    received: u64,
+    received: Received,
     computed: Computed<P>,
     sent: Sent<P::Message>,
+    /// How many of its messages go by slot.
+    by_slot: u64,
 }
 
 impl<P: Program> Computation for Engine<P> {
@@ -55,7 +57,8 @@ impl<P: Program> Computation for Engine<P> {
         let receive = |from, messages, frame| arrivals.receive(from, messages, frame);
         let round = mesh.round(&receive);
 
-        let shards = self.compute(mesh, &round)?;
+        let mut shards = self.compute(mesh, &round)?;
+        self.send_to_neighbours(&mut shards, &round)?;
         self.send_by_slot(&shards, &round)?;
         let work = self.work(&shards);
         let (crossing, row) = round.turn(self.note(shards, vote()))?;
@@ -66,7 +69,7 @@ impl<P: Program> Computation for Engine<P> {
             cost = Cost { sent_bytes: cost.sent_bytes + more.sent_bytes, waited: cost.waited + more.waited };
         }
         let all = self.tally.advance(rows, cost)?;
-        self.hear_hubs(&all.from_hubs)?;
+        self.from_hubs.replace(&all.from_hubs)?;
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
             state.inbox.unopened = Some(arrived);
         }
@@ -97,18 +100,17 @@ impl<P: Program> Computation for Engine<P> {
 impl<P: Program> Engine<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Self {
         let fresh = parallel_map(&plan.shards, |(), shard| {
-            let messages = vec![P::Message::default(); shard.outlet_places()];
-            Ok((State::new(shard, settings.combine), Broadcast { messages, mask: Vec::new() }))
+            Ok((State::new(shard, settings.combine), Broadcast::new(shard.ids.len(), shard.outlet_places())))
         });
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
         Engine {
             program,
             tally: Tally::new(&plan),
+            from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),
             plan,
             settings,
             states,
             broadcasts,
-            from_hubs: FromHubs::default(),
             trays: Trays::default(),
         }
     }
@@ -121,24 +123,44 @@ impl<P: Program> Engine<P> {
             mesh.interrupt().check()?;
             let received = state.inbox.open(program, shard, &self.from_hubs, &self.trays)?;
             let responses = std::mem::take(&mut state.responses);
-            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings, responses);
+            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings).with(responses);
             let computed = state.compute(program, &superstep, shard, broadcast, &mut outbox)?;
             state.inbox.close(&self.trays);
-            Ok(Outcome { received, computed, sent: outbox.finish(&mut state.responses)? })
+            let mut sent = outbox.finish()?;
+            state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
+            Ok(Outcome { received, computed, sent, by_slot: 0 })
         })
+    }
+
+    /// Chooses each shard's way, and sends all that does not go by slot.
+    fn send_to_neighbours(&self, shards: &mut [Outcome<P>], round: &Round<Error>) -> Result<()> {
+        let (program, plan) = (&*self.program, &*self.plan);
+        let messages = Vec::from_iter(shards.iter().map(|outcome| outcome.computed.to_neighbours));
+        let by_slot = neighbours::by_slot(plan, &self.settings, &messages);
+        let shards = plan.shards.iter().zip(&self.broadcasts).zip(shards.iter_mut().zip(by_slot));
+        let sending = shards.filter(|((_, broadcast), _)| !broadcast.senders.is_empty());
+        parallel_map(sending, |(), ((shard, broadcast), (outcome, by_slot))| {
+            let sent = std::mem::take(&mut outcome.sent);
+            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings).after(sent);
+            neighbours::send_rest(shard, broadcast, by_slot > 0, &mut outbox);
+            (outcome.sent, outcome.by_slot) = (outbox.finish()?, by_slot);
+            Ok(())
+        })
+        .map(drop)
     }
 
     fn send_by_slot(&mut self, shards: &[Outcome<P>], round: &Round<Error>) -> Result<()> {
         let (program, plan) = (&*self.program, &*self.plan);
-        let by_slot: u64 = shards.iter().map(|outcome| outcome.computed.by_slot).sum();
+        let by_slot: u64 = shards.iter().map(|outcome| outcome.by_slot).sum();
         if by_slot == 0 {
             return Ok(());
         }
-        let all_sent = by_slot == plan.shards.iter().map(|shard| shard.partition.block_edges()).sum::<u64>();
+        let all_sent = by_slot == plan.shards.iter().map(|shard| shard.block_edges).sum::<u64>();
         if !all_sent {
             let shards = self.broadcasts.iter_mut().zip(shards).zip(&plan.shards);
             parallel_map(shards, |(), ((broadcast, outcome), shard)| {
-                broadcast.mask = outcome.computed.mask(shard);
+                broadcast.mask =
+                    if outcome.by_slot > 0 { neighbours::mask(shard, broadcast) } else { Vec::new() };
                 Ok(())
             })?;
         }
@@ -153,10 +175,10 @@ impl<P: Program> Engine<P> {
     /// Roughly what the superstep took, in edges. A shard that goes by slot passes over all its edges,
     /// whoever sent. Messages that are read singly are as dear to receive as to send.
     fn work(&self, shards: &[Outcome<P>]) -> u64 {
-        let work = |(Outcome { received, computed, sent }, shard): (&Outcome<P>, &Shard)| {
-            let passed_over = if computed.by_slot > 0 { shard.partition.block_edges() } else { 0 };
-            let singly = sent.addressed + if self.settings.combine { 0 } else { *received };
-            computed.calls * CALL_WORK + passed_over + shard.partition.hub_edges() + singly * ADDRESSED_WORK
+        let work = |(Outcome { received, computed, sent, by_slot }, shard): (&Outcome<P>, &Shard)| {
+            let passed_over = sent.finding + received.work + if *by_slot > 0 { shard.block_edges } else { 0 };
+            let singly = sent.addressed + if self.settings.combine { 0 } else { received.messages };
+            computed.calls * CALL_WORK + passed_over + singly * ADDRESSED_WORK
         };
         shards.iter().zip(&self.plan.shards).map(work).sum::<u64>() + self.askers() * REQUEST_WORK
     }
@@ -171,10 +193,10 @@ impl<P: Program> Engine<P> {
             Note { spilled_bytes: self.settings.spill.take_spilled_bytes(), ..self.tally.note(vote) };
         note.any_requests = self.askers() > 0;
         let mut aggregate = P::Aggregator::identity();
-        for Outcome { received, computed, sent } in shards {
-            note.late.received += received;
+        for Outcome { received, computed, sent, by_slot } in shards {
+            note.late.received += received.messages;
             note.any_awake |= computed.any_awake;
-            note.sent += computed.by_slot + sent.addressed + sent.along_hub_edges;
+            note.sent += by_slot + sent.addressed + sent.along_hub_edges;
             P::Aggregator::fold(&mut aggregate, computed.aggregate);
             Datum::encode_all(&sent.from_hubs, &mut note.from_hubs);
         }
@@ -182,21 +204,11 @@ impl<P: Program> Engine<P> {
         note
     }
 
-    fn hear_hubs(&mut self, mut input: &[u8]) -> Result<()> {
-        self.from_hubs = FromHubs::default();
-        let hubs = self.plan.cuts.hubs().ids().len();
-        while !input.is_empty() {
-            let (hub, message) = Datum::decode(&mut input).ok_or_else(Error::malformed_frame)?;
-            self.from_hubs.add(hubs, hub, message);
-        }
-        Ok(())
-    }
-
     /// For when no next barrier will check what the last superstep delivered.
     fn open_and_reconcile(&mut self, mesh: &Mesh) -> Result<()> {
         let received = parallel_map(self.plan.shards.iter().zip(&mut self.states), |(), (shard, state)| {
             state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays)
         })?;
-        self.tally.close(mesh, received.iter().sum())
+        self.tally.close(mesh, received.iter().map(|received| received.messages).sum())
     }
 }

@@ -197,7 +197,8 @@ impl Budget {
         }
         // A slot has its vertex, and an entry in a frame, perhaps with its number.
         let slot_bytes = sizes.rows * 2 + sizes.inflow_slots * (8 + self.message_bytes);
-        let index_bytes = sizes.edges * (4 + self.weight_bytes) + sizes.vertices * 4;
+        let index_bytes =
+            sizes.edges * (4 + self.weight_bytes) + (sizes.vertices + sizes.partitions * sizes.hubs) * 4;
         let bytes = sizes.partition_bytes
             + sizes.hub_rows * 2
             + sizes.vertices * vertex_bytes

@@ -8,6 +8,7 @@
 use std::ops::Range;
 
 use crate::Packed;
+use crate::by_sender::Index;
 use crate::bytes::{put_array, take_array};
 
 pub const BLOCK_SENDERS: usize = 1 << 16;
@@ -29,6 +30,7 @@ pub struct Block {
     pub senders: Vec<u16>,
     /// One for each edge, or none.
     pub weights: Vec<f64>,
+    pub(crate) index: Index,
 }
 
 /// A run of rows of one class.
@@ -124,6 +126,7 @@ impl Block {
             targets: Packed::new(&row_targets),
             senders,
             weights: row_weights,
+            index: Index::default(),
         }
     }
 
@@ -170,13 +173,6 @@ impl Block {
         })
     }
 
-    /// Every row's number and edges.
-    pub(crate) fn rows(&self) -> impl Iterator<Item = (u32, Range<usize>)> {
-        let singly =
-            |rows: Rows| (rows.first..rows.end).map(move |first| Rows { first, end: first + 1, ..rows });
-        self.classes().flat_map(singly).map(|row| (row.first, self.edges(row)))
-    }
-
     pub(crate) fn heap_bytes(&self) -> usize {
         self.targets.heap_bytes()
             + size_of_val(&*self.long_edges)
@@ -201,6 +197,7 @@ impl Block {
             targets: Packed::take(input)?,
             senders: take_array(input)?,
             weights: take_array(input)?,
+            index: Index::default(),
         })
     }
 }

@@ -3,8 +3,6 @@
 //! Invariant: the result depends only on which edges there are, not on their order. Sums along its
 //! rows therefore have the same bits however the shuffle's frames were interleaved.
 
-use std::sync::OnceLock;
-
 use crate::partition::bounds_of;
 use crate::{BLOCK_SENDERS, Block, Chunk, Cuts, Numbering, Packed, Partition};
 
@@ -52,16 +50,7 @@ impl Builder {
         }
         let hub_blocks = self.blocks(&hub_degrees);
         let hub_degrees = Packed::new(&hub_degrees.into_iter().map(u64::from).collect::<Vec<_>>());
-        Ok(Partition {
-            senders,
-            degrees,
-            blocks,
-            hub_degrees,
-            hub_blocks,
-            listed,
-            names: None,
-            by_sender: OnceLock::new(),
-        })
+        Ok(Partition { senders, degrees, blocks, hub_degrees, hub_blocks, listed, names: None })
     }
 
     fn read(&mut self, pages: Vec<Vec<u8>>) -> Result<(), BuildError> {

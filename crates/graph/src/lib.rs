@@ -6,6 +6,7 @@
 mod alone;
 mod block;
 mod build;
+mod by_sender;
 pub mod bytes;
 mod choose;
 mod chunk;
@@ -22,6 +23,7 @@ mod sample;
 pub use alone::Alone;
 pub use block::{BLOCK_SENDERS, Block, RowShape, Rows};
 pub use build::{BuildError, Builder};
+pub use by_sender::OutEdges;
 pub use choose::{Resample, Team};
 pub use chunk::Chunk;
 pub use cuts::Cuts;

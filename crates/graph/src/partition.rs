@@ -4,8 +4,7 @@
 //! changes once built. So it is valid on any worker and in any attempt of its job, and can be saved
 //! while supersteps read it.
 
-use std::sync::OnceLock;
-
+use crate::by_sender::{OutEdges, Side};
 use crate::bytes::{put_array, put_count, take_array, take_count};
 use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering};
 
@@ -25,17 +24,6 @@ pub struct Partition {
     pub listed: Packed,
     /// If the graph is renumbered.
     pub names: Option<Names>,
-    /// Built on first use, as a program whose supersteps are all busy never needs it.
-    pub(crate) by_sender: OnceLock<BySender>,
-}
-
-/// The blocks' edges again, grouped by sender.
-#[derive(Debug, PartialEq)]
-pub(crate) struct BySender {
-    bounds: Vec<u32>,
-    /// Each edge's row in its sender's block.
-    rows: Vec<u32>,
-    weights: Vec<f64>,
 }
 
 impl Partition {
@@ -74,37 +62,42 @@ impl Partition {
         ids + names + blocks + size_of_val(&*self.degrees)
     }
 
-    /// The target and weight of each of a sender's edges.
-    pub fn out_edges(&self, sender: usize) -> impl Iterator<Item = (u64, f64)> {
-        (0..self.degrees[sender] as usize).map(move |nth| self.out_edge(sender, nth))
-    }
-
+    /// The target and weight of one of a sender's edges. It indexes the sender's block.
     #[inline]
     pub fn out_edge(&self, sender: usize, nth: usize) -> (u64, f64) {
-        let by_sender = self.by_sender.get_or_init(|| self.group_by_sender());
-        let edge = by_sender.bounds[sender] as usize + nth;
-        let target = self.blocks[sender / BLOCK_SENDERS].targets.get(by_sender.rows[edge] as usize);
-        (target, by_sender.weights.get(edge).copied().unwrap_or(1.0))
+        let block = sender / BLOCK_SENDERS;
+        let OutEdges { rows, weights, .. } = self.own_side().index(block).of(sender);
+        (self.blocks[block].targets.get(rows[nth] as usize), weights.get(nth).copied().unwrap_or(1.0))
     }
 
-    fn group_by_sender(&self) -> BySender {
-        let bounds = bounds_of(&self.degrees);
-        let mut cursors = bounds.clone();
-        let mut rows = vec![0; self.block_edges() as usize];
-        let mut weights = vec![0.0; self.blocks.iter().map(|block| block.weights.len()).sum()];
-        for (block, cursors) in self.blocks.iter().zip(cursors.chunks_mut(BLOCK_SENDERS)) {
-            block.rows().for_each(|(row, edges)| {
-                for edge in edges {
-                    let cursor = &mut cursors[usize::from(block.senders[edge])];
-                    rows[*cursor as usize] = row;
-                    if let Some(&weight) = block.weights.get(edge) {
-                        weights[*cursor as usize] = weight;
-                    }
-                    *cursor += 1;
-                }
-            });
+    /// Hands the edges of each of the ascending `senders` to `take`, and gives the cost of finding them, in
+    /// edges scanned. That comes to nothing in the long run, if there is memory so that it `may_index` them.
+    pub fn find_edges<E>(
+        &self,
+        senders: &[usize],
+        may_index: bool,
+        take: impl FnMut(OutEdges) -> Result<(), E>,
+    ) -> Result<u64, E> {
+        self.own_side().find(senders, may_index, take)
+    }
+
+    /// As [`Self::find_edges`], for the edges from `hubs` to this partition's vertices.
+    pub fn find_hub_edges<E>(
+        &self,
+        hubs: &[usize],
+        may_index: bool,
+        take: impl FnMut(OutEdges) -> Result<(), E>,
+    ) -> Result<u64, E> {
+        let degree = |hub| self.hub_degrees.get(hub) as u32;
+        Side { blocks: &self.hub_blocks, senders: self.hub_degrees.len(), degree }.find(hubs, may_index, take)
+    }
+
+    fn own_side(&self) -> Side<'_, impl Fn(usize) -> u32> {
+        Side {
+            blocks: &self.blocks,
+            senders: self.degrees.len(),
+            degree: |sender: usize| self.degrees[sender],
         }
-        BySender { bounds, rows, weights }
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {
@@ -128,7 +121,6 @@ impl Partition {
             degrees: take_array(input)?,
             blocks: take_blocks(input)?,
             hub_blocks: take_blocks(input)?,
-            by_sender: OnceLock::new(),
         })
     }
 }

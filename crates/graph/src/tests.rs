@@ -26,11 +26,14 @@ fn edges_of(cuts: &Cuts, partitions: &[Partition]) -> Vec<(u64, u64, f64)> {
     let mut edges = Vec::new();
     for partition in partitions {
         for (sender, id) in partition.senders.iter().enumerate() {
-            edges.extend(partition.out_edges(sender).map(|(target, weight)| (id, target, weight)));
+            let its_edges =
+                (0..partition.degrees[sender] as usize).map(|nth| partition.out_edge(sender, nth));
+            edges.extend(its_edges.map(|(target, weight)| (id, target, weight)));
         }
         for (hubs, block) in cuts.hubs().ids().chunks(BLOCK_SENDERS).zip(&partition.hub_blocks) {
-            for (row, its_edges) in block.rows() {
-                let target = block.targets.get(row as usize);
+            let mut later_edges = 0..;
+            for (row, length) in block.classes().flat_map(|rows| rows.range().zip(block.lengths(rows))) {
+                let (target, its_edges) = (block.targets.get(row), later_edges.by_ref().take(length));
                 edges.extend(
                     its_edges
                         .map(|edge| (hubs[usize::from(block.senders[edge])], target, block.weights[edge])),
@@ -186,4 +189,50 @@ fn cuts_count_past_2_to_the_32() {
     assert_eq!((cuts.edges(), cuts.vertices()), (&[1 << 33; 8][..], &[1 << 30; 8][..]));
     assert_eq!([(1 << 32) - 1, 1 << 32, (1 << 33) - 1].map(|id| cuts.partition_of(id).0), [3, 4, 7]);
     assert_eq!(Cuts::from_bytes(&cuts.to_bytes()), Some(cuts));
+}
+
+/// One partition of three blocks, with rows of every length.
+fn three_blocks() -> Partition {
+    let target = |edge: u64| if edge.is_multiple_of(2) { edge.isqrt() } else { (edge * edge) % 100_003 };
+    let edges = Vec::from_iter((0..400_000).map(|edge| (edge * 7 % 140_001, target(edge), edge as f64)));
+    let chunk = chunk_of(&edges);
+    Alone::build(&chunk, &Alone::cut(&chunk, 64, 1, false)).remove(0)
+}
+
+/// With the cost of finding them.
+fn found_edges(partition: &Partition, senders: &[usize], may_index: bool) -> (Vec<(usize, u64, f64)>, u64) {
+    let mut edges = Vec::new();
+    let Ok(cost) = partition.find_edges(senders, may_index, |OutEdges { sender, rows, weights }| {
+        let target = |&row: &u32| partition.blocks[sender / BLOCK_SENDERS].targets.get(row as usize);
+        edges.extend(rows.iter().zip(weights).map(|(row, &weight)| (sender, target(row), weight)));
+        Ok::<_, std::convert::Infallible>(())
+    });
+    (edges, cost)
+}
+
+#[test]
+fn searches_give_way_to_an_index_of_the_same_edges_once_they_have_cost_as_much() {
+    let partition = three_blocks();
+    let senders = Vec::from_iter((0..1000).step_by(7).chain([BLOCK_SENDERS - 1, 140_000]));
+    let (searched, search_cost) = found_edges(&partition, &senders, true);
+    assert_eq!(searched.len() as u32, senders.iter().map(|&sender| partition.degrees[sender]).sum::<u32>());
+    assert!(search_cost < partition.block_edges() / 3 * 2, "the block between is left alone");
+
+    let find_again = |_| {
+        let (edges, cost) = found_edges(&partition, &senders, true);
+        assert!(edges == searched);
+        cost
+    };
+    let costs = Vec::from_iter((0..60).map(find_again));
+    assert_eq!(costs[..4], [search_cost; 4]);
+    assert_eq!(costs[50..], [0; 10]);
+}
+
+#[test]
+fn a_block_is_indexed_at_once_for_all_its_senders_but_never_without_leave() {
+    let (partition, all) = (three_blocks(), Vec::from_iter(0..BLOCK_SENDERS));
+    found_edges(&partition, &all, true);
+    assert_eq!(found_edges(&partition, &[0], true).1, 0);
+    let others = Vec::from_iter(BLOCK_SENDERS..2 * BLOCK_SENDERS);
+    assert!((0..3).all(|_| found_edges(&partition, &others, false).1 > 0));
 }

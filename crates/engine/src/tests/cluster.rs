@@ -46,6 +46,8 @@ pub struct Outcome {
     pub supersteps: u64,
     pub totals: Totals,
     pub snapshots: Vec<Snapshot>,
+    /// Of each superstep that was run.
+    pub work: Vec<u64>,
 }
 
 impl Cluster<'_> {
@@ -73,8 +75,9 @@ impl Cluster<'_> {
                     holder(partition).unwrap().read(partition, take)
                 })?;
             }
+            let mut work = Vec::new();
             while !computation.position().finished && Some(computation.position().superstep) != self.stop_at {
-                computation.step(mesh, &|| false)?;
+                work.push(computation.step(mesh, &|| false)?.work);
             }
             let snapshot = computation.snapshot(mesh)?;
             let shards = plan.shards.iter().enumerate();
@@ -86,6 +89,7 @@ impl Cluster<'_> {
                 supersteps: computation.position().superstep,
                 totals: computation.position().totals,
                 snapshots: vec![snapshot],
+                work,
             })
         };
 
@@ -103,6 +107,8 @@ impl Cluster<'_> {
             let outcome = result?;
             all.values.extend(outcome.values);
             all.snapshots.extend(outcome.snapshots);
+            all.work.resize(outcome.work.len(), 0);
+            all.work.iter_mut().zip(outcome.work).for_each(|(all, own)| *all += own);
             (all.supersteps, all.totals) = (outcome.supersteps, outcome.totals);
         }
         Ok(all)

@@ -1,6 +1,7 @@
 mod cluster;
 mod components;
 mod large_counts;
+mod quiet;
 mod requests;
 mod serial;
 
@@ -209,11 +210,11 @@ fn a_stripe_may_have_more_slots_than_16_bits_count() {
 }
 
 #[test]
-fn without_room_for_the_index_quiet_supersteps_go_by_slot() {
+fn without_room_for_the_index_quiet_supersteps_search_for_their_edges() {
     let cramped = Cluster { index: Err(Footprint::default()), ..THREE };
     let new = || program::<ShortestPaths>(&[("source", "2")]);
     assert!(cramped.run(new(), &graph()).unwrap().values == serial::run(new(), &graph()).0);
-    // A second message to all neighbours has no slot to go by.
+    // A second message to all neighbours would cost a search of its own.
     assert_eq!(
         cramped.run(Erratic, &graph()).err(),
         Some(Error::Trouble(Trouble::OutOfMemory(Footprint::default())))

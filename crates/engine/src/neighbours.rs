@@ -1,0 +1,59 @@
+//! Which way a shard's messages to all neighbours take, and their sending unless that is by slot.
+//!
+//! Going by slot passes over all of the shard's edges and all of the member's slots, whoever sent. So
+//! it is for when the messages are a fair share of both, and no superstep costs more than a constant for each.
+//!
+//! Invariant: the way decides the order of a fold, so it depends only on who sent, and on the plan.
+
+use lockstep_program::Program;
+
+use crate::outbox::Outbox;
+use crate::rows::Broadcast;
+use crate::shard::{HUB, Shard};
+use crate::{Plan, Settings};
+
+/// Addressing a message costs about as much as passing over this many edges or slots.
+const BUSY_SHARE: u64 = 32;
+
+/// Given how many `messages` each shard's senders have, hubs aside, gives how many go by slot: all or none.
+pub(crate) fn by_slot(plan: &Plan, settings: &Settings, messages: &[u64]) -> Vec<u64> {
+    let if_busy = |(shard, &messages): (&Shard, &u64)| {
+        if messages * BUSY_SHARE >= shard.block_edges { messages } else { 0 }
+    };
+    let busy = Vec::from_iter(plan.shards.iter().zip(messages).map(if_busy));
+    let is_worth_it = settings.combine && busy.iter().sum::<u64>() * BUSY_SHARE >= plan.slots;
+    if is_worth_it { busy } else { vec![0; busy.len()] }
+}
+
+/// Puts all of the `broadcast` that does not go by slot in the `outbox`.
+pub(crate) fn send_rest<P: Program>(
+    shard: &Shard,
+    broadcast: &Broadcast<P::Message>,
+    by_slot: bool,
+    outbox: &mut Outbox<P>,
+) {
+    let Broadcast { senders, messages, .. } = broadcast;
+    let mut send_from_hub =
+        |vertex: usize| outbox.send_from_hub(vertex, messages[shard.outlets[vertex].place as usize].clone());
+    if by_slot {
+        let hubs = shard.hubs.iter().map(|hub| hub.vertex as usize);
+        return hubs.filter(|&vertex| senders.contains(vertex)).for_each(send_from_hub);
+    }
+    let mut places = Vec::new();
+    for vertex in senders.members() {
+        match shard.outlets[vertex].degree {
+            0 => {}
+            HUB => send_from_hub(vertex),
+            _ => places.push(shard.outlets[vertex].place as usize),
+        }
+    }
+    places.sort_unstable();
+    outbox.send_along_edges(&places, |place| &messages[place]);
+}
+
+/// By outlet, the messages that were sent.
+pub(crate) fn mask<M>(shard: &Shard, broadcast: &Broadcast<M>) -> Vec<bool> {
+    let mut mask = vec![false; shard.outlet_places()];
+    broadcast.senders.members().for_each(|vertex| mask[shard.outlets[vertex].place as usize] = true);
+    mask
+}

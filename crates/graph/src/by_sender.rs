@@ -1,0 +1,158 @@
+//! The edges of a few senders, out of blocks that are laid out by target.
+//!
+//! A block is either *searched*, by one scan of its senders' numbers, or has an *index* of all its edges by
+//! sender. The index costs many searches, so it is built only once searches would have cost as much: a job
+//! never pays more than twice what the better choice would have been.
+//!
+//! Invariant: both give the same edges in the same order, so the choice leaves no trace in an answer, and
+//! need be neither saved nor repeated after a rollback.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::partition::bounds_of;
+use crate::{BLOCK_SENDERS, Block, RowShape};
+
+/// Putting an edge with its sender's others costs as much as scanning this many.
+const GROUPING_COST: u64 = 16;
+
+/// One sender's, by ascending row.
+pub struct OutEdges<'a> {
+    pub sender: usize,
+    /// In the sender's block.
+    pub rows: &'a [u32],
+    /// One for each row, or none.
+    pub weights: &'a [f64],
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Index {
+    all: OnceLock<BySender>,
+    /// What searches have cost so far, in edges scanned.
+    spent: AtomicU64,
+}
+
+/// An index follows from its block, and so tells no two apart.
+impl PartialEq for Index {
+    fn eq(&self, _: &Index) -> bool {
+        true
+    }
+}
+
+/// The edges of all of a block's senders, or of some.
+#[derive(Debug)]
+pub(crate) struct BySender {
+    bounds: Vec<u32>,
+    rows: Vec<u32>,
+    weights: Vec<f64>,
+}
+
+/// The edges of a partition's own senders, or of the hubs.
+pub(crate) struct Side<'a, D> {
+    pub blocks: &'a [Block],
+    pub senders: usize,
+    pub degree: D,
+}
+
+impl<'a, D: Fn(usize) -> u32> Side<'a, D> {
+    pub fn find<E>(
+        &self,
+        senders: &[usize],
+        may_index: bool,
+        mut take: impl FnMut(OutEdges) -> Result<(), E>,
+    ) -> Result<u64, E> {
+        let mut cost = 0;
+        for senders in senders.chunk_by(|a, b| a / BLOCK_SENDERS == b / BLOCK_SENDERS) {
+            let number = senders[0] / BLOCK_SENDERS;
+            let (block, searched) = (&self.blocks[number], OnceLock::new());
+            let found = block.index.all.get().unwrap_or_else(|| {
+                let edges = block.senders.len() as u64;
+                let wanted: u64 = senders.iter().map(|&sender| u64::from((self.degree)(sender))).sum();
+                let (search_cost, index_cost) = (edges + wanted * GROUPING_COST, edges * GROUPING_COST);
+                if block.index.spent.fetch_add(search_cost, Relaxed) + search_cost > index_cost && may_index {
+                    cost += index_cost;
+                    return self.index(number);
+                }
+                cost += search_cost;
+                searched.get_or_init(|| self.group(number, senders.iter().copied()))
+            });
+            senders.iter().try_for_each(|&sender| take(found.of(sender)))?;
+        }
+        Ok(cost)
+    }
+
+    #[inline]
+    pub fn index(&self, block: usize) -> &'a BySender {
+        let all = block * BLOCK_SENDERS..self.senders.min((block + 1) * BLOCK_SENDERS);
+        self.blocks[block].index.all.get_or_init(|| self.group(block, all))
+    }
+
+    fn group(&self, block: usize, senders: impl Iterator<Item = usize>) -> BySender {
+        let mut degrees = vec![0; BLOCK_SENDERS.min(self.senders - block * BLOCK_SENDERS)];
+        senders.for_each(|sender| degrees[sender % BLOCK_SENDERS] = (self.degree)(sender));
+        BySender::new(&self.blocks[block], &degrees)
+    }
+}
+
+impl BySender {
+    /// Leaves out the senders whose `degrees` are given as 0.
+    fn new(block: &Block, degrees: &[u32]) -> BySender {
+        let mut is_wanted = [false; BLOCK_SENDERS];
+        is_wanted.iter_mut().zip(degrees).for_each(|(is_wanted, &degree)| *is_wanted = degree > 0);
+        let bounds = bounds_of(degrees);
+        let (mut cursors, edges) = (bounds.clone(), bounds[degrees.len()] as usize);
+        let (mut rows, mut weights) = (vec![0; edges], vec![0.0; edges.min(block.weights.len())]);
+        let mut place = |edge: usize, row: usize| {
+            let cursor = &mut cursors[usize::from(block.senders[edge])];
+            rows[*cursor as usize] = row as u32;
+            if let Some(&weight) = block.weights.get(edge) {
+                weights[*cursor as usize] = weight;
+            }
+            *cursor += 1;
+        };
+        for class in block.classes() {
+            let (edges, first_row) = (block.edges(class), class.range().start);
+            let senders = &block.senders[edges.clone()];
+            match block.shape(class) {
+                RowShape::Short { length, .. } => scan(senders, &is_wanted, |nth| {
+                    place(edges.start + nth, first_row + (nth as u32 / length as u32) as usize)
+                }),
+                RowShape::Long { bounds } => {
+                    let mut row = 0;
+                    scan(senders, &is_wanted, |nth| {
+                        while bounds[row + 1] as usize <= edges.start + nth {
+                            row += 1;
+                        }
+                        place(edges.start + nth, first_row + row)
+                    })
+                }
+            }
+        }
+        BySender { bounds, rows, weights }
+    }
+
+    #[inline]
+    pub fn of(&self, sender: usize) -> OutEdges<'_> {
+        let within = sender % BLOCK_SENDERS;
+        let edges = self.bounds[within] as usize..self.bounds[within + 1] as usize;
+        let weights = self.weights.get(edges.clone()).unwrap_or_default();
+        OutEdges { sender, rows: &self.rows[edges], weights }
+    }
+}
+
+/// Gives `found` the position of each of `senders` that is wanted. One branch serves eight that are not.
+#[inline(always)]
+fn scan(senders: &[u16], is_wanted: &[bool; BLOCK_SENDERS], mut found: impl FnMut(usize)) {
+    let is_wanted = |&sender: &u16| is_wanted[usize::from(sender)];
+    let mut look_closely = |first: usize, senders: &[u16]| {
+        (first..).zip(senders).filter(|(_, sender)| is_wanted(sender)).for_each(|(nth, _)| found(nth))
+    };
+    let (eights, rest) = senders.as_chunks::<8>();
+    for (nth, eight) in eights.iter().enumerate() {
+        if eight.iter().fold(false, |any, sender| any | is_wanted(sender)) {
+            look_closely(nth * 8, eight);
+        }
+    }
+    look_closely(eights.len() * 8, rest);
+}
