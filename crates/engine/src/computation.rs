@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_net::Mesh;
-use lockstep_program::{Column, Combiner, Delivery, Edges, Program, VertexId, Weights};
+use lockstep_program::{Combiner, Delivery, Edges, NamedColumn, Program, VertexId, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Layout, Totals};
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +74,7 @@ pub trait Computation: Send + Sync {
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
 
     /// The results of some vertices of one of the plan's shards.
-    fn results(&self, shard: usize, vertices: Range<usize>) -> Column;
+    fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn>;
 }
 
 /// How far a job is. All members agree on it.

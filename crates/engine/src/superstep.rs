@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_net::{Cost, Mesh, Round};
-use lockstep_program::{Column, Datum, Fold, Output, Program};
+use lockstep_program::{Datum, Fold, NamedColumn, Output, Program};
 
 use crate::hubs::FromHubs;
 use crate::inbox::{Arrivals, Received, Trays};
@@ -92,8 +92,8 @@ impl<P: Program> Computation for Engine<P> {
         self.tally.restore(header)
     }
 
-    fn results(&self, shard: usize, vertices: Range<usize>) -> Column {
-        P::Value::column(&self.states[shard].values[vertices])
+    fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn> {
+        P::Value::columns(&self.states[shard].values[vertices])
     }
 }
 

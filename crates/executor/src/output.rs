@@ -4,8 +4,8 @@ use std::io;
 use std::ops::Range;
 
 use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
-use lockstep_formats::{ColumnKind, PartWriter};
-use lockstep_program::Column;
+use lockstep_formats::PartWriter;
+use lockstep_program::{Column, NamedColumn};
 use lockstep_protocol::OutputFormat;
 use lockstep_store::{Store, Writer};
 
@@ -62,25 +62,29 @@ fn encode(
     shards: Range<usize>,
     sink: &mut Sink,
 ) -> io::Result<()> {
-    let (kind, _) = view(&computation.results(shards.start, 0..0));
-    let mut writer = PartWriter::new(format, kind, sink)?;
+    let no_rows = computation.results(shards.start, 0..0);
+    let heads: Vec<_> = no_rows.iter().map(|column| (column.0, view(column).kind())).collect();
+    let mut writer = PartWriter::new(format, &heads, sink)?;
     for shard in shards {
         let ids = plan.shards[shard].names();
         for first in (0..ids.len()).step_by(BATCH_VERTICES) {
             let vertices = first..ids.len().min(first + BATCH_VERTICES);
             let results = computation.results(shard, vertices.clone());
-            writer.write(&ids.slice(vertices).collect::<Vec<_>>(), view(&results).1)?;
+            writer.write(
+                &ids.slice(vertices).collect::<Vec<_>>(),
+                &results.iter().map(view).collect::<Vec<_>>(),
+            )?;
         }
     }
     writer.finish().map(drop)
 }
 
-fn view(column: &Column) -> (ColumnKind, lockstep_formats::Column<'_>) {
+fn view((_, column): &NamedColumn) -> lockstep_formats::Column<'_> {
     match column {
-        Column::F64(values) => (ColumnKind::F64, lockstep_formats::Column::F64(values)),
-        Column::U64(values) => (ColumnKind::U64, lockstep_formats::Column::U64(values)),
-        Column::I64(values) => (ColumnKind::I64, lockstep_formats::Column::I64(values)),
-        Column::Text(values) => (ColumnKind::Text, lockstep_formats::Column::Text(values)),
+        Column::F64(values) => lockstep_formats::Column::F64(values),
+        Column::U64(values) => lockstep_formats::Column::U64(values),
+        Column::I64(values) => lockstep_formats::Column::I64(values),
+        Column::Text(values) => lockstep_formats::Column::Text(values),
     }
 }
 

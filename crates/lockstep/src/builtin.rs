@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use lockstep_executor::{AnyProgram, build};
-use lockstep_programs::{Checksum, Components, PageRank, ShortestPaths};
+use lockstep_programs::{Checksum, Components, PageRank, ShortestPathTree, ShortestPaths};
 use lockstep_protocol::ProgramSpec;
 
 use crate::display;
@@ -12,7 +12,13 @@ use crate::display;
 fn find(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
     match spec.name.as_str() {
         "pagerank" => build::<PageRank>(spec),
-        "sssp" => build::<ShortestPaths>(spec),
+        "sssp" => {
+            let mut spec = spec.clone();
+            match spec.parameters.remove("predecessors") {
+                Some(_) => build::<ShortestPathTree>(&spec),
+                None => build::<ShortestPaths>(&spec),
+            }
+        }
         "wcc" => build::<Components>(spec),
         "checksum" => build::<Checksum>(spec),
         other => Err(format!("there is no program {other:?}; try pagerank, sssp, wcc or checksum")),

@@ -41,7 +41,7 @@ mod vertex;
 
 pub use datum::Datum;
 pub use fold::{Combiner, Fold, Max, Min, NoCombiner, Sum, combine_all};
-pub use output::{Column, Output};
+pub use output::{Column, NamedColumn, Output};
 pub use parameters::Parameters;
 pub use vertex::{Edge, Messages, Vertex};
 

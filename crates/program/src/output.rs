@@ -1,4 +1,4 @@
-//! How values appear in the output's `value` column.
+//! How values appear in the output, in the columns that follow `id`.
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Column {
@@ -8,17 +8,20 @@ pub enum Column {
     Text(Vec<String>),
 }
 
+pub type NamedColumn = (&'static str, Column);
+
 /// A value that can be written as a result. A value with working state writes only its result.
 pub trait Output: Sized {
-    /// One entry for each value, and always the same variant.
-    fn column(values: &[Self]) -> Column;
+    /// At least one column, each with an entry for each value. Their names and variants are the same
+    /// in every call. The first is usually named `value`.
+    fn columns(values: &[Self]) -> Vec<NamedColumn>;
 }
 
 macro_rules! outputs {
     ($($value:ty => $variant:ident),*) => {$(
         impl Output for $value {
-            fn column(values: &[Self]) -> Column {
-                Column::$variant(values.iter().cloned().map(Into::into).collect())
+            fn columns(values: &[Self]) -> Vec<NamedColumn> {
+                vec![("value", Column::$variant(values.iter().cloned().map(Into::into).collect()))]
             }
         }
     )*};

@@ -28,4 +28,15 @@ impl Parameters {
     pub fn required<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<T, String> {
         self.optional(name)?.ok_or_else(|| format!("this program needs --{name}"))
     }
+
+    /// One or more values with commas between them, such as `--source 1,2,3`.
+    pub fn required_list<T, List>(&mut self, name: &str) -> Result<List, String>
+    where
+        T: FromStr<Err: Display>,
+        List: FromIterator<T>,
+    {
+        let list: String = self.required(name)?;
+        let parse = |item: &str| item.parse().map_err(|error| format!("--{name} {item:?}: {error}"));
+        list.split(',').map(str::trim).map(parse).collect()
+    }
 }

@@ -1,9 +1,11 @@
+use std::collections::BTreeSet;
+
 use lockstep_program::{Delivery, Messages, Min, Parameters, Program, Vertex, VertexId, Weights};
 
-/// The least sum of weights along a path from the source, added up in `f64` from the source on;
+/// The least sum of weights along a path from any source, added up in `f64` from the source on;
 /// infinity where there is no path. Rounded addition is monotone, so this is Dijkstra's answer bit for bit.
 pub struct ShortestPaths {
-    source: VertexId,
+    sources: BTreeSet<VertexId>,
 }
 
 impl Program for ShortestPaths {
@@ -16,7 +18,7 @@ impl Program for ShortestPaths {
     const DELIVERY: Delivery = Delivery::AnyOrder;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
-        Ok(ShortestPaths { source: parameters.required("source")? })
+        Ok(ShortestPaths { sources: parameters.required_list::<VertexId, _>("source")? })
     }
 
     #[inline]
@@ -24,7 +26,7 @@ impl Program for ShortestPaths {
         let mut distance = messages.combined();
         if vertex.superstep() == 0 {
             *vertex.value = f64::INFINITY;
-            if vertex.id() == self.source {
+            if self.sources.contains(&vertex.id()) {
                 distance = 0.0;
             }
         }
@@ -46,6 +48,6 @@ impl Program for ShortestPaths {
     }
 
     fn required_vertices(&self) -> Vec<VertexId> {
-        vec![self.source]
+        self.sources.iter().copied().collect()
     }
 }

@@ -60,12 +60,13 @@ pub(crate) fn pagerank(
 }
 
 /// Dijkstra's algorithm. Rounded addition is monotonic, so it finds the least rounded sum too.
-pub(crate) fn sssp(graph: &Graph, source: usize) -> Result<Vec<f64>, Error> {
+pub(crate) fn sssp(graph: &Graph, sources: &[usize]) -> Result<Vec<f64>, Error> {
     let mut distances = vec![f64::INFINITY; graph.vertices.len()];
     let targets = Adjacency::read(graph, Direction::Out)?;
-    distances[source] = 0.0;
+    sources.iter().for_each(|&source| distances[source] = 0.0);
     // Floats that are not negative are ordered as their bits are.
-    let mut frontier = BinaryHeap::from([Reverse((0f64.to_bits(), source))]);
+    let mut frontier: BinaryHeap<_> =
+        sources.iter().map(|&source| Reverse((0f64.to_bits(), source))).collect();
     while let Some(Reverse((bits, vertex))) = frontier.pop() {
         let distance = f64::from_bits(bits);
         if distance > distances[vertex] {

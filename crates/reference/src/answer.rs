@@ -16,17 +16,14 @@ pub(crate) struct Answer {
 
 impl Answer {
     /// An input that `is_generated` may be of any size, so it is made again for each pass if that will do.
-    pub fn compute(program: Program, input: &InputSpec, is_generated: bool) -> Result<Answer, Error> {
+    pub fn compute(program: &Program, input: &InputSpec, is_generated: bool) -> Result<Answer, Error> {
         let graph = Graph::read(input, program.weights())?;
-        let values = match program {
+        let values = match *program {
             Program::PageRank { iterations, damping, tolerance } => {
                 bytemuck::cast_vec(algorithms::pagerank(&graph, iterations, damping, tolerance)?)
             }
-            Program::Sssp { source } => {
-                let source = graph.vertices.index_of(source).ok_or_else(|| {
-                    Error::BadProgram(format!("the source {source} is not a vertex of {}", input.edges))
-                })?;
-                bytemuck::cast_vec(algorithms::sssp(&graph, source)?)
+            Program::Sssp { ref sources, .. } => {
+                bytemuck::cast_vec(algorithms::sssp(&graph, &graph.indices_of_sources(sources)?)?)
             }
             Program::Wcc => algorithms::wcc(&graph)?,
             Program::Checksum { iterations } if is_generated => {

@@ -21,7 +21,7 @@ const PIECE_NUMBERS: usize = 1 << 20;
 
 pub(crate) fn get_or_compute(
     cache_url: &str,
-    program: Program,
+    program: &Program,
     input: &InputSpec,
     compute: impl FnOnce() -> Result<Answer, Error>,
 ) -> Result<Answer, Error> {

@@ -3,13 +3,12 @@
 //! Parts are checked one by one, and all that is remembered of them is a bit for each vertex.
 
 use std::fmt::Debug;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 use lockstep_generate::Lift;
 
 use crate::algorithms::compensated_sum;
 use crate::answer::Answer;
+use crate::marks::Marks;
 use crate::output::{Output, Parts, Values};
 use crate::program::Program;
 use crate::{Error, Verified};
@@ -18,7 +17,7 @@ use crate::{Error, Verified};
 const RANK_BOUND: f64 = 1e-9;
 
 pub(crate) struct Expected<'a> {
-    pub program: Program,
+    pub program: &'a Program,
     pub answer: &'a Answer,
     /// If there is one, the answer holds the ranks of its base.
     pub lift: Option<Lift>,
@@ -35,9 +34,13 @@ struct Findings {
 
 pub(crate) fn output(parts: &Parts, expected: &Expected) -> Result<Verified, Error> {
     let vertices = expected.copies() * expected.answer.vertices.len() as u64;
-    let seen = Seen::new(vertices);
-    let findings = parts.map(|part| expected.check(part, &seen))?;
-    if let Some(place) = seen.first_missing() {
+    // The places are the vertices by index, copy after copy.
+    let seen = Marks::new(vertices);
+    let findings = parts.map(|part| {
+        part.check_columns(expected.program)?;
+        expected.check(part, &seen)
+    })?;
+    if let Some(place) = seen.missing().next() {
         return Err(Error::Wrong(format!("vertex {} is missing", expected.id_at(place))));
     }
     if let Some(difference) = findings.iter().find_map(|part| part.first_difference.as_ref()) {
@@ -56,7 +59,7 @@ pub(crate) fn output(parts: &Parts, expected: &Expected) -> Result<Verified, Err
 }
 
 impl Expected<'_> {
-    fn check(&self, part: Output, seen: &Seen) -> Result<Findings, Error> {
+    fn check(&self, part: Output, seen: &Marks) -> Result<Findings, Error> {
         match (self.program, part.values) {
             (Program::PageRank { .. }, values) => {
                 let (ranks, copies, mut worst) = (values.into_floats(), self.copies() as f64, 0f64);
@@ -86,7 +89,7 @@ impl Expected<'_> {
         &self,
         ids: &[u64],
         values: &[T],
-        seen: &Seen,
+        seen: &Marks,
         decode: impl Fn(u64) -> T,
         mut agree: impl FnMut(T, T) -> bool,
     ) -> Result<Findings, Error> {
@@ -116,52 +119,11 @@ impl Expected<'_> {
 
     fn id_at(&self, place: u64) -> u64 {
         let per_copy = self.answer.vertices.len() as u64;
-        let vertex = self.answer.vertices.ids().nth((place % per_copy) as usize).expect("an index");
+        let vertex = self.answer.vertices.id_of((place % per_copy) as usize);
         self.lift.map_or(vertex, |lift| lift.id(place / per_copy, vertex))
     }
 }
 
 fn is_close(found: f64, expected: f64) -> bool {
     (found - expected).abs() <= RANK_BOUND * expected
-}
-
-/// A bit for each *place*: the vertices by index, copy after copy.
-struct Seen {
-    words: Vec<AtomicU64>,
-    places: u64,
-}
-
-impl Seen {
-    fn new(places: u64) -> Seen {
-        Seen { words: bytemuck::zeroed_vec(places.div_ceil(64) as usize), places }
-    }
-
-    /// Whether the place is new.
-    fn insert(&self, place: u64) -> bool {
-        let bit = 1 << (place % 64);
-        self.words[(place / 64) as usize].fetch_or(bit, Relaxed) & bit == 0
-    }
-
-    fn first_missing(self) -> Option<u64> {
-        let (word, bits) = (0..)
-            .zip(self.words.into_iter().map(AtomicU64::into_inner))
-            .find(|&(_, bits)| bits != u64::MAX)?;
-        Some(word * 64 + u64::from(bits.trailing_ones())).filter(|&place| place < self.places)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Pages that are never touched take no memory.
-    #[test]
-    fn places_that_are_2_to_the_32_apart_are_told_apart() {
-        let seen = Seen::new((1 << 32) + 64);
-        assert_eq!(
-            [1 << 32, 0, 1 << 32, (1 << 32) + 1].map(|place| seen.insert(place)),
-            [true, true, false, true]
-        );
-        assert_eq!(seen.first_missing(), Some(1));
-    }
 }

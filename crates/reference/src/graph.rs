@@ -1,5 +1,6 @@
 //! A graph whose vertices are in memory, and whose edges are read from the input for each pass.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use lockstep_formats::{Batch, Listing, Reader, Split, Weights};
@@ -49,6 +50,11 @@ impl Graph {
             reader,
             splits,
         })
+    }
+
+    pub fn indices_of_sources(&self, sources: &BTreeSet<u64>) -> Result<Vec<usize>, Error> {
+        let unknown = |id| Error::BadProgram(format!("the source {id} is not a vertex of the input"));
+        sources.iter().map(|&id| self.vertices.index_of(id).ok_or_else(|| unknown(id))).collect()
     }
 
     /// Hands every edge to `visit` once, some thousands at a time, from all threads and in no order.

@@ -10,13 +10,17 @@
 //! | `sssp` | 12 bytes an edge and about 25 a vertex |
 //! | `wcc` | 8 bytes a vertex |
 //! | `checksum` | 16 bytes a vertex of a `generated:` input; of files, 4 an edge and 24 a vertex |
+//!
+//! Shortest paths can also be checked [without an answer](verify_by_conditions), and so without holding edges.
 
 mod adjacency;
 mod algorithms;
 mod answer;
 mod cache;
 mod compare;
+mod conditions;
 mod graph;
+mod marks;
 mod output;
 mod program;
 #[cfg(test)]
@@ -28,6 +32,7 @@ use lockstep_protocol::{InputSpec, ProgramSpec};
 
 use crate::answer::Answer;
 use crate::compare::Expected;
+use crate::conditions::Effort;
 use crate::output::Parts;
 pub use crate::output::{Output, Values, read_output};
 use crate::program::Program;
@@ -49,8 +54,15 @@ pub enum Error {
     /// The program or its parameters have no answer on this graph.
     #[error("{0}")]
     BadProgram(String),
-    #[error("the reference cannot hold the edges of {0} vertices; check pagerank on a lift, wcc or checksum")]
+    #[error(
+        "the reference cannot hold the edges of {0} vertices; check pagerank on a lift, or sssp --by-conditions"
+    )]
     TooLarge(usize),
+    #[error(
+        "cannot decide: nothing is wrong so far, but after {passes} passes {vertices} vertices are not yet traced \
+         to a source across edges that add nothing to a distance; verify without --by-conditions"
+    )]
+    Undecided { passes: u32, vertices: u64 },
     #[error(transparent)]
     Input(#[from] lockstep_formats::Error),
     #[error(transparent)]
@@ -72,16 +84,32 @@ pub fn verify(
 
     // The ranks of a lift follow from those of its base.
     let recipe = Recipe::from_url(&input.edges).map_err(lockstep_formats::Error::from)?;
-    let (input, lift) = match (&recipe, program) {
+    let (input, lift) = match (&recipe, &program) {
         (Some(recipe), Program::PageRank { .. }) => {
             (InputSpec { edges: recipe.base_url(), ..input.clone() }, recipe.lift())
         }
         _ => (input.clone(), None),
     };
-    let compute = || Answer::compute(program, &input, recipe.is_some());
+    let compute = || Answer::compute(&program, &input, recipe.is_some());
     let answer = match cache_url {
-        Some(url) => cache::get_or_compute(url, program, &input, compute)?,
+        Some(url) => cache::get_or_compute(url, &program, &input, compute)?,
         None => compute()?,
     };
-    compare::output(&parts, &Expected { program, answer: &answer, lift })
+    let verified = compare::output(&parts, &Expected { program: &program, answer: &answer, lift })?;
+    // Many trees may be right, so there is no one answer to compare predecessors with.
+    if program.has_predecessors() {
+        drop(answer);
+        conditions::check(&program, &input, &parts, Effort::USUAL)?;
+    }
+    Ok(verified)
+}
+
+/// Accepts what [`verify`] accepts for `sssp`, by the conditions that only shortest paths meet. It takes
+/// 9 bytes a vertex if ids are dense, 8 more for predecessors, and a few passes over the input.
+pub fn verify_by_conditions(
+    program: &ProgramSpec,
+    input: &InputSpec,
+    output_url: &str,
+) -> Result<Verified, Error> {
+    conditions::check(&Program::parse(program)?, input, &Parts::list(output_url)?, Effort::USUAL)
 }

@@ -5,6 +5,7 @@ use lockstep_store::Store;
 use rayon::prelude::*;
 
 use crate::Error;
+use crate::program::Program;
 
 /// Even on one core, so that waiting for a bucket overlaps with checking.
 const LEAST_READERS: usize = 4;
@@ -14,6 +15,20 @@ const LEAST_READERS: usize = 4;
 pub struct Output {
     pub ids: Vec<u64>,
     pub values: Values,
+    /// One for each id, or none.
+    pub predecessors: Vec<u64>,
+}
+
+impl Output {
+    pub(crate) fn check_columns(&self, program: &Program) -> Result<(), Error> {
+        match (program.has_predecessors(), self.predecessors.is_empty()) {
+            (true, true) if !self.ids.is_empty() => Err(Error::Wrong("a part has no predecessors".into())),
+            (false, false) => Err(Error::Wrong(
+                "a part has a third column; if the job had --predecessors, pass that".into(),
+            )),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Text has no types, so its values are integers when they all look like integers.
@@ -49,8 +64,9 @@ impl Values {
 pub fn read_output(output_url: &str) -> Result<Output, Error> {
     let parts = Parts::list(output_url)?.map(Ok)?;
     let ids = parts.iter().flat_map(|part| &part.ids).copied().collect();
+    let predecessors = parts.iter().flat_map(|part| &part.predecessors).copied().collect();
     let values = parts.into_iter().map(|part| part.values).fold(Values::U64(Vec::new()), Values::followed_by);
-    Ok(Output { ids, values })
+    Ok(Output { ids, values, predecessors })
 }
 
 /// The parts of a complete output.
@@ -89,10 +105,17 @@ impl Parts {
 fn read_part(folder: &Store, path: &str) -> Result<Output, Error> {
     let part =
         formats::read_part(path, folder.get(path)?).map_err(|error| Error::Wrong(error.to_string()))?;
-    let values = match part.values {
-        formats::Values::F64(floats) => Values::F64(floats),
-        formats::Values::U64(integers) => Values::U64(integers),
-        _ => return Err(Error::Wrong(format!("{path} has values that no built-in program gives"))),
+    let foreign = || Error::Wrong(format!("{path} has values that no built-in program gives"));
+    let mut columns = part.columns.into_iter();
+    let values = match columns.next() {
+        Some(formats::Values::F64(floats)) => Values::F64(floats),
+        Some(formats::Values::U64(integers)) => Values::U64(integers),
+        _ => return Err(foreign()),
     };
-    Ok(Output { ids: part.ids, values })
+    let predecessors = match (columns.next(), columns.next()) {
+        (None, _) => Vec::new(),
+        (Some(formats::Values::U64(ids)), None) => ids,
+        _ => return Err(foreign()),
+    };
+    Ok(Output { ids: part.ids, values, predecessors })
 }

@@ -1,5 +1,6 @@
 //! The programs' parameters and their defaults, read without the engine's help.
 
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use lockstep_formats::Weights;
@@ -7,10 +8,10 @@ use lockstep_protocol::ProgramSpec;
 
 use crate::Error;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Program {
     PageRank { iterations: u64, damping: f64, tolerance: Option<f64> },
-    Sssp { source: u64 },
+    Sssp { sources: BTreeSet<u64>, predecessors: bool },
     Wcc,
     Checksum { iterations: u64 },
 }
@@ -27,14 +28,27 @@ impl Program {
                     tolerance,
                 }
             }
-            "sssp" => Program::Sssp {
-                source: parameter(spec, "source")?
-                    .ok_or_else(|| Error::BadProgram("sssp needs --source".into()))?,
-            },
+            "sssp" => {
+                let list = spec
+                    .parameters
+                    .get("source")
+                    .ok_or_else(|| Error::BadProgram("sssp needs --source".into()))?;
+                Program::Sssp {
+                    sources: list
+                        .split(',')
+                        .map(|id| parse("source", id.trim()))
+                        .collect::<Result<_, _>>()?,
+                    predecessors: spec.parameters.contains_key("predecessors"),
+                }
+            }
             "wcc" => Program::Wcc,
             "checksum" => Program::Checksum { iterations: parameter(spec, "iterations")?.unwrap_or(20) },
             other => return Err(Error::BadProgram(format!("there is no reference for {other:?}"))),
         })
+    }
+
+    pub fn has_predecessors(&self) -> bool {
+        matches!(self, Program::Sssp { predecessors: true, .. })
     }
 
     pub fn weights(&self) -> Weights {
@@ -46,6 +60,9 @@ impl Program {
 }
 
 fn parameter<T: FromStr>(spec: &ProgramSpec, name: &str) -> Result<Option<T>, Error> {
-    let bad = |text| Error::BadProgram(format!("{text:?} is not a valid --{name}"));
-    spec.parameters.get(name).map(|text| text.parse().map_err(|_| bad(text))).transpose()
+    spec.parameters.get(name).map(|text| parse(name, text)).transpose()
+}
+
+fn parse<T: FromStr>(name: &str, text: &str) -> Result<T, Error> {
+    text.parse().map_err(|_| Error::BadProgram(format!("{text:?} is not a valid --{name}")))
 }

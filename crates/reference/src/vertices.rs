@@ -66,6 +66,11 @@ impl Vertices {
         (bits & bit != 0).then(|| first + (bits & (bit - 1)).count_ones() as usize)
     }
 
+    /// Slow: for naming a vertex in an error.
+    pub fn id_of(&self, index: usize) -> u64 {
+        self.ids().nth(index).expect("an index")
+    }
+
     /// In the order of their indices.
     pub fn ids(&self) -> impl Iterator<Item = u64> {
         let ids_of = |&[key, bits]: &[u64; 2]| {

@@ -82,7 +82,7 @@ impl Cluster<'_> {
             let snapshot = computation.snapshot(mesh)?;
             let shards = plan.shards.iter().enumerate();
             let values = shards.flat_map(|(index, shard)| {
-                shard.names().iter().zip(bits(computation.results(index, 0..shard.ids.len())))
+                shard.names().iter().zip(bits(computation.results(index, 0..shard.ids.len()).remove(0).1))
             });
             Ok(Outcome {
                 values: values.collect(),

@@ -6,7 +6,7 @@ mod requests;
 mod serial;
 
 use lockstep_program::{
-    Column, Edges, Max, Messages, NoCombiner, Output, Parameters, Program, Sum, Vertex, Weights,
+    Column, Edges, Max, Messages, NamedColumn, NoCombiner, Output, Parameters, Program, Sum, Vertex, Weights,
 };
 use lockstep_programs::{Checksum, Components, PageRank, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
@@ -148,13 +148,9 @@ impl lockstep_program::Datum for Heard {
 }
 
 impl Output for Heard {
-    fn column(values: &[Self]) -> Column {
-        Column::U64(
-            values
-                .iter()
-                .map(|heard| heard.0.concat().into_iter().fold(0, |hash, id| scramble(hash ^ id)))
-                .collect(),
-        )
+    fn columns(values: &[Self]) -> Vec<NamedColumn> {
+        let hash = |heard: &Heard| heard.0.concat().into_iter().fold(0, |hash, id| scramble(hash ^ id));
+        vec![("value", Column::U64(values.iter().map(hash).collect()))]
     }
 }
 

@@ -88,7 +88,7 @@ pub fn run<P: Program>(program: P, edges: &[super::cluster::Edge]) -> (BTreeMap<
         messages += sent.values().map(|inbox| inbox.len() as u64).sum::<u64>();
         (inboxes, superstep.number, superstep.aggregated) = (sent, superstep.number + 1, aggregate);
     }
-    let bits = |value: P::Value| match P::Value::column(&[value]) {
+    let bits = |value: P::Value| match P::Value::columns(&[value]).remove(0).1 {
         Column::U64(values) => values[0],
         Column::F64(values) => values[0].to_bits(),
         other => panic!("no test writes {other:?}"),

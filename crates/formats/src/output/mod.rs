@@ -32,6 +32,10 @@ pub enum ColumnKind {
 }
 
 impl<'a> Column<'a> {
+    pub fn kind(self) -> ColumnKind {
+        self.shape().0
+    }
+
     fn shape(self) -> (ColumnKind, usize) {
         match self {
             Column::F64(values) => (ColumnKind::F64, values.len()),
@@ -51,19 +55,20 @@ impl<'a> Column<'a> {
     }
 }
 
-/// Writes one part of a job's output: the columns `id` and `value`, in bounded memory.
+/// Writes one part of a job's output: the column `id` and those of the program, in bounded memory.
 pub struct PartWriter<W: Write + Send>(Table<W>);
 
 impl<W: Write + Send> PartWriter<W> {
-    pub fn new(format: OutputFormat, kind: ColumnKind, sink: W) -> io::Result<Self> {
-        let fields =
-            [Field { as_deltas: true, ..Field::new("id", ColumnKind::U64) }, Field::new("value", kind)];
+    /// `heads` has the name and kind of each column after `id`.
+    pub fn new(format: OutputFormat, heads: &[(&'static str, ColumnKind)], sink: W) -> io::Result<Self> {
+        let mut fields = vec![Field { as_deltas: true, ..Field::new("id", ColumnKind::U64) }];
+        fields.extend(heads.iter().map(|&(name, kind)| Field::new(name, kind)));
         Table::new(format, &fields, sink).map(PartWriter)
     }
 
-    /// Ids should ascend: the file is then smaller. Panics unless each id has one value of the part's kind.
-    pub fn write(&mut self, ids: &[u64], values: Column<'_>) -> io::Result<()> {
-        self.0.write(&[Column::U64(ids), values])
+    /// Ids should ascend: the file is then smaller. Panics unless each id has an entry under each head.
+    pub fn write(&mut self, ids: &[u64], columns: &[Column<'_>]) -> io::Result<()> {
+        self.0.write(&[&[Column::U64(ids)], columns].concat())
     }
 
     /// Completes the file, which is valid even without rows.
@@ -118,6 +123,7 @@ impl<W: Write + Send> Table<W> {
     }
 
     fn write(&mut self, columns: &[Column<'_>]) -> io::Result<()> {
+        assert_eq!(columns.len(), self.kinds.len(), "too few or too many columns");
         let (_, rows) = columns[0].shape();
         for (column, &kind) in columns.iter().zip(&self.kinds) {
             assert_eq!(column.shape(), (kind, rows), "a column of the wrong kind or length");

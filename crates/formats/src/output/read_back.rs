@@ -19,7 +19,8 @@ use crate::{Error, Result};
 #[derive(Clone, Debug, PartialEq)]
 pub struct Part {
     pub ids: Vec<u64>,
-    pub values: Values,
+    /// At least one.
+    pub columns: Vec<Values>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -32,45 +33,42 @@ pub enum Values {
 
 /// Reads what a [`PartWriter`](crate::PartWriter) wrote, in the format that `name`'s extension gives.
 ///
-/// Text does not record the kind of its values, so they are the first of `U64`, `I64`, `F64` and `Text`
-/// that fits them all. That makes an empty text part `U64`.
+/// Text does not record the kind of its values, so a column is the first of `U64`, `I64`, `F64` and `Text`
+/// that fits them all. An empty text part has one column, of `U64`.
 pub fn read_part(name: &str, bytes: impl Into<Bytes>) -> Result<Part> {
     let bytes = bytes.into();
     match name.rsplit_once('.') {
         Some((_, "parquet")) => {
             guarded(|| read_parquet(bytes)).map_err(|detail| damaged(name, Encoding::Parquet, detail))
         }
-        Some((_, "tsv")) => read_delimited(name, &bytes, '\t'),
-        Some((_, "csv")) => read_delimited(name, &bytes, ','),
+        Some((_, "tsv")) => read_delimited(name, &bytes, b'\t'),
+        Some((_, "csv")) => read_delimited(name, &bytes, b','),
         _ => Err(Error::BadInput(format!("{name} is not a part; parts end in .parquet, .tsv or .csv"))),
     }
 }
 
 fn read_parquet(bytes: Bytes) -> Result<Part, ParquetError> {
     let file = SerializedFileReader::new(bytes)?;
-    let not_a_part = || ParquetError::General("its columns are not an id and a value".to_owned());
-    let [id, value] = file.metadata().file_metadata().schema_descr().columns() else {
-        return Err(not_a_part());
-    };
-    if id.physical_type() != Type::INT64 {
+    let not_a_part = || ParquetError::General("its columns are not an id and values".to_owned());
+    let heads = file.metadata().file_metadata().schema_descr().columns();
+    if heads.len() < 2 || heads[0].physical_type() != Type::INT64 {
         return Err(not_a_part());
     }
     let unsigned = |index| {
         read_column::<Int64Type>(&file, index).map(|all| all.into_iter().map(i64::cast_unsigned).collect())
     };
-    let values = match (value.physical_type(), Number::of(value)) {
-        (Type::DOUBLE, _) => Values::F64(read_column::<DoubleType>(&file, 1)?),
-        (Type::INT64, Some(Number::Unsigned)) => Values::U64(unsigned(1)?),
-        (Type::INT64, Some(Number::Signed)) => Values::I64(read_column::<Int64Type>(&file, 1)?),
+    let values = |index: usize| match (heads[index].physical_type(), Number::of(&heads[index])) {
+        (Type::DOUBLE, _) => read_column::<DoubleType>(&file, index).map(Values::F64),
+        (Type::INT64, Some(Number::Unsigned)) => unsigned(index).map(Values::U64),
+        (Type::INT64, Some(Number::Signed)) => read_column::<Int64Type>(&file, index).map(Values::I64),
         (Type::BYTE_ARRAY, _) => {
-            let texts = read_column::<ByteArrayType>(&file, 1)?;
-            Values::Text(
-                texts.iter().map(|text| text.as_utf8().map(str::to_owned)).collect::<Result<_, _>>()?,
-            )
+            let texts = read_column::<ByteArrayType>(&file, index)?;
+            let texts = texts.iter().map(|text| text.as_utf8().map(str::to_owned));
+            texts.collect::<Result<_, _>>().map(Values::Text)
         }
-        _ => return Err(not_a_part()),
+        _ => Err(not_a_part()),
     };
-    Ok(Part { ids: unsigned(0)?, values })
+    Ok(Part { ids: unsigned(0)?, columns: (1..heads.len()).map(values).collect::<Result<_, _>>()? })
 }
 
 fn read_column<T: DataType>(file: &impl FileReader, index: usize) -> Result<Vec<T::T>, ParquetError> {
@@ -87,42 +85,51 @@ fn read_column<T: DataType>(file: &impl FileReader, index: usize) -> Result<Vec<
     Ok(values)
 }
 
-fn read_delimited(name: &str, bytes: &[u8], delimiter: char) -> Result<Part> {
+fn read_delimited(name: &str, bytes: &[u8], delimiter: u8) -> Result<Part> {
     let mut rest = str::from_utf8(bytes).map_err(|error| damaged(name, Encoding::Plain, error))?;
-    let (mut ids, mut fields) = (Vec::new(), Vec::new());
+    let (mut ids, mut columns, mut row) = (Vec::new(), vec![Vec::new()], Vec::new());
     while !rest.is_empty() {
-        let (id, field) = take_row(&mut rest, delimiter).ok_or_else(|| {
-            damaged(
-                name,
-                Encoding::Plain,
-                format!("row {} is not an id, a value and a newline", ids.len() + 1),
-            )
-        })?;
-        ids.push(id);
-        fields.push(field);
+        let id = take_row(&mut rest, delimiter, &mut row);
+        if ids.is_empty() {
+            columns.resize(row.len(), Vec::new());
+        }
+        ids.push(id.filter(|_| row.len() == columns.len()).ok_or_else(|| {
+            let detail = format!("row {} is not an id, a value for each column and a newline", ids.len() + 1);
+            damaged(name, Encoding::Plain, detail)
+        })?);
+        columns.iter_mut().zip(row.drain(..)).for_each(|(column, field)| column.push(field));
     }
-    let values = parse_all(&fields)
+    Ok(Part { ids, columns: columns.into_iter().map(parse_column).collect() })
+}
+
+/// Returns the id, and adds the other fields to `row`.
+fn take_row<'a>(rest: &mut &'a str, delimiter: u8, row: &mut Vec<Cow<'a, str>>) -> Option<u64> {
+    let id;
+    (id, *rest) = rest.split_once(char::from(delimiter))?;
+    loop {
+        let mut quoted = false;
+        let end = rest.bytes().position(|byte| {
+            quoted ^= byte == b'"';
+            (byte == b'\n' || byte == delimiter) && !quoted
+        })?;
+        let (field, is_last) = (&rest[..end], rest.as_bytes()[end] == b'\n');
+        *rest = &rest[end + 1..];
+        row.push(match field.strip_prefix('"') {
+            Some(inside) => Cow::Owned(inside.strip_suffix('"')?.replace("\"\"", "\"")),
+            None => Cow::Borrowed(field),
+        });
+        if is_last {
+            return id.parse().ok();
+        }
+    }
+}
+
+fn parse_column(fields: Vec<Cow<'_, str>>) -> Values {
+    parse_all(&fields)
         .map(Values::U64)
         .or_else(|| parse_all(&fields).map(Values::I64))
         .or_else(|| parse_all(&fields).map(Values::F64))
-        .unwrap_or_else(|| Values::Text(fields.into_iter().map(Cow::into_owned).collect()));
-    Ok(Part { ids, values })
-}
-
-fn take_row<'a>(rest: &mut &'a str, delimiter: char) -> Option<(u64, Cow<'a, str>)> {
-    let (id, after) = rest.split_once(delimiter)?;
-    let mut quoted = false;
-    let newline = after.bytes().position(|byte| {
-        quoted ^= byte == b'"';
-        byte == b'\n' && !quoted
-    })?;
-    *rest = &after[newline + 1..];
-    let field = &after[..newline];
-    let field = match field.strip_prefix('"') {
-        Some(inside) => Cow::Owned(inside.strip_suffix('"')?.replace("\"\"", "\"")),
-        None => Cow::Borrowed(field),
-    };
-    Some((id.parse().ok()?, field))
+        .unwrap_or_else(|| Values::Text(fields.into_iter().map(Cow::into_owned).collect()))
 }
 
 fn parse_all<T: FromStr>(fields: &[Cow<'_, str>]) -> Option<Vec<T>> {

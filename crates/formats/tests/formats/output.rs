@@ -8,17 +8,22 @@ use lockstep_protocol::OutputFormat;
 use crate::support::{Folder, assert_bad_input};
 
 const FORMATS: [OutputFormat; 3] = [OutputFormat::Parquet, OutputFormat::Tsv, OutputFormat::Csv];
+const NAMES: [&str; 4] = ["value", "second", "third", "fourth"];
 
 fn encode(format: OutputFormat, part: &Part, rows_per_call: usize) -> Vec<u8> {
-    let column = |rows: std::ops::Range<usize>| match &part.values {
-        Values::F64(values) => (ColumnKind::F64, Column::F64(&values[rows])),
-        Values::U64(values) => (ColumnKind::U64, Column::U64(&values[rows])),
-        Values::I64(values) => (ColumnKind::I64, Column::I64(&values[rows])),
-        Values::Text(values) => (ColumnKind::Text, Column::Text(&values[rows])),
+    let columns = |rows: std::ops::Range<usize>| -> Vec<Column> {
+        let slices = part.columns.iter().map(|values| match values {
+            Values::F64(values) => Column::F64(&values[rows.clone()]),
+            Values::U64(values) => Column::U64(&values[rows.clone()]),
+            Values::I64(values) => Column::I64(&values[rows.clone()]),
+            Values::Text(values) => Column::Text(&values[rows.clone()]),
+        });
+        slices.collect()
     };
-    let mut writer = PartWriter::new(format, column(0..0).0, Vec::new()).unwrap();
+    let heads: Vec<_> = NAMES.into_iter().zip(columns(0..0).into_iter().map(Column::kind)).collect();
+    let mut writer = PartWriter::new(format, &heads, Vec::new()).unwrap();
     for (call, ids) in part.ids.chunks(rows_per_call).enumerate() {
-        writer.write(ids, column(call * rows_per_call..call * rows_per_call + ids.len()).1).unwrap();
+        writer.write(ids, &columns(call * rows_per_call..call * rows_per_call + ids.len())).unwrap();
     }
     writer.finish().unwrap()
 }
@@ -28,15 +33,15 @@ fn large_part() -> Part {
     let rows = 0..300_000u64;
     Part {
         ids: rows.clone().map(|row| row.pow(3) * 683).collect(),
-        values: Values::F64(
+        columns: vec![Values::F64(
             rows.map(|row| f64::from_bits(row.wrapping_mul(0x9e37_79b9_7f4a_7c15) % (0x7ff << 52))).collect(),
-        ),
+        )],
     }
 }
 
 /// One of each kind, with the widest gaps between ids.
 fn awkward_parts() -> [(&'static str, Part); 4] {
-    let part = |values| Part { ids: vec![0, 1, (1 << 63) + 1, u64::MAX], values };
+    let part = |values| Part { ids: vec![0, 1, (1 << 63) + 1, u64::MAX], columns: vec![values] };
     [
         ("f64", part(Values::F64(vec![2.0, f64::INFINITY, 5e-324, 0.1 + 0.2]))),
         ("u64", part(Values::U64(vec![u64::MAX, 0, 1 << 63, 1]))),
@@ -45,9 +50,14 @@ fn awkward_parts() -> [(&'static str, Part); 4] {
     ]
 }
 
+fn wide_part() -> Part {
+    let columns = awkward_parts().into_iter().rev().flat_map(|(_, part)| part.columns).collect();
+    Part { ids: vec![0, 1, 2, u64::MAX], columns }
+}
+
 #[test]
 fn parts_read_back_exactly_and_do_not_depend_on_the_calls_that_wrote_them() {
-    for part in awkward_parts().map(|(_, part)| part).into_iter().chain([large_part()]) {
+    for part in awkward_parts().map(|(_, part)| part).into_iter().chain([large_part(), wide_part()]) {
         for format in FORMATS {
             let bytes = encode(format, &part, 1_000_000);
             assert!(bytes == encode(format, &part, 3), "{format:?}");
@@ -58,7 +68,8 @@ fn parts_read_back_exactly_and_do_not_depend_on_the_calls_that_wrote_them() {
 
 #[test]
 fn text_has_no_header_and_the_shortest_floats() {
-    let part = Part { ids: vec![1, 2, 3, 4], values: Values::F64(vec![0.1, 2.0, 2.5e-10, f64::INFINITY]) };
+    let part =
+        Part { ids: vec![1, 2, 3, 4], columns: vec![Values::F64(vec![0.1, 2.0, 2.5e-10, f64::INFINITY])] };
     assert_eq!(encode(OutputFormat::Tsv, &part, 4), b"1\t0.1\n2\t2.0\n3\t2.5e-10\n4\tinf\n");
     assert_eq!(encode(OutputFormat::Csv, &part, 4), b"1,0.1\n2,2.0\n3,2.5e-10\n4,inf\n");
 }
@@ -66,7 +77,7 @@ fn text_has_no_header_and_the_shortest_floats() {
 #[test]
 fn duckdb_polars_and_pyarrow_read_a_folder_of_parts_as_it_is() {
     let folder = Folder::new();
-    let empty = |values| Part { ids: Vec::new(), values };
+    let empty = |values| Part { ids: Vec::new(), columns: vec![values] };
     let empties = [
         Values::F64(vec![]),
         Values::U64(vec![]),
@@ -97,10 +108,22 @@ for name, kind, parse in [('f64', 'double', float), ('u64', 'uint64', int), ('i6
 }
 
 #[test]
+fn further_columns_have_their_names_and_every_row_has_all() {
+    let folder = Folder::new();
+    folder.write("wide.parquet", encode(OutputFormat::Parquet, &wide_part(), 3));
+    folder.python(
+        "table = pq.read_table('wide.parquet')
+assert table.column_names == ['id', 'value', 'second', 'third', 'fourth']
+assert table['third'].to_pylist() == [2**64 - 1, 0, 2**63, 1]",
+    );
+    assert_bad_input(read_part("part.csv", "1,2,3\n4,5\n"), &["part.csv", "row 2"]);
+}
+
+#[test]
 fn an_empty_part_is_valid_and_a_truncated_one_is_not() {
     for format in FORMATS {
         let name = format!("part.{}", format.extension());
-        let empty = Part { ids: Vec::new(), values: Values::U64(Vec::new()) };
+        let empty = Part { ids: Vec::new(), columns: vec![Values::U64(Vec::new())] };
         assert_eq!(read_part(&name, encode(format, &empty, 1)), Ok(empty));
         let mut bytes = encode(format, &awkward_parts()[0].1, 1);
         bytes.pop();
@@ -124,10 +147,13 @@ impl Write for FullDisk {
 fn rows_reach_the_sink_before_the_end_and_its_errors_come_back_unchanged() {
     let ids: Vec<u64> = (0..300_000).collect();
     for format in FORMATS {
-        let writer = || PartWriter::new(format, ColumnKind::U64, FullDisk).unwrap();
-        assert_eq!(writer().write(&ids, Column::U64(&ids)).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        let writer = || PartWriter::new(format, &[("value", ColumnKind::U64)], FullDisk).unwrap();
+        assert_eq!(
+            writer().write(&ids, &[Column::U64(&ids)]).unwrap_err().kind(),
+            io::ErrorKind::StorageFull
+        );
         let mut small = writer();
-        small.write(&[1], Column::U64(&[1])).unwrap();
+        small.write(&[1], &[Column::U64(&[1])]).unwrap();
         assert_eq!(small.finish().err().unwrap().kind(), io::ErrorKind::StorageFull, "{format:?}");
     }
 }

@@ -80,6 +80,10 @@ pub struct VerifyArgs {
     /// A folder in which to keep the reference's answers, for the next check on the same input
     #[arg(long, value_name = "URL", value_parser = values::url)]
     pub cache: Option<String>,
+    /// sssp: check the conditions that only shortest paths meet, in place of a reference run. This
+    /// holds no edges in memory: 9 bytes a vertex, or 17 with --predecessors
+    #[arg(long, conflicts_with = "cache")]
+    pub by_conditions: bool,
     #[command(flatten)]
     pub input: InputArgs,
     #[command(flatten)]

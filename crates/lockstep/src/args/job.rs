@@ -142,9 +142,13 @@ pub struct ProgramArgs {
     /// pagerank: stop once an update's absolute changes sum to less than this
     #[arg(long, value_name = "T")]
     tolerance: Option<String>,
-    /// sssp: the vertex from which distances are measured
-    #[arg(long, value_name = "ID")]
-    source: Option<String>,
+    /// sssp: the vertex from which distances are measured; of several, the nearest counts
+    #[arg(long, value_name = "ID[,ID...]")]
+    source: Vec<String>,
+    /// sssp: also write each vertex's predecessor on a shortest path; a source, or a vertex that is
+    /// not reached, is its own
+    #[arg(long)]
+    predecessors: bool,
 }
 
 impl JobArgs {
@@ -188,7 +192,8 @@ impl ProgramArgs {
             ("iterations", &self.iterations),
             ("damping", &self.damping),
             ("tolerance", &self.tolerance),
-            ("source", &self.source),
+            ("source", &(!self.source.is_empty()).then(|| self.source.join(","))),
+            ("predecessors", &self.predecessors.then(|| "true".into())),
         ];
         let given = options.into_iter().filter_map(|(name, value)| Some((name.into(), value.clone()?)));
         let spec = ProgramSpec { name: self.program.clone(), parameters: given.collect() };

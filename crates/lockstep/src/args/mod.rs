@@ -47,7 +47,7 @@ pub enum Command {
     /// Check a cluster's store and links, and time a bare barrier and exchange; exit 0 only if all is well
     #[command(after_help = DOCTOR_EXAMPLES)]
     Doctor(DoctorArgs),
-    /// Write a seeded power-law, web-like or road-like graph
+    /// Write a seeded power-law, web-like or road-like graph, or a chain
     #[command(after_help = GENERATE_EXAMPLES)]
     Generate(GenerateArgs),
     /// Compare a job's output with a single-machine reference run
@@ -86,6 +86,7 @@ const RUN_EXAMPLES: &str = "\
 Examples:
   lockstep run pagerank --input links/ --output ranks/ --iterations 50
   lockstep run sssp --input 'roads/*.csv.gz' --source 42 --output distances/ --output-format tsv
+  lockstep run sssp --input USA-road-t.NY.gr.gz --source 7,42 --predecessors --output paths/
   lockstep run wcc --input s3://crawl/links --columns from,to --output s3://crawl/components";
 
 const CLUSTER_EXAMPLES: &str = "\
@@ -115,4 +116,5 @@ const VERIFY_EXAMPLES: &str = "\
 Examples:
   lockstep verify pagerank --input links/ --output ranks/ --iterations 50
   lockstep verify pagerank --input 'generated:files?scale=24&copies=17&base=links' --output big/ --cache answers/
-  lockstep verify sssp --input roads/ --source 42 --output distances/";
+  lockstep verify sssp --input roads/ --source 42 --output distances/
+  lockstep verify sssp --input s3://maps/roads --source 7,42 --predecessors --output s3://maps/paths --by-conditions";

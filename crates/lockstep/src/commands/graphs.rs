@@ -2,9 +2,10 @@
 
 use anyhow::Result;
 use lockstep_formats::Files;
+use lockstep_reference::verify_by_conditions;
 use serde_json::json;
 
-use crate::args::{GenerateArgs, VerifyArgs};
+use crate::args::{GenerateArgs, UsageError, VerifyArgs};
 use crate::display;
 
 const VERTICES_PER_FILE: u64 = 1 << 18;
@@ -20,8 +21,18 @@ pub fn generate(args: GenerateArgs) -> Result<()> {
 
 pub fn verify(args: VerifyArgs) -> Result<()> {
     let (program, input) = (args.program.to_spec()?, args.input.to_spec());
-    let verified = lockstep_reference::verify(&program, &input, &args.output, args.cache.as_deref())?;
-    display::note(format_args!("{} matches the reference", args.output));
+    if args.by_conditions && program.name != "sssp" {
+        return Err(UsageError("--by-conditions is for sssp alone".into()).into());
+    }
+    let (verified, verdict) = if args.by_conditions {
+        (verify_by_conditions(&program, &input, &args.output)?, "meets the conditions of shortest paths")
+    } else {
+        (
+            lockstep_reference::verify(&program, &input, &args.output, args.cache.as_deref())?,
+            "matches the reference",
+        )
+    };
+    display::note(format_args!("{} {verdict}", args.output));
     display::result(json!({
         "vertices": verified.vertices,
         "edges": verified.edges,

@@ -17,6 +17,7 @@ mod guarantees;
 mod jobs;
 mod local_cluster;
 mod partitions;
+mod paths;
 mod readme;
 mod relays;
 mod rig;

@@ -9,6 +9,8 @@ fn wrong_usage_exits_with_2_and_names_the_mistake() {
         ("pagerenk", "pagerenk"),
         ("sssp", "source"),
         ("sssp --source banana", "banana"),
+        ("sssp --source 1,,2", "--source"),
+        ("wcc --predecessors", "predecessors"),
         ("wcc --iterations 3", "iterations"),
         ("checksum --damping 0.5", "damping"),
         ("pagerank --damping 1.5", "damping"),
@@ -39,6 +41,7 @@ fn wrong_usage_exits_with_2_and_names_the_mistake() {
         ("generate web --output out --share 4/4", "N-1/N"),
         ("generate --base in --copies 2 --output out", "--scale"),
         ("run wcc --input generated:web?scale=99 --output out", "from 2 to 40"),
+        ("verify wcc --input in --output out --by-conditions", "sssp"),
         ("verify sssp --input in --output out", "source"),
     ];
     for (line, phrase) in jobs.chain(others.map(|(line, phrase)| (line.to_owned(), phrase))) {

@@ -24,13 +24,9 @@ impl Case {
         let written = InputSpec { edges: case.url("written"), ..InputSpec::default() };
         let files = Files { count: 2, format: OutputFormat::Tsv, share: None };
         export(&Recipe::from_url(url).unwrap().unwrap(), &written.edges, files).unwrap();
-        let answer = Answer::compute(Program::parse(&case.program).unwrap(), &written, false).unwrap();
+        let answer = Answer::compute(&Program::parse(&case.program).unwrap(), &written, false).unwrap();
         case.input.edges = url.into();
         (case, answer.vertices.ids().zip(answer.values).collect())
-    }
-
-    fn url(&self, name: &str) -> String {
-        self.folder.path().join(name).to_str().unwrap().into()
     }
 
     /// The rows are dealt to three parts in turn.

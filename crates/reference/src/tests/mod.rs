@@ -1,5 +1,6 @@
 //! The answers here are worked out by hand, or published.
 
+mod conditions;
 mod lifts;
 
 use std::fs;
@@ -38,13 +39,21 @@ impl Case {
         path.to_str().unwrap().into()
     }
 
+    fn url(&self, name: &str) -> String {
+        self.folder.path().join(name).to_str().unwrap().into()
+    }
+
     fn verify(&self) -> Result<Verified, Error> {
-        verify(&self.program, &self.input, self.folder.path().join("out").to_str().unwrap(), None)
+        verify(&self.program, &self.input, &self.url("out"), None)
     }
 
     /// `rows` are written as `id value; id value`.
-    fn verify_rows(&self, rows: &str) -> Result<Verified, Error> {
+    fn write_rows(&self, rows: &str) {
         self.write("out/part-0.tsv", rows.replace("; ", "\n").replace(' ', "\t") + "\n");
+    }
+
+    fn verify_rows(&self, rows: &str) -> Result<Verified, Error> {
+        self.write_rows(rows);
         self.verify()
     }
 }
@@ -149,8 +158,8 @@ fn parts_are_read_in_every_format() {
     for format in [OutputFormat::Parquet, OutputFormat::Tsv, OutputFormat::Csv] {
         let case = Case::new("sssp source=0", "0 18446744073709551615 0.1\n1 0 1\n");
         let write_part = |number: u32, ids: &[u64], distances: &[f64]| {
-            let mut part = PartWriter::new(format, ColumnKind::F64, Vec::new()).unwrap();
-            part.write(ids, Column::F64(distances)).unwrap();
+            let mut part = PartWriter::new(format, &[("value", ColumnKind::F64)], Vec::new()).unwrap();
+            part.write(ids, &[Column::F64(distances)]).unwrap();
             case.write(&format!("out/part-{number}.{}", format.extension()), part.finish().unwrap());
         };
         write_part(0, &[0], &[0.0]);
