@@ -4,6 +4,7 @@
 //! without any I/O, so every worker finds the same ones, and a [`Reader`] turns a split into
 //! [`Batch`]es. Each edge of the input is in exactly one split. Whatever cannot be read as an edge is
 //! an [`Error`] that names its place: nothing is skipped but comments, blank lines and a header.
+//! A DIMACS `.gr` file gives the vertices that it declares as well as its edges.
 //! A `generated:` URL is read in the same way, but its edges are computed, or lifted from other files.
 //!
 //! [`PartWriter`] writes a part of a job's output and [`read_part`] reads one back. [`EdgeWriter`]

@@ -14,6 +14,7 @@ use crate::file::{InputFile, damaged};
 use crate::find::{self, FileSet};
 use crate::listing::Edges;
 use crate::opened::{Opened, RecentFiles};
+use crate::text::dimacs;
 use crate::{Error, Listing, Result, Split, generated, parquet, text};
 
 /// Reads the splits of one listing, from any number of threads.
@@ -100,17 +101,18 @@ impl Reader {
             Opened::Parquet(footer) => return parquet::read(file, footer, split, request, sink),
             Opened::Text { encoding, first_bytes } => (*encoding, first_bytes.clone()),
         };
+        let is_dimacs = split.content == Content::Edges && dimacs::is_named(&file.object.path);
+        let range = file.in_grains(split.share_of(file.object.bytes));
         match (encoding, Encoding::from_name(&file.object.path)) {
-            (Encoding::Plain, Encoding::Plain) => {
-                let range = file.in_grains(split.share_of(file.object.bytes));
-                text::read_plain(&file, first_bytes, range, request, sink)
+            (Encoding::Plain, Encoding::Plain) if is_dimacs => {
+                dimacs::read_plain(&file, first_bytes, range, request.weights, sink)
             }
+            (Encoding::Plain, Encoding::Plain) => text::read_plain(&file, first_bytes, range, request, sink),
             (Encoding::Plain, named) => Err(damaged(&file.url, named, "it starts as none does")),
             // If its name hid the compression, the file was cut into pieces; the first then takes it all.
-            (compressed, _) if split.piece == 0 => {
-                text::read_compressed(&file, compressed, first_bytes, request, sink)
-            }
-            _ => Ok(()),
+            _ if split.piece > 0 => Ok(()),
+            _ if is_dimacs => dimacs::read_compressed(&file, encoding, first_bytes, request.weights, sink),
+            _ => text::read_compressed(&file, encoding, first_bytes, request, sink),
         }
     }
 }

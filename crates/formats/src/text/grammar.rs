@@ -11,7 +11,8 @@ const MAX_EXCERPT_BYTES: usize = 60;
 pub(super) enum Problem {
     #[error(
         "{0:?} is not a vertex id; ids are whole numbers separated by tabs, commas or spaces. \
-         If this line is a header, pass --header; if it is a comment, start it with #"
+         If this line is a header, pass --header; if it is a comment, start it with #; \
+         if the file is DIMACS, end its name in .gr"
     )]
     NotAnId(String),
     #[error("the id {0} is out of range; ids run from 0 to 2^64 - 1, so renumber the vertices")]
@@ -36,6 +37,14 @@ pub(super) enum Problem {
     CarriageReturn,
     #[error("this is not text; the input must be Parquet, or UTF-8 text that is plain, gzip or zstd")]
     NotText,
+    #[error("expected p sp VERTICES ARCS, not {0:?}; if this is no DIMACS file, do not end its name in .gr")]
+    NoSizes(String),
+    #[error("{vertices} vertices are too many for {arcs} arcs; correct this line")]
+    TooManyVertices { vertices: u64, arcs: u64 },
+    #[error("expected a SOURCE TARGET WEIGHT, or c and a comment, not {0:?}; correct or remove the line")]
+    NotAnArc(String),
+    #[error("there is no vertex {id}: the p line declares 1 to {vertices}; correct one of the two lines")]
+    Undeclared { id: u64, vertices: u64 },
 }
 
 #[derive(Debug, PartialEq)]
@@ -104,15 +113,16 @@ impl Grammar {
         let id = |field: Option<&[u8]>| parse_id(field.ok_or_else(|| Problem::TooFewColumns(excerpt(line)))?);
         let source = id(found[0])?;
         let target = if target.is_some() { id(found[1])? } else { 0 };
-        let weight = found[2].filter(|field| !field.is_empty()).map(|field| self.parse_weight(field));
+        let weight =
+            found[2].filter(|field| !field.is_empty()).map(|field| parse_weight(field, self.weights));
         rows.push(source, target, weight.transpose()?);
         Ok(())
     }
+}
 
-    fn parse_weight(&self, field: &[u8]) -> Result<f64, Problem> {
-        let weight = str::from_utf8(field).ok().and_then(|text| text.parse().ok());
-        self.weights.check(weight.unwrap_or(f64::NAN)).map_err(|fault| Problem::Weight(excerpt(field), fault))
-    }
+pub(super) fn parse_weight(field: &[u8], weights: Weights) -> Result<f64, Problem> {
+    let weight = str::from_utf8(field).ok().and_then(|text| text.parse().ok());
+    weights.check(weight.unwrap_or(f64::NAN)).map_err(|fault| Problem::Weight(excerpt(field), fault))
 }
 
 /// The line without its trailing blanks, or `None` if it is blank or a comment.
@@ -131,7 +141,7 @@ pub(super) fn significant(line: &[u8]) -> Result<Option<&[u8]>, Problem> {
     })
 }
 
-fn parse_id(field: &[u8]) -> Result<u64, Problem> {
+pub(super) fn parse_id(field: &[u8]) -> Result<u64, Problem> {
     let append_digit = |id: u64, byte: &u8| {
         let digit = byte.wrapping_sub(b'0');
         if digit < 10 { id.checked_mul(10)?.checked_add(u64::from(digit)) } else { None }
@@ -151,7 +161,7 @@ fn why_not_an_id(field: &[u8]) -> Problem {
     }
 }
 
-fn excerpt(text: &[u8]) -> String {
+pub(super) fn excerpt(text: &[u8]) -> String {
     let shown = String::from_utf8_lossy(&text[..text.len().min(MAX_EXCERPT_BYTES)]);
     if text.len() > MAX_EXCERPT_BYTES { format!("{shown}…") } else { shown.into_owned() }
 }

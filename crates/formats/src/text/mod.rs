@@ -7,6 +7,7 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+pub(crate) mod dimacs;
 mod fastest;
 mod fields;
 mod grammar;
@@ -14,12 +15,12 @@ mod lines;
 mod portable;
 mod stream;
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use self::grammar::{BadLine, Grammar, Problem, significant};
 use self::lines::{Lines, Stop};
 use self::stream::Stream;
-use crate::batch::{Rows, Sink};
+use crate::batch::{Content, Rows, Sink};
 use crate::columns::Request;
 use crate::encoding::Encoding;
 use crate::file::InputFile;
@@ -41,13 +42,9 @@ pub(crate) fn read_plain(
     let read = || {
         let mut lines = Lines::new(Stream::plain(file, first_bytes.len() as u64..range.end), 0, first_bytes);
         let Some(grammar) = read_top(&mut lines, range.end, request)? else { return Ok(()) };
-        if lines.offset() < range.start {
-            // The line that holds the byte before the range belongs to an earlier split.
-            let before = range.start - 1;
-            lines = Lines::new(Stream::plain(file, before..range.end), before, Vec::new());
-            lines.skip_line()?;
-        }
-        read_rows(&mut lines, range.end, &grammar, request, sink)
+        skip_to(&mut lines, file, &range)?;
+        let parse = |text: &[u8], rows: &mut Rows| fastest::parse_some_lines(text, &grammar, rows);
+        read_rows(&mut lines, range.end, request.content, parse, sink).map(drop)
     };
     read().map_err(|stop| explain(stop, file, Encoding::Plain))
 }
@@ -62,7 +59,8 @@ pub(crate) fn read_compressed(
     let read = || {
         let mut lines = Lines::new(Stream::whole(file, encoding, first_bytes)?, 0, Vec::new());
         let Some(grammar) = read_top(&mut lines, u64::MAX, request)? else { return Ok(()) };
-        read_rows(&mut lines, u64::MAX, &grammar, request, sink)
+        let parse = |text: &[u8], rows: &mut Rows| fastest::parse_some_lines(text, &grammar, rows);
+        read_rows(&mut lines, u64::MAX, request.content, parse, sink).map(drop)
     };
     read().map_err(|stop| explain(stop, file, encoding))
 }
@@ -91,27 +89,38 @@ fn read_top(lines: &mut Lines<'_>, end: u64, request: &Request) -> Result<Option
     }
 }
 
-/// Reads the lines that start before `end`.
+/// Moves on to the first line that starts in `range` or later.
+fn skip_to<'a>(lines: &mut Lines<'a>, file: &'a InputFile, range: &Range<u64>) -> Result<(), Stop> {
+    if lines.offset() < range.start {
+        // The line that holds the byte before the range belongs to an earlier split.
+        let before = range.start - 1;
+        *lines = Lines::new(Stream::plain(file, before..range.end), before, Vec::new());
+        lines.skip_line()?;
+    }
+    Ok(())
+}
+
+/// Reads the lines that start before `end`, until `sink` breaks. `parse` takes one or more whole lines
+/// while the rows have room, and returns their bytes.
 fn read_rows(
     lines: &mut Lines<'_>,
     end: u64,
-    grammar: &Grammar,
-    request: &Request,
+    content: Content,
+    mut parse: impl FnMut(&[u8], &mut Rows) -> Result<usize, BadLine>,
     sink: &mut Sink<'_>,
-) -> Result<(), Stop> {
+) -> Result<ControlFlow<()>, Stop> {
     let mut rows = Rows::new();
     loop {
         let offset = lines.offset();
         let text = lines.peek_lines_before(end)?;
         if text.is_empty() {
-            let _ = rows.flush(request.content, sink);
-            return Ok(());
+            return Ok(rows.flush(content, sink));
         }
-        let parsed = fastest::parse_some_lines(text, grammar, &mut rows)
+        let parsed = parse(text, &mut rows)
             .map_err(|BadLine { start, problem }| Stop::Line { offset: offset + start as u64, problem })?;
         lines.consume(parsed);
-        if rows.is_full() && rows.flush(request.content, sink).is_break() {
-            return Ok(());
+        if rows.is_full() && rows.flush(content, sink).is_break() {
+            return Ok(ControlFlow::Break(()));
         }
     }
 }

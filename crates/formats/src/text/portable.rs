@@ -40,7 +40,7 @@ fn parse_common_line<'a>(text: &'a [u8], grammar: &Grammar, rows: &mut Rows) -> 
 }
 
 /// The value of up to 20 leading digits, if there are any and it fits, and what follows them.
-fn number(text: &[u8]) -> Option<(u64, &[u8])> {
+pub(super) fn number(text: &[u8]) -> Option<(u64, &[u8])> {
     let (mut value, mut digits) = (0u64, 0);
     for digit in text.iter().take(20).map(|byte| byte.wrapping_sub(b'0')).take_while(|&digit| digit < 10) {
         value = value.checked_mul(10)?.checked_add(digit.into())?;

@@ -1,6 +1,7 @@
 //! The crate through its public interface, on real files.
 
 mod compressed;
+mod dimacs;
 mod generated;
 mod listing;
 mod output;

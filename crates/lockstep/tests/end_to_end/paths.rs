@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::formats::gzip;
 use crate::support::{Cluster, Site};
 
 /// By id: the distance and the predecessor.
@@ -65,4 +66,22 @@ fn roads_of_awkward_weights_have_one_tree_however_the_work_is_shared() {
         });
         assert!(trees.iter().all(|tree| *tree == trees[0]), "{weights}");
     }
+}
+
+#[test]
+fn a_dimacs_file_has_the_vertices_that_it_declares() {
+    let site = Site::new();
+    let text = "c vertex 4 is in no arc\np sp 4 3\na 1 2 5\na 2 3 6\na 1 3 12\n";
+    site.write("town.gr", text);
+    site.write("town.gr.gz", gzip(text));
+    site.write("cut.gr", text.replace("a 1 3 12\n", ""));
+    let expected = BTreeMap::from([(1, (0.0, 1)), (2, (5.0, 1)), (3, (11.0, 2)), (4, (f64::INFINITY, 4))]);
+    let cluster = Cluster::start(&site, 3);
+    for input in ["town.gr", "town.gr.gz"] {
+        let output = format!("from-{input}");
+        cluster.check_into(&output, &format!("sssp --input {input} --source 1 --predecessors"), "");
+        assert_eq!(tree_in(&site, &output), expected);
+    }
+    let job = cluster.submit("sssp --input cut.gr --source 1 --output cut");
+    cluster.lockstep(&format!("wait {job}")).exited_with(1, &["cut.gr has 2 arcs"]);
 }
