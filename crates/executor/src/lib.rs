@@ -15,6 +15,7 @@ mod memory;
 mod output;
 mod overlap;
 mod probe;
+mod regions;
 mod save;
 mod stopwatch;
 

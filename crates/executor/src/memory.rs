@@ -100,6 +100,17 @@ impl Budget {
             as usize
     }
 
+    /// Whether so many bytes are free just now. For work that the job can do without, whose needs depend
+    /// on the graph's shape and so are asked for bit by bit.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
+        let fits = || fixed_bytes + status_bytes("RssAnon:") + bytes <= self.limit_bytes;
+        fits() || {
+            free_eagerly();
+            fits()
+        }
+    }
+
     /// Before the shuffle. Rows and slots are not known yet, and are taken to be as few as in a web crawl.
     /// Gives how many partitions can be built at once.
     pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<usize> {

@@ -74,13 +74,19 @@ impl Cuts {
 
     #[inline]
     pub fn partition_of(&self, id: u64) -> PartitionId {
+        self.in_id_order[self.range_of(id)]
+    }
+
+    /// How many ranges lie below that of `id`.
+    #[inline]
+    pub fn range_of(&self, id: u64) -> usize {
         let cell =
             ((id.saturating_sub(self.origin) >> self.cell_shift) as usize).min(self.starts_below.len() - 2);
         let (mut range, through) = (self.starts_below[cell] as usize, self.starts_below[cell + 1] as usize);
         if range != through {
             range += self.starts[range..through].partition_point(|&start| start <= id);
         }
-        self.in_id_order[range]
+        range
     }
 
     pub fn hubs(&self) -> &Hubs {

@@ -9,6 +9,7 @@ pub enum Activity {
     ReadSaved,
     Read,
     Survey,
+    Regions,
     Shuffle,
     Build,
     Plan,
@@ -41,6 +42,8 @@ pub struct Phases {
     /// The input.
     pub read: f64,
     pub survey: f64,
+    /// Finding them and renumbering the vertices, if the ids have no locality.
+    pub regions: f64,
     pub shuffle: f64,
     pub build: f64,
     pub plan: f64,
@@ -78,6 +81,7 @@ impl Phases {
             &mut self.read_saved,
             &mut self.read,
             &mut self.survey,
+            &mut self.regions,
             &mut self.shuffle,
             &mut self.build,
             &mut self.plan,

@@ -2,8 +2,12 @@
 //! graph, or the input by way of its peers' spools.
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
+//!
+//! Invariant: a member's partitions are all of its survey's [`Renumbering`], or lack of one, and once they
+//! are acquired all members have the same survey. Whatever is of another is dropped and built again.
 
 mod deal;
+mod renumber;
 mod shuffle;
 mod spool;
 mod survey;
@@ -14,17 +18,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use lockstep_engine::{Error, Result, parallel_map_on};
-use lockstep_graph::{BuildError, Builder, Partition};
+use lockstep_graph::{BuildError, Builder, Names, Partition, Renumbering};
 use lockstep_program::Weights;
-use lockstep_protocol::{Activity, JobSetup, Layout, PartitionId};
+use lockstep_protocol::{Activity, JobSetup, Layout, PartitionId, Rank};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::shuffle::Pages;
 use self::spool::Spools;
 pub use self::survey::Survey;
+use self::survey::Surveyor;
 use crate::assignment::Assignment;
 use crate::memory::Budget;
+use crate::regions::{self, Renumbered, Share, TakeChunk};
 use crate::save::{self, Unsaved};
 
 pub type Partitions = Vec<(PartitionId, Arc<Partition>)>;
@@ -48,7 +55,8 @@ pub struct Held {
 /// What each member has, and lacks, at the start of an attempt.
 #[derive(Serialize, Deserialize)]
 struct Inventory {
-    has_survey: bool,
+    /// Its survey's, if it has a survey.
+    renumbering: Option<Option<Renumbering>>,
     missing: Vec<PartitionId>,
     spooled: Vec<usize>,
 }
@@ -62,19 +70,26 @@ pub struct Stage<'a> {
 }
 
 impl<'a> Stage<'a> {
-    fn new(assignment: &'a Assignment, fractions: (f64, f64), steps: usize) -> Self {
-        Stage { assignment, fractions, steps, done: AtomicUsize::new(0) }
+    /// It starts later than `from` if the bar is further already.
+    fn new(assignment: &'a Assignment, (mut from, to): (f64, f64), steps: usize) -> Self {
+        assignment.report(|progress| from = from.max(progress.loaded_fraction));
+        Stage { assignment, fractions: (from, to), steps, done: AtomicUsize::new(0) }
+    }
+
+    fn advance(&self, steps: usize) {
+        let ((from, to), done) = (self.fractions, self.done.fetch_add(steps, Ordering::Relaxed) + steps);
+        self.assignment.report(|progress| {
+            progress.loaded_fraction = from + (to - from) * done.min(self.steps) as f64 / self.steps as f64
+        });
     }
 
     fn step(&self) {
-        let ((from, to), done) = (self.fractions, self.done.fetch_add(1, Ordering::Relaxed) + 1);
-        self.assignment.report(|progress| {
-            progress.loaded_fraction = from + (to - from) * done as f64 / self.steps as f64
-        });
+        self.advance(1);
     }
 }
 
 const READING: (f64, f64) = (0.0, 0.35);
+const RENUMBERING: (f64, f64) = (0.35, 0.55);
 const SHUFFLING: (f64, f64) = (0.35, 0.6);
 const BUILDING: (f64, f64) = (0.6, 0.9);
 
@@ -98,12 +113,14 @@ impl Loader {
         let saved = save::read_graph(assignment, &self.store, &self.budget, &missing, &mut self.survey)?;
         self.held.extend(saved.into_iter().map(|(id, partition)| (id, Held::new(partition, true))));
         let inventory = Inventory {
-            has_survey: self.survey.is_some(),
+            renumbering: self.survey.as_ref().map(|survey| survey.renumbering),
             missing: self.missing(assignment),
             spooled: self.spools.splits(),
         };
         let inventories = assignment.mesh.all_gather(inventory)?;
-        if inventories.iter().any(|inventory| !inventory.missing.is_empty()) {
+        let is_complete =
+            |it: &Inventory| it.missing.is_empty() && it.renumbering == inventories[0].renumbering;
+        if !inventories.iter().all(is_complete) {
             self.build_missing(assignment, &inventories)?;
         }
         let survey = self.survey.as_ref().expect("it comes with any partition");
@@ -136,46 +153,93 @@ impl Loader {
         self.spools.fill(assignment, &self.budget, &splits)?;
         assignment.begin(Activity::Survey);
 
-        let survey = match inventories.iter().position(|inventory| inventory.has_survey) {
-            Some(holder) => survey::share(&assignment.mesh, holder, self.survey.as_deref())?,
-            None => survey::make(
-                assignment,
-                &self.job,
-                &self.budget,
-                &self.spools,
-                &splits,
-                self.layout.split_hubs,
-            )?,
-        };
+        let (spools, budget, split_hubs) = (&self.spools, &self.budget, self.layout.split_hubs);
+        let surveyor = Surveyor { assignment, job: &self.job, budget, spools, splits: &splits, split_hubs };
+        let replay = |split, take: TakeChunk| spools.replay(assignment, split, take);
+        let share = Share { splits: &splits, replay: &replay };
+        let (survey, renumbered, names) = self.agree_on_survey(&surveyor, inventories, share)?;
+        self.held.retain(|_, held| held.partition.renumbering() == survey.renumbering);
         let survey = self.survey.insert(Arc::new(survey)).clone();
-        let builders = self.budget.admit_surveyed(assignment, &survey)?;
+        let builders = budget.admit_surveyed(assignment, &survey)?;
         assignment.begin(Activity::Shuffle);
 
-        let mut wanted = vec![false; survey.cuts.partitions()];
-        inventories
-            .iter()
-            .flat_map(|inventory| &inventory.missing)
-            .for_each(|partition| wanted[partition.index()] = true);
-        let missing = self.missing(assignment);
-        let pages =
-            shuffle::run(assignment, &self.budget, &self.spools, &splits, &survey.cuts, &wanted, &missing)?;
-        assignment.begin(Activity::Build);
+        let (wanted, missing) = (wanted(assignment, inventories, &survey), self.missing(assignment));
+        let replay = move |split, take: TakeChunk| match &renumbered {
+            Some(renumbered) => renumbered.replay(split, take),
+            None => (share.replay)(split, take),
+        };
+        let share = Share { replay: &replay, ..share };
+        let pages = shuffle::run(assignment, budget, share, &survey.cuts, &wanted, &missing)?;
+        drop(replay);
+        self.build(assignment, &survey, builders, missing.into_iter().zip(pages).collect(), names)
+    }
 
+    /// Takes the survey that most members have, or makes one. With a renumbered one come this member's
+    /// `share` under the new ids, and its partitions' names.
+    fn agree_on_survey<'a>(
+        &self,
+        surveyor: &Surveyor,
+        inventories: &[Inventory],
+        share: Share<'a>,
+    ) -> Result<(Survey, Option<Renumbered<'a>>, BTreeMap<PartitionId, Names>)> {
+        let mesh = &surveyor.assignment.mesh;
+        let holders = inventories.iter().enumerate().filter(|(_, it)| it.renumbering.is_some());
+        let alike =
+            |one: &Inventory| inventories.iter().filter(|it| it.renumbering == one.renumbering).count();
+        let (survey, needs_regions) = match holders.max_by_key(|(_, inventory)| alike(inventory)) {
+            Some((holder, _)) => {
+                let survey = survey::share(mesh, holder, self.survey.as_deref())?;
+                let is_renumbered = survey.renumbering.is_some();
+                (survey, is_renumbered)
+            }
+            None => {
+                let (survey, sample) = surveyor.of_input()?;
+                let would_pay =
+                    self.layout.regions && regions::would_pay(mesh, &survey.cuts, &sample, share)?;
+                (survey, would_pay)
+            }
+        };
+        if needs_regions && let Some(outcome) = renumber::run(surveyor, &survey, share)? {
+            return Ok((outcome.survey, Some(outcome.share), outcome.names));
+        }
+        let survey = if survey.renumbering.is_some() { surveyor.of_input()?.0 } else { survey };
+        Ok((survey, None, BTreeMap::new()))
+    }
+
+    fn build(
+        &mut self,
+        assignment: &Assignment,
+        survey: &Survey,
+        builders: usize,
+        pages: Vec<(PartitionId, [Pages; 2])>,
+        mut names: BTreeMap<PartitionId, Names>,
+    ) -> Result<()> {
+        assignment.begin(Activity::Build);
         // Building is not interrupted: the edges are here now, and the next attempt will want them too.
-        let (stage, held) = (Stage::new(assignment, BUILDING, missing.len()), Mutex::new(&mut self.held));
-        parallel_map_on(builders, missing.into_iter().zip(pages), |builder: &mut Builder, (id, pages)| {
-            let partition = builder.build(&survey.cuts, pages).map_err(|error| match error {
+        let (stage, held) = (Stage::new(assignment, BUILDING, pages.len()), Mutex::new(&mut self.held));
+        let parts = pages.into_iter().map(|(id, pages)| (id, pages, names.remove(&id)));
+        parallel_map_on(builders, parts, |builder: &mut Builder, (id, pages, names)| {
+            let mut partition = builder.build(&survey.cuts, pages).map_err(|error| match error {
                 BuildError::Malformed => Error::malformed_frame(),
                 BuildError::TooManyEdges => {
                     Error::fatal(format!("partition {id} has 2^32 edges or more; use more workers"))
                 }
             })?;
+            partition.names = names;
             held.lock().insert(id, Held::new(partition, false));
             stage.step();
             Ok(())
         })?;
         Ok(())
     }
+}
+
+/// By partition, whether its owner lacks it, or has it under other ids than the `survey`'s.
+fn wanted(assignment: &Assignment, inventories: &[Inventory], survey: &Survey) -> Vec<bool> {
+    let is_stale = |owner: &Rank| inventories[owner.index()].renumbering != Some(survey.renumbering);
+    let mut wanted: Vec<bool> = assignment.plan.owners.iter().map(is_stale).collect();
+    inventories.iter().flat_map(|it| &it.missing).for_each(|partition| wanted[partition.index()] = true);
+    wanted
 }
 
 impl Held {

@@ -11,10 +11,10 @@ use lockstep_net::Round;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
-use super::spool::Spools;
 use super::{SHUFFLING, Stage};
 use crate::assignment::Assignment;
 use crate::memory::Budget;
+use crate::regions::Share;
 
 /// Large enough to go straight back to the system when the builder frees it, and for threads seldom to
 /// queue for the address space. What is not written takes no memory.
@@ -22,14 +22,13 @@ const PAGE_BYTES: usize = 4 << 20;
 /// Of all the frames that one thread is filling.
 const FILLING_BYTES: usize = 1 << 20;
 
-type Pages = Vec<Vec<u8>>;
+pub type Pages = Vec<Vec<u8>>;
 
 /// Gives the pages of each of this member's `missing` partitions.
 pub fn run(
     assignment: &Assignment,
     budget: &Budget,
-    spools: &Spools,
-    splits: &[usize],
+    Share { splits, replay }: Share,
     cuts: &Cuts,
     wanted: &[bool],
     missing: &[PartitionId],
@@ -59,9 +58,7 @@ pub fn run(
         let mut sender = Sender::new(assignment, &round);
         while let Some(split) = next_split() {
             assignment.check()?;
-            spools.replay(assignment, split, &mut |chunk| {
-                router.route(chunk, |bin, chunk| sender.add(bin, chunk))
-            })?;
+            replay(split, &mut |chunk| router.route(chunk, |bin, chunk| sender.add(bin, chunk)))?;
             stage.step();
         }
         router.finish(|bin, chunk| sender.add(bin, chunk))?;

@@ -3,8 +3,8 @@
 use std::iter::Sum;
 use std::sync::Arc;
 
-use lockstep_engine::{Error, Result};
-use lockstep_graph::{Cuts, Resample, Team};
+use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_graph::{Cuts, Renumbering, Resample, Sample, Sampler, Team};
 use lockstep_net::Mesh;
 use lockstep_protocol::{JobSetup, Rank};
 use parking_lot::Mutex;
@@ -14,11 +14,15 @@ use serde::{Deserialize, Serialize};
 use super::spool::Spools;
 use crate::assignment::Assignment;
 use crate::memory::Budget;
+use crate::regions::Share;
 
+#[derive(Clone)]
 pub struct Survey {
     pub cuts: Arc<Cuts>,
     /// Of all edges, as they travel in the shuffle.
     pub chunk_bytes: u64,
+    /// Set if the cuts, and all partitions, are of other ids than the user's.
+    pub renumbering: Option<Renumbering>,
 }
 
 /// Of some splits.
@@ -42,41 +46,83 @@ impl Sum for Counts {
 
 impl Survey {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let size = postcard::to_stdvec(&self.chunk_bytes).expect("a plain number");
-        [size, self.cuts.to_bytes()].concat()
+        let head = postcard::to_stdvec(&(self.chunk_bytes, self.renumbering)).expect("plain numbers");
+        [head, self.cuts.to_bytes()].concat()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Survey> {
-        let (chunk_bytes, cuts) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), chunk_bytes })
+        let ((chunk_bytes, renumbering), cuts) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), chunk_bytes, renumbering })
     }
 }
 
-/// All members make the same survey together, each from the spooled `splits` that it answers for.
-pub fn make(
-    assignment: &Assignment,
-    job: &JobSetup,
-    budget: &Budget,
-    spools: &Spools,
-    splits: &[usize],
-    split_hubs: bool,
-) -> Result<Survey> {
-    let mesh = &assignment.mesh;
-    let all = mesh.all_reduce(spools.counts(splits), |a, b| [a, b].into_iter().sum())?;
-    if all.edges + all.listed == 0 {
-        let input = &job.spec.input.edges;
-        return Err(Error::fatal(format!(
-            "{input} has no edges: its files hold only comments, headers or blank lines"
-        )));
+/// About what this member will receive, of a shuffle of `chunk_bytes` in all.
+pub fn own_chunk_bytes(assignment: &Assignment, chunk_bytes: u64) -> u64 {
+    chunk_bytes / assignment.plan.owners.len() as u64 * assignment.partitions().count() as u64
+}
+
+/// All members make the same surveys together, each from the spooled `splits` that it answers for.
+pub struct Surveyor<'a> {
+    pub assignment: &'a Assignment,
+    pub job: &'a JobSetup,
+    pub budget: &'a Budget,
+    pub spools: &'a Spools,
+    pub splits: &'a [usize],
+    pub split_hubs: bool,
+}
+
+impl Surveyor<'_> {
+    /// Also gives this member's sample.
+    pub fn of_input(&self) -> Result<(Survey, Sample)> {
+        let (Surveyor { assignment, spools, splits, .. }, all) = (self, self.count()?);
+        if all.edges + all.listed == 0 {
+            let input = &self.job.spec.input.edges;
+            return Err(Error::fatal(format!(
+                "{input} has no edges: its files hold only comments, headers or blank lines"
+            )));
+        }
+        let (sample, stride) = spools.sample(assignment, splits, all)?;
+        let survey =
+            self.cut(all, &sample, stride, &|stride| spools.sample_at(assignment, splits, stride))?;
+        Ok((survey, sample))
     }
-    let (sample, stride) = spools.sample(assignment, splits, all)?;
-    let resample: Resample<Error> = &|stride| {
-        let own_bytes = all.chunk_bytes / u64::from(job.partitions) * assignment.partitions().count() as u64;
-        budget.admit_chunks(assignment, own_bytes)?;
-        spools.sample_at(assignment, splits, stride)
-    };
-    let cuts = Cuts::choose(&Members(mesh), &sample, stride, job.partitions, split_hubs.then_some(resample))?;
-    Ok(Survey { cuts: Arc::new(cuts), chunk_bytes: all.chunk_bytes })
+
+    pub fn of_renumbered(&self, share: Share, renumbering: Renumbering) -> Result<Survey> {
+        let sample_at = |stride| {
+            let samples = parallel_map(share.splits, |(), &split| {
+                let mut sampler = Sampler::new(stride, split);
+                (share.replay)(split, &mut |chunk| {
+                    sampler.observe(chunk);
+                    self.assignment.check()
+                })?;
+                Ok(sampler.finish())
+            })?;
+            Ok(Sample::merge(&samples))
+        };
+        let all = self.count()?;
+        let stride = Sample::stride(all.edges + all.listed, self.job.partitions);
+        Ok(Survey {
+            renumbering: Some(renumbering),
+            ..self.cut(all, &sample_at(stride)?, stride, &sample_at)?
+        })
+    }
+
+    fn count(&self) -> Result<Counts> {
+        Ok(self
+            .assignment
+            .mesh
+            .all_reduce(self.spools.counts(self.splits), |a, b| [a, b].into_iter().sum())?)
+    }
+
+    fn cut(&self, all: Counts, sample: &Sample, stride: u64, sample_at: Resample<Error>) -> Result<Survey> {
+        let resample: Resample<Error> = &|stride| {
+            self.budget.admit_chunks(self.assignment, own_chunk_bytes(self.assignment, all.chunk_bytes))?;
+            sample_at(stride)
+        };
+        let (team, resample) = (Members(&self.assignment.mesh), self.split_hubs.then_some(resample));
+        let cuts = Cuts::choose(&team, sample, stride, self.job.partitions, resample)?;
+        Ok(Survey { cuts: Arc::new(cuts), chunk_bytes: all.chunk_bytes, renumbering: None })
+    }
 }
 
 struct Members<'a>(&'a Mesh);
@@ -117,7 +163,7 @@ pub fn share(mesh: &Mesh, holder: usize, own: Option<&Survey>) -> Result<Survey>
 mod tests {
     use std::time::Duration;
 
-    use lockstep_graph::{Alone, Sample};
+    use lockstep_graph::Alone;
     use lockstep_protocol::Exchange;
 
     use super::*;

@@ -36,15 +36,15 @@ pub fn read_graph(
             *survey =
                 first_sound(opened.iter().map(|it| it.decode(HEADER_KEY, Survey::from_bytes)))?.map(Arc::new);
         }
-        if survey.is_none() {
-            return Ok(Found::new());
-        }
+        let Some(survey) = survey else { return Ok(Found::new()) };
+        // An attempt that lacked the memory to renumber the graph as before has saved it anew.
+        let take = |mut bytes: &[u8]| {
+            Partition::take(&mut bytes).filter(|it| it.renumbering() == survey.renumbering)
+        };
         let found = parallel_map(missing, |(), &id| {
             assignment.check()?;
             let copies = opened.iter().filter(|it| it.file.partitions.contains(&id));
-            let partition = first_sound(
-                copies.map(|it| it.decode(id.0.into(), |mut bytes| Partition::take(&mut bytes))),
-            )?;
+            let partition = first_sound(copies.map(|it| it.decode(id.0.into(), take)))?;
             Ok(partition.map(|partition| (id, partition)))
         })?;
         Ok(found.into_iter().flatten().collect())

@@ -16,7 +16,7 @@ fn the_report_times_each_phase_and_counts_each_superstep_once() {
         .check("checksum --iterations 2000 --input edges.tsv", "--checkpoint-every 5");
     let phases = serde_json::to_value(report.phases).unwrap();
     for (phase, seconds) in phases.as_object().unwrap() {
-        assert!(seconds.as_f64() > Some(0.0), "{phase} of {phases}");
+        assert_eq!(seconds.as_f64() > Some(0.0), phase != "regions", "{phase} of {phases}");
     }
     assert!(report.phases.publish <= report.seconds.write, "{report:?}");
     // Each member counts from its own last link, so the border between loading and supersteps is blurred.

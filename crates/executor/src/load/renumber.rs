@@ -1,0 +1,74 @@
+//! The stage of loading that gives vertices new ids, by [`regions`], and cuts the graph by those.
+//!
+//! Nothing of it is kept but the survey and the partitions' names. To build a lost partition again, all
+//! members go through it again, and come to the same ids.
+
+use std::collections::BTreeMap;
+
+use lockstep_engine::Result;
+use lockstep_graph::Names;
+use lockstep_protocol::{Activity, PartitionId};
+
+use super::survey::{self, Survey, Surveyor};
+use super::{RENUMBERING, Stage};
+use crate::memory;
+use crate::regions::{self, Post, Renumbered, Share, Stop};
+
+/// About how many records are sent in all, for the progress bar.
+const RECORDS_AN_EDGE: u64 = 8;
+const RECORDS_A_VERTEX: u64 = 4;
+
+pub struct Outcome<'a> {
+    pub survey: Survey,
+    pub share: Renumbered<'a>,
+    /// Of this member's partitions.
+    pub names: BTreeMap<PartitionId, Names>,
+}
+
+/// All members call this together, and all get `None` if any has too little memory. `earlier` is a survey
+/// of the same graph, under any ids.
+pub fn run<'a>(surveyor: &Surveyor, earlier: &Survey, share: Share<'a>) -> Result<Option<Outcome<'a>>> {
+    let Surveyor { assignment, budget, .. } = surveyor;
+    assignment.begin(Activity::Regions);
+    let [edges, vertices] = [earlier.cuts.edges(), earlier.cuts.vertices()].map(|it| it.iter().sum::<u64>());
+    let records = edges * RECORDS_AN_EDGE + vertices * RECORDS_A_VERTEX;
+    let stage = Stage::new(assignment, RENUMBERING, records as usize);
+    let (has_room, on_step) = (|bytes| budget.has_room(bytes), |records| stage.advance(records as usize));
+    let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
+    let outcome = renumber(&post, surveyor, earlier, share);
+    memory::free_eagerly();
+    match outcome {
+        Ok(outcome) => Ok(Some(outcome)),
+        Err(Stop::Failed(error)) => Err(error),
+        Err(Stop::NoRoom) => {
+            if assignment.mesh.rank().index() == 0 {
+                tracing::warn!(
+                    "there is too little memory to find regions, so the job may take many more supersteps; \
+                     try more workers, or more --memory"
+                );
+            }
+            Ok(None)
+        }
+    }
+}
+
+fn renumber<'a>(
+    post: &Post,
+    surveyor: &Surveyor,
+    earlier: &Survey,
+    share: Share<'a>,
+) -> Result<Outcome<'a>, Stop> {
+    let directory = regions::find(post, share)?;
+    let renumbered = directory.renumber(post, share)?;
+    let survey = match earlier.renumbering == Some(directory.renumbering) {
+        true => earlier.clone(),
+        false => {
+            let replay = |split, take: regions::TakeChunk| renumbered.replay(split, take);
+            surveyor.of_renumbered(Share { replay: &replay, ..share }, directory.renumbering)?
+        }
+    };
+    let names = directory.into_names(post, &survey.cuts)?;
+    // The new ids are held until the shuffle is over.
+    post.admit_all(survey::own_chunk_bytes(surveyor.assignment, survey.chunk_bytes) / 10 * 11)?;
+    Ok(Outcome { survey, share: renumbered, names })
+}

@@ -1,0 +1,123 @@
+//! Groups a level's nodes in connected cells: a Voronoi diagram of random seeds, by hops.
+//!
+//! A node that joins a cell tells its neighbours, once. They join in the next round if they are free, the
+//! least cell winning a tie, and otherwise learn of a border. What no seed reaches in time, such as an
+//! island or the far end of a chain, gets seeds of its own in later, denser waves, until the last wave
+//! makes a seed of every node that is left. So the rounds are few whatever the shape of the graph.
+
+use lockstep_engine::Error;
+
+use super::draw;
+use super::level::{Level, Links, Nodes};
+use super::parcels::Parcels;
+use super::post::{Outbox, Post, Stop};
+
+/// Far enough that on a plane hardly any node is out of reach of the first seeds.
+const FIRST_WAVE_ROUNDS: u8 = 24;
+const LATER_WAVE_ROUNDS: u8 = 4;
+/// Each wave is 2 to this power times as dense as the last.
+const WAVE_BITS: u32 = 2;
+const FREE: u8 = 0;
+
+/// What makes the next level, by home.
+pub struct Cells {
+    /// `[cell, cell]`.
+    pub links: Vec<Parcels<2>>,
+    pub members: Vec<Members>,
+}
+
+/// `[cell, the round in which a node joined it, that node, its vertices]`.
+pub type Members = Parcels<4>;
+
+/// At one home.
+struct Growth<'a> {
+    nodes: &'a Nodes,
+    links: Links,
+    /// For each node, the round in which it joined its cell, or [`FREE`].
+    joined: Vec<u8>,
+    cells: Vec<u64>,
+    /// Links between cells.
+    borders: Parcels<2>,
+}
+
+/// The cells have about `cell_vertices` each, where the graph allows.
+pub fn grow(post: &Post, level: &Level, links: Vec<Links>, cell_vertices: u64) -> Result<Cells, Stop> {
+    let mut homes = post.map(level.nodes.iter().zip(links), |(nodes, links)| {
+        post.admit(nodes.len() as u64 * 16)?;
+        // Filled, so that the memory is taken now that there is room for it.
+        let (joined, cells) = (vec![FREE; nodes.len()], nodes.index.ids().to_vec());
+        Ok(Growth { nodes, links, joined, cells, borders: Parcels::default() })
+    })?;
+
+    let mut mail: Vec<Parcels<2>> = homes.iter().map(|_| Parcels::default()).collect();
+    let mut round = FREE;
+    for wave in 0..=cell_vertices.next_power_of_two().ilog2().div_ceil(WAVE_BITS) {
+        let mut vertices_a_seed = Some((cell_vertices >> (wave * WAVE_BITS)).max(1));
+        for _ in 0..if wave == 0 { FIRST_WAVE_ROUNDS } else { LATER_WAVE_ROUNDS } {
+            round += 1;
+            let sowing = vertices_a_seed.take();
+            let step = post.step(homes.iter_mut().zip(mail), |(home, mail), outbox| {
+                post.admit(mail.records() * 64)?;
+                let mut joiners = home.hear(mail, round)?;
+                joiners.extend(sowing.into_iter().flat_map(|spacing| home.sow(spacing, round)));
+                Ok(home.tell(&joiners, outbox)?)
+            })?;
+            mail = step.mail;
+            if step.records_sent == 0 {
+                break;
+            }
+        }
+    }
+
+    let members = post.step(&homes, |Growth { nodes, joined, cells, .. }, outbox| {
+        let member =
+            |node: usize| [cells[node], joined[node].into(), nodes.index.ids()[node], nodes.vertices(node)];
+        Ok((0..nodes.len()).try_for_each(|node| outbox.send(member(node)))?)
+    })?;
+    let links = post.step(homes, |Growth { nodes, cells, borders, .. }, outbox| {
+        let mut seeds = cells.iter().zip(nodes.index.ids()).filter(|(cell, id)| cell == id);
+        seeds.try_for_each(|(&cell, _)| outbox.send([cell, cell]))?;
+        Ok(borders.for_each(|_, border| outbox.send(border))?)
+    })?;
+    Ok(Cells { links: links.mail, members: members.mail })
+}
+
+impl Growth<'_> {
+    /// Takes `[node, a neighbour's cell]`, and gives the nodes that join a cell.
+    fn hear(&mut self, mail: Parcels<2>, round: u8) -> Result<Vec<u32>, Error> {
+        let (mut joiners, mut heard) = (Vec::new(), Vec::with_capacity(mail.records() as usize));
+        mail.for_each(|_, [id, cell]| self.nodes.index.number(id).map(|node| heard.push((node, cell))))?;
+        for &(node, cell) in &heard {
+            if self.joined[node] == FREE {
+                (self.joined[node], self.cells[node]) = (round, cell);
+                joiners.push(node as u32);
+            } else if self.joined[node] == round {
+                self.cells[node] = self.cells[node].min(cell);
+            }
+        }
+        let links = heard.into_iter().map(|(node, cell)| [self.cells[node], cell]);
+        self.borders.add(&links.filter(|[own, other]| own != other).collect::<Vec<_>>());
+        Ok(joiners)
+    }
+
+    /// Makes seeds of free nodes, about one for every `spacing` of their vertices, and gives them.
+    fn sow(&mut self, spacing: u64, round: u8) -> Vec<u32> {
+        let mut seeds = Vec::new();
+        for (node, &id) in self.nodes.index.ids().iter().enumerate() {
+            // A cell has its seed's id, so each level and wave needs a draw of its own.
+            let vertices = self.nodes.vertices(node);
+            if self.joined[node] == FREE && draw(id, spacing << 32 | vertices, spacing) < vertices {
+                self.joined[node] = round;
+                seeds.push(node as u32);
+            }
+        }
+        seeds
+    }
+
+    fn tell(&self, joiners: &[u32], outbox: &mut Outbox<2>) -> Result<(), Error> {
+        joiners.iter().try_for_each(|&node| {
+            let cell = self.cells[node as usize];
+            self.links.of(node as usize).try_for_each(|neighbour| outbox.send([neighbour, cell]))
+        })
+    }
+}

@@ -1,0 +1,99 @@
+//! Finds compact regions of a graph whose ids say nothing of where a vertex is, and gives the vertices
+//! new ids, from 0 up, so that each region is a run of them.
+//!
+//! Vertices are grouped in cells around random seeds, direction ignored (`cells.rs`). The cells are the
+//! nodes of the next, far smaller graph (`level.rs`), and so on until they are as large as a region should
+//! be. Ids are then handed down: a run to each region, a part of that to each of its cells, and one to
+//! each vertex. So vertices that are close mostly have close ids, and regions follow each other at random,
+//! which spreads a moving front over all workers. The rounds grow with the logarithm of the graph.
+//!
+//! Invariant: the new ids depend on the edges and the number of partitions alone, not on members, threads,
+//! timing, or who has which edges. So they can be found again when a partition is lost.
+
+mod cells;
+mod directory;
+mod index;
+mod level;
+mod parcels;
+mod post;
+mod prospect;
+
+use lockstep_engine::Result;
+use lockstep_graph::Chunk;
+
+pub use self::directory::{Directory, Renumbered};
+use self::level::Level;
+pub use self::post::{Post, Stop};
+pub use self::prospect::would_pay;
+
+/// A shortest path crosses about the square root of this many borders, whatever the size of the graph.
+const REGIONS: u64 = 4096;
+/// So that the widest cluster's workers still have several each.
+const LEAST_REGIONS_A_PARTITION: u64 = 4;
+const LEAST_REGION_VERTICES: u64 = 256;
+/// Up to 2 to this power of nodes make a cell. More would take more rounds, and fewer make borders ragged.
+const LEVEL_BITS: u32 = 6;
+/// Even a chain, whose cells grow the slowest, needs fewer.
+const MOST_LEVELS: usize = 12;
+
+pub type TakeChunk<'a> = &'a mut dyn FnMut(&Chunk) -> Result<()>;
+
+/// The edges and listed vertices that one member answers for.
+#[derive(Clone, Copy)]
+pub struct Share<'a> {
+    pub splits: &'a [usize],
+    /// Hands over the same chunks of a split each time.
+    pub replay: &'a (dyn Fn(usize, TakeChunk) -> Result<()> + Sync),
+}
+
+/// All members call this together.
+pub fn find(post: &Post, share: Share) -> Result<Directory, Stop> {
+    let (mut level, mut links) = Level::of_vertices(post, share)?;
+    let regions = REGIONS.max(LEAST_REGIONS_A_PARTITION * post.homes() as u64);
+    let region_vertices = (level.census.vertices / regions).max(LEAST_REGION_VERTICES);
+    let mut below = Vec::new();
+    while below.len() < MOST_LEVELS
+        && let Some(cell_vertices) = next_cell_vertices(&level, region_vertices)
+    {
+        let cells = cells::grow(post, &level, links, cell_vertices)?;
+        let above;
+        (above, links) = Level::of_cells(post, cells)?;
+        below.push(std::mem::replace(&mut level, above));
+    }
+    drop(links);
+
+    let mut first_ids = level.line_up(post)?;
+    while let Some(lower) = below.pop() {
+        first_ids = std::mem::replace(&mut level, lower).hand_down(post, first_ids)?;
+    }
+    Directory::new(post, level, first_ids)
+}
+
+/// How large the cells of `level`'s nodes should be, to reach a region's size by even steps. Nodes
+/// without links are whole islands, and grow no more.
+fn next_cell_vertices(level: &Level, region_vertices: u64) -> Option<u64> {
+    let node_vertices = level.census.linked_vertices.checked_div(level.census.linked_nodes)?;
+    let bits = (region_vertices / node_vertices).checked_ilog2().filter(|&bits| bits >= 2)?;
+    Some(match bits.div_ceil(LEVEL_BITS) {
+        1 => region_vertices,
+        levels => node_vertices << bits.div_ceil(levels),
+    })
+}
+
+/// Hashes with unlike `salt` are independent. This is the finaliser of MurmurHash3.
+#[inline]
+fn hash(id: u64, salt: u64) -> u64 {
+    let bits = id ^ salt.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let bits = (bits ^ (bits >> 33)).wrapping_mul(0xff51_afd7_ed55_8ccd);
+    let bits = (bits ^ (bits >> 33)).wrapping_mul(0xc4ce_b9fe_1a85_ec53);
+    bits ^ (bits >> 33)
+}
+
+/// Below `bound`, evenly.
+#[inline]
+fn draw(id: u64, salt: u64, bound: u64) -> u64 {
+    ((u128::from(hash(id, salt)) * u128::from(bound)) >> 64) as u64
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,73 @@
+//! Records of `K` numbers each, packed by column while they travel or wait.
+
+use lockstep_engine::{Error, Result};
+use lockstep_graph::Packed;
+use lockstep_graph::bytes::{put_count, take_count};
+
+/// A series of parcels, each a label and some records.
+#[derive(Default)]
+pub struct Parcels<const K: usize> {
+    bytes: Vec<u8>,
+    records: u64,
+}
+
+/// Appends one parcel to `out`. `column` is working memory.
+pub fn pack<const K: usize>(label: u64, records: &[[u64; K]], column: &mut Vec<u64>, out: &mut Vec<u8>) {
+    put_count(out, label);
+    for field in 0..K {
+        column.clear();
+        column.extend(records.iter().map(|record| record[field]));
+        Packed::put_ids(column, out);
+    }
+}
+
+impl<const K: usize> Parcels<K> {
+    pub fn records(&self) -> u64 {
+        self.records
+    }
+
+    pub fn add(&mut self, records: &[[u64; K]]) {
+        pack(0, records, &mut Vec::new(), &mut self.bytes);
+        self.records += records.len() as u64;
+    }
+
+    pub fn add_packed(&mut self, parcel: &[u8], records: u64) {
+        self.bytes.extend_from_slice(parcel);
+        self.records += records;
+    }
+
+    /// Hands `take` each record with its parcel's label, in the order in which they were added.
+    #[inline]
+    pub fn for_each<E: From<Error>>(
+        &self,
+        mut take: impl FnMut(u64, [u64; K]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mut input, mut columns) = (&self.bytes[..], [const { Vec::new() }; K]);
+        while !input.is_empty() {
+            let label = unpack(&mut input, &mut columns).ok_or_else(Error::malformed_frame)?;
+            (0..columns[0].len())
+                .try_for_each(|nth| take(label, std::array::from_fn(|field| columns[field][nth])))?;
+        }
+        Ok(())
+    }
+
+    pub fn sorted(&self) -> Result<Vec<[u64; K]>> {
+        let mut records = Vec::with_capacity(self.records as usize);
+        self.for_each(|_, record| {
+            records.push(record);
+            Ok::<_, Error>(())
+        })?;
+        records.sort_unstable();
+        Ok(records)
+    }
+}
+
+/// Gives the label.
+fn unpack<const K: usize>(input: &mut &[u8], columns: &mut [Vec<u64>; K]) -> Option<u64> {
+    let label = take_count(input)?;
+    for column in &mut *columns {
+        column.clear();
+        Packed::take_ids(input, column)?;
+    }
+    columns.iter().all(|column| column.len() == columns[0].len()).then_some(label)
+}

@@ -1,0 +1,244 @@
+//! Carries records to the *home* of an id: one of as many as the job has partitions, picked by a hash, and
+//! kept by the owner of the partition of that number.
+//!
+//! Work goes in steps, each one round of the mesh. Memory is asked for before it is used, and if any
+//! member is refused, the step ends in [`Stop::NoRoom`] for all, with the mesh still in good order.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_graph::bytes::{put_count, take_bytes, take_count};
+use lockstep_net::{Mesh, Round};
+use lockstep_protocol::Rank;
+use parking_lot::Mutex;
+
+use super::draw;
+use super::parcels::{self, Parcels};
+
+/// Records that wait in all of an outbox's bins together, if homes are few enough.
+const WAITING_RECORDS: usize = 1 << 15;
+/// Of all the frames that one outbox is filling.
+const FILLING_BYTES: usize = 1 << 20;
+/// Asking for room takes a system call, so small amounts are asked for together, in advance.
+const ASKING_BYTES: u64 = 1 << 20;
+const HOME_SALT: u64 = 1;
+
+#[derive(Debug, PartialEq)]
+pub enum Stop {
+    NoRoom,
+    Failed(Error),
+}
+
+impl<E: Into<Error>> From<E> for Stop {
+    fn from(error: E) -> Stop {
+        Stop::Failed(error.into())
+    }
+}
+
+pub struct Post<'a> {
+    pub(super) mesh: &'a Mesh,
+    owners: &'a [Rank],
+    /// This member's homes, ascending. Whatever is kept by home is in this order.
+    pub(super) own: Vec<usize>,
+    has_room: &'a (dyn Fn(u64) -> bool + Sync),
+    on_step: &'a (dyn Fn(u64) + Sync),
+    unasked_bytes: AtomicU64,
+    /// Once set, nothing more is done or kept. The others hear of it at the end of this step or the next.
+    is_short: AtomicBool,
+}
+
+pub(super) struct Step<U, const K: usize> {
+    /// For each item.
+    pub results: Vec<U>,
+    /// By home. What one item sent to one home is in the order of sending.
+    pub mail: Vec<Parcels<K>>,
+    /// By all members.
+    pub records_sent: u64,
+}
+
+impl<'a> Post<'a> {
+    /// `has_room` says whether so many more bytes may be used. `on_step` is told each step's records.
+    pub fn new(
+        mesh: &'a Mesh,
+        owners: &'a [Rank],
+        has_room: &'a (dyn Fn(u64) -> bool + Sync),
+        on_step: &'a (dyn Fn(u64) + Sync),
+    ) -> Self {
+        let own = (0..owners.len()).filter(|&home| owners[home] == mesh.rank()).collect();
+        let (unasked_bytes, is_short) = (ASKING_BYTES.into(), false.into());
+        Post { mesh, owners, own, has_room, on_step, unasked_bytes, is_short }
+    }
+
+    pub(super) fn homes(&self) -> usize {
+        self.owners.len()
+    }
+
+    #[inline]
+    pub(super) fn home_of(&self, id: u64) -> usize {
+        draw(id, HOME_SALT, self.homes() as u64) as usize
+    }
+
+    /// For use within a step, where every thread may be about to take as much.
+    pub(super) fn admit(&self, bytes: u64) -> Result<(), Stop> {
+        if self.unasked_bytes.fetch_add(bytes, Relaxed) + bytes < ASKING_BYTES {
+            return Ok(());
+        }
+        self.unasked_bytes.store(0, Relaxed);
+        let has_room = (self.has_room)(bytes * rayon::current_num_threads() as u64 + ASKING_BYTES);
+        has_room.then_some(()).ok_or(Stop::NoRoom)
+    }
+
+    /// A step that only asks whether every member has room for its `bytes`.
+    pub fn admit_all(&self, bytes: u64) -> Result<(), Stop> {
+        self.map([()], |()| (self.has_room)(bytes).then_some(()).ok_or(Stop::NoRoom)).map(drop)
+    }
+
+    /// A step in which nothing is sent.
+    pub(super) fn map<T: Send, U: Send>(
+        &self,
+        items: impl IntoIterator<Item = T, IntoIter: Send>,
+        work: impl Fn(T) -> Result<U, Stop> + Sync,
+    ) -> Result<Vec<U>, Stop> {
+        Ok(self.step(items, |item, _: &mut Outbox<0>| work(item))?.results)
+    }
+
+    /// Works on `items` on all threads. All members take the same steps. The mail may be read only in
+    /// the next step, which knows whether there was room for all of it.
+    pub(super) fn step<T: Send, U: Send, const K: usize>(
+        &self,
+        items: impl IntoIterator<Item = T, IntoIter: Send>,
+        work: impl Fn(T, &mut Outbox<K>) -> Result<U, Stop> + Sync,
+    ) -> Result<Step<U, K>, Stop> {
+        let mail: Vec<Mutex<Parcels<K>>> = self.own.iter().map(|_| Mutex::default()).collect();
+        let is_short = &self.is_short;
+        let receive = |_, _, frame: Vec<u8>| {
+            if is_short.load(Relaxed) || self.admit(frame.len() as u64).is_err() {
+                is_short.store(true, Relaxed);
+                return Ok(());
+            }
+            self.deliver(&frame, &mail).ok_or_else(Error::malformed_frame)
+        };
+        let round = self.mesh.round(&receive);
+        let outboxes = Mutex::new(Vec::new());
+        let results = parallel_map(items, |(), item| {
+            self.mesh.interrupt().check()?;
+            let mut outbox = outboxes.lock().pop().unwrap_or_else(|| Outbox::new(self, &round));
+            let result = if is_short.load(Relaxed) { Err(Stop::NoRoom) } else { work(item, &mut outbox) };
+            outboxes.lock().push(outbox);
+            if let Err(Stop::Failed(error)) = result {
+                return Err(error);
+            }
+            is_short.fetch_or(result.is_err(), Relaxed);
+            Ok(result.ok())
+        })?;
+        let sent = outboxes.into_inner().into_iter().map(Outbox::finish).sum::<Result<u64>>()?;
+
+        let merge =
+            |notes: Vec<(bool, u64)>| notes.into_iter().fold((false, 0), |a, b| (a.0 || b.0, a.1 + b.1));
+        let (crossing, row) = round.turn((is_short.load(Relaxed), sent))?;
+        let (any_is_short, records_sent) = merge(crossing.finish(merge(row))?.0);
+        if any_is_short {
+            return Err(Stop::NoRoom);
+        }
+        (self.on_step)(records_sent);
+        let mail = mail.into_iter().map(Mutex::into_inner).collect();
+        Ok(Step { results: results.into_iter().flatten().collect(), mail, records_sent })
+    }
+
+    /// A frame is a series of `home, records, length, parcel`.
+    fn deliver<const K: usize>(&self, mut frame: &[u8], mail: &[Mutex<Parcels<K>>]) -> Option<()> {
+        while !frame.is_empty() {
+            let nth = self.own.binary_search(&(take_count(&mut frame)? as usize)).ok()?;
+            let (records, length) = (take_count(&mut frame)?, take_count(&mut frame)?);
+            mail[nth].lock().add_packed(take_bytes(&mut frame, length as usize)?, records);
+        }
+        Some(())
+    }
+}
+
+/// What one thread is sending.
+pub(super) struct Outbox<'a, const K: usize> {
+    post: &'a Post<'a>,
+    round: &'a Round<'a, Error>,
+    label: u64,
+    /// `bin_records` places for each home.
+    bins: Vec<[u64; K]>,
+    filled: Vec<usize>,
+    bin_records: usize,
+    /// By rank: the frame being filled, and the records in it.
+    filling: Vec<(Vec<u8>, u64)>,
+    sent: u64,
+    column: Vec<u64>,
+    parcel: Vec<u8>,
+}
+
+impl<'a, const K: usize> Outbox<'a, K> {
+    fn new(post: &'a Post<'a>, round: &'a Round<'a, Error>) -> Self {
+        // Odd, so that the bins' next places do not all compete for the same sets of the cache.
+        let bin_records = (WAITING_RECORDS / post.homes()).max(32) | 1;
+        Outbox {
+            post,
+            round,
+            label: 0,
+            bins: vec![[0; K]; post.homes() * bin_records],
+            filled: vec![0; post.homes()],
+            bin_records,
+            filling: vec![Default::default(); post.mesh.members()],
+            sent: 0,
+            column: Vec::new(),
+            parcel: Vec::new(),
+        }
+    }
+
+    /// To the home of the record's first number.
+    #[inline]
+    pub fn send(&mut self, record: [u64; K]) -> Result<()> {
+        self.send_to(self.post.home_of(record[0]), record)
+    }
+
+    #[inline]
+    pub fn send_to(&mut self, home: usize, record: [u64; K]) -> Result<()> {
+        let filled = &mut self.filled[home];
+        self.bins[home * self.bin_records + *filled] = record;
+        *filled += 1;
+        if *filled == self.bin_records { self.empty_bin(home) } else { Ok(()) }
+    }
+
+    /// For all that is sent from now on.
+    pub fn set_label(&mut self, label: u64) -> Result<()> {
+        self.empty_bins()?;
+        self.label = label;
+        Ok(())
+    }
+
+    fn empty_bins(&mut self) -> Result<()> {
+        (0..self.filled.len())
+            .try_for_each(|home| if self.filled[home] > 0 { self.empty_bin(home) } else { Ok(()) })
+    }
+
+    fn empty_bin(&mut self, home: usize) -> Result<()> {
+        let records = &self.bins[home * self.bin_records..][..std::mem::take(&mut self.filled[home])];
+        self.parcel.clear();
+        parcels::pack(self.label, records, &mut self.column, &mut self.parcel);
+        let (owner, frame_bytes) =
+            (self.post.owners[home], (FILLING_BYTES / self.filling.len()).min(48 << 10));
+        let (frame, in_frame) = &mut self.filling[owner.index()];
+        [home, records.len(), self.parcel.len()].into_iter().for_each(|count| put_count(frame, count as u64));
+        frame.extend_from_slice(&self.parcel);
+        *in_frame += records.len() as u64;
+        if frame.len() >= frame_bytes { self.flush(owner) } else { Ok(()) }
+    }
+
+    fn flush(&mut self, to: Rank) -> Result<()> {
+        let (frame, records) = std::mem::take(&mut self.filling[to.index()]);
+        self.sent += records;
+        if records > 0 { self.round.send(to, records, frame) } else { Ok(()) }
+    }
+
+    /// Gives how many records it has sent.
+    fn finish(mut self) -> Result<u64> {
+        self.empty_bins()?;
+        (0..self.filling.len() as u32).try_for_each(|member| self.flush(Rank(member)))?;
+        Ok(self.sent)
+    }
+}

@@ -1,0 +1,204 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use lockstep_graph::{Alone, Renumbering, Sampler};
+use lockstep_net::Mesh;
+use lockstep_protocol::Exchange::{self, Direct, Relayed};
+use lockstep_protocol::Rank;
+
+use super::*;
+
+const PARTITIONS: u32 = 24;
+const SPLITS: usize = 10;
+
+type Edges = Vec<(u64, u64)>;
+
+/// One-way streets.
+fn grid(side: u64) -> Edges {
+    let across = (0..side * side).filter(|id| id % side > 0).map(|id| (id, id - 1));
+    across.chain((side..side * side).map(|id| (id - side, id))).collect()
+}
+
+fn chain(length: u64) -> Edges {
+    (1..length).map(|id| (id - 1, id)).collect()
+}
+
+fn scrambled(edges: Edges) -> Edges {
+    edges.into_iter().map(|(source, target)| (hash(source, 77), hash(target, 77))).collect()
+}
+
+fn chunk_of(edges: &[(u64, u64)]) -> Chunk {
+    let (sources, targets) = edges.iter().copied().unzip();
+    Chunk { sources, targets, ..Chunk::default() }
+}
+
+/// A grid, a chain, islands of two, a loop, repeated edges, and vertices that are only listed.
+fn mixture() -> Vec<Chunk> {
+    let chain = chain(3000).into_iter().map(|(source, target)| (source + 100_000, target + 100_000));
+    let islands = (100_000..101_000).map(|island| (2 * island, 2 * island + 1));
+    let edges = grid(100).into_iter().chain(chain).chain(islands).chain([(7, 7), (300_000, 300_000), (1, 0)]);
+    let mut splits = splits_of(&scrambled(edges.collect()));
+    splits[3].vertices = vec![0, u64::MAX, 0, hash(5, 77)];
+    splits
+}
+
+fn splits_of(edges: &[(u64, u64)]) -> Vec<Chunk> {
+    edges.chunks(edges.len().div_ceil(SPLITS)).map(chunk_of).collect()
+}
+
+#[derive(Clone, Copy)]
+struct Team {
+    members: usize,
+    exchange: Exchange,
+    threads: usize,
+}
+
+const THREE: Team = Team { members: 3, exchange: Direct, threads: 1 };
+
+#[derive(Debug, Default, PartialEq)]
+struct Found {
+    renumberings: BTreeSet<Renumbering>,
+    /// The splits under the new ids.
+    splits: BTreeMap<usize, Chunk>,
+    /// By new id.
+    names: Vec<u64>,
+}
+
+impl Team {
+    /// Gives each member's result.
+    fn run<T: Send>(self, splits: &[Chunk], member: impl Fn(&Mesh, Share) -> T + Sync) -> Vec<T> {
+        let meshes = Mesh::on_loopback(self.members, self.exchange, Duration::from_secs(60)).unwrap();
+        let run = |mesh: &Mesh| {
+            let own: Vec<usize> = (mesh.rank().index()..splits.len()).step_by(self.members).collect();
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(self.threads).build().unwrap();
+            pool.install(|| member(mesh, Share { splits: &own, replay: &|split, take| take(&splits[split]) }))
+        };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = meshes.iter().map(|mesh| scope.spawn(move || run(mesh))).collect();
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        })
+    }
+
+    fn owners(self) -> Vec<Rank> {
+        (0..PARTITIONS).map(|partition| Rank(partition * 7 % self.members as u32)).collect()
+    }
+
+    /// Also gives how many steps that took.
+    fn renumber(self, splits: &[Chunk]) -> (Found, u64) {
+        let (owners, steps) = (self.owners(), AtomicU64::new(0));
+        let count_step = |_| _ = steps.fetch_add(1, Ordering::Relaxed);
+        let parts = self.run(splits, |mesh, share| {
+            renumber(&Post::new(mesh, &owners, &|_| true, &count_step), share).unwrap()
+        });
+        let (mut all, mut names) = (Found::default(), BTreeMap::new());
+        for (part, part_names) in parts {
+            all.renumberings.extend(part.renumberings);
+            all.splits.extend(part.splits);
+            names.extend(part_names);
+        }
+        all.names = names.into_values().flatten().collect();
+        (all, steps.into_inner() / self.members as u64)
+    }
+
+    fn would_pay(self, edges: Edges) -> bool {
+        let cuts = Alone::cut(&chunk_of(&edges), 4, PARTITIONS, true);
+        let answers = self.run(&splits_of(&edges), |mesh, share| {
+            let mut sampler = Sampler::new(4, 0);
+            let mut observe = |chunk: &Chunk| Ok(_ = sampler.observe(chunk));
+            share.splits.iter().try_for_each(|&split| (share.replay)(split, &mut observe)).unwrap();
+            would_pay(mesh, &cuts, &sampler.finish(), share).unwrap()
+        });
+        assert!(answers.iter().all(|&answer| answer == answers[0]));
+        answers[0]
+    }
+}
+
+/// One member's part, with its names by the first id of their range.
+fn renumber(post: &Post, share: Share) -> Result<(Found, BTreeMap<u64, Vec<u64>>), Stop> {
+    let directory = find(post, share)?;
+    let renumbered = directory.renumber(post, share)?;
+    let mut found = Found { renumberings: [directory.renumbering].into(), ..Found::default() };
+    for &split in share.splits {
+        renumbered.replay(split, &mut |chunk| Ok(_ = found.splits.insert(split, chunk.clone())))?;
+    }
+    let cuts = Alone::cut(&chunk_of(&chain(12_000)), 1, PARTITIONS, false);
+    let names = directory.into_names(post, &cuts)?.into_iter();
+    Ok((found, names.map(|(id, names)| (cuts.start_of(id), names.by_vertex.iter().collect())).collect()))
+}
+
+#[test]
+fn every_vertex_gets_one_id_and_its_name_leads_back() {
+    let splits = mixture();
+    let (found, _) = THREE.renumber(&splits);
+    assert_eq!(found.names.len(), 10_000 + 3000 + 2000 + 1 + 2);
+    let names = |ids: &[u64]| ids.iter().map(|&id| found.names[id as usize]).collect();
+    let named = found.splits.values().map(|split| Chunk {
+        sources: names(&split.sources),
+        targets: names(&split.targets),
+        vertices: names(&split.vertices),
+        ..Chunk::default()
+    });
+    assert!(named.eq(splits));
+}
+
+#[test]
+fn the_ids_do_not_depend_on_members_routes_threads_or_splits() {
+    let mut splits = mixture();
+    let (expected, _) = THREE.renumber(&splits);
+    assert_eq!(expected.renumberings.len(), 1);
+    for (members, exchange, threads) in [(1, Direct, 1), (2, Direct, 3), (11, Relayed, 2)] {
+        assert!(Team { members, exchange, threads }.renumber(&splits).0 == expected, "{members} members");
+    }
+    splits.reverse();
+    assert_eq!(THREE.renumber(&splits).0.names, expected.names);
+    splits.pop();
+    assert_ne!(THREE.renumber(&splits).0.renumberings, expected.renumberings);
+}
+
+#[test]
+fn few_edges_leave_a_partition_and_few_steps_are_taken() {
+    for (edges, most_cut_percent) in [(grid(110), 12), (chain(12_000), 1)] {
+        let (found, steps) = THREE.renumber(&splits_of(&scrambled(edges.clone())));
+        let ends = found.splits.values().flat_map(|split| split.sources.iter().zip(&split.targets));
+        let cut = ends.filter(|(source, target)| *source / 1000 != *target / 1000).count();
+        assert!(cut * 100 <= edges.len() * most_cut_percent, "{cut} of {} edges are cut", edges.len());
+        assert!(steps < 150, "{steps} steps");
+    }
+}
+
+#[test]
+fn whenever_one_member_lacks_room_all_stop_and_the_mesh_stays_in_order() {
+    let (splits, team) =
+        (splits_of(&scrambled(grid(150))), Team { members: 5, exchange: Relayed, threads: 2 });
+    let owners = team.owners();
+    for granted in 0.. {
+        let asked = AtomicU64::new(0);
+        let outcomes = team.run(&splits, |mesh, share| {
+            let has_room = |_| mesh.rank() != Rank(3) || asked.fetch_add(1, Ordering::Relaxed) < granted;
+            let outcome = renumber(&Post::new(mesh, &owners, &has_room, &drop), share).map(drop);
+            assert_eq!(mesh.all_reduce(1, |a, b| a + b), Ok(5));
+            outcome
+        });
+        if asked.into_inner() <= granted {
+            assert!(granted > 2 && outcomes.iter().all(Result::is_ok), "{granted}: {outcomes:?}");
+            return;
+        }
+        assert!(outcomes.iter().all(|outcome| *outcome == Err(Stop::NoRoom)), "{granted}: {outcomes:?}");
+    }
+}
+
+#[test]
+fn regions_are_sought_only_where_there_are_some_and_the_ids_hide_them() {
+    let random = |edges| (0..edges).map(|nth| (draw(nth, 1, 40_000), draw(nth, 2, 40_000))).collect();
+    let star = (1..20_000).map(|leaf| (0, leaf)).collect();
+    let pairs = (0..10_000).map(|pair| (2 * pair, 2 * pair + 1)).collect();
+    assert!(THREE.would_pay(scrambled(grid(150))));
+    assert!(THREE.would_pay(scrambled(chain(20_000))));
+    let hopeless = [random(50_000), random(200_000), scrambled(star), scrambled(pairs)];
+    for (nth, edges) in
+        [grid(150), chain(20_000), scrambled(grid(50))].into_iter().chain(hopeless).enumerate()
+    {
+        assert!(!THREE.would_pay(edges), "graph {nth}");
+    }
+}
