@@ -25,10 +25,14 @@ class Fault:
     blow: signal.Signals
     state: str
     wakes: bool = False
+    # Shortest paths take no set number of supersteps, but send about one message along each edge.
+    by_messages: bool = False
 
     def is_due(self, status):
         if status["state"] != self.state:
             return False
+        if self.by_messages:
+            return status["messages_sent"] >= status["edges"] / 2
         return status["loaded_fraction"] >= 0.5 if self.state == "loading" else status["superstep"] >= MIDDLE_SUPERSTEP
 
 
@@ -37,6 +41,7 @@ SCENARIOS = {
     "main": [Fault(signal.SIGKILL, "loading"), Fault(signal.SIGSTOP, "running"), Fault(signal.SIGKILL, "writing")],
     "pause": [Fault(signal.SIGSTOP, "running", wakes=True)],
     "ten": [Fault(signal.SIGKILL, "running")] * 10,
+    "halfway": [Fault(signal.SIGKILL, "running", by_messages=True)],
 }
 
 

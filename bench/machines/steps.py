@@ -9,6 +9,8 @@ class Job:
     iterations: int | None = None
     scenario: str | None = None
     exchange: str | None = None
+    # Those of the program, which `verify` needs too.
+    options: tuple[str, ...] = ()
 
 
 JOBS = {
@@ -23,10 +25,14 @@ JOBS = {
     "pause": Job("checksum", scenario="pause"),
     "ten": Job("pagerank", 50, "ten"),
     "wcc": Job("wcc"),
+    "sssp": Job("sssp"),
+    "sssp-kill": Job("sssp", scenario="halfway"),
+    "sssp-tree": Job("sssp", options=("--predecessors",)),
 }
 
 # `doctor` comes after `plain`, whose bytes it exchanges.
 PROGRAMMES = {
     "dense": ["plain", "doctor", "main-1", "main-2", "main-3"],
     "wide": ["barrier", "empty", "plain", "doctor", "main-1", "pause", "main-2", "main-3", "ten", "wcc"],
+    "roads": ["sssp", "sssp-kill", "wcc"],
 }
