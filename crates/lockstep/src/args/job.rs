@@ -105,8 +105,8 @@ pub struct JobArgs {
 #[derive(Args)]
 #[command(next_help_heading = "Input")]
 pub struct InputArgs {
-    /// A file, folder or glob of edges: text (plain, gzip or zstd) or Parquet. Or a graph that needs
-    /// no files, with the options of `generate`: 'generated:web?scale=24&copies=17'
+    /// A file, folder or glob of edges: text or DIMACS .gr (plain, gzip or zstd), or Parquet. Or a graph
+    /// that needs no files, with the options of `generate`: 'generated:web?scale=24&copies=17'
     #[arg(long = "input", value_name = "URL", value_parser = values::input_url)]
     edges: String,
     /// Files of ids that are vertices even if they are in no edge

@@ -19,8 +19,9 @@ fn the_nearest_source_counts_and_ties_go_to_the_fewest_level_edges_and_then_the_
         "1 2 0\n2 3 1\n1 3 1",
         // On this cycle of no weight, the smallest id alone would have 4 and 5 name each other.
         "3 9 1\n9 5 0\n5 4 0\n4 5 0\n4 4 0",
-        // The way to 12 that is shorter comes later and has more edges, and 13 rounds the difference away.
-        "1 12 4\n3 10 1\n10 11 0\n11 12 0\n12 13 1e300\n13 12 0",
+        // The shorter way to 12 has more edges, and 13 rounds the difference away. If all edges were
+        // counted, 13 would keep 12 or 9 according to which way to 12 came first.
+        "1 12 4\n3 10 1\n10 11 0\n11 12 0\n12 13 1e300\n13 12 0\n9 13 1e300",
         "13 14 1.7e308\n14 15 1.7e308\n16 1 1",
     ];
     site.write("edges.txt", edges.join("\n"));
@@ -34,15 +35,17 @@ fn the_nearest_source_counts_and_ties_go_to_the_fewest_level_edges_and_then_the_
         (10, (2.0, 3)),
         (11, (2.0, 10)),
         (12, (2.0, 11)),
-        (13, (1e300, 12)),
+        (13, (1e300, 9)),
         (14, (1e300 + 1.7e308, 13)),
         (15, (f64::INFINITY, 15)),
         (16, (f64::INFINITY, 16)),
     ]);
     let cluster = Cluster::start(&site, 3);
-    for (format, sources) in [("parquet", "1,2"), ("tsv", "2 --source 1"), ("csv", "2,1,2")] {
+    for (format, sources, how) in
+        [("parquet", "1,2", ""), ("tsv", "2 --source 1", "--strict"), ("csv", "2,1,2", "--workers 1")]
+    {
         let question = format!("sssp --input edges.txt --predecessors --source {sources}");
-        cluster.check_into(format, &question, &format!("--output-format {format}"));
+        cluster.check_into(format, &question, &format!("--output-format {format} {how}"));
         assert_eq!(tree_in(&site, format), expected);
     }
     let job = cluster.submit("sssp --input edges.txt --source 1,77 --output unknown");
@@ -59,7 +62,7 @@ fn roads_of_awkward_weights_have_one_tree_however_the_work_is_shared() {
         cluster.check_into(weights, &plain, "");
         site.lockstep(&format!("verify {plain} --output {weights} --by-conditions")).succeeded();
 
-        let trees = ["--workers=1", "--workers=5", "--no-combiner"].map(|how| {
+        let trees = ["--workers=1", "--workers=5", "--strict", "--no-combiner"].map(|how| {
             let output = format!("{weights}{how}");
             cluster.check_into(&output, &format!("{plain} --predecessors"), how);
             tree_in(&site, &output)
