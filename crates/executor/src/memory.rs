@@ -100,15 +100,21 @@ impl Budget {
             as usize
     }
 
-    /// Whether so many bytes are free just now. For work that the job can do without, whose needs depend
-    /// on the graph's shape and so are asked for bit by bit.
-    pub fn has_room(&self, bytes: u64) -> bool {
+    /// For work whose needs depend on the graph's shape, and so are asked for bit by bit: whether so many
+    /// more bytes are free just now, and if not, what to ask the coordinator for.
+    pub fn room_for(&self, assignment: &Assignment, bytes: u64) -> Result<(), Footprint> {
         let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
-        let fits = || fixed_bytes + status_bytes("RssAnon:") + bytes <= self.limit_bytes;
-        fits() || {
+        let excess =
+            || Some(status_bytes("RssAnon:") + bytes).filter(|all| fixed_bytes + all > self.limit_bytes);
+        let Some(all_bytes) = excess().and_then(|_| {
             free_eagerly();
-            fits()
-        }
+            excess()
+        }) else {
+            return Ok(());
+        };
+        // A quarter more, as later steps may want more still.
+        let partition_bytes = all_bytes.div_ceil(assignment.partitions().count() as u64) * 5 / 4;
+        Err(Footprint { fixed_bytes, partition_bytes })
     }
 
     /// Before the shuffle. Rows and slots are not known yet, and are taken to be as few as in a web crawl.

@@ -4,10 +4,11 @@
 //! members go through it again, and come to the same ids.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
-use lockstep_engine::Result;
+use lockstep_engine::{Error, Result};
 use lockstep_graph::Names;
-use lockstep_protocol::{Activity, PartitionId};
+use lockstep_protocol::{Activity, PartitionId, Trouble};
 
 use super::survey::{self, Survey, Surveyor};
 use super::{RENUMBERING, Stage};
@@ -25,21 +26,27 @@ pub struct Outcome<'a> {
     pub names: BTreeMap<PartitionId, Names>,
 }
 
-/// All members call this together, and all get `None` if any has too little memory. `earlier` is a survey
-/// of the same graph, under any ids.
+/// All members call this together. All get `None` if any has too little memory, unless that would cost a
+/// checkpoint. `earlier` is a survey of the same graph, under any ids.
 pub fn run<'a>(surveyor: &Surveyor, earlier: &Survey, share: Share<'a>) -> Result<Option<Outcome<'a>>> {
     let Surveyor { assignment, budget, .. } = surveyor;
     assignment.begin(Activity::Regions);
     let [edges, vertices] = [earlier.cuts.edges(), earlier.cuts.vertices()].map(|it| it.iter().sum::<u64>());
     let records = edges * RECORDS_AN_EDGE + vertices * RECORDS_A_VERTEX;
     let stage = Stage::new(assignment, RENUMBERING, records as usize);
-    let (has_room, on_step) = (|bytes| budget.has_room(bytes), |records| stage.advance(records as usize));
+    let refused = OnceLock::new();
+    let has_room = |bytes| budget.room_for(assignment, bytes).map_err(|need| refused.set(need)).is_ok();
+    let on_step = |records| stage.advance(records as usize);
     let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
     let outcome = renumber(&post, surveyor, earlier, share);
     memory::free_eagerly();
     match outcome {
         Ok(outcome) => Ok(Some(outcome)),
         Err(Stop::Failed(error)) => Err(error),
+        // The checkpoint is of no use under other ids. Those who had room wait for the next attempt.
+        Err(Stop::NoRoom) if earlier.renumbering.is_some() && assignment.plan.restore.is_some() => {
+            Err(refused.get().map_or(Error::Interrupted, |&need| Error::Trouble(Trouble::OutOfMemory(need))))
+        }
         Err(Stop::NoRoom) => {
             if assignment.mesh.rank().index() == 0 {
                 tracing::warn!(

@@ -67,8 +67,9 @@ impl Level {
     /// A link from a node to itself only says that there is such a node.
     fn new(post: &Post, links: Vec<Parcels<2>>, members: Vec<Members>) -> Result<(Level, Vec<Links>), Stop> {
         let homes = post.map(links.into_iter().zip(members), |(links, members)| {
-            u32::try_from(links.records()).map_err(|_| Stop::NoRoom)?;
             post.admit(links.records() * LINK_BYTES)?;
+            u32::try_from(links.records())
+                .map_err(|_| Error::fatal("a partition has 2^32 edges or more; use more workers"))?;
             let (index, links) = Links::new(links)?;
             let mut vertices = vec![0; if members.records() > 0 { index.ids().len() } else { 0 }];
             members

@@ -22,7 +22,7 @@ const MOST_STARTS: u64 = 256;
 const VERTICES_A_START: u64 = 512;
 const HOPS: usize = 4;
 const START_SALT: u64 = 3;
-const FILTER_BITS: u32 = 16;
+const FILTER_BITS: u32 = 18;
 
 /// All members call this together, each with its `sample` and `share` of the graph, and get the same answer.
 pub fn would_pay(mesh: &Mesh, cuts: &Cuts, sample: &Sample, share: Share) -> Result<bool> {

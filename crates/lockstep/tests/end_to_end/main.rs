@@ -19,6 +19,7 @@ mod local_cluster;
 mod partitions;
 mod paths;
 mod readme;
+mod regions;
 mod relays;
 mod rig;
 mod skew;

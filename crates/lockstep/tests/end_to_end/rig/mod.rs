@@ -118,6 +118,10 @@ impl Rig {
     /// Starts a node, or starts it again with the address and the scratch folder that it had. It dies
     /// with the calling thread.
     pub fn launch(&mut self, name: &str) {
+        self.launch_with(name, "");
+    }
+
+    pub fn launch_with(&mut self, name: &str, options: &str) {
         let (place, is_coordinator) = (&self.place, name.starts_with('c'));
         let node = self.nodes.entry(name.into()).or_insert_with(|| {
             let listen = private_address();
@@ -135,8 +139,11 @@ impl Rig {
             true => format!("coordinator --failure-timeout {}ms", self.failure_timeout.as_millis()),
             false => format!("worker --name {name} --threads 1 --scratch scratch-{name}"),
         };
-        let mut command =
-            place.site.command(&format!("{role} {} --store {}", node.addresses, place.url("store")));
+        let mut command = place.site.command(&format!(
+            "{role} {options} {} --store {}",
+            node.addresses,
+            place.url("store")
+        ));
         if let Some(proxy) = &node.store_proxy {
             command.envs(S3Server::shared().env_through(proxy.address()));
         }

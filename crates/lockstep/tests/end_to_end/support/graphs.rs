@@ -51,6 +51,12 @@ pub fn chain(edges: u64) -> Graph {
     Graph((0..edges).map(|vertex| (vertex, vertex + 1)).collect())
 }
 
+/// One-way streets that lead away from vertex 0, in a corner.
+pub fn grid(columns: u64, rows: u64) -> Graph {
+    let across = (0..columns * rows).filter(|id| id % columns > 0).map(|id| (id - 1, id));
+    Graph(across.chain((columns..columns * rows).map(|id| (id - columns, id))).collect())
+}
+
 pub fn self_loops(vertices: u64) -> Graph {
     Graph((0..vertices).map(|vertex| (vertex, vertex)).collect())
 }
