@@ -15,6 +15,19 @@ pub fn insert(words: &mut [u64], vertex: usize) {
     words[vertex / 64] |= 1 << (vertex % 64);
 }
 
+/// Tells whether it was there.
+#[inline]
+pub fn remove(words: &mut [u64], vertex: usize) -> bool {
+    let was_there = contains(words, vertex);
+    words[vertex / 64] &= !(1 << (vertex % 64));
+    was_there
+}
+
+#[inline]
+pub fn contains(words: &[u64], vertex: usize) -> bool {
+    words[vertex / 64] >> (vertex % 64) & 1 == 1
+}
+
 /// The positions of a word's set bits, ascending.
 #[inline]
 pub fn ones(mut word: u64) -> impl Iterator<Item = usize> {

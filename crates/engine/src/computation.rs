@@ -9,6 +9,7 @@ use lockstep_program::{Combiner, Delivery, Edges, NamedColumn, Program, VertexId
 use lockstep_protocol::{Footprint, JobSpec, Layout, Totals};
 use serde::{Deserialize, Serialize};
 
+use crate::settle::Settling;
 use crate::superstep::Engine;
 use crate::{Plan, ReadPieces, Result, Snapshot, Spill};
 
@@ -52,6 +53,8 @@ impl Traits {
 }
 
 pub struct Settings {
+    /// Only for a program that takes messages in any order. It needs the memory for an index, and no slots.
+    pub settle: bool,
     /// Only for a program with a combiner, on a plan that has slots.
     pub combine: bool,
     /// Whether there is memory to index edges by sender, and if not, what that would take.
@@ -127,6 +130,9 @@ impl<P: Program> AnyProgram for P {
     }
 
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Box<dyn Computation> {
-        Box::new(Engine::new(self, plan, settings))
+        match P::DELIVERY {
+            Delivery::AnyOrder if settings.settle => Box::new(Settling::new(self, plan)),
+            _ => Box::new(Engine::new(self, plan, settings)),
+        }
     }
 }

@@ -25,6 +25,11 @@ impl Error {
         Error::Trouble(Trouble::Broken(reason.to_string()))
     }
 
+    pub(crate) fn panicked(vertex: u64, superstep: u64, panic: &(dyn Any + Send)) -> Error {
+        let why = panic_message(panic);
+        Error::fatal(format!("the program panicked at vertex {vertex} in superstep {superstep}: {why}"))
+    }
+
     /// `what` is a part of a checkpoint.
     pub(crate) fn misfit(what: impl Display) -> Error {
         Error::Trouble(Trouble::CheckpointDamaged(format!("{what} does not fit this job's graph")))

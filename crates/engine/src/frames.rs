@@ -82,6 +82,11 @@ pub fn addressed<M: Datum>(partition: PartitionId, ids: &[u64], messages: &[M]) 
     frame
 }
 
+/// The partition that an `ADDRESSED` frame is for.
+pub fn addressee(frame: &[u8]) -> Option<PartitionId> {
+    Some(PartitionId(take_count(&mut frame.strip_prefix(&[ADDRESSED])?)?.try_into().ok()?))
+}
+
 /// The partition and ids of a whole `ADDRESSED` frame, and its encoded messages.
 pub fn open_addressed(frame: &[u8]) -> Option<(PartitionId, Vec<u64>, &[u8])> {
     let (mut input, mut ids) = (frame.strip_prefix(&[ADDRESSED])?, Vec::new());

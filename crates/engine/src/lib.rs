@@ -35,6 +35,7 @@ mod relay;
 mod requests;
 mod rows;
 mod scratch;
+mod settle;
 mod shard;
 mod snapshot;
 mod sorter;

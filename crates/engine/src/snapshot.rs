@@ -14,7 +14,6 @@ use crate::inbox::Waiting;
 use crate::requests::Responses;
 use crate::sorter::{Run, Sorter};
 use crate::state::State;
-use crate::tally::Tally;
 use crate::{Error, Plan, Result, Shard, Spill, parallel_map};
 
 /// Hands each piece of a partition, in order, to the function given.
@@ -55,31 +54,58 @@ impl Snapshot {
     }
 }
 
-/// The inboxes must be open.
-pub(crate) fn take<P: Program>(tally: &Tally<P>, plan: &Plan, states: &[State<P>]) -> Result<Snapshot> {
-    let parts = parallel_map(
-        plan.shards.iter().zip(states),
-        |(), (shard, State { values, awake, inbox, responses })| {
-            let (combined, runs) = match &inbox.messages {
-                Waiting::Combined(combined) if !inbox.mail.is_empty() => {
-                    (&combined[..values.len()], Vec::new())
-                }
-                Waiting::Combined(_) => (&[][..], Vec::new()),
-                Waiting::Singly(runs) => (&[][..], runs.clone()),
-            };
-            let mut bytes = Vec::with_capacity(
-                64 + 2 * size_of_val(awake.words()) + size_of_val(&**values) + size_of_val(combined),
-            );
-            fingerprint(shard).encode(&mut bytes);
-            put_array(&mut bytes, awake.words());
-            put_array(&mut bytes, inbox.mail.words());
-            P::Value::encode_all(values, &mut bytes);
-            responses.put(&mut bytes);
-            P::Message::encode_all(combined, &mut bytes);
-            Ok(Part { partition: shard.id, vertices: bytes, runs })
-        },
-    )?;
-    Ok(Snapshot { header: tally.header(), parts })
+/// `put` encodes the vertices of one of the plan's shards, and gives the runs of its uncombined messages.
+pub(crate) fn take(
+    header: Vec<u8>,
+    plan: &Plan,
+    put: impl Fn(usize, &mut Vec<u8>) -> Vec<Arc<Run>> + Sync,
+) -> Result<Snapshot> {
+    let parts = parallel_map(plan.shards.iter().enumerate(), |(), (index, shard)| {
+        let mut vertices = Vec::new();
+        fingerprint(shard).encode(&mut vertices);
+        let runs = put(index, &mut vertices);
+        vertices.shrink_to_fit();
+        Ok(Part { partition: shard.id, vertices, runs })
+    })?;
+    Ok(Snapshot { header, parts })
+}
+
+/// Hands out the pieces of `shard`. Either function gives `None` for one that does not fit.
+pub(crate) fn read_shard(
+    read: &ReadPieces,
+    shard: &Shard,
+    mut take_vertices: impl FnMut(&[u8]) -> Option<()>,
+    mut take_page: impl FnMut(&[u8]) -> Result<Option<()>>,
+) -> Result<()> {
+    let misfit = || Error::misfit(format!("the saved state of partition {}", shard.id));
+    let mut has_vertices = false;
+    read(shard.id, &mut |mut piece| {
+        if std::mem::replace(&mut has_vertices, true) {
+            return take_page(piece)?.ok_or_else(misfit);
+        }
+        let is_own = Datum::decode(&mut piece) == Some(fingerprint(shard));
+        is_own.then(|| take_vertices(piece)).flatten().ok_or_else(misfit)
+    })?;
+    has_vertices.then_some(()).ok_or_else(misfit)
+}
+
+/// The inbox must be open.
+pub(crate) fn put_state<P: Program>(
+    State { values, awake, inbox, responses }: &State<P>,
+    out: &mut Vec<u8>,
+) -> Vec<Arc<Run>> {
+    let (combined, runs) = match &inbox.messages {
+        Waiting::Combined(combined) if !inbox.mail.is_empty() => (&combined[..values.len()], Vec::new()),
+        Waiting::Combined(_) => (&[][..], Vec::new()),
+        Waiting::Singly(runs) => (&[][..], runs.clone()),
+    };
+    out.reserve(64 + 2 * size_of_val(awake.words()) + size_of_val(&**values) + size_of_val(combined));
+    put_array(out, awake.words());
+    put_array(out, inbox.mail.words());
+    P::Value::encode_all(values, out);
+    responses.put(out);
+    P::Message::encode_all(combined, out);
+    runs
 }
 
 /// `states` must not have run a superstep. After an error this may be called on them again.
@@ -90,31 +116,27 @@ pub(crate) fn restore<P: Program>(
     states: &mut [State<P>],
 ) -> Result<()> {
     parallel_map(plan.shards.iter().zip(states), |(), (shard, state)| {
-        let misfit = || Error::misfit(format!("the saved state of partition {}", shard.id));
-        let (mut sorter, mut has_vertices) = (Sorter::new(spill, plan.shards.len()), false);
-        read(shard.id, &mut |mut piece| {
-            if !std::mem::replace(&mut has_vertices, true) {
-                return restore_vertices(piece, shard, state).ok_or_else(misfit);
-            }
-            while !piece.is_empty() {
-                let (vertex, message) = <(u32, P::Message)>::decode(&mut piece).ok_or_else(misfit)?;
+        let mut sorter = Sorter::new(spill, plan.shards.len());
+        let take_page = |mut page: &[u8]| {
+            while !page.is_empty() {
+                let Some((vertex, message)) = <(u32, P::Message)>::decode(&mut page) else { return Ok(None) };
                 sorter.push(vertex, message)?;
             }
-            Ok(())
-        })?;
+            Ok(Some(()))
+        };
+        read_shard(read, shard, |input| restore_vertices(input, shard, state), take_page)?;
         if let Waiting::Singly(runs) = &mut state.inbox.messages {
             *runs = sorter.finish()?;
         }
-        has_vertices.then_some(()).ok_or_else(misfit)
-    })?;
-    Ok(())
+        Ok(())
+    })
+    .map(drop)
 }
 
 fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut State<P>) -> Option<()> {
     fn decode_into<T: Datum>(data: &mut [T], input: &mut &[u8]) -> Option<()> {
         data.iter_mut().try_for_each(|datum| T::decode(input).map(|decoded| *datum = decoded))
     }
-    (Datum::decode(&mut input) == Some(fingerprint(shard))).then_some(())?;
     state.awake = take_array(&mut input)?.into();
     state.inbox.mail = take_array(&mut input)?.into();
     decode_into(&mut state.values, &mut input)?;

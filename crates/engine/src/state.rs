@@ -15,7 +15,7 @@ use crate::requests::Responses;
 use crate::rows::Broadcast;
 use crate::shard::{HUB, Shard};
 use crate::sorter::Merge;
-use crate::{Error, Result, bits, panic_message};
+use crate::{Error, Result, bits};
 
 /// All that a checkpoint holds of a shard.
 pub(crate) struct State<P: Program> {
@@ -95,13 +95,8 @@ impl<P: Program> State<P> {
                 merge.finish().map(|()| computed)
             }
         }));
-        outcome.unwrap_or_else(|panic| {
-            let (id, why) = (shard.names().get(current.get()), panic_message(&*panic));
-            Err(Error::fatal(format!(
-                "the program panicked at vertex {id} in superstep {}: {why}",
-                superstep.number
-            )))
-        })
+        outcome
+            .map_err(|panic| Error::panicked(shard.names().get(current.get()), superstep.number, &*panic))?
     }
 }
 

@@ -84,7 +84,9 @@ impl<P: Program> Computation for Engine<P> {
         if !self.tally.position.finished {
             self.open_and_reconcile(mesh)?;
         }
-        snapshot::take(&self.tally, &self.plan, &self.states)
+        snapshot::take(self.tally.header(), &self.plan, |shard, out| {
+            snapshot::put_state(&self.states[shard], out)
+        })
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {

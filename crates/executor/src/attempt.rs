@@ -101,7 +101,8 @@ impl Executor {
         let working_bytes =
             self.budget.admit_built(assignment, &survey, partitions.iter().map(|(_, it)| &**it))?;
         let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
-        let plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, self.combine, working_bytes)?;
+        let by_slot = self.combine && !self.traits.settles(&self.job.spec);
+        let plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, by_slot, working_bytes)?;
         if let Some(id) = plan.first_unknown(&assignment.mesh, &self.traits.required_vertices)? {
             let program = &self.job.spec.program.name;
             return Err(Error::fatal(format!(
@@ -131,8 +132,14 @@ impl Executor {
         let checkpoint = assignment.plan.restore.as_ref();
         let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id));
         self.spill.allow(room.message_bytes);
-        let settings = Settings { combine: self.combine, index: room.for_index, spill: self.spill.clone() };
-        let mut computation = self.program.clone().start(plan.clone(), settings);
+        let settings = Settings {
+            settle: self.traits.settles(&self.job.spec),
+            combine: self.combine,
+            index: room.for_index,
+            spill: self.spill.clone(),
+        };
+        let mut computation =
+            memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings));
         if let Some(checkpoint) = checkpoint {
             save::restore(
                 assignment,

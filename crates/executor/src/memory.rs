@@ -25,6 +25,9 @@ const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
 const BUILDER_BYTES: u64 = 64;
 
+/// For each vertex of a job that settles: up to two entries in the queue.
+const QUEUE_BYTES: u64 = 24;
+
 /// Every worker keeps each hub's id and its place in an index, and handles its degree and its message.
 const HUB_BYTES: u64 = 96;
 
@@ -39,6 +42,7 @@ pub struct Budget {
     threads: u64,
     weight_bytes: u64,
     combine: bool,
+    settles: bool,
     needs_index: bool,
     requests: bool,
     snapshots: bool,
@@ -67,6 +71,8 @@ struct Sizes {
     rows: u64,
     hub_rows: u64,
     inflow_slots: u64,
+    /// Of a job that settles: the targets of edges that leave a district. Unknown before the plan.
+    exits: u64,
     /// Of the whole graph.
     hubs: u64,
 }
@@ -84,7 +90,8 @@ impl Budget {
             threads: threads(resources),
             weight_bytes: if traits.weights == Weights::Ignored { 0 } else { 8 },
             combine,
-            needs_index: !combine || traits.edges == Edges::Own,
+            settles: traits.settles(spec),
+            needs_index: !combine || traits.settles(spec) || traits.edges == Edges::Own,
             requests: traits.requests,
             snapshots: spec.checkpoint_every != Some(0),
             uploads,
@@ -184,6 +191,7 @@ impl Budget {
     pub fn admit_planned(&self, assignment: &Assignment, plan: &Plan) -> Result<Room> {
         let sizes = Sizes::of(&plan.cuts, plan.shards.iter().map(|shard| &*shard.partition));
         let sizes = Sizes { vertices: plan.own_vertices(), inflow_slots: plan.inflow_slots(), ..sizes };
+        let sizes = Sizes { exits: if self.settles { plan.most_exits() } else { 0 }, ..sizes };
         let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index))?;
         let indexed = self.computing(sizes, true);
         let (spare_bytes, for_index) =
@@ -214,12 +222,21 @@ impl Budget {
         }
         // A slot has its vertex, and an entry in a frame, perhaps with its number.
         let slot_bytes = sizes.rows * 2 + sizes.inflow_slots * (8 + self.message_bytes);
+        let combining_bytes = match (self.combine, self.settles) {
+            (false, _) => 0,
+            (true, false) => slot_bytes,
+            // An exit has its id, a message with its count, and an entry in a frame.
+            (true, true) => sizes.vertices * QUEUE_BYTES + sizes.exits * (28 + 2 * self.message_bytes),
+        };
+        // A job that settles indexes the hubs' edges once for each thread, and any other for each partition.
+        let hub_indexes = if self.settles { self.threads } else { sizes.partitions };
         let index_bytes =
-            sizes.edges * (4 + self.weight_bytes) + (sizes.vertices + sizes.partitions * sizes.hubs) * 4;
+            sizes.edges * (4 + self.weight_bytes) + (sizes.vertices + hub_indexes * sizes.hubs) * 4;
         let bytes = sizes.partition_bytes
             + sizes.hub_rows * 2
             + sizes.vertices * vertex_bytes
-            + (slot_bytes * u64::from(self.combine) + index_bytes * u64::from(indexed));
+            + combining_bytes
+            + index_bytes * u64::from(indexed);
         let upload_bytes = bytes.min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
         Footprint {
             fixed_bytes: BASE_BYTES
@@ -276,9 +293,17 @@ fn status_bytes(label: &str) -> u64 {
 }
 
 /// Where the system hands out huge pages unasked, every half-filled buffer could hold 2 MiB more than
-/// is reckoned here. They made no measurable difference to speed.
+/// is reckoned here. They made no measurable difference to busy supersteps.
 pub fn decline_huge_pages() {
     let _not_supported = rustix::thread::disable_transparent_huge_pages(true);
+}
+
+/// For making arrays that are filled at once, and so can have huge pages at no cost in memory.
+pub fn allowing_huge_pages<T>(make: impl FnOnce() -> T) -> T {
+    let _not_supported = rustix::thread::disable_transparent_huge_pages(false);
+    let made = make();
+    decline_huge_pages();
+    made
 }
 
 /// For loading, which frees the raw edges bit by bit: they must leave the process as they go.

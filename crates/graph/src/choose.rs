@@ -131,7 +131,7 @@ fn cut<T: Team>(team: &T, own: &Sample, stride: u64, partitions: u32, hubs: Hubs
         vertices[share.partition] += share.vertices * stride;
     }
     starts.resize(partitions as usize - 1, u64::MAX);
-    Ok(Cuts::new(starts, hubs, edges, vertices))
+    Ok(Cuts::new(starts, hubs, edges, vertices, false))
 }
 
 fn sum<T: Team>(team: &T, own: u64) -> Result<u64, T::Error> {

@@ -16,6 +16,7 @@ pub struct Cuts {
     /// The partition that each range is, and the other way round.
     in_id_order: Vec<PartitionId>,
     ranges: Vec<usize>,
+    is_woven: bool,
     hubs: Hubs,
     /// Of each partition, as the sample suggests.
     edges: Vec<u64>,
@@ -29,19 +30,46 @@ pub struct Cuts {
 
 impl Cuts {
     /// `edges` and `vertices` are of each range.
-    pub(crate) fn new(starts: Vec<u64>, hubs: Hubs, edges: Vec<u64>, vertices: Vec<u64>) -> Cuts {
+    pub(crate) fn new(
+        starts: Vec<u64>,
+        hubs: Hubs,
+        edges: Vec<u64>,
+        vertices: Vec<u64>,
+        is_woven: bool,
+    ) -> Cuts {
         let origin = starts.first().copied().unwrap_or(0);
         let span = starts.last().map_or(0, |last| last - origin);
         let cell_shift = (span / (32 * starts.len() as u64 + 2)).checked_ilog2().map_or(0, |bits| bits + 1);
         let starts_below = (0..(span >> cell_shift) + 2)
             .map(|cell| starts.partition_point(|start| (start - origin) >> cell_shift < cell) as u32)
             .collect();
-        let ranges = mix::order(&edges, &vertices);
+        let ranges = mix::order(&edges, &vertices, is_woven);
         let mut in_id_order = vec![PartitionId(0); ranges.len()];
         (0..).zip(&ranges).for_each(|(partition, &range)| in_id_order[range] = PartitionId(partition));
         let [edges, vertices] =
             [edges, vertices].map(|counts| ranges.iter().map(|&range| counts[range]).collect());
-        Cuts { starts, in_id_order, ranges, hubs, edges, vertices, starts_below, cell_shift, origin }
+        Cuts {
+            starts,
+            in_id_order,
+            ranges,
+            is_woven,
+            hubs,
+            edges,
+            vertices,
+            starts_below,
+            cell_shift,
+            origin,
+        }
+    }
+
+    /// The same ranges, numbered for a job in which a front moves through the graph.
+    pub fn woven(self) -> Cuts {
+        let (edges, vertices) = (self.by_range(&self.edges), self.by_range(&self.vertices));
+        Cuts::new(self.starts, self.hubs, edges, vertices, true)
+    }
+
+    fn by_range(&self, by_partition: &[u64]) -> Vec<u64> {
+        self.in_id_order.iter().map(|partition| by_partition[partition.index()]).collect()
     }
 
     pub fn partitions(&self) -> usize {
@@ -100,21 +128,21 @@ impl Cuts {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let by_range = |counts: &[u64]| {
-            self.in_id_order.iter().map(|partition| counts[partition.index()]).collect::<Vec<_>>()
-        };
-        let mut out = Vec::new();
-        for array in [&self.starts[..], self.hubs.ids(), &by_range(&self.edges), &by_range(&self.vertices)] {
+        let mut out = vec![u8::from(self.is_woven)];
+        for array in
+            [&self.starts[..], self.hubs.ids(), &self.by_range(&self.edges), &self.by_range(&self.vertices)]
+        {
             put_array(&mut out, array);
         }
         out
     }
 
     pub fn from_bytes(mut input: &[u8]) -> Option<Cuts> {
+        let is_woven = *input.split_off_first()? == 1;
         let mut next = || take_array::<u64>(&mut input);
         let (starts, hubs, edges, vertices) = (next()?, next()?, next()?, next()?);
         let is_sound =
             starts.is_sorted() && hubs.is_sorted() && [edges.len(), vertices.len()] == [starts.len() + 1; 2];
-        is_sound.then(|| Cuts::new(starts, Hubs::new(hubs), edges, vertices))
+        is_sound.then(|| Cuts::new(starts, Hubs::new(hubs), edges, vertices, is_woven))
     }
 }

@@ -3,6 +3,9 @@
 //! Workers are dealt runs of partitions, and each range costs the same, edges and vertices together.
 //! But a stretch of dangling pages costs it all in vertices, and its worker would have few edges and much
 //! state. So unlike ranges are shuffled together like packs of cards, each kind staying in id order.
+//!
+//! For a job in which a front moves through the graph, like ranges are *woven* instead: each run is half from
+//! the lower ids and half from the upper, so that the front keeps more workers busy.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +13,11 @@ use std::collections::BTreeMap;
 const RUN: usize = 16;
 
 /// Gives the ranges, whose `edges` and `vertices` are in id order, in the order of their partitions' numbers.
-pub fn order(edges: &[u64], vertices: &[u64]) -> Vec<usize> {
+pub fn order(edges: &[u64], vertices: &[u64], is_woven: bool) -> Vec<usize> {
     let mut order: Vec<usize> = (0..edges.len()).collect();
     // Neighbouring ranges share edges, so they are parted only if that is needed.
     if unevenness(edges) <= 1.1 && unevenness(vertices) <= 1.3 {
+        order.sort_by_key(|&range| if is_woven { range * 2 % edges.len() } else { range });
         return order;
     }
     let most = edges.iter().copied().max().unwrap_or(0).max(1);
@@ -41,13 +45,18 @@ mod tests {
 
     #[test]
     fn like_ranges_stay_in_id_order() {
-        assert!(order(&[100, 104].repeat(32), &[9, 8].repeat(32)).into_iter().eq(0..64));
+        assert!(order(&[100, 104].repeat(32), &[9, 8].repeat(32), false).into_iter().eq(0..64));
+    }
+
+    #[test]
+    fn a_woven_run_has_two_stretches_far_apart() {
+        assert_eq!(order(&[100; 32], &[9; 32], true)[..6], [0, 16, 1, 17, 2, 18]);
     }
 
     #[test]
     fn a_stretch_of_dangling_pages_is_shared_by_all() {
         let (edges, vertices) = ([vec![80; 90], vec![0; 38]].concat(), [vec![5; 90], vec![25; 38]].concat());
-        let order = order(&edges, &vertices);
+        let order = order(&edges, &vertices, false);
         for counts in [edges, vertices] {
             assert!(unevenness(&order.iter().map(|&range| counts[range]).collect::<Vec<_>>()) < 1.1);
         }

@@ -88,6 +88,12 @@ pub trait Program: Sized + Send + Sync + 'static {
         0.0
     }
 
+    /// With [`Delivery::AnyOrder`], whether `message` can change nothing at a vertex that has `value`,
+    /// now or later. The engine may then drop it, and save a call.
+    fn is_superseded(&self, _message: &Self::Message, _value: &Self::Value) -> bool {
+        false
+    }
+
     /// Ids that the options name. The job fails before its first superstep if one is no vertex.
     fn required_vertices(&self) -> Vec<VertexId> {
         Vec::new()

@@ -69,6 +69,11 @@ impl Program for ShortestPathTree {
         path.distance
     }
 
+    #[inline]
+    fn is_superseded(&self, path: &Path, known: &Path) -> bool {
+        path >= known
+    }
+
     fn required_vertices(&self) -> Vec<VertexId> {
         self.sources.iter().copied().collect()
     }

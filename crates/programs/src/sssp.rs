@@ -47,6 +47,11 @@ impl Program for ShortestPaths {
         *distance
     }
 
+    #[inline]
+    fn is_superseded(&self, distance: &f64, known: &f64) -> bool {
+        distance >= known
+    }
+
     fn required_vertices(&self) -> Vec<VertexId> {
         self.sources.iter().copied().collect()
     }

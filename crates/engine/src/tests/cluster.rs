@@ -22,6 +22,7 @@ pub struct Cluster<'a> {
     pub exchange: Exchange,
     pub threads: usize,
     pub combine: bool,
+    pub strict: bool,
     pub index: Result<(), Footprint>,
     pub allowance_bytes: usize,
     pub stop_at: Option<u64>,
@@ -33,6 +34,7 @@ pub const THREE: Cluster = Cluster {
     exchange: Exchange::Direct,
     threads: 1,
     combine: true,
+    strict: true,
     index: Ok(()),
     allowance_bytes: 1 << 30,
     stop_at: None,
@@ -56,17 +58,19 @@ impl Cluster<'_> {
         let (cuts, partitions) = partition::<P>(edges);
         let program = erase(program);
         let combine = self.combine && program.traits().has_combiner;
+        let settle = combine && !self.strict && program.traits().any_order;
         let owners: Vec<Rank> =
             (0..PARTITIONS).map(|partition| Rank(partition * self.members as u32 / PARTITIONS)).collect();
         let scratch = tempfile::tempdir().unwrap();
         let member = |mesh: &Mesh| {
             let own =
                 partitions.iter().filter(|(id, _)| owners[id.index()] == mesh.rank()).cloned().collect();
-            let plan = Arc::new(Plan::agree(mesh, cuts.clone(), owners.clone(), own, combine, 1 << 30)?);
+            let plan =
+                Arc::new(Plan::agree(mesh, cuts.clone(), owners.clone(), own, combine && !settle, 1 << 30)?);
             let spill = Arc::new(Spill::new(scratch.path().into()));
             spill.allow(self.allowance_bytes);
             let mut computation =
-                program.clone().start(plan.clone(), Settings { combine, index: self.index, spill });
+                program.clone().start(plan.clone(), Settings { settle, combine, index: self.index, spill });
             if let Some(any) = self.resume_from.first() {
                 let holder = |partition| {
                     self.resume_from.iter().find(|snapshot| snapshot.partitions().any(|id| id == partition))

@@ -4,6 +4,7 @@ mod large_counts;
 mod quiet;
 mod requests;
 mod serial;
+mod settling;
 
 use lockstep_program::{
     Column, Edges, Max, Messages, NamedColumn, NoCombiner, Output, Parameters, Program, Sum, Vertex, Weights,

@@ -153,8 +153,8 @@ impl Loader {
         self.spools.fill(assignment, &self.budget, &splits)?;
         assignment.begin(Activity::Survey);
 
-        let (spools, budget, split_hubs) = (&self.spools, &self.budget, self.layout.split_hubs);
-        let surveyor = Surveyor { assignment, job: &self.job, budget, spools, splits: &splits, split_hubs };
+        let (spools, budget, layout) = (&self.spools, &self.budget, self.layout);
+        let surveyor = Surveyor { assignment, job: &self.job, budget, spools, splits: &splits, layout };
         let replay = |split, take: TakeChunk| spools.replay(assignment, split, take);
         let share = Share { splits: &splits, replay: &replay };
         let (survey, renumbered, names) = self.agree_on_survey(&surveyor, inventories, share)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_graph::{Cuts, Renumbering, Resample, Sample, Sampler, Team};
 use lockstep_net::Mesh;
-use lockstep_protocol::{JobSetup, Rank};
+use lockstep_protocol::{JobSetup, Layout, Rank};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,7 @@ pub struct Surveyor<'a> {
     pub budget: &'a Budget,
     pub spools: &'a Spools,
     pub splits: &'a [usize],
-    pub split_hubs: bool,
+    pub layout: Layout,
 }
 
 impl Surveyor<'_> {
@@ -119,8 +119,9 @@ impl Surveyor<'_> {
             self.budget.admit_chunks(self.assignment, own_chunk_bytes(self.assignment, all.chunk_bytes))?;
             sample_at(stride)
         };
-        let (team, resample) = (Members(&self.assignment.mesh), self.split_hubs.then_some(resample));
+        let (team, resample) = (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));
         let cuts = Cuts::choose(&team, sample, stride, self.job.partitions, resample)?;
+        let cuts = if self.layout.regions { cuts.woven() } else { cuts };
         Ok(Survey { cuts: Arc::new(cuts), chunk_bytes: all.chunk_bytes, renumbering: None })
     }
 }

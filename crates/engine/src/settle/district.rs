@@ -1,0 +1,240 @@
+//! The vertices that one thread settles, and the loop that calls the program for them.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use lockstep_net::Round;
+use lockstep_program::host::{Call, Host, Superstep};
+use lockstep_program::{Aggregate, Datum, Edge, Fold, Program, VertexId};
+
+use super::adjacency::Adjacency;
+use super::limit::{self, Front};
+use super::mail::Mail;
+use super::queue::Key;
+use crate::cache::{prefetch_past, scattered};
+use crate::{Error, Plan, Result, bits};
+
+/// What a message costs that leaves the district, in edges within it.
+const EXIT_WORK: u64 = 8;
+
+pub struct District<P: Program> {
+    pub adjacency: Adjacency,
+    pub values: Vec<P::Value>,
+    pub mail: Mail<P>,
+    /// The vertices that have not voted to halt.
+    awake: Vec<u64>,
+    /// Those again, among others that have halted since. Superstep 0 calls all, and needs neither.
+    risers: Vec<u32>,
+    /// The vertices that have sent in this attempt, superstep 0 aside.
+    senders: Vec<u64>,
+}
+
+/// What one superstep came to.
+pub struct Outcome<P: Program> {
+    pub aggregate: Aggregate<P>,
+    pub sent: u64,
+    /// With the hubs' numbers.
+    pub from_hubs: Vec<(u32, P::Message)>,
+    pub front: Front,
+    /// Whether any vertex is awake, or any message held back.
+    pub has_more: bool,
+}
+
+/// What all districts work from in one superstep.
+pub struct Scene<'a, P: Program> {
+    pub program: &'a P,
+    pub plan: &'a Plan,
+    pub superstep: Superstep<P>,
+    pub limit: Key,
+    pub round: &'a Round<'a, Error>,
+}
+
+impl<P: Program> District<P> {
+    pub fn new(adjacency: Adjacency) -> Self {
+        let vertices = adjacency.vertices();
+        District {
+            values: scattered(P::Value::default(), vertices),
+            mail: Mail::new(&adjacency),
+            awake: bits::none(vertices),
+            risers: Vec::new(),
+            senders: bits::none(vertices),
+            adjacency,
+        }
+    }
+
+    /// Calls each vertex that is awake, then each that has mail within the limit until none has, and sends
+    /// what leaves the district.
+    pub fn settle(&mut self, scene: &Scene<P>) -> Result<Outcome<P>> {
+        let mut outcome = Outcome {
+            aggregate: P::Aggregator::identity(),
+            sent: 0,
+            from_hubs: Vec::new(),
+            front: Front::NONE,
+            has_more: false,
+        };
+        let mut current = 0;
+        catch_unwind(AssertUnwindSafe(|| self.call_all(scene, &mut outcome, &mut current))).map_err(
+            |panic| {
+                let (shard, vertex) = self.adjacency.home_of(current);
+                Error::panicked(scene.plan.shards[shard].names().get(vertex), scene.superstep.number, &*panic)
+            },
+        )?;
+        outcome.front.most_work = outcome.front.work + EXIT_WORK * self.mail.used_exits() as u64;
+        let leaving = self.mail.send(scene.program, scene.plan, &self.adjacency, scene.round)?;
+        let from_hubs = outcome.from_hubs.iter().map(|(_, message)| Key::of(scene.program.priority(message)));
+        outcome.front.lowest = from_hubs.chain(self.mail.queue.lowest()).fold(leaving, Key::min);
+        outcome.front.fullness = outcome.front.work as f64 / self.allowance() as f64;
+        outcome.has_more = self.mail.queue.lowest().is_some() || !self.risers.is_empty();
+        Ok(outcome)
+    }
+
+    fn allowance(&self) -> u64 {
+        limit::allowance((self.adjacency.targets.len() + self.values.len()) as u64)
+    }
+
+    fn call_all(&mut self, scene: &Scene<P>, outcome: &mut Outcome<P>, current: &mut usize) {
+        if scene.superstep.number == 0 {
+            for vertex in 0..self.values.len() {
+                *current = vertex;
+                self.call::<true>(scene, outcome, vertex, None);
+            }
+            return;
+        }
+        self.risers.retain(|&vertex| bits::remove(&mut self.awake, vertex as usize));
+        for vertex in std::mem::take(&mut self.risers) {
+            *current = vertex as usize;
+            self.call::<false>(scene, outcome, *current, None);
+        }
+        let mut batch = Vec::new();
+        while outcome.front.work < self.allowance() && self.mail.queue.pop(scene.limit, &mut batch) {
+            // So that the waits for a batch's edges overlap.
+            for entry in &batch {
+                let edge = self.adjacency.bounds[entry.vertex as usize] as usize;
+                prefetch_past(&self.adjacency.targets[..], edge * 4);
+                prefetch_past(&self.adjacency.weights[..], edge * 8);
+            }
+            for entry in &batch {
+                *current = entry.vertex as usize;
+                if let Some(message) = self.mail.take(*current) {
+                    self.call::<false>(scene, outcome, *current, Some(message));
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn call<const FIRST: bool>(
+        &mut self,
+        scene: &Scene<P>,
+        outcome: &mut Outcome<P>,
+        vertex: usize,
+        message: Option<P::Message>,
+    ) {
+        let District { adjacency, values, mail, awake, risers, senders } = self;
+        let edges = adjacency.edges_of(vertex);
+        let hub = if edges.is_empty() { adjacency.hub_at(vertex) } else { None };
+        let out_degree = hub.map_or(edges.len() as u64, |hub| hub.degree);
+        let mut host = Desk { plan: scene.plan, adjacency, earlier: Vec::new() };
+        let (value, aggregate) = (&mut values[vertex], &mut outcome.aggregate);
+        let call =
+            Call { superstep: &scene.superstep, host: &mut host, vertex, out_degree, value, aggregate };
+        let called = call.run(scene.program, message, None);
+        outcome.front.work += 1;
+        if called.halted {
+            if !risers.is_empty() {
+                bits::remove(awake, vertex);
+            }
+        } else if !bits::contains(awake, vertex) {
+            bits::insert(awake, vertex);
+            risers.push(vertex as u32);
+        }
+        let Some(last) = called.to_neighbours else { return };
+        if !FIRST {
+            outcome.front.rework += u64::from(bits::contains(senders, vertex)) * (1 + edges.len() as u64);
+            bits::insert(senders, vertex);
+        }
+        // In superstep 0 a target may not have been called yet, so its value says nothing.
+        let values = if FIRST { &[] } else { &values[..] };
+        let count = 1 + host.earlier.len() as u64;
+        outcome.sent += count * out_degree;
+        outcome.front.work += count * edges.len() as u64;
+        if let Some(hub) = hub {
+            outcome
+                .from_hubs
+                .extend(host.earlier.into_iter().chain([last]).map(|message| (hub.number, message)));
+            return;
+        }
+        for message in host.earlier {
+            mail.spread(scene.program, adjacency, edges.clone(), &message, values);
+        }
+        mail.spread(scene.program, adjacency, edges, &last, values);
+    }
+
+    /// Of one of the plan's shards, as a snapshot has it.
+    pub fn put_state(&self, shard: usize, out: &mut Vec<u8>) {
+        let vertices = self.adjacency.vertices_of(shard);
+        out.reserve(size_of_val(&self.values[vertices.clone()]) / 16 * 17);
+        P::Value::encode_all(&self.values[vertices.clone()], out);
+        for (nth, vertex) in (0u32..).zip(vertices) {
+            let (is_awake, message) = (bits::contains(&self.awake, vertex), self.mail.peek(vertex));
+            if is_awake || message.is_some() {
+                (nth, is_awake, message.is_some()).encode(out);
+                message.inspect(|message| message.encode(out));
+            }
+        }
+    }
+
+    pub fn take_state(&mut self, program: &P, shard: usize, mut input: &[u8]) -> Option<()> {
+        let vertices = self.adjacency.vertices_of(shard);
+        for value in &mut self.values[vertices.clone()] {
+            *value = Datum::decode(&mut input)?;
+        }
+        while !input.is_empty() {
+            let (nth, is_awake, has_mail): (u32, bool, bool) = Datum::decode(&mut input)?;
+            let vertex = vertices.clone().nth(nth as usize)?;
+            if is_awake {
+                bits::insert(&mut self.awake, vertex);
+                self.risers.push(vertex as u32);
+            }
+            // An earlier try may have left it.
+            self.mail.take(vertex);
+            if has_mail {
+                self.mail.put(program, vertex, Datum::decode(&mut input)?);
+            }
+        }
+        Some(())
+    }
+}
+
+/// Answers one call's less usual requests.
+struct Desk<'a, M> {
+    plan: &'a Plan,
+    adjacency: &'a Adjacency,
+    earlier: Vec<M>,
+}
+
+impl<P: Program> Host<P> for Desk<'_, P::Message> {
+    fn id(&self, vertex: usize) -> VertexId {
+        let (shard, vertex) = self.adjacency.home_of(vertex);
+        self.plan.shards[shard].names().get(vertex)
+    }
+
+    fn edge(&self, _: usize, _: u64) -> Edge {
+        unreachable!("a program that settles does not read its edges")
+    }
+
+    fn send(&mut self, _: VertexId, _: P::Message) {
+        unreachable!("a program that settles does not send by id")
+    }
+
+    fn request(&mut self, _: usize, _: VertexId) {
+        unreachable!("a program that settles makes no requests")
+    }
+
+    fn response(&self, _: usize) -> Option<&P::Value> {
+        None
+    }
+
+    fn send_to_neighbours(&mut self, _: usize, message: P::Message) {
+        self.earlier.push(message);
+    }
+}

@@ -1,0 +1,208 @@
+//! Supersteps for a program that takes its messages in any order.
+//!
+//! A member's shards are grouped in *districts*, one for each thread. A message within a district is
+//! delivered in the superstep in which it is sent, in order of priority, if that is within a limit that
+//! all members share. Otherwise it is held back. One that leaves its district waits for the barrier.
+//! So supersteps are as many as the borders that news must cross, not the edges.
+//!
+//! Invariant: a message that is held back is part of every snapshot, and keeps the job from finishing.
+
+mod adjacency;
+mod district;
+mod limit;
+mod mail;
+mod queue;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use lockstep_net::Mesh;
+use lockstep_program::{Datum, Fold, NamedColumn, Output, Program};
+use lockstep_protocol::Rank;
+use parking_lot::Mutex;
+
+use self::adjacency::Adjacency;
+use self::district::{District, Outcome, Scene};
+use self::limit::{Front, Limit};
+use self::queue::Key;
+use crate::note::Note;
+use crate::tally::Tally;
+use crate::{
+    Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, frames, parallel_map, snapshot,
+};
+
+/// What a call or an edge costs here, in edges of a busy superstep.
+const WORK: u64 = 16;
+
+pub(crate) struct Settling<P: Program> {
+    program: Arc<P>,
+    plan: Arc<Plan>,
+    tally: Tally<P>,
+    limit: Limit,
+    districts: Vec<District<P>>,
+    /// The last superstep's, for each district: frames with their senders and counts of messages.
+    unopened: Vec<Vec<(Rank, Vec<u8>, u64)>>,
+    /// The last superstep's, with the hubs' numbers.
+    from_hubs: Vec<(u32, P::Message)>,
+}
+
+impl<P: Program> Computation for Settling<P> {
+    fn position(&self) -> Position {
+        self.tally.position
+    }
+
+    fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step> {
+        let (received, opened) = self.open()?;
+        let (program, plan) = (&*self.program, &*self.plan);
+        let arrivals = Mutex::new(vec![Vec::new(); self.districts.len()]);
+        let ends: Vec<usize> = self.districts.iter().map(|district| district.adjacency.shards.end).collect();
+        let receive = |from, messages, frame: Vec<u8>| -> Result<()> {
+            let shard = frames::addressee(&frame).and_then(|partition| plan.shard_index(partition));
+            let shard = shard.ok_or_else(Error::malformed_frame)?;
+            arrivals.lock()[ends.partition_point(|&end| end <= shard)].push((from, frame, messages));
+            Ok(())
+        };
+        let round = mesh.round(&receive);
+        let scene =
+            Scene { program, plan, superstep: self.tally.superstep(), limit: self.limit.key, round: &round };
+        let outcomes = parallel_map(&mut self.districts, |(), district| district.settle(&scene))?;
+
+        let (note, front) = self.note(outcomes, received, vote());
+        let work = (front.work + opened) * WORK;
+        let (crossing, row) = round.turn((note, front))?;
+        let (row, front) = part(row);
+        let (rows, cost) = crossing.finish((Note::merge::<P>(row)?.0, front))?;
+        let (rows, front) = part(rows);
+        let all = self.tally.advance(rows, cost)?;
+        self.limit.advance(front);
+        self.unopened = arrivals.into_inner();
+        let mut input = &all.from_hubs[..];
+        while !input.is_empty() {
+            self.from_hubs.push(Datum::decode(&mut input).ok_or_else(Error::malformed_frame)?);
+        }
+        if self.tally.position.finished {
+            self.open_and_reconcile(mesh)?;
+        }
+        Ok(Step { unanimous: !all.veto, network_bytes: cost.sent_bytes, waited: cost.waited, work })
+    }
+
+    fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
+        if !self.tally.position.finished {
+            self.open_and_reconcile(mesh)?;
+        }
+        let header = postcard::to_stdvec(&self.limit).expect("a limit is plain data");
+        snapshot::take([header, self.tally.header()].concat(), &self.plan, |shard, out| {
+            self.district_of(shard).put_state(shard, out);
+            Vec::new()
+        })
+    }
+
+    fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
+        let (program, plan) = (&*self.program, &*self.plan);
+        parallel_map(&mut self.districts, |(), district| {
+            district.adjacency.shards.clone().try_for_each(|shard| {
+                let take_state = |input: &[u8]| district.take_state(program, shard, input);
+                snapshot::read_shard(read, &plan.shards[shard], take_state, |_| Ok(None))
+            })
+        })?;
+        let header_misfit = |_| Error::misfit("a checkpoint's header");
+        let (limit, header) = postcard::take_from_bytes(header).map_err(header_misfit)?;
+        self.limit = limit;
+        self.tally.restore(header)
+    }
+
+    fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn> {
+        let district = self.district_of(shard);
+        P::Value::columns(&district.values[district.adjacency.vertices_of(shard)][vertices])
+    }
+}
+
+impl<P: Program> Settling<P> {
+    pub fn new(program: Arc<P>, plan: Arc<Plan>) -> Self {
+        let districts =
+            parallel_map(group(&plan), |(), shards| Ok(District::new(Adjacency::new(&plan, shards))));
+        Settling {
+            program,
+            tally: Tally::new(&plan),
+            plan,
+            limit: Limit::FIRST,
+            districts: districts.expect("nothing here fails"),
+            unopened: Vec::new(),
+            from_hubs: Vec::new(),
+        }
+    }
+
+    fn district_of(&self, shard: usize) -> &District<P> {
+        &self.districts[self.districts.partition_point(|district| district.adjacency.shards.end <= shard)]
+    }
+
+    /// Takes in what crossed the last barrier. Counts all the last superstep's messages to this member,
+    /// and those of them that were taken in just now.
+    fn open(&mut self) -> Result<(u64, u64)> {
+        let (program, plan, from_hubs) = (&*self.program, &*self.plan, std::mem::take(&mut self.from_hubs));
+        let districts = self.districts.iter_mut().zip(std::mem::take(&mut self.unopened));
+        let received =
+            parallel_map(districts, |(), (District { adjacency, mail, values, .. }, mut frames)| {
+                let before = mail.received;
+                // So that a run repeats, whatever the order of arrival.
+                frames.sort_unstable();
+                for (_, frame, messages) in frames {
+                    mail.receive(program, plan, adjacency, messages, &frame, values)
+                        .ok_or_else(Error::malformed_frame)?;
+                }
+                for (hub, message) in &from_hubs {
+                    mail.queue.lower_floor(Key::of(program.priority(message)));
+                    mail.spread(program, adjacency, adjacency.edges_of_hub(*hub), message, values);
+                }
+                let all = std::mem::take(&mut mail.received);
+                Ok((all, all - before))
+            })?;
+        Ok(received.into_iter().fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1)))
+    }
+
+    fn open_and_reconcile(&mut self, mesh: &Mesh) -> Result<()> {
+        let (received, _) = self.open()?;
+        self.tally.close(mesh, received)
+    }
+
+    fn note(&self, outcomes: Vec<Outcome<P>>, received: u64, vote: bool) -> (Note, Front) {
+        let (mut note, mut front) = (self.tally.note(vote), Front::NONE);
+        let mut aggregate = P::Aggregator::identity();
+        note.late.received = received;
+        for outcome in outcomes {
+            note.any_awake |= outcome.has_more;
+            note.sent += outcome.sent;
+            P::Aggregator::fold(&mut aggregate, outcome.aggregate);
+            Datum::encode_all(&outcome.from_hubs, &mut note.from_hubs);
+            front = front.merge(outcome.front);
+        }
+        aggregate.encode(&mut note.aggregate);
+        (note, front)
+    }
+}
+
+fn part(notes: Vec<(Note, Front)>) -> (Vec<Note>, Front) {
+    let front = notes.iter().map(|&(_, front)| front).fold(Front::NONE, Front::merge);
+    (notes.into_iter().map(|(note, _)| note).collect(), front)
+}
+
+/// Runs of shards: one for each thread, or more if that is what keeps their places within 32 bits.
+fn group(plan: &Plan) -> Vec<Range<usize>> {
+    let (shards, mut groups) = (plan.shards.len(), Vec::<Range<usize>>::new());
+    let (threads, mut places) = (rayon::current_num_threads(), 0);
+    for (nth, shard) in plan.shards.iter().enumerate() {
+        let more = shard.partition.edges() + shard.ids.len() as u64;
+        match groups.last_mut() {
+            Some(group)
+                if group.start * threads / shards == nth * threads / shards && places + more < 1 << 32 =>
+            {
+                (group.end, places) = (nth + 1, places + more);
+            }
+            _ => {
+                groups.push(nth..nth + 1);
+                places = more;
+            }
+        }
+    }
+    groups
+}

@@ -1,0 +1,176 @@
+//! Programs that take their messages in any order.
+
+use lockstep_program::{Delivery, Edges, Max, Messages, Min, Parameters, Program, Sum, Vertex};
+use lockstep_programs::ShortestPaths;
+use lockstep_protocol::Exchange::{Direct, Relayed};
+use lockstep_protocol::Trouble;
+
+use super::cluster::{Cluster, Edge, THREE};
+use super::{graph, program, scramble, serial};
+use crate::Error;
+
+const SETTLING: Cluster = Cluster { strict: false, ..THREE };
+
+/// On several clusters, and resumed on others from snapshots that hold messages back.
+fn assert_matches_serial_run<P: Program>(options: &[(&str, &str)], edges: &[Edge]) {
+    let new = || program::<P>(options);
+    let (values, _) = serial::run(new(), edges);
+    for (stop_at, members, exchange, threads) in
+        [(1, 1, Direct, 1), (2, 3, Direct, 2), (5, 2, Direct, 7), (9, 7, Relayed, 1)]
+    {
+        let cluster = Cluster { members, exchange, threads, ..SETTLING };
+        let stopped = Cluster { stop_at: Some(stop_at), members: 4, ..cluster }.run(new(), edges).unwrap();
+        assert!(stopped.values != values, "the snapshot of superstep {stop_at} has work left");
+        for resume_from in [&[][..], &stopped.snapshots] {
+            let outcome = Cluster { resume_from, ..cluster }.run(new(), edges).unwrap();
+            assert!(outcome.values == values, "{members} members, resumed {}", !resume_from.is_empty());
+            assert_eq!(outcome.totals.messages_sent, outcome.totals.messages_received);
+        }
+    }
+}
+
+/// Streets to the right and down, and if `both_ways`, back.
+fn grid(side: u64, both_ways: bool, weight: impl Fn(u64) -> f64) -> Vec<Edge> {
+    let onward = (0..side * side).flat_map(|id| [(id, id + 1), (id, id + side)]);
+    let streets = onward.filter(|&(from, to)| to < side * side && (to == from + side || to % side > 0));
+    let edges =
+        streets.flat_map(|(from, to)| [(from, to), (to, from)].into_iter().take(1 + both_ways as usize));
+    edges.zip(0..).map(|((from, to), nth)| (from, to, weight(scramble(nth)))).collect()
+}
+
+#[test]
+fn shortest_paths_through_hubs_match_a_serial_run() {
+    assert_matches_serial_run::<ShortestPaths>(&[("source", "2")], &graph());
+}
+
+#[test]
+fn shortest_paths_match_a_serial_run_whatever_the_weights() {
+    let weights: [fn(u64) -> f64; 3] = [
+        |dice| (dice % 3) as f64,
+        |dice| 1.7f64.powi((dice % 200) as i32 - 100),
+        |dice| (dice % 9) as f64 * 1e306,
+    ];
+    for weight in weights {
+        assert_matches_serial_run::<ShortestPaths>(&[("source", "0,35")], &grid(70, true, weight));
+    }
+}
+
+/// Counts the paths that end at each vertex of an acyclic graph, so one message more or less shows.
+struct Paths;
+
+impl Program for Paths {
+    type Value = u64;
+    /// A count, and the length of the longest of those paths.
+    type Message = (u64, u32);
+    type Combiner = (Sum<u64>, Max<u32>);
+    type Aggregator = ();
+
+    const DELIVERY: Delivery = Delivery::AnyOrder;
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(Paths)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let (count, length) = if vertex.superstep() == 0 { (1, 0) } else { messages.combined() };
+        *vertex.value = vertex.value.wrapping_add(count);
+        vertex.send_to_neighbours((count / 3, length + 1));
+        vertex.send_to_neighbours((count - count / 3, length + 1));
+        vertex.vote_to_halt();
+    }
+
+    fn priority(&self, &(_, length): &(u64, u32)) -> f64 {
+        length.into()
+    }
+}
+
+#[test]
+fn no_message_is_lost_or_delivered_twice() {
+    let mut edges = grid(40, false, |_| 1.0);
+    edges.extend((0..4000).map(|nth| (3, 4 + scramble(nth) % 1500, 1.0)));
+    assert_matches_serial_run::<Paths>(&[], &edges);
+}
+
+/// Spreads the least of the vertices' labels. Some stay awake, and have a better one in superstep 30.
+struct Latecomers;
+
+impl Program for Latecomers {
+    type Value = u64;
+    type Message = u64;
+    type Combiner = Min<u64>;
+    type Aggregator = Max<u64>;
+
+    const EDGES: Edges = Edges::Both;
+    const DELIVERY: Delivery = Delivery::AnyOrder;
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(Latecomers)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let (id, is_late) = (vertex.id(), vertex.id() % 500 == 77);
+        let mut label = messages.combined();
+        match vertex.superstep() {
+            0 => (*vertex.value, label) = (u64::MAX, scramble(id) | 1 << 40),
+            30 if is_late => label = label.min(*vertex.aggregated() + id),
+            _ => {}
+        }
+        if label < *vertex.value {
+            *vertex.value = label;
+            vertex.send_to_neighbours(label);
+        }
+        match is_late && vertex.superstep() < 30 {
+            true => vertex.aggregate(id),
+            false => vertex.vote_to_halt(),
+        }
+    }
+
+    fn priority(&self, label: &u64) -> f64 {
+        -(*label as f64)
+    }
+
+    fn is_superseded(&self, label: &u64, known: &u64) -> bool {
+        label >= known
+    }
+}
+
+#[test]
+fn vertices_that_stay_awake_are_called_in_every_superstep_even_with_the_worst_priorities() {
+    let islands = (0..2000).filter(|id| id % 25 > 0).map(|id| (id - 1, id, 1.0));
+    assert_matches_serial_run::<Latecomers>(&[], &islands.collect::<Vec<_>>());
+}
+
+#[test]
+fn settling_saves_most_supersteps_and_repeats_little_work() {
+    let edges = grid(300, true, |dice| (1 + dice % 20) as f64);
+    let run = |cluster: Cluster| cluster.run(program::<ShortestPaths>(&[("source", "0")]), &edges).unwrap();
+    let (strict, settled) = (run(THREE), run(SETTLING));
+    assert!(settled.values == strict.values);
+    assert!(settled.supersteps * 6 < strict.supersteps, "{} supersteps", settled.supersteps);
+    assert!(settled.totals.messages_sent < edges.len() as u64 * 3 / 2);
+}
+
+struct Panicking;
+
+impl Program for Panicking {
+    type Value = u64;
+    type Message = u64;
+    type Combiner = Min<u64>;
+    type Aggregator = ();
+
+    const DELIVERY: Delivery = Delivery::AnyOrder;
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(Panicking)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
+        assert!((vertex.id(), vertex.superstep()) != (1234, 2), "on purpose");
+    }
+}
+
+#[test]
+fn a_panic_names_its_vertex() {
+    let why = "the program panicked at vertex 1234 in superstep 2: on purpose";
+    assert_eq!(SETTLING.run(Panicking, &graph()).err(), Some(Error::Trouble(Trouble::Fatal(why.into()))));
+}
