@@ -54,7 +54,7 @@ impl RowMap {
     }
 
     /// Each piece, a first slot, and its rows' slots counted from that.
-    fn iter(&self) -> impl Iterator<Item = (&Piece, u32, &[u16])> {
+    pub fn iter(&self) -> impl Iterator<Item = (&Piece, u32, &[u16])> {
         let pieces = self.pieces.iter();
         pieces.map(|(piece, first, start)| (piece, *first, &self.slots[*start..][..piece.rows.range().len()]))
     }

@@ -85,7 +85,7 @@ impl<P: Program> Mail<P> {
     #[cold]
     fn requeue(&mut self, program: &P) {
         self.queue = Queue::default();
-        for vertex in bits::members(&self.addressees) {
+        for vertex in (0..self.waiting.len()).filter(|&vertex| bits::contains(&self.addressees, vertex)) {
             self.queue.push(Key::of(program.priority(&self.waiting[vertex])), vertex as u32);
         }
     }

@@ -136,7 +136,7 @@ mod tests {
     #[test]
     fn entries_leave_lowest_first_and_up_to_the_limit_also_after_the_floor_is_lowered() {
         let (mut queue, mut batch) = (Queue::default(), Vec::new());
-        let key = |vertex: u32| Key::of(1.01f64.powi(vertex as i32));
+        let key = |vertex: u32| Key::of(u64::from(vertex).pow(5) as f64);
         let mut drain = |queue: &mut Queue, last: u32| {
             let mut vertices = Vec::new();
             while queue.pop(key(last), &mut batch) {

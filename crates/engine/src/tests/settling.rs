@@ -16,7 +16,7 @@ fn assert_matches_serial_run<P: Program>(options: &[(&str, &str)], edges: &[Edge
     let new = || program::<P>(options);
     let (values, _) = serial::run(new(), edges);
     for (stop_at, members, exchange, threads) in
-        [(1, 1, Direct, 1), (2, 3, Direct, 2), (5, 2, Direct, 7), (9, 7, Relayed, 1)]
+        [(1, 1, Direct, 1), (2, 3, Direct, 2), (4, 2, Direct, 7), (6, 7, Relayed, 1)]
     {
         let cluster = Cluster { members, exchange, threads, ..SETTLING };
         let stopped = Cluster { stop_at: Some(stop_at), members: 4, ..cluster }.run(new(), edges).unwrap();

@@ -87,7 +87,8 @@ impl Plan {
         let interval = interval.map_or(String::new(), |every| format!("--checkpoint-every {every}"));
         let (exchange, sizes) = if self.is_relayed { ("--exchange relayed", 5..8) } else { ("", 2..5) };
         let format = pick(rng, &["parquet", "tsv", "csv"]);
-        let how = format!("{combiner} {interval} {exchange} --output-format {format}");
+        let strict = if program == "sssp" { "--strict" } else { "" };
+        let how = format!("{strict} {combiner} {interval} {exchange} --output-format {format}");
         let (id, output, workers) = (format!("job-{client}-{turn}"), format!("out-{client}"), rng.u32(sizes));
         let min_workers = if rng.bool() { workers } else { rng.u32(1..workers) };
         let order = Order { id, question: program, output, workers, min_workers, how };

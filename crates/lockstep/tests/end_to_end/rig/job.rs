@@ -18,7 +18,7 @@ pub const SUPERSTEPS: u64 = 300;
 pub const PAGERANK: (&str, &str) = ("pagerank --iterations 300 --damping 0.99", "");
 pub const CHECKSUM: (&str, &str) = ("checksum --iterations 300", "");
 pub const CHECKSUM_UNCOMBINED: (&str, &str) = (CHECKSUM.0, "--no-combiner");
-pub const SSSP: (&str, &str) = ("sssp --source 0", "");
+pub const SSSP: (&str, &str) = ("sssp --source 0", "--strict");
 pub const WCC: (&str, &str) = ("wcc", "");
 
 const TICK: Duration = Duration::from_millis(8);
