@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState, JobStatus,
-    Phases, Rank, SavedFile, Term, WorkerInfo,
+    Phases, PreparedGraph, Rank, SavedFile, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,8 @@ pub enum JobEvent {
 pub struct Start {
     /// The path in the store of the input's listing.
     pub listing: String,
+    /// If the input is one.
+    pub prepared: Option<PreparedGraph>,
     pub partitions: u32,
     pub workers: u32,
     pub min_workers: u32,

@@ -37,9 +37,39 @@ pub struct Traits {
 }
 
 impl Traits {
+    /// Without those that depend on the program's options.
+    pub fn of<P: Program>() -> Traits {
+        let has_combiner = const {
+            let combines = <P::Combiner as Combiner<P::Message>>::COMBINES;
+            let sends_singly = P::SENDS_BY_ID || P::REQUESTS || matches!(P::EDGES, Edges::Own);
+            assert!(
+                matches!(P::DELIVERY, Delivery::NextSuperstep) || (combines && !sends_singly),
+                "a program with Delivery::AnyOrder has a combiner, and sends only to all neighbours"
+            );
+            combines
+        };
+        Traits {
+            edges: P::EDGES,
+            weights: P::WEIGHTS,
+            has_combiner,
+            any_order: P::DELIVERY == Delivery::AnyOrder,
+            sends_by_id: P::SENDS_BY_ID || P::REQUESTS,
+            requests: P::REQUESTS,
+            required_vertices: Vec::new(),
+            supersteps: None,
+            value_bytes: size_of::<P::Value>() as u64,
+            message_bytes: size_of::<P::Message>() as u64,
+        }
+    }
+
     /// Whether a job's vertices settle within a superstep, rather than keep to strict ones.
     pub fn settles(&self, spec: &JobSpec) -> bool {
         self.any_order && spec.combine && !spec.strict
+    }
+
+    /// Whether no id is used as an address, so that the vertices may have others than the user's.
+    pub fn allows_renumbering(&self) -> bool {
+        !self.sends_by_id && self.edges != Edges::Own
     }
 
     /// The layout on which a job runs best.
@@ -106,26 +136,10 @@ pub fn erase<P: Program>(program: P) -> Arc<dyn AnyProgram> {
 
 impl<P: Program> AnyProgram for P {
     fn traits(&self) -> Traits {
-        let has_combiner = const {
-            let combines = <P::Combiner as Combiner<P::Message>>::COMBINES;
-            let sends_singly = P::SENDS_BY_ID || P::REQUESTS || matches!(P::EDGES, Edges::Own);
-            assert!(
-                matches!(P::DELIVERY, Delivery::NextSuperstep) || (combines && !sends_singly),
-                "a program with Delivery::AnyOrder has a combiner, and sends only to all neighbours"
-            );
-            combines
-        };
         Traits {
-            edges: P::EDGES,
-            weights: P::WEIGHTS,
-            has_combiner,
-            any_order: P::DELIVERY == Delivery::AnyOrder,
-            sends_by_id: P::SENDS_BY_ID || P::REQUESTS,
-            requests: P::REQUESTS,
             required_vertices: self.required_vertices(),
             supersteps: self.supersteps(),
-            value_bytes: size_of::<P::Value>() as u64,
-            message_bytes: size_of::<P::Message>() as u64,
+            ..Traits::of::<P>()
         }
     }
 

@@ -42,6 +42,14 @@ impl Assignment {
         owned.map(|(partition, _)| PartitionId(partition))
     }
 
+    /// Waits until all of this member's links are up.
+    pub fn link(&self) -> Result<()> {
+        self.mesh.wait_until_linked()?;
+        let links = self.mesh.routes().neighbours(self.mesh.rank()).count() as u32;
+        self.report(|progress| progress.own.links = links);
+        Ok(())
+    }
+
     pub fn check(&self) -> Result<()> {
         Ok(self.mesh.interrupt().check()?)
     }

@@ -7,7 +7,7 @@ use lockstep_engine::{
     AnyProgram, Computation, Error, Plan, Position, Result, Settings, Snapshot, Spill, Traits,
 };
 use lockstep_program::Edges;
-use lockstep_protocol::{Activity, CheckpointId, JobSetup, Phase, Resources, Totals};
+use lockstep_protocol::{Activity, CheckpointId, JobSetup, Phase, Rank, Resources, Totals};
 use lockstep_store::Store;
 
 use crate::assignment::Assignment;
@@ -31,6 +31,8 @@ pub struct Executor {
     budget: Budget,
     spill: Arc<Spill>,
     loader: Loader,
+    /// For the log, once.
+    note: Option<String>,
     snapshots: Cadence<Arc<Snapshot>>,
 }
 
@@ -43,8 +45,10 @@ impl Executor {
         let uploads = !store.is_local() || !staging.is_local();
         let budget = Budget::new(&resources, &job.spec, &traits, combine, uploads);
         let (scratch, layout) = (resources.scratch.clone(), traits.layout(&job.spec));
+        let mut loader = Loader::new(job.clone(), store.clone(), scratch, layout, traits.weights, budget);
         Ok(Executor {
-            loader: Loader::new(job.clone(), store.clone(), scratch, layout, traits.weights, budget),
+            note: loader.consider_prepared(&traits),
+            loader,
             spill: Arc::new(Spill::new(resources.scratch)),
             snapshots: Cadence::new(job.spec.checkpoint_every),
             job,
@@ -59,9 +63,10 @@ impl Executor {
 
     pub fn run(&mut self, assignment: &Arc<Assignment>) -> Result<()> {
         memory::free_eagerly();
-        assignment.mesh.wait_until_linked()?;
-        let links = assignment.mesh.routes().neighbours(assignment.mesh.rank()).count() as u32;
-        assignment.report(|progress| progress.own.links = links);
+        assignment.link()?;
+        if let Some(note) = self.note.take().filter(|_| assignment.mesh.rank() == Rank(0)) {
+            tracing::warn!("{note}");
+        }
         assignment.begin(Activity::ReadSaved);
         let plan = self.plan(assignment)?;
         let room = self.budget.admit_planned(assignment, &plan)?;
@@ -120,7 +125,7 @@ impl Executor {
 
     /// The reversed copies that a program asks for are not edges of the user's graph.
     fn copies_of_edge(&self) -> u64 {
-        if self.traits.edges == Edges::Both && !self.job.spec.input.undirected { 2 } else { 1 }
+        if self.traits.edges == Edges::Both && !self.job.is_undirected() { 2 } else { 1 }
     }
 
     fn restore(

@@ -14,6 +14,7 @@ mod load;
 mod memory;
 mod output;
 mod overlap;
+mod prepare;
 mod probe;
 mod regions;
 mod save;
@@ -26,7 +27,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 pub use cadence::Cadence;
-pub use lockstep_engine::AnyProgram;
+pub use lockstep_engine::{AnyProgram, Traits};
 use lockstep_engine::{Error, erase, panic_message};
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{JobSetup, ProgramSpec, ToExecutor, Trouble, channel};
@@ -35,6 +36,7 @@ use lockstep_store::Store;
 use crate::assignment::Assignment;
 use crate::attempt::Executor;
 use crate::line::Line;
+use crate::prepare::Preparer;
 
 /// Builds program `P` from a job's options.
 pub fn build<P: Program>(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
@@ -62,6 +64,12 @@ pub fn serve(
     pool.build_global().map_err(io::Error::other)?;
     if let Some(spec) = &job.spec.checkup {
         run_attempts(&line, &job, |assignment| checkup::run(assignment, &job, spec, &resources.store_url));
+    }
+    if let Some(layout) = job.spec.prepare {
+        let mut preparer = Preparer::new(job.clone(), resources, layout);
+        run_attempts(&line, &job, |assignment| {
+            preparer.as_mut().map_err(|error| error.clone())?.run(assignment)
+        });
     }
     let program = find_program(&job.spec.program).map_err(Error::fatal);
     let mut executor = program.and_then(|program| Executor::new(job.clone(), resources, program));

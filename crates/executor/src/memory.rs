@@ -36,7 +36,7 @@ pub fn threads(resources: &Resources) -> u64 {
     (resources.memory_bytes / (8 * THREAD_BYTES)).clamp(1, resources.threads.into())
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Budget {
     limit_bytes: u64,
     threads: u64,
@@ -100,6 +100,21 @@ impl Budget {
         }
     }
 
+    /// For a job that loads a graph with its weights, and computes nothing.
+    pub fn for_preparing(resources: &Resources, uploads: bool) -> Budget {
+        Budget {
+            limit_bytes: resources.memory_bytes,
+            threads: threads(resources),
+            weight_bytes: 8,
+            uploads,
+            ..Budget::default()
+        }
+    }
+
+    pub fn ignore_weights(&mut self) {
+        self.weight_bytes = 0;
+    }
+
     /// How many threads may read from a bucket at once, in half of the memory that is free just now.
     pub fn bucket_readers(&self) -> usize {
         let free_bytes = self.limit_bytes.saturating_sub(BASE_BYTES + status_bytes("VmRSS:"));
@@ -124,22 +139,39 @@ impl Budget {
         Err(Footprint { fixed_bytes, partition_bytes })
     }
 
-    /// Before the shuffle. Rows and slots are not known yet, and are taken to be as few as in a web crawl.
-    /// Gives how many partitions can be built at once.
-    pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<usize> {
-        let (cuts, owned) = (&survey.cuts, assignment.partitions().count() as u64);
+    /// Rows and slots are not known yet, and are taken to be as few as in a web crawl.
+    fn estimate(&self, assignment: &Assignment, cuts: &Cuts) -> Sizes {
         let (edges, vertices) = (own_sum(assignment, cuts.edges()), own_sum(assignment, cuts.vertices()));
         let rows = edges / 6;
         let partition_bytes = edges * (2 + self.weight_bytes) + rows * 4 + vertices * 6;
-        let sizes = Sizes {
-            partitions: owned,
+        Sizes {
+            partitions: assignment.partitions().count() as u64,
             partition_bytes,
             vertices,
             edges,
             rows,
             inflow_slots: rows / 2,
             ..Sizes::of(cuts, [])
-        };
+        }
+    }
+
+    /// Before reading this member's partitions from a prepared graph, where they take so many bytes
+    /// without their weights.
+    pub fn admit_prepared(
+        &self,
+        assignment: &Assignment,
+        survey: &Survey,
+        unweighted_bytes: u64,
+    ) -> Result<()> {
+        let sizes = self.estimate(assignment, &survey.cuts);
+        let sizes = Sizes { partition_bytes: unweighted_bytes + sizes.edges * self.weight_bytes, ..sizes };
+        self.admit(assignment, self.computing(sizes, self.needs_index)).map(drop)
+    }
+
+    /// Before the shuffle. Gives how many partitions can be built at once.
+    pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<usize> {
+        let (cuts, owned) = (&survey.cuts, assignment.partitions().count() as u64);
+        let sizes = self.estimate(assignment, cuts);
         let computing = self.computing(sizes, self.needs_index);
         let largest = cuts.edges().iter().chain(cuts.vertices()).max().expect("there is a partition");
         let builder_bytes = (largest * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1);
@@ -148,7 +180,7 @@ impl Budget {
         // A tenth more, as the cuts come from a sample.
         let loading = Footprint {
             fixed_bytes: BASE_BYTES + self.threads * thread_bytes + builder_bytes + sizes.hubs * HUB_BYTES,
-            partition_bytes: chunk_bytes.max(partition_bytes / owned) / 10 * 11,
+            partition_bytes: chunk_bytes.max(sizes.partition_bytes / owned) / 10 * 11,
         };
         self.admit(assignment, std::cmp::max_by_key(loading, computing, |&it| need_bytes(it, owned)))?;
         Ok(1 + ((self.limit_bytes - need_bytes(loading, owned)) / builder_bytes) as usize)

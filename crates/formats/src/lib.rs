@@ -6,6 +6,7 @@
 //! an [`Error`] that names its place: nothing is skipped but comments, blank lines and a header.
 //! A DIMACS `.gr` file gives the vertices that it declares as well as its edges.
 //! A `generated:` URL is read in the same way, but its edges are computed, or lifted from other files.
+//! So is a [`prepared`] graph, from which a job may instead take whole partitions.
 //!
 //! [`PartWriter`] writes a part of a job's output and [`read_part`] reads one back. [`EdgeWriter`]
 //! writes files that a `Reader` can read, and [`export`] writes a whole input as such files.
@@ -22,6 +23,7 @@ mod listing;
 mod opened;
 mod output;
 mod parquet;
+pub mod prepared;
 mod reader;
 mod text;
 

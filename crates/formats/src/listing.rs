@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
-use lockstep_protocol::InputSpec;
+use lockstep_protocol::{InputSpec, PreparedGraph};
 use lockstep_store::Object;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -12,7 +12,7 @@ use crate::batch::Content;
 use crate::encoding::Encoding;
 use crate::file::damaged;
 use crate::find::FileSet;
-use crate::{Error, Result};
+use crate::{Error, Result, prepared};
 
 /// Two ids of seven digits, a separator and a newline.
 const TYPICAL_LINE_BYTES: u64 = 16;
@@ -30,6 +30,7 @@ pub struct Listing {
 pub(crate) enum Edges {
     Files(FileSet),
     Generated(GraphSpec),
+    Prepared(prepared::Folder),
 }
 
 /// One of the equal pieces of one file. Of text it holds the lines that start in its bytes, and of
@@ -54,12 +55,36 @@ impl Listing {
     pub fn list(input: &InputSpec) -> Result<Listing> {
         let recipe = Recipe::from_url(&input.edges)?;
         let edges = match recipe.as_ref().map(Recipe::base) {
-            None => Edges::Files(find_edges(&input.edges)?),
-            Some(Base::Files { url, .. }) => Edges::Files(find_edges(url)?),
+            None => find_edges(&input.edges)?,
+            Some(Base::Files { url, .. }) => find_edges(url)?,
             Some(Base::Generated(spec)) => Edges::Generated(*spec),
         };
+        if let Edges::Prepared(folder) = &edges {
+            let url = &folder.set.url;
+            if recipe.is_some() {
+                return Err(Error::BadInput(format!("{url} is a prepared graph; a base must be edge files")));
+            }
+            if !input.columns.is_empty() || input.header.is_some() {
+                return Err(Error::BadInput(format!(
+                    "{url} is a prepared graph, which has no columns or header; give those options to \
+                     `lockstep prepare` alone"
+                )));
+            }
+        }
         let vertices = input.vertices.as_deref().map(find_existing).transpose()?;
         Ok(Listing { edges, vertices, lift: recipe.and_then(|recipe| recipe.lift()) })
+    }
+
+    /// If the input is one.
+    pub fn prepared_graph(&self) -> Option<PreparedGraph> {
+        self.prepared_folder().map(prepared::Folder::graph)
+    }
+
+    pub fn prepared_folder(&self) -> Option<&prepared::Folder> {
+        match &self.edges {
+            Edges::Prepared(folder) => Some(folder),
+            _ => None,
+        }
     }
 
     /// With a checksum, because a listing with one size wrong would leave edges out.
@@ -102,7 +127,8 @@ impl Listing {
 
     /// Fails if a listed file now has another version. One that is gone matters only if it is read again.
     pub fn check_unchanged(&self) -> Result<()> {
-        for (_, listed) in self.sets() {
+        for listed in self.sets().map(|(_, set)| set).chain(self.prepared_folder().map(|folder| &folder.set))
+        {
             for now in FileSet::find(&listed.url)?.files {
                 if let Ok(index) = listed.files.binary_search_by(|file| file.path.cmp(&now.path))
                     && listed.files[index] != now
@@ -137,6 +163,9 @@ impl Listing {
             let edges = Graph::new(spec).expect("its recipe was checked").estimated_edges();
             wholes.push((whole(Content::Edges, 0, 0, edges.saturating_mul(TYPICAL_LINE_BYTES)), true));
         }
+        for (file, bytes, rows) in self.prepared_folder().into_iter().flat_map(prepared::Folder::edge_files) {
+            wholes.push((whole(Content::Edges, file, bytes, rows * TYPICAL_LINE_BYTES), true));
+        }
         for (content, set) in self.sets() {
             for (file, Object { path, bytes, .. }) in set.files.iter().enumerate() {
                 let encoding = Encoding::from_name(path);
@@ -152,7 +181,7 @@ impl Listing {
     fn sets(&self) -> impl Iterator<Item = (Content, &FileSet)> {
         let edges = match &self.edges {
             Edges::Files(set) => Some((Content::Edges, set)),
-            Edges::Generated(_) => None,
+            Edges::Generated(_) | Edges::Prepared(_) => None,
         };
         edges.into_iter().chain(self.vertices.iter().map(|set| (Content::Vertices, set)))
     }
@@ -178,12 +207,15 @@ impl Split {
     }
 }
 
-fn find_edges(url: &str) -> Result<FileSet> {
+fn find_edges(url: &str) -> Result<Edges> {
     let set = find_existing(url)?;
+    if prepared::Folder::is_among(&set) {
+        return prepared::Folder::of(set).map(Edges::Prepared);
+    }
     if set.files.iter().all(|file| file.bytes == 0) {
         return Err(Error::BadInput(format!("{url} is empty; a graph needs at least one edge")));
     }
-    Ok(set)
+    Ok(Edges::Files(set))
 }
 
 fn find_existing(url: &str) -> Result<FileSet> {

@@ -15,7 +15,7 @@ use crate::find::{self, FileSet};
 use crate::listing::Edges;
 use crate::opened::{Opened, RecentFiles};
 use crate::text::dimacs;
-use crate::{Error, Listing, Result, Split, generated, parquet, text};
+use crate::{Error, Listing, Result, Split, generated, parquet, prepared, text};
 
 /// Reads the splits of one listing, from any number of threads.
 pub struct Reader {
@@ -27,6 +27,7 @@ pub struct Reader {
 enum EdgeSource {
     Files(Source),
     Generated(Graph, Weights),
+    Prepared(prepared::Folder, Store, Weights),
 }
 
 struct Source {
@@ -59,6 +60,9 @@ impl Reader {
             edges: match &listing.edges {
                 Edges::Files(set) => EdgeSource::Files(source(set, edges)?),
                 Edges::Generated(spec) => EdgeSource::Generated(Graph::new(spec)?, weights),
+                Edges::Prepared(folder) => {
+                    EdgeSource::Prepared(folder.clone(), find::open(&folder.set.root)?, weights)
+                }
             },
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
             lift: listing.lift,
@@ -67,7 +71,10 @@ impl Reader {
 
     /// Whether reads wait for a network, so that it pays to read more splits at once than there are cores.
     pub fn is_remote(&self) -> bool {
-        matches!(&self.edges, EdgeSource::Files(source) if !source.store.is_local())
+        match &self.edges {
+            EdgeSource::Files(Source { store, .. }) | EdgeSource::Prepared(_, store, _) => !store.is_local(),
+            EdgeSource::Generated(..) => false,
+        }
     }
 
     /// Gives `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
@@ -86,6 +93,9 @@ impl Reader {
             (Content::Edges, EdgeSource::Generated(graph, weights)) => {
                 generated::read(graph, *weights, split, sink);
                 return Ok(());
+            }
+            (Content::Edges, EdgeSource::Prepared(folder, store, weights)) => {
+                return folder.read(store, split, *weights, sink);
             }
             (Content::Edges, EdgeSource::Files(source)) => source,
             (Content::Vertices, _) => self.vertices.as_ref().expect("the split is of this reader's listing"),

@@ -180,12 +180,12 @@ impl Block {
             + size_of_val(&*self.weights)
     }
 
+    /// Without the weights.
     pub(crate) fn put(&self, out: &mut Vec<u8>) {
         put_array(out, &self.class_rows);
         put_array(out, &self.long_edges);
         self.targets.put(out);
         put_array(out, &self.senders);
-        put_array(out, &self.weights);
     }
 
     pub(crate) fn take(input: &mut &[u8]) -> Option<Block> {
@@ -196,7 +196,7 @@ impl Block {
             long_edges: take_array(input)?,
             targets: Packed::take(input)?,
             senders: take_array(input)?,
-            weights: take_array(input)?,
+            weights: Vec::new(),
             index: Index::default(),
         })
     }

@@ -38,6 +38,13 @@ impl Chunk {
         self.weights.extend_from_within(..);
     }
 
+    /// Undoes [`Self::add_reversed`].
+    pub fn remove_reversed(&mut self) {
+        self.sources.truncate(self.sources.len() / 2);
+        self.targets.truncate(self.targets.len() / 2);
+        self.weights.truncate(self.weights.len() / 2);
+    }
+
     pub fn put(&self, out: &mut Vec<u8>) {
         Packed::put_ids(&self.sources, out);
         Packed::put_ids(&self.targets, out);

@@ -101,6 +101,36 @@ impl Partition {
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {
+        self.put_unweighted(out);
+        self.put_weights(out);
+    }
+
+    pub fn take(input: &mut &[u8]) -> Option<Partition> {
+        Partition::take_unweighted(input)?.take_weights(input)
+    }
+
+    /// Apart from the rest, so that a program that ignores them need not read them.
+    pub fn put_weights(&self, out: &mut Vec<u8>) {
+        self.blocks.iter().chain(&self.hub_blocks).for_each(|block| put_array(out, &block.weights));
+    }
+
+    pub fn take_weights(self, input: &mut &[u8]) -> Option<Partition> {
+        self.with_weights(|edges| take_array(input).filter(|weights| [0, edges].contains(&weights.len())))
+    }
+
+    /// Gives every edge a weight of 1.
+    pub fn with_unit_weights(self) -> Partition {
+        self.with_weights(|edges| Some(vec![1.0; edges])).expect("each block is given its weights")
+    }
+
+    fn with_weights(mut self, mut for_edges: impl FnMut(usize) -> Option<Vec<f64>>) -> Option<Partition> {
+        for block in self.blocks.iter_mut().chain(&mut self.hub_blocks) {
+            block.weights = for_edges(block.senders.len())?;
+        }
+        Some(self)
+    }
+
+    pub fn put_unweighted(&self, out: &mut Vec<u8>) {
         [&self.senders, &self.hub_degrees, &self.listed].iter().for_each(|list| list.put(out));
         Names::put(self.names.as_ref(), out);
         put_array(out, &self.degrees);
@@ -110,7 +140,7 @@ impl Partition {
         }
     }
 
-    pub fn take(input: &mut &[u8]) -> Option<Partition> {
+    pub fn take_unweighted(input: &mut &[u8]) -> Option<Partition> {
         let take_blocks =
             |input: &mut &[u8]| (0..take_count(input)?).map(|_| Block::take(input)).collect::<Option<_>>();
         Some(Partition {

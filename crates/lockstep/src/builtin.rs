@@ -3,26 +3,49 @@
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use lockstep_executor::{AnyProgram, build};
+use lockstep_executor::{AnyProgram, Traits, build};
+use lockstep_program::Program;
 use lockstep_programs::{Checksum, Components, PageRank, ShortestPathTree, ShortestPaths};
 use lockstep_protocol::ProgramSpec;
 
 use crate::display;
 
-fn find(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
-    match spec.name.as_str() {
-        "pagerank" => build::<PageRank>(spec),
-        "sssp" => {
-            let mut spec = spec.clone();
-            match spec.parameters.remove("predecessors") {
-                Some(_) => build::<ShortestPathTree>(&spec),
-                None => build::<ShortestPaths>(&spec),
-            }
-        }
-        "wcc" => build::<Components>(spec),
-        "checksum" => build::<Checksum>(spec),
-        other => Err(format!("there is no program {other:?}; try pagerank, sssp, wcc or checksum")),
+struct Builtin {
+    build: fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>, String>,
+    traits: Traits,
+}
+
+impl Builtin {
+    fn of<P: Program>() -> Builtin {
+        Builtin { build: build::<P>, traits: Traits::of::<P>() }
     }
+
+    fn named(name: &str) -> Result<Builtin, String> {
+        match name {
+            "pagerank" => Ok(Builtin::of::<PageRank>()),
+            "sssp" => Ok(Builtin { build: shortest_paths, ..Builtin::of::<ShortestPaths>() }),
+            "wcc" => Ok(Builtin::of::<Components>()),
+            "checksum" => Ok(Builtin::of::<Checksum>()),
+            other => Err(format!("there is no program {other:?}; try pagerank, sssp, wcc or checksum")),
+        }
+    }
+}
+
+fn shortest_paths(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
+    let mut spec = spec.clone();
+    match spec.parameters.remove("predecessors") {
+        Some(_) => build::<ShortestPathTree>(&spec),
+        None => build::<ShortestPaths>(&spec),
+    }
+}
+
+fn find(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
+    (Builtin::named(&spec.name)?.build)(spec)
+}
+
+/// What a program declares, whatever its options.
+pub fn traits(name: &str) -> Result<Traits, String> {
+    Ok(Builtin::named(name)?.traits)
 }
 
 /// Refuses an unknown program, or a missing, unknown or bad parameter.

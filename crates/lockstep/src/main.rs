@@ -18,7 +18,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::args::{Command, UsageError};
-use crate::commands::{demo, doctor, graphs, job, run, serve};
+use crate::commands::{demo, doctor, graphs, job, prepare, run, serve};
 
 fn main() -> ExitCode {
     let command = Command::parse();
@@ -26,6 +26,7 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Demo => demo::demo(),
         Command::Run(args) => run::run(args),
+        Command::Prepare(args) => prepare::prepare(args),
         Command::Cluster(args) => serve::cluster(args),
         Command::Coordinator(args) => serve::coordinator(args),
         Command::Worker(args) => serve::worker(args),

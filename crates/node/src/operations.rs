@@ -55,6 +55,7 @@ impl Operations {
                 Ok(Answer::Input {
                     listing: listing.to_bytes().into(),
                     estimated_edges: listing.estimated_edges(),
+                    prepared: listing.prepared_graph(),
                 })
             }
             Operation::CheckInput(bytes) => {

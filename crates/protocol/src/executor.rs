@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Findings, JobId, JobKey, JobSpec, PartitionId, Rank, Timing};
+use crate::{Attempt, Findings, JobId, JobKey, JobSpec, PartitionId, PreparedGraph, Rank, Timing};
 
 /// From a worker to its executor. An executor exits when its channel closes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,11 +32,20 @@ pub struct JobSetup {
     pub folder: String,
     /// The object in the store that lists the input's files and their versions.
     pub listing: String,
+    /// If the input is one.
+    pub prepared: Option<PreparedGraph>,
     /// The URL of the folder in which parts of the output wait for the commit.
     pub staging_url: String,
     pub partitions: u32,
     /// How long a link may be silent before its peer is reported unreachable.
     pub failure_timeout: Duration,
+}
+
+impl JobSetup {
+    /// A graph that was prepared as undirected is so for every job.
+    pub fn is_undirected(&self) -> bool {
+        self.spec.input.undirected || self.prepared.is_some_and(|graph| graph.is_undirected)
+    }
 }
 
 /// What a worker lends its executor.
@@ -136,6 +145,8 @@ pub struct Progress {
     pub wants_permit: bool,
     /// The partitions that this executor has saved, in this attempt or an earlier one.
     pub graph: Vec<SavedFile>,
+    /// The job's partitions are those of its prepared input, so all are durable and none will be saved.
+    pub uses_prepared_partitions: bool,
     /// This member's file of the newest snapshot of this attempt, once it is durable.
     pub checkpoint: Option<CheckpointPart>,
     /// The names in the staging folder of this member's durable parts; set with [`Phase::Finished`].

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::CheckupSpec;
+use crate::{CheckupSpec, Layout};
 
 /// Two submissions are the same job when their specs are equal. URLs are absolute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub struct JobSpec {
     pub exchange: Option<Exchange>,
     /// Makes the job a checkup, which reads no input, runs no program, and has an empty output.
     pub checkup: Option<Box<CheckupSpec>>,
+    /// Makes the job run no program, and write the graph itself, loaded in this layout, as its output.
+    pub prepare: Option<Layout>,
 }
 
 /// How workers reach each other.

@@ -39,14 +39,15 @@ impl Graph {
         let listing = Listing::list(input)?;
         let reader = Reader::new(&listing, input, weights)?;
         let splits = listing.splits(SPLITS_PER_THREAD * rayon::current_num_threads());
+        let undirected = input.undirected || listing.prepared_graph().is_some_and(|it| it.is_undirected);
         let ids = Mutex::new(IdSet::default());
         let edges: u64 =
             splits.par_iter().map(|split| find_ids(&reader, split, &ids)).sum::<Result<_, _>>()?;
         Ok(Graph {
             vertices: ids.into_inner().into_vertices(),
-            edges: edges << u32::from(input.undirected),
+            edges: edges << u32::from(undirected),
             is_weighted: weights != Weights::Ignore,
-            undirected: input.undirected,
+            undirected,
             reader,
             splits,
         })

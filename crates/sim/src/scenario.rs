@@ -222,6 +222,7 @@ fn plain_spec(input: usize, output: usize) -> JobSpec {
         strict: false,
         exchange: None,
         checkup: None,
+        prepare: None,
     }
 }
 

@@ -9,6 +9,8 @@
 //! index     for each piece: key, length, checksum
 //! trailer   number of pieces, checksum of the index seeded with the path, "LKSTBND1"
 //! ```
+//!
+//! A bundle that will be copied to another path is sealed with a *label* instead, which its reader must know.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -31,7 +33,7 @@ const GATHER_BYTES: u64 = 2 << 20;
 /// Writes a bundle, which is invisible until finished and abandoned if dropped.
 pub struct BundleWriter {
     writer: Writer,
-    path: String,
+    label: String,
     index: Vec<u8>,
     pace: Pace,
 }
@@ -39,8 +41,13 @@ pub struct BundleWriter {
 impl BundleWriter {
     /// Starts a bundle, to be written at no more than `bytes_per_second`.
     pub fn create(store: &Store, path: &str, bytes_per_second: Option<u64>) -> Result<Self> {
+        Ok(Self { pace: Pace::new(bytes_per_second), ..Self::create_labelled(store, path, path)? })
+    }
+
+    /// Starts a bundle for [`BundleReader::open_labelled`].
+    pub fn create_labelled(store: &Store, path: &str, label: &str) -> Result<Self> {
         let writer = store.writer(path)?;
-        Ok(Self { writer, path: path.to_owned(), index: Vec::new(), pace: Pace::new(bytes_per_second) })
+        Ok(Self { writer, label: label.to_owned(), index: Vec::new(), pace: Pace::new(None) })
     }
 
     /// Adds a piece. A key may repeat, and its pieces keep their order.
@@ -55,7 +62,7 @@ impl BundleWriter {
     /// Makes the bundle visible and durable, and gives its size in bytes.
     pub fn finish(mut self) -> Result<u64> {
         let piece_count = self.index.len() as u64 / RECORD_BYTES;
-        let checksum = index_checksum(&self.path, &self.index);
+        let checksum = index_checksum(&self.label, &self.index);
         self.index.extend(encode_record([piece_count, checksum, MAGIC]));
         self.writer.write(&self.index)?;
         self.writer.finish()
@@ -77,8 +84,13 @@ struct Piece {
 impl BundleReader {
     /// Reads and verifies the index. All threads together will read pieces at no more than `pace`.
     pub fn open(store: &Store, path: &str, pace: Pace) -> Result<Self> {
-        let source = Source { store: store.clone(), object: store.head(path)? };
-        let (index, index_start) = source.read_index(path)?;
+        Ok(Self { pace, ..Self::open_labelled(store, store.head(path)?, path)? })
+    }
+
+    /// Opens that very version of an object, wherever it was written.
+    pub fn open_labelled(store: &Store, object: Object, label: &str) -> Result<Self> {
+        let source = Source { store: store.clone(), object };
+        let (index, index_start) = source.read_index(label)?;
         let mut pieces = HashMap::<u64, Vec<Piece>>::new();
         let mut start = 0u64;
         for [key, length, checksum] in index.chunks(RECORD_BYTES as usize).map(decode_record) {
@@ -89,7 +101,22 @@ impl BundleReader {
         if start != index_start {
             return Err(source.corrupt("its size disagrees with its index"));
         }
-        Ok(Self { source, pieces, pace })
+        Ok(Self { source, pieces, pace: Pace::new(None) })
+    }
+
+    /// Of a key's pieces together.
+    pub fn bytes(&self, key: u64) -> u64 {
+        self.pieces.get(&key).into_iter().flatten().map(|piece| piece.range.end - piece.range.start).sum()
+    }
+
+    /// Replaces `bytes` by the first piece of a key that must have one. Reading many large pieces into
+    /// one buffer saves a page fault for every 4 KiB.
+    pub fn read_piece(&self, key: u64, bytes: &mut Vec<u8>) -> Result<()> {
+        let first = self.pieces.get(&key).and_then(|pieces| pieces.first());
+        let piece = first.ok_or_else(|| self.source.corrupt(&format!("it has no piece {key}")))?;
+        bytes.clear();
+        self.read_range(piece.range.clone(), bytes)?;
+        self.verify(piece, bytes)
     }
 
     /// Reads and verifies a key's pieces a few at a time. A key that was never appended has none.
@@ -107,12 +134,9 @@ impl BundleReader {
     /// Reads some pieces, and whatever lies between them, at once.
     fn read_run(&self, run: &[Piece]) -> Vec<Result<Vec<u8>>> {
         let (start, end) = (run[0].range.start, run[run.len() - 1].range.end);
-        let verified = |Piece { range, checksum }: &Piece, bytes: Vec<u8>| match xxh3_64(&bytes) == *checksum
-        {
-            true => Ok(bytes),
-            false => Err(self.source.corrupt(&format!("bytes {range:?} fail their checksum"))),
-        };
-        match (self.pace.transfer(end - start, || self.source.read(start..end)), run) {
+        let verified = |piece, bytes: Vec<u8>| self.verify(piece, &bytes).map(|()| bytes);
+        let mut bytes = Vec::new();
+        match (self.read_range(start..end, &mut bytes).map(|()| bytes), run) {
             (Err(error), _) => vec![Err(error)],
             (Ok(bytes), [piece]) => vec![verified(piece, bytes)],
             (Ok(bytes), _) => {
@@ -121,6 +145,17 @@ impl BundleReader {
                 };
                 run.iter().map(|piece| verified(piece, cut(&piece.range))).collect()
             }
+        }
+    }
+
+    fn read_range(&self, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
+        self.pace.transfer(range.end - range.start, || self.source.read_into(range, into))
+    }
+
+    fn verify(&self, Piece { range, checksum }: &Piece, bytes: &[u8]) -> Result<()> {
+        match xxh3_64(bytes) == *checksum {
+            true => Ok(()),
+            false => Err(self.source.corrupt(&format!("bytes {range:?} fail their checksum"))),
         }
     }
 }
@@ -133,7 +168,7 @@ struct Source {
 
 impl Source {
     /// Gives the verified index, and its offset.
-    fn read_index(&self, path: &str) -> Result<(Vec<u8>, u64)> {
+    fn read_index(&self, label: &str) -> Result<(Vec<u8>, u64)> {
         let truncated = || self.corrupt("it is truncated, or its trailer is damaged");
         let index_end = self.object.bytes.checked_sub(RECORD_BYTES).ok_or_else(truncated)?;
         let tail_start = self.object.bytes.saturating_sub(TAIL_BYTES);
@@ -148,17 +183,21 @@ impl Source {
             Some(offset) => before_trailer[offset as usize..].to_vec(),
             None => self.read(index_start..index_end)?,
         };
-        if index_checksum(path, &index) != checksum {
-            return Err(self.corrupt("its index is damaged, or it was written under another path"));
+        if index_checksum(label, &index) != checksum {
+            return Err(self.corrupt("its index is damaged, or it was written under another path or label"));
         }
         Ok((index, index_start))
     }
 
     fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        match self.store.read_range(&self.object, range, &mut bytes) {
+        self.read_into(range, &mut bytes).map(|()| bytes)
+    }
+
+    fn read_into(&self, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
+        match self.store.read_range(&self.object, range, into) {
             Err(Error::Changed(_)) => Err(self.corrupt("it changed while it was being read")),
-            outcome => outcome.map(|()| bytes),
+            outcome => outcome,
         }
     }
 
@@ -167,9 +206,9 @@ impl Source {
     }
 }
 
-/// The path is the one within the store, so a whole store may be moved or mounted elsewhere.
-fn index_checksum(path: &str, index: &[u8]) -> u64 {
-    xxh3_64_with_seed(index, xxh3_64(path.as_bytes()))
+/// A path is the one within the store, so a whole store may be moved or mounted elsewhere.
+fn index_checksum(label: &str, index: &[u8]) -> u64 {
+    xxh3_64_with_seed(index, xxh3_64(label.as_bytes()))
 }
 
 fn encode_record(numbers: [u64; 3]) -> impl Iterator<Item = u8> {

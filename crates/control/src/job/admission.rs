@@ -84,6 +84,7 @@ impl Preparation {
                 let partitions = listed.partitions(workers);
                 let start = Start {
                     listing: listed.path,
+                    prepared: listed.prepared,
                     partitions,
                     workers,
                     min_workers,

@@ -66,6 +66,7 @@ impl LiveAttempt {
             spec: record.spec.clone(),
             folder: record.folder(),
             listing: start.listing.clone(),
+            prepared: start.prepared,
             staging_url: output.staging_url(record.key),
             partitions: start.partitions,
             failure_timeout: config.failure_timeout,
@@ -229,6 +230,11 @@ impl LiveAttempt {
 
     pub(super) fn is_inherited(&self) -> bool {
         self.is_inherited
+    }
+
+    /// All members judge alike, in every attempt, so one's word is enough.
+    pub(super) fn uses_prepared_partitions(&self) -> bool {
+        self.reports().any(|(_, work)| work.progress.uses_prepared_partitions)
     }
 
     /// The phase that every member has reached.

@@ -1,7 +1,8 @@
 //! Which saved state goes in the log, and which is deleted.
 //!
 //! Invariant: a checkpoint is logged only when the files of one attempt and one superstep hold every
-//! partition's state, and the log, with that entry, names a saved graph file for every partition.
+//! partition's state, and the log, with that entry, names a saved graph file for every partition,
+//! unless the partitions are those of a prepared input.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +20,10 @@ pub(super) fn news(record: &JobRecord, attempt: &LiveAttempt, is_over: bool) -> 
     let logged: FxHashSet<&str> = record.graph.iter().map(|file| file.path.as_str()).collect();
     let reported = attempt.reports().flat_map(|(_, work)| &work.progress.graph);
     let unlogged: Vec<&SavedFile> = reported.filter(|file| !logged.contains(file.path.as_str())).collect();
-    let graph_is_saved = || hold_all(partitions, record.graph.iter().chain(unlogged.iter().copied()));
+    let graph_is_saved = || {
+        attempt.uses_prepared_partitions()
+            || hold_all(partitions, record.graph.iter().chain(unlogged.iter().copied()))
+    };
 
     let mut events = Vec::new();
     if !unlogged.is_empty() && (is_over || graph_is_saved()) {

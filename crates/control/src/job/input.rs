@@ -1,6 +1,6 @@
 //! A job's input is listed once, so that all members and attempts read the same versions of its files.
 
-use lockstep_protocol::JobSpec;
+use lockstep_protocol::{JobSpec, PreparedGraph};
 use lockstep_store::Error;
 
 use crate::io::{Answer, Io, Operation};
@@ -14,12 +14,17 @@ const AMPLE_PARTITIONS: u32 = 4096;
 pub(super) struct Listed {
     /// In the store.
     pub path: String,
+    pub prepared: Option<PreparedGraph>,
     estimated_edges: u64,
 }
 
 impl Listed {
     /// Enough that a lost worker's share can be spread evenly, and few enough to keep plans small.
+    /// A prepared graph keeps its own, unless some worker would then have none.
     pub fn partitions(&self, workers: u32) -> u32 {
+        if let Some(graph) = self.prepared.filter(|graph| graph.partitions >= workers) {
+            return graph.partitions;
+        }
         let fewest_each = (AMPLE_PARTITIONS / workers).clamp(4, 16);
         let each = (self.estimated_edges / u64::from(workers)).div_ceil(EDGES_PER_PARTITION);
         workers * each.clamp(fewest_each.into(), 256) as u32
@@ -35,15 +40,20 @@ pub(super) async fn list(
 ) -> Result<Listed, Error> {
     let input = spec.input;
     let answer = match spec.checkup {
-        Some(_) => Answer::Input { listing: Default::default(), estimated_edges: 0 },
+        Some(_) => Answer::Input { listing: Default::default(), estimated_edges: 0, prepared: None },
         None => io.persist(|| io.start(Operation::ListInput(input.clone()))).await?,
     };
-    let Answer::Input { listing, estimated_edges } = answer else {
+    let Answer::Input { listing, estimated_edges, prepared } = answer else {
         panic!("the driver answered a listing with {answer:?}")
     };
     let (store, path) = (io.store(&store_url), format!("{job_folder}/input-{:016x}", io.nonce()));
     io.persist(|| store.put(&path, listing.clone())).await?;
-    Ok(Listed { path, estimated_edges: estimated_edges.saturating_mul(if input.undirected { 2 } else { 1 }) })
+    let is_undirected = input.undirected || prepared.is_some_and(|graph| graph.is_undirected);
+    Ok(Listed {
+        path,
+        prepared,
+        estimated_edges: estimated_edges.saturating_mul(1 + u64::from(is_undirected)),
+    })
 }
 
 pub(super) async fn check_unchanged(io: Io, store_url: String, listing_path: String) -> Result<(), Error> {
@@ -59,7 +69,7 @@ mod tests {
     #[test]
     fn a_wide_cluster_cuts_finely_only_what_is_large() {
         let each = |estimated_edges, workers| {
-            Listed { path: String::new(), estimated_edges }.partitions(workers) / workers
+            Listed { path: String::new(), prepared: None, estimated_edges }.partitions(workers) / workers
         };
         assert_eq!([16, 256, 512, 1000, 2000].map(|workers| each(268_000_000, workers)), [16, 16, 8, 4, 4]);
         assert_eq!(each(60_000_000_000, 800), 72);

@@ -88,7 +88,7 @@ impl Pacer {
         let Some(interval) = interval else { return false };
         let Some(run) = &mut self.run else { return interval.is_zero() };
         let is_due = run.due_since.is_some() || io.has_reached(run.unsaved_since + interval);
-        if is_due && !record.graph.is_empty() {
+        if is_due && (!record.graph.is_empty() || attempt.uses_prepared_partitions()) {
             run.due_since.get_or_insert(io.now());
         }
         is_due

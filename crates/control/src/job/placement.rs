@@ -49,20 +49,27 @@ pub(super) fn deal(partitions: u32, holders: &[Holder]) -> Vec<Rank> {
 }
 
 /// When newcomers bring a job back to full strength, reorders its members so that [`deal`] gives the
-/// equal runs that it began with, and with them the same order of sums. Each member gets the run that it
+/// runs that it began with, and with them the same order of sums. Each member gets the run that it
 /// holds most of. Does nothing if there are no newcomers, or if any member lacks the memory.
 pub(super) fn restore_first_layout<T>(partitions: u32, members: &mut Vec<(T, Holder)>) {
-    let run = partitions / members.len() as u32;
+    // The first ranks have one partition more, if a prepared graph's do not divide evenly.
+    let (run, longer_runs) = (partitions / members.len() as u32, partitions % members.len() as u32);
+    let first_rank =
+        |&PartitionId(id): &PartitionId| (id / (run + 1)).max(id.saturating_sub(longer_runs) / run) as usize;
+    let longest_run = run + longer_runs.min(1);
     let holders = || members.iter().map(|(_, holder)| holder);
-    if holders().all(|holder| !holder.held.is_empty()) || holders().any(|holder| holder.capacity < run) {
+    if holders().all(|holder| !holder.held.is_empty())
+        || holders().any(|holder| holder.capacity < longest_run)
+    {
         return;
     }
     let mut ranks: Vec<Option<(T, Holder)>> = members.iter().map(|_| None).collect();
     let mut homeless = Vec::new();
     for (member, mut holder) in members.drain(..) {
         let held = std::mem::take(&mut holder.held);
-        let overlaps =
-            held.chunk_by(|a, b| a.0 / run == b.0 / run).map(|part| (part.len(), (part[0].0 / run) as usize));
+        let overlaps = held
+            .chunk_by(|a, b| first_rank(a) == first_rank(b))
+            .map(|part| (part.len(), first_rank(&part[0])));
         match overlaps.filter(|(_, rank)| ranks[*rank].is_none()).max() {
             Some((_, rank)) => ranks[rank] = Some((member, holder)),
             None => homeless.push((member, holder)),

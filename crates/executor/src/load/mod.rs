@@ -1,5 +1,5 @@
 //! Gets this member's partitions, each from the cheapest place that has it: its own memory, the saved
-//! graph, or the input by way of its peers' spools.
+//! or prepared graph, or the input by way of its peers' spools.
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
 //!
@@ -7,6 +7,7 @@
 //! are acquired all members have the same survey. Whatever is of another is dropped and built again.
 
 mod deal;
+mod prepared;
 mod renumber;
 mod shuffle;
 mod spool;
@@ -20,13 +21,13 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use lockstep_engine::{Error, Result, parallel_map_on};
 use lockstep_graph::{BuildError, Builder, Names, Partition, Renumbering};
 use lockstep_program::Weights;
-use lockstep_protocol::{Activity, JobSetup, Layout, PartitionId, Rank};
+use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId, Rank};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::shuffle::Pages;
-use self::spool::Spools;
+pub use self::spool::Spools;
 pub use self::survey::Survey;
 use self::survey::Surveyor;
 use crate::assignment::Assignment;
@@ -41,6 +42,8 @@ pub struct Loader {
     store: Store,
     budget: Budget,
     layout: Layout,
+    /// Whether partitions come from the prepared input as they are, and none is ever built.
+    uses_prepared: bool,
     spools: Spools,
     survey: Option<Arc<Survey>>,
     held: BTreeMap<PartitionId, Held>,
@@ -102,15 +105,28 @@ impl Loader {
         weights: Weights,
         budget: Budget,
     ) -> Loader {
+        let layout = Layout { both_ways: layout.both_ways || job.is_undirected(), ..layout };
         let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways);
-        Loader { job, store, budget, layout, spools, survey: None, held: BTreeMap::new() }
+        Loader {
+            job,
+            store,
+            budget,
+            layout,
+            uses_prepared: false,
+            spools,
+            survey: None,
+            held: BTreeMap::new(),
+        }
     }
 
     /// All members call this together.
     pub fn acquire(&mut self, assignment: &Assignment) -> Result<(Arc<Survey>, Partitions)> {
         self.held.retain(|partition, _| assignment.plan.owners[partition.index()] == assignment.mesh.rank());
         let missing = self.missing(assignment);
-        let saved = save::read_graph(assignment, &self.store, &self.budget, &missing, &mut self.survey)?;
+        let saved = match self.uses_prepared {
+            true => self.read_prepared(assignment, &missing)?,
+            false => save::read_graph(assignment, &self.store, &self.budget, &missing, &mut self.survey)?,
+        };
         self.held.extend(saved.into_iter().map(|(id, partition)| (id, Held::new(partition, true))));
         let inventory = Inventory {
             renumbering: self.survey.as_ref().map(|survey| survey.renumbering),
@@ -125,6 +141,34 @@ impl Loader {
         }
         let survey = self.survey.as_ref().expect("it comes with any partition");
         Ok((survey.clone(), self.held.iter().map(|(&id, held)| (id, held.partition.clone())).collect()))
+    }
+
+    /// Spools all of the input, whether or not a partition is missing, and gives this member's splits.
+    /// If it has no weights, then neither will the partitions. All members call this together.
+    pub fn spool_input(&mut self, assignment: &Assignment) -> Result<(Vec<usize>, InputWeights)> {
+        let spooled = assignment.mesh.all_gather(self.spools.splits())?;
+        let spooled: Vec<&[usize]> = spooled.iter().map(Vec::as_slice).collect();
+        let splits =
+            deal::splits_for(assignment.mesh.rank(), &self.spools.split_costs(assignment)?, &spooled);
+        self.spools.fill(assignment, &self.budget, &splits)?;
+        let weights = assignment.mesh.all_reduce(self.spools.input_weights(&splits), Ord::max)?;
+        if weights == InputWeights::Absent {
+            self.spools.ignore_weights();
+            self.budget.ignore_weights();
+        }
+        Ok((splits, weights))
+    }
+
+    pub fn spools(&self) -> &Spools {
+        &self.spools
+    }
+
+    pub fn budget(&self) -> Budget {
+        self.budget
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
     }
 
     /// What has been built here and is not in the store yet.

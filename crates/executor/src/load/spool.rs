@@ -14,7 +14,7 @@ use lockstep_engine::{Error, Extent, Result, Scratch, parallel_map};
 use lockstep_formats::{Batch, Listing, Reader, Split};
 use lockstep_graph::{Chunk, Sample, Sampler};
 use lockstep_program::Weights;
-use lockstep_protocol::JobSetup;
+use lockstep_protocol::{InputWeights, JobSetup};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
@@ -46,8 +46,12 @@ struct Input {
     guessed_stride: u64,
 }
 
+#[derive(Default)]
 struct Spool {
+    /// As it is on scratch, where a chunk has weights only if it had in the input.
     counts: Counts,
+    weighted_edges: u64,
+    weights: InputWeights,
     /// At the guessed stride, unless that took too much.
     sample: Option<Sample>,
     /// The first chunks of the split: all of them, unless scratch ran out.
@@ -87,13 +91,7 @@ impl Spools {
     }
 
     fn open_input(&self) -> Result<Input> {
-        let bytes = self.store.get(&self.job.listing).map_err(|error| match error {
-            lockstep_store::Error::NotFound(_) => {
-                Error::fatal(format!("the job's list of input files is gone: {error}; submit the job again"))
-            }
-            _ => failure::of_store(error),
-        })?;
-        let listing = Listing::from_bytes(&bytes).map_err(failure::of_input)?;
+        let listing = read_listing(&self.store, &self.job)?;
         let weights = match self.weights {
             Weights::Ignored => lockstep_formats::Weights::Ignore,
             Weights::Any => lockstep_formats::Weights::Any,
@@ -137,7 +135,7 @@ impl Spools {
                 *scratch = Scratch::create(&self.scratch).ok();
             }
             let mut sampler = Some(Sampler::new(self.input().guessed_stride, split));
-            let mut spool = Spool { counts: Counts::default(), sample: None, extents: Vec::new(), chunks: 0 };
+            let mut spool = Spool::default();
             self.read_input(assignment, split, 0, &mut |chunk| {
                 sampler.take_if(|sampler| {
                     sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
@@ -145,6 +143,8 @@ impl Spools {
                 bytes.clear();
                 chunk.put(bytes);
                 spool.counts.edges += chunk.sources.len() as u64;
+                spool.weighted_edges += chunk.weights.len() as u64;
+                spool.weights = spool.weights.max(InputWeights::of(&chunk.weights));
                 spool.counts.listed += chunk.vertices.len() as u64;
                 spool.counts.chunk_bytes += bytes.len() as u64;
                 if spool.extents.len() == spool.chunks {
@@ -167,7 +167,26 @@ impl Spools {
     /// Of some spooled `splits` together.
     pub fn counts(&self, splits: &[usize]) -> Counts {
         let by_split = self.by_split.lock();
-        splits.iter().map(|split| by_split[split].counts).sum()
+        let with_weights = |Spool { counts, weighted_edges, .. }: &Spool| {
+            let added = if self.keep_weights() { counts.edges - weighted_edges } else { 0 };
+            Counts { chunk_bytes: counts.chunk_bytes + added * size_of::<f64>() as u64, ..*counts }
+        };
+        splits.iter().map(|split| with_weights(&by_split[split])).sum()
+    }
+
+    /// Of some spooled `splits` together.
+    pub fn input_weights(&self, splits: &[usize]) -> InputWeights {
+        let by_split = self.by_split.lock();
+        splits.iter().map(|split| by_split[split].weights).max().unwrap_or_default()
+    }
+
+    pub fn keep_weights(&self) -> bool {
+        self.weights != Weights::Ignored
+    }
+
+    /// For an input that has turned out to have none.
+    pub fn ignore_weights(&mut self) {
+        self.weights = Weights::Ignored;
     }
 
     /// Samples some spooled `splits` of an input that has `all` these, and gives the stride too. Files
@@ -202,6 +221,35 @@ impl Spools {
         split: usize,
         take: &mut dyn FnMut(&Chunk) -> Result<()>,
     ) -> Result<()> {
+        self.replay_as_spooled(assignment, split, &mut |chunk| {
+            if self.keep_weights() {
+                chunk.weights.resize(chunk.sources.len(), 1.0);
+            }
+            take(chunk)
+        })
+    }
+
+    /// As [`Self::replay`], without the reversed copies and the weights of 1 that loading adds.
+    pub fn replay_as_read(
+        &self,
+        assignment: &Assignment,
+        split: usize,
+        take: &mut dyn FnMut(&Chunk) -> Result<()>,
+    ) -> Result<()> {
+        self.replay_as_spooled(assignment, split, &mut |chunk| {
+            if self.both_ways {
+                chunk.remove_reversed();
+            }
+            take(chunk)
+        })
+    }
+
+    fn replay_as_spooled(
+        &self,
+        assignment: &Assignment,
+        split: usize,
+        take: &mut dyn FnMut(&mut Chunk) -> Result<()>,
+    ) -> Result<()> {
         let spool = self.by_split.lock()[&split].clone();
         let (mut bytes, mut chunk, mut replayed) = (Vec::new(), Chunk::default(), 0);
         for extent in &spool.extents {
@@ -209,7 +257,7 @@ impl Spools {
             if extent.read(&mut bytes).is_err() || chunk.take_more(&mut &bytes[..]).is_none() {
                 break;
             }
-            take(&chunk)?;
+            take(&mut chunk)?;
             replayed += 1;
         }
         if replayed < spool.chunks { self.read_input(assignment, split, replayed, take) } else { Ok(()) }
@@ -221,7 +269,7 @@ impl Spools {
         assignment: &Assignment,
         split: usize,
         mut first: usize,
-        take: &mut dyn FnMut(&Chunk) -> Result<()>,
+        take: &mut dyn FnMut(&mut Chunk) -> Result<()>,
     ) -> Result<()> {
         let (Input { reader, splits, .. }, mut chunk) = (self.input(), Chunk::default());
         assignment.retry(Need::Essential, || {
@@ -231,7 +279,7 @@ impl Spools {
                 if seen > first {
                     first = seen;
                     self.convert(batch, &mut chunk);
-                    taken = take(&chunk);
+                    taken = take(&mut chunk);
                 }
                 if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             });
@@ -248,14 +296,21 @@ impl Spools {
             Batch::Edges { sources, targets, weights } => {
                 chunk.sources.extend_from_slice(sources);
                 chunk.targets.extend_from_slice(targets);
-                if self.weights != Weights::Ignored {
-                    chunk.weights.extend_from_slice(weights);
-                    chunk.weights.resize(sources.len(), 1.0);
-                }
+                chunk.weights.extend_from_slice(weights);
                 if self.both_ways {
                     chunk.add_reversed();
                 }
             }
         }
     }
+}
+
+pub fn read_listing(store: &Store, job: &JobSetup) -> Result<Listing> {
+    let bytes = store.get(&job.listing).map_err(|error| match error {
+        lockstep_store::Error::NotFound(_) => {
+            Error::fatal(format!("the job's list of input files is gone: {error}; submit the job again"))
+        }
+        _ => failure::of_store(error),
+    })?;
+    Listing::from_bytes(&bytes).map_err(failure::of_input)
 }

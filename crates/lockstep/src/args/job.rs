@@ -105,8 +105,9 @@ pub struct JobArgs {
 #[derive(Args)]
 #[command(next_help_heading = "Input")]
 pub struct InputArgs {
-    /// A file, folder or glob of edges: text or DIMACS .gr (plain, gzip or zstd), or Parquet. Or a graph
-    /// that needs no files, with the options of `generate`: 'generated:web?scale=24&copies=17'
+    /// A file, folder or glob of edges: text or DIMACS .gr (plain, gzip or zstd), or Parquet. Or the folder
+    /// of a prepared graph. Or a graph that needs no files, with the options of `generate`:
+    /// 'generated:web?scale=24&copies=17'
     #[arg(long = "input", value_name = "URL", value_parser = values::input_url)]
     edges: String,
     /// Files of ids that are vertices even if they are in no edge
@@ -153,11 +154,7 @@ pub struct ProgramArgs {
 
 impl JobArgs {
     pub fn to_spec(&self) -> Result<JobSpec, UsageError> {
-        if let (Some(workers), Some(least)) = (self.workers, self.min_workers)
-            && least > workers
-        {
-            return Err(UsageError(format!("--min-workers {least} is more than --workers {workers}")));
-        }
+        check_worker_counts(self.workers, self.min_workers)?;
         Ok(JobSpec {
             program: self.program.to_spec()?,
             input: self.input.to_spec(),
@@ -170,6 +167,7 @@ impl JobArgs {
             strict: self.strict,
             exchange: self.exchange,
             checkup: None,
+            prepare: None,
         })
     }
 }
@@ -202,6 +200,15 @@ impl ProgramArgs {
     }
 }
 
+pub(super) fn check_worker_counts(workers: Option<u32>, least: Option<u32>) -> Result<(), UsageError> {
+    match workers.zip(least) {
+        Some((workers, least)) if least > workers => {
+            Err(UsageError(format!("--min-workers {least} is more than --workers {workers}")))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// The alias keeps clap from taking each name for a value of its own.
 type ColumnNames = Vec<String>;
 
@@ -211,7 +218,7 @@ fn column_names(text: &str) -> Result<ColumnNames, &'static str> {
     is_valid.then_some(names).ok_or("expected two or three names, such as src,dst or src,dst,weight")
 }
 
-fn job_id(text: &str) -> Result<JobId, &'static str> {
+pub(super) fn job_id(text: &str) -> Result<JobId, &'static str> {
     let is_valid = !text.is_empty() && !text.contains(char::is_control);
     is_valid.then(|| JobId(text.into())).ok_or("expected a name, on one line")
 }

@@ -4,6 +4,7 @@ mod cluster;
 mod doctor;
 mod graphs;
 mod job;
+mod prepare;
 mod values;
 
 use std::fmt;
@@ -14,6 +15,7 @@ pub use cluster::*;
 pub use doctor::*;
 pub use graphs::*;
 pub use job::*;
+pub use prepare::*;
 
 /// Runs PageRank, shortest paths and components on graphs too large for one machine.
 #[derive(Parser)]
@@ -24,6 +26,9 @@ pub enum Command {
     /// Run one job on a cluster of local processes that lasts for the job
     #[command(after_help = RUN_EXAMPLES)]
     Run(RunArgs),
+    /// Load a graph once and save it, for later jobs to take as --input
+    #[command(after_help = PREPARE_EXAMPLES)]
+    Prepare(PrepareArgs),
     /// Keep a cluster of local processes, until Ctrl-C
     #[command(after_help = CLUSTER_EXAMPLES)]
     Cluster(ClusterArgs),
@@ -88,6 +93,12 @@ Examples:
   lockstep run sssp --input 'roads/*.csv.gz' --source 42 --output distances/ --output-format tsv
   lockstep run sssp --input USA-road-t.NY.gr.gz --source 7,42 --predecessors --output paths/
   lockstep run wcc --input s3://crawl/links --columns from,to --output s3://crawl/components";
+
+const PREPARE_EXAMPLES: &str = "\
+Examples:
+  lockstep prepare --input roads/ --output roads-prepared/
+  lockstep run sssp --input roads-prepared/ --source 42 --output distances/
+  lockstep prepare --store s3://crawl/cluster --input s3://crawl/links --for wcc --output s3://crawl/prepared";
 
 const CLUSTER_EXAMPLES: &str = "\
 Examples:

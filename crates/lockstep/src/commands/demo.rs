@@ -36,6 +36,7 @@ pub fn demo() -> Result<()> {
         strict: false,
         exchange: None,
         checkup: None,
+        prepare: None,
     };
 
     let files = Files { count: WORKERS, format: OutputFormat::Tsv, share: None };

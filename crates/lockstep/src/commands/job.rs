@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use lockstep_node::Client;
-use lockstep_protocol::{JobState, JobStatus};
+use lockstep_protocol::{JobId, JobState, JobStatus};
 
 use crate::args::{CancelArgs, StatusArgs, SubmitArgs, WaitArgs};
 use crate::display::{self, Progress};
@@ -26,13 +26,17 @@ pub fn status(args: StatusArgs) -> Result<()> {
 }
 
 pub fn wait(args: WaitArgs) -> Result<()> {
+    let status = follow(&mut Client::connect(&args.store.url)?, &args.job)?;
+    conclude(&status, args.report.as_deref())
+}
+
+/// Shows a job's progress, and gives its last status.
+pub fn follow(client: &mut Client, job: &JobId) -> Result<JobStatus> {
     let mut progress = Progress::new();
-    let status = Client::connect(&args.store.url)?.wait(&args.job, |status| {
+    Ok(client.wait(job, |status| {
         progress.show(status);
         ControlFlow::Continue(())
-    })?;
-    drop(progress);
-    conclude(&status, args.report.as_deref())
+    })?)
 }
 
 pub fn cancel(args: CancelArgs) -> Result<()> {

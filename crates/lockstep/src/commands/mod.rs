@@ -4,5 +4,6 @@ pub mod demo;
 pub mod doctor;
 pub mod graphs;
 pub mod job;
+pub mod prepare;
 pub mod run;
 pub mod serve;

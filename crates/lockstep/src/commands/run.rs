@@ -12,7 +12,7 @@ use anyhow::Result;
 use lockstep_node::Client;
 use lockstep_protocol::{JobId, JobSpec, JobState, JobStatus};
 
-use crate::args::RunArgs;
+use crate::args::{PolicyArgs, ResourceArgs, RunArgs};
 use crate::commands::job;
 use crate::display::{self, Progress};
 use crate::local::{self, Alarm, ClusterPlan, LocalCluster};
@@ -21,19 +21,24 @@ use crate::local::{self, Alarm, ClusterPlan, LocalCluster};
 const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
 
 pub fn run(args: RunArgs) -> Result<()> {
-    let mut spec = args.job.to_spec()?;
-    let fitting = || local::workers_that_fit(&args.resources).max(args.job.min_workers.unwrap_or(1));
-    let workers = *spec.workers.get_or_insert_with(fitting);
-    let mut runner = Runner::start(ClusterPlan {
-        store_url: args.store,
-        workers,
-        resources: args.resources,
-        coordinator_options: args.policy.to_words(),
-        quiet: true,
-    })?;
-    let status = runner.run(args.job.id, spec);
-    drop(runner);
+    let spec = args.job.to_spec()?;
+    let status = run_locally(args.job.id, spec, args.store, args.resources, &args.policy)?;
     job::conclude(&status, args.report.as_deref())
+}
+
+/// Gives the job's last status, once the cluster is gone.
+pub fn run_locally(
+    id: Option<JobId>,
+    mut spec: JobSpec,
+    store_url: Option<String>,
+    resources: ResourceArgs,
+    policy: &PolicyArgs,
+) -> Result<JobStatus> {
+    let fitting = || local::workers_that_fit(&resources).max(spec.min_workers.unwrap_or(1));
+    let workers = *spec.workers.get_or_insert_with(fitting);
+    let plan =
+        ClusterPlan { store_url, workers, resources, coordinator_options: policy.to_words(), quiet: true };
+    Ok(Runner::start(plan)?.run(id, spec))
 }
 
 enum Event {

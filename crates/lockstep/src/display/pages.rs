@@ -55,13 +55,13 @@ fn facts(status: &JobStatus) -> Vec<String> {
     let (vertices, edges) = (HumanCount(status.vertices), HumanCount(status.edges));
     let (messages, sent) = (HumanCount(status.messages_sent), HumanBytes(status.network_bytes));
     let peak = HumanBytes(status.workers.iter().map(|member| member.peak_memory_bytes).sum());
-    let mut facts = vec![
-        format!("load\t{load:.2} s\t{vertices} vertices, {edges} edges"),
-        format!(
-            "compute\t{compute:.2} s\t{messages} messages by superstep {}, {sent} sent",
-            status.superstep
-        ),
-    ];
+    let mut facts = vec![format!("load\t{load:.2} s\t{vertices} vertices, {edges} edges")];
+    if status.phases.supersteps > 0.0 {
+        let superstep = status.superstep;
+        facts.push(format!(
+            "compute\t{compute:.2} s\t{messages} messages by superstep {superstep}, {sent} sent"
+        ));
+    }
     if status.attempt.0 > 1 {
         let (attempts, redone) = (status.attempt, status.supersteps_redone);
         facts.push(format!("recovery\t{recovery:.2} s\t{attempts} attempts, {redone} supersteps redone"));

@@ -29,6 +29,7 @@ pub fn spec(output: &str, workers: u32) -> JobSpec {
         strict: false,
         exchange: None,
         checkup: None,
+        prepare: None,
     }
 }
 

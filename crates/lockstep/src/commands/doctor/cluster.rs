@@ -91,6 +91,7 @@ fn spec(args: &DoctorArgs, id: &JobId) -> JobSpec {
             exchange_bytes: args.exchange_bytes.clone(),
             rounds: args.rounds,
         })),
+        prepare: None,
     }
 }
 

@@ -1,0 +1,159 @@
+//! One attempt of a job that prepares a graph: load it as for any program, and stage it as the output.
+//!
+//! Invariant: the files that one attempt stages are one whole graph, under an id that no other attempt has.
+//! After a loss, survivors keep their spools and partitions, but all stage their files anew.
+
+use std::sync::Arc;
+
+use lockstep_engine::{Plan, Result, parallel_map_on};
+use lockstep_formats::prepared::{Draft, File};
+use lockstep_graph::Partition;
+use lockstep_program::Weights;
+use lockstep_protocol::{
+    Activity, InputWeights, JobSetup, Layout, PartitionId, Phase, PreparedGraph, Rank, Resources, Totals,
+};
+use lockstep_store::Store;
+
+use crate::assignment::{Assignment, Need};
+use crate::failure;
+use crate::load::{Loader, Survey};
+use crate::memory::{self, Budget};
+
+/// About the most that goes in one file, and so is written again after an outage.
+const FILE_BYTES: u64 = 128 << 20;
+
+/// What lasts from one attempt to the next.
+pub struct Preparer {
+    job: Arc<JobSetup>,
+    staging: Store,
+    loader: Loader,
+}
+
+/// A durable file, and its path in the staging folder.
+type Staged = (String, File);
+
+impl Preparer {
+    pub fn new(job: Arc<JobSetup>, resources: Resources, layout: Layout) -> Result<Preparer> {
+        let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
+        let staging = Store::open(&job.staging_url).map_err(failure::of_store)?;
+        let budget = Budget::for_preparing(&resources, !staging.is_local());
+        let loader = Loader::new(job.clone(), store, resources.scratch, layout, Weights::Any, budget);
+        Ok(Preparer { job, staging, loader })
+    }
+
+    pub fn run(&mut self, assignment: &Assignment) -> Result<()> {
+        memory::free_eagerly();
+        assignment.link()?;
+        assignment.begin(Activity::Read);
+        let (splits, weights) = self.loader.spool_input(assignment)?;
+        let (survey, partitions) = self.loader.acquire(assignment)?;
+
+        // Only a plan tells how many vertices there are. It also checks that the partitions fit together.
+        assignment.begin(Activity::Plan);
+        let budget = self.loader.budget();
+        let working_bytes =
+            budget.admit_built(assignment, &survey, partitions.iter().map(|(_, it)| &**it))?;
+        let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
+        let plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, false, working_bytes)?;
+        let room = budget.admit_planned(assignment, &plan)?;
+        self.show_writing(assignment, &plan);
+
+        assignment.begin(Activity::StageParts);
+        let threads = rayon::current_num_threads();
+        let writers = if self.staging.is_local() { threads } else { threads.min(room.uploads) };
+        let mut staged = self.stage_partitions(assignment, &plan, writers)?;
+        staged.extend(self.stage_edges(assignment, &splits, writers)?);
+        let (mut paths, files): (Vec<String>, Vec<File>) = staged.into_iter().unzip();
+        let all_files = assignment.mesh.all_gather(files)?.concat();
+        if assignment.mesh.rank() == Rank(0) {
+            paths.extend(self.stage_manifest(assignment, &plan, &survey, weights, all_files)?);
+        }
+        assignment.turn_to(None);
+        assignment.announce(|progress| (progress.phase, progress.parts) = (Phase::Finished, paths));
+        Ok(())
+    }
+
+    fn show_writing(&self, assignment: &Assignment, plan: &Plan) {
+        // The reversed copies that a layout asks for are not edges of the user's graph.
+        let copies = if self.loader.layout().both_ways && !self.job.is_undirected() { 2 } else { 1 };
+        assignment.announce(|progress| {
+            (progress.own.vertices, progress.own.edges) = (plan.own_vertices(), plan.own_edges() / copies);
+            progress.totals =
+                Totals { vertices: plan.vertices, edges: plan.edges / copies, ..Totals::default() };
+            (progress.phase, progress.loaded_fraction) = (Phase::Writing, 1.0);
+        });
+    }
+
+    fn stage_partitions(&self, assignment: &Assignment, plan: &Plan, writers: usize) -> Result<Vec<Staged>> {
+        let own: Vec<(PartitionId, &Partition)> =
+            plan.shards.iter().map(|it| (it.id, &*it.partition)).collect();
+        let bytes = own.iter().map(|(_, partition)| partition.heap_bytes() as u64).sum();
+        parallel_map_on(writers, runs(&own, bytes, writers), |(), run| {
+            self.stage(assignment, |draft| {
+                let file = draft.write_partitions(run).map_err(failure::of_store)?;
+                Ok((draft.path_of(&file.name), file))
+            })
+        })
+    }
+
+    fn stage_edges(&self, assignment: &Assignment, splits: &[usize], writers: usize) -> Result<Vec<Staged>> {
+        let spools = self.loader.spools();
+        let by_run =
+            parallel_map_on(writers, runs(splits, spools.counts(splits).chunk_bytes, writers), |(), run| {
+                self.stage(assignment, |draft| {
+                    let mut copier = draft.copy_edges(run[0]);
+                    for &split in run {
+                        spools.replay_as_read(assignment, split, &mut |chunk| {
+                            assignment.check()?;
+                            copier.add(chunk).map_err(failure::of_store)
+                        })?;
+                    }
+                    let files = copier.finish().map_err(failure::of_store)?;
+                    Ok(Vec::from_iter(files.into_iter().map(|file| (draft.path_of(&file.name), file))))
+                })
+            })?;
+        Ok(by_run.concat())
+    }
+
+    /// Gives the paths of the survey and the manifest.
+    fn stage_manifest(
+        &self,
+        assignment: &Assignment,
+        plan: &Plan,
+        survey: &Survey,
+        weights: InputWeights,
+        files: Vec<File>,
+    ) -> Result<[String; 2]> {
+        let graph = PreparedGraph {
+            partitions: self.job.partitions,
+            layout: self.loader.layout(),
+            has_hubs: !survey.cuts.hubs().ids().is_empty(),
+            is_renumbered: plan.shards[0].partition.renumbering().is_some(),
+            is_undirected: self.job.is_undirected(),
+            weights,
+        };
+        self.stage(assignment, |draft| {
+            let survey = draft.write_survey(&survey.to_bytes()).map_err(failure::of_store)?;
+            let survey_path = draft.path_of(&survey.name);
+            let files = files.iter().cloned().chain([survey]).collect();
+            Ok([survey_path, draft.write_manifest(graph, files).map_err(failure::of_store)?])
+        })
+    }
+
+    /// Each try has a folder of its own, for the same reason as a part of any output.
+    fn stage<T>(&self, assignment: &Assignment, mut write: impl FnMut(Draft) -> Result<T>) -> Result<T> {
+        let (attempt, mut tries) = (assignment.plan.attempt, 0);
+        let graph_id = &format!("{:016x}-{attempt}", self.job.key.0);
+        assignment.retry(Need::Essential, || {
+            assignment.check()?;
+            tries += 1;
+            write(Draft { store: &self.staging, folder: &format!("{attempt}-{tries}"), graph_id })
+        })
+    }
+}
+
+/// Divides `items`, which have so many `bytes` together, into files, at least one for each writer.
+fn runs<T>(items: &[T], bytes: u64, writers: usize) -> impl Iterator<Item = &[T]> {
+    let count = (bytes.div_ceil(FILE_BYTES) as usize).max(writers).min(items.len());
+    (0..count).map(move |run| &items[run * items.len() / count..(run + 1) * items.len() / count])
+}

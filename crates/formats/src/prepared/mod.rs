@@ -1,0 +1,175 @@
+//! The folder that `lockstep prepare` writes: a graph as it is once loaded, and as it was before.
+//!
+//! ```text
+//! manifest.prepared        the format's number; the graph's id, its layout, and what every other file holds
+//! survey.prepared          where the partitions are cut
+//! partitions-*.prepared    each partition, and apart from it its weights if the input had any
+//! edges-*.prepared         the edges and listed vertices as they were read, for a job that needs another layout
+//! _SUCCESS
+//! ```
+//!
+//! Invariant: whatever is read is from the one graph whose manifest was listed, exactly as it was written.
+//! Each file is a checksummed bundle, labelled with the graph's id and its own name, so one that is damaged,
+//! renamed or from another graph is an error. The folder as a whole may be copied or moved.
+
+mod edges;
+mod partitions;
+mod write;
+
+use lockstep_protocol::{PartitionId, PreparedGraph};
+use lockstep_store::bundle::BundleReader;
+use lockstep_store::{Object, Store};
+use serde::{Deserialize, Serialize};
+
+pub use self::partitions::PartitionReader;
+pub use self::write::{Draft, EdgeCopier};
+use crate::find::{self, FileSet};
+use crate::{Error, Result};
+
+/// Must rise with any change to the bytes of a manifest, a survey, a partition or a chunk.
+const FORMAT: u32 = 1;
+const EXTENSION: &str = ".prepared";
+const MANIFEST: &str = "manifest.prepared";
+const FORMAT_KEY: u64 = 0;
+const BODY_KEY: u64 = 1;
+const ADVICE: &str = "prepare the graph again, and leave its folder alone while jobs run on it";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Manifest {
+    id: String,
+    graph: PreparedGraph,
+    files: Vec<File>,
+}
+
+/// One of a prepared graph's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct File {
+    pub name: String,
+    bytes: u64,
+    holds: Holds,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Holds {
+    Survey,
+    Partitions(Vec<PartitionId>),
+    /// The sections are keyed from 0, and each is some whole chunks.
+    Edges {
+        sections: u64,
+        rows: u64,
+    },
+}
+
+/// A complete prepared graph, and the versions of its files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Folder {
+    pub(crate) set: FileSet,
+    manifest: Manifest,
+}
+
+impl Folder {
+    /// Whether any of these files is part of a prepared graph, and so none can be read as plain edges.
+    pub(crate) fn is_among(set: &FileSet) -> bool {
+        set.files.iter().any(|file| file.path.ends_with(EXTENSION))
+    }
+
+    /// Fails unless `set` is exactly the files of one complete graph.
+    pub(crate) fn of(set: FileSet) -> Result<Folder> {
+        let (store, url) = (find::open(&set.root)?, &set.url);
+        let refuse = |why: String| Err(Error::BadInput(why));
+        if let Some(inner) = set.files.iter().find(|file| file.path.ends_with(&format!("/{MANIFEST}"))) {
+            let inner = set.url_of(inner);
+            return refuse(format!("{url} has a prepared graph inside it, {inner}; name that folder alone"));
+        }
+        match store.head("_SUCCESS") {
+            Err(lockstep_store::Error::NotFound(_)) => {
+                return refuse(format!(
+                    "{url} is an unfinished prepared graph: it has no _SUCCESS; wait for `lockstep prepare` \
+                     to end, or run it again"
+                ));
+            }
+            found => found.map_err(|error| failure(url, error))?,
+        };
+        let manifest = read_manifest(&store, &set)?;
+        for file in &manifest.files {
+            let found = object(&set, &file.name)?;
+            if found.bytes != file.bytes {
+                let (url, found, written) = (set.url_of(found), found.bytes, file.bytes);
+                return refuse(format!("{url} has {found} bytes, but was prepared with {written}; {ADVICE}"));
+            }
+        }
+        if set.files.len() > manifest.files.len() + 1 {
+            let is_known = |path: &str| path == MANIFEST || manifest.files.iter().any(|it| it.name == path);
+            let stray = set.files.iter().find(|file| !is_known(&file.path)).expect("one is too many");
+            let stray = set.url_of(stray);
+            return refuse(format!("{stray} is no part of the prepared graph beside it; move it elsewhere"));
+        }
+        Ok(Folder { set, manifest })
+    }
+
+    pub(crate) fn graph(&self) -> PreparedGraph {
+        self.manifest.graph
+    }
+
+    fn open(&self, store: &Store, file: &File) -> Result<BundleReader> {
+        let (object, label) = (object(&self.set, &file.name)?, label(&self.manifest.id, &file.name));
+        BundleReader::open_labelled(store, object.clone(), &label).map_err(|error| self.failure(error))
+    }
+
+    fn failure(&self, error: lockstep_store::Error) -> Error {
+        failure(&self.set.url, error)
+    }
+
+    fn malformed(&self, what: &str) -> Error {
+        malformed(&self.set.url, what)
+    }
+}
+
+fn read_manifest(store: &Store, set: &FileSet) -> Result<Manifest> {
+    let (url, mut bytes) = (&set.url, Vec::new());
+    let bundle = BundleReader::open_labelled(store, object(set, MANIFEST)?.clone(), MANIFEST)
+        .map_err(|error| failure(url, error))?;
+    bundle.read_piece(FORMAT_KEY, &mut bytes).map_err(|error| failure(url, error))?;
+    let format: u32 = postcard::from_bytes(&bytes).map_err(|_| malformed(url, "its format's number"))?;
+    if format != FORMAT {
+        return Err(Error::BadInput(format!(
+            "{url} was prepared in format {format}, and this version of Lockstep reads format {FORMAT}; \
+             prepare the graph again from its edge files"
+        )));
+    }
+    bundle.read_piece(BODY_KEY, &mut bytes).map_err(|error| failure(url, error))?;
+    postcard::from_bytes(&bytes).map_err(|_| malformed(url, "its manifest"))
+}
+
+fn object<'a>(set: &'a FileSet, name: &str) -> Result<&'a Object> {
+    let index = set.files.binary_search_by(|file| file.path.as_str().cmp(name)).map_err(|_| {
+        Error::BadInput(format!(
+            "{} lacks {name}, which is part of the prepared graph; name the graph's whole folder, or prepare \
+             it again",
+            set.url
+        ))
+    })?;
+    Ok(&set.files[index])
+}
+
+fn label(graph_id: &str, name: &str) -> String {
+    format!("{graph_id}/{name}")
+}
+
+fn failure(url: &str, error: lockstep_store::Error) -> Error {
+    match error {
+        lockstep_store::Error::Unavailable(_) | lockstep_store::Error::Refused(_) => {
+            Error::from_store(url, error)
+        }
+        _ => {
+            Error::BadInput(format!("the prepared graph {url} is damaged or has changed: {error}; {ADVICE}"))
+        }
+    }
+}
+
+/// For bytes that pass their checksum.
+fn malformed(url: &str, what: &str) -> Error {
+    Error::BadInput(format!(
+        "cannot decode {what} in the prepared graph {url}; prepare it again with this version of Lockstep"
+    ))
+}

@@ -1,0 +1,79 @@
+//! Reads a prepared graph's partitions as they are.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lockstep_graph::Partition;
+use lockstep_protocol::{InputWeights, PartitionId};
+use lockstep_store::Store;
+use lockstep_store::bundle::BundleReader;
+
+use super::{BODY_KEY, Folder, Holds};
+use crate::{Result, find};
+
+/// Reads some partitions, from any number of threads. Each `buffer` is working memory.
+pub struct PartitionReader<'a> {
+    folder: &'a Folder,
+    store: Store,
+    bundles: BTreeMap<PartitionId, Arc<BundleReader>>,
+}
+
+/// The keys of a partition, and of its weights.
+pub(super) fn keys(PartitionId(id): PartitionId) -> [u64; 2] {
+    [2 * u64::from(id), 2 * u64::from(id) + 1]
+}
+
+impl<'a> PartitionReader<'a> {
+    /// Opens only the files that hold any of the `wanted`, which ascend.
+    pub fn open(folder: &'a Folder, wanted: &[PartitionId]) -> Result<Self> {
+        let (store, mut bundles) = (find::open(&folder.set.root)?, BTreeMap::new());
+        for file in &folder.manifest.files {
+            if let Holds::Partitions(held) = &file.holds
+                && held.iter().any(|id| wanted.binary_search(id).is_ok())
+            {
+                let bundle = Arc::new(folder.open(&store, file)?);
+                bundles.extend(held.iter().map(|&id| (id, bundle.clone())));
+            }
+        }
+        match wanted.iter().all(|id| bundles.contains_key(id)) {
+            true => Ok(PartitionReader { folder, store, bundles }),
+            false => Err(folder.malformed("the list of partitions")),
+        }
+    }
+
+    pub fn is_remote(&self) -> bool {
+        !self.store.is_local()
+    }
+
+    pub fn survey<T>(&self, decode: impl FnOnce(&[u8]) -> Option<T>) -> Result<T> {
+        let (folder, mut bytes) = (self.folder, Vec::new());
+        let malformed = || folder.malformed("the survey");
+        let file = folder.manifest.files.iter().find(|it| it.holds == Holds::Survey).ok_or_else(malformed)?;
+        let bundle = folder.open(&self.store, file)?;
+        bundle.read_piece(BODY_KEY, &mut bytes).map_err(|error| folder.failure(error))?;
+        decode(&bytes).ok_or_else(malformed)
+    }
+
+    /// What [`Self::read`] reads. Without weights, that is about what the partition takes in memory.
+    pub fn bytes(&self, id: PartitionId, with_weights: bool) -> u64 {
+        let [unweighted, weights] = keys(id).map(|key| self.bundles[&id].bytes(key));
+        unweighted + weights * u64::from(with_weights)
+    }
+
+    pub fn read(&self, id: PartitionId, with_weights: bool, buffer: &mut Vec<u8>) -> Result<Partition> {
+        let (folder, [unweighted, weights]) = (self.folder, keys(id));
+        let read =
+            |key, into: &mut _| self.bundles[&id].read_piece(key, into).map_err(|it| folder.failure(it));
+        let malformed = || folder.malformed(&format!("partition {id}"));
+        read(unweighted, buffer)?;
+        let partition = Partition::take_unweighted(&mut &buffer[..]).ok_or_else(malformed)?;
+        match (with_weights, folder.graph().weights) {
+            (false, _) => Ok(partition),
+            (true, InputWeights::Absent) => Ok(partition.with_unit_weights()),
+            (true, _) => {
+                read(weights, buffer)?;
+                partition.take_weights(&mut &buffer[..]).ok_or_else(malformed)
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Writes the files of a prepared graph, each durably, to wherever they wait to be published.
+
+use lockstep_graph::{Chunk, Partition};
+use lockstep_protocol::{PartitionId, PreparedGraph};
+use lockstep_store::bundle::BundleWriter;
+use lockstep_store::{Result, Store};
+
+use super::partitions::keys;
+use super::{BODY_KEY, EXTENSION, FORMAT, FORMAT_KEY, File, Holds, MANIFEST, Manifest, label};
+
+/// Worth a request to a bucket.
+const SECTION_BYTES: usize = 2 << 20;
+/// Keeps a file far below the 5 GiB that a bucket copies in one request.
+const MOST_SECTIONS: u64 = 512;
+
+/// A place for some files of one graph.
+#[derive(Clone, Copy)]
+pub struct Draft<'a> {
+    pub store: &'a Store,
+    pub folder: &'a str,
+    /// The same for all files of this graph, and for no other's.
+    pub graph_id: &'a str,
+}
+
+impl<'a> Draft<'a> {
+    /// There must be at least one.
+    pub fn write_partitions(self, partitions: &[(PartitionId, &Partition)]) -> Result<File> {
+        let name = format!("partitions-{:05}{EXTENSION}", partitions[0].0.0);
+        let (mut bundle, mut bytes) = (self.create(&name)?, Vec::new());
+        for &(id, partition) in partitions {
+            for (key, put) in keys(id).into_iter().zip([Partition::put_unweighted, Partition::put_weights]) {
+                bytes.clear();
+                put(partition, &mut bytes);
+                bundle.append(key, &bytes)?;
+            }
+        }
+        let holds = Holds::Partitions(partitions.iter().map(|&(id, _)| id).collect());
+        Ok(File { name, bytes: bundle.finish()?, holds })
+    }
+
+    /// Each copier of a graph needs a `number` of its own.
+    pub fn copy_edges(self, number: usize) -> EdgeCopier<'a> {
+        EdgeCopier { draft: self, number, section: Vec::new(), rows: 0, open: None, files: Vec::new() }
+    }
+
+    pub fn write_survey(self, survey: &[u8]) -> Result<File> {
+        let name = format!("survey{EXTENSION}");
+        let mut bundle = self.create(&name)?;
+        bundle.append(BODY_KEY, survey)?;
+        Ok(File { name, bytes: bundle.finish()?, holds: Holds::Survey })
+    }
+
+    /// `files` are all the graph's others, from all drafts. Gives its path in the store.
+    pub fn write_manifest(self, graph: PreparedGraph, files: Vec<File>) -> Result<String> {
+        let manifest = Manifest { id: self.graph_id.to_owned(), graph, files };
+        let mut bundle = BundleWriter::create_labelled(self.store, &self.path_of(MANIFEST), MANIFEST)?;
+        bundle.append(FORMAT_KEY, &postcard::to_stdvec(&FORMAT).expect("a plain number"))?;
+        bundle.append(BODY_KEY, &postcard::to_stdvec(&manifest).expect("a manifest is plain data"))?;
+        bundle.finish().map(|_| self.path_of(MANIFEST))
+    }
+
+    /// In the store.
+    pub fn path_of(self, name: &str) -> String {
+        format!("{}/{name}", self.folder)
+    }
+
+    fn create(self, name: &str) -> Result<BundleWriter> {
+        BundleWriter::create_labelled(self.store, &self.path_of(name), &label(self.graph_id, name))
+    }
+}
+
+/// Writes chunks, which will be read back as one batch each, to as many files as they need.
+pub struct EdgeCopier<'a> {
+    draft: Draft<'a>,
+    number: usize,
+    section: Vec<u8>,
+    /// Since the last finished file.
+    rows: u64,
+    /// With the sections in it.
+    open: Option<(BundleWriter, u64)>,
+    files: Vec<File>,
+}
+
+impl EdgeCopier<'_> {
+    /// The chunk has edges or listed vertices, not both.
+    pub fn add(&mut self, chunk: &Chunk) -> Result<()> {
+        assert!(chunk.sources.is_empty() != chunk.vertices.is_empty());
+        chunk.put(&mut self.section);
+        self.rows += chunk.len() as u64;
+        if self.section.len() >= SECTION_BYTES && self.end_section()? == MOST_SECTIONS {
+            self.end_file()?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Vec<File>> {
+        if !self.section.is_empty() {
+            self.end_section()?;
+        }
+        self.end_file()?;
+        Ok(self.files)
+    }
+
+    fn name(&self) -> String {
+        format!("edges-{:05}-{}{EXTENSION}", self.number, self.files.len())
+    }
+
+    /// Gives how many the file now has.
+    fn end_section(&mut self) -> Result<u64> {
+        let (mut bundle, sections) = match self.open.take() {
+            Some(open) => open,
+            None => (self.draft.create(&self.name())?, 0),
+        };
+        bundle.append(sections, &self.section)?;
+        self.section.clear();
+        Ok(self.open.insert((bundle, sections + 1)).1)
+    }
+
+    fn end_file(&mut self) -> Result<()> {
+        if let Some((bundle, sections)) = self.open.take() {
+            let holds = Holds::Edges { sections, rows: std::mem::take(&mut self.rows) };
+            self.files.push(File { name: self.name(), bytes: bundle.finish()?, holds });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,66 @@
+//! Options of `prepare`.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use lockstep_protocol::{JobId, JobSpec, OutputFormat, ProgramSpec};
+
+use super::job::{check_worker_counts, job_id};
+use super::{InputArgs, PolicyArgs, ResourceArgs, UsageError, values};
+use crate::builtin;
+
+#[derive(Args)]
+pub struct PrepareArgs {
+    /// The folder for the prepared graph; it must be new or empty
+    #[arg(long, value_name = "URL", value_parser = values::url)]
+    output: String,
+    /// Lay the graph out for this program. The layout for sssp suits pagerank and checksum too. Any program
+    /// can take any prepared graph, but one that needs another layout loads it anew
+    #[arg(long = "for", value_name = "PROGRAM", default_value = "sssp")]
+    program: String,
+    /// Use the running cluster of this store, and wait for the job [default: a cluster of local processes]
+    #[arg(long, value_name = "URL", value_parser = values::url)]
+    #[arg(conflicts_with_all = ["ResourceArgs", "PolicyArgs"])]
+    pub store: Option<String>,
+    /// How many workers share the job; later jobs may have more or fewer [default: all of the cluster's; if
+    /// local, as fit the cores]
+    #[arg(long, value_name = "N", value_parser = values::count)]
+    workers: Option<u32>,
+    /// Pause when fewer workers than this are left [default: half]
+    #[arg(long, value_name = "M", value_parser = values::count)]
+    min_workers: Option<u32>,
+    /// Name the job; preparing the same graph under this name again waits for that job, not a second
+    #[arg(long = "job-id", value_name = "NAME", value_parser = job_id)]
+    pub id: Option<JobId>,
+    /// Write the job's final status to this file as JSON, however it ends
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+    #[command(flatten)]
+    input: InputArgs,
+    #[command(flatten)]
+    pub resources: ResourceArgs,
+    #[command(flatten)]
+    pub policy: PolicyArgs,
+}
+
+impl PrepareArgs {
+    pub fn to_spec(&self) -> Result<JobSpec, UsageError> {
+        check_worker_counts(self.workers, self.min_workers)?;
+        let spec = JobSpec {
+            program: ProgramSpec { name: "prepare".to_owned(), parameters: Default::default() },
+            input: self.input.to_spec(),
+            output: self.output.clone(),
+            output_format: OutputFormat::default(),
+            workers: self.workers,
+            min_workers: self.min_workers,
+            checkpoint_every: Some(0),
+            combine: true,
+            strict: false,
+            exchange: None,
+            checkup: None,
+            prepare: None,
+        };
+        let layout = builtin::traits(&self.program).map_err(UsageError)?.layout(&spec);
+        Ok(JobSpec { prepare: Some(layout), ..spec })
+    }
+}

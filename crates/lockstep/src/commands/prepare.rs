@@ -1,0 +1,24 @@
+//! `prepare`: a job whose output is the loaded graph, on a local cluster or a running one.
+
+use anyhow::Result;
+use lockstep_node::Client;
+
+use crate::args::PrepareArgs;
+use crate::commands::{job, run};
+use crate::display;
+
+pub fn prepare(args: PrepareArgs) -> Result<()> {
+    let spec = args.to_spec()?;
+    let status = match &args.store {
+        None => run::run_locally(args.id, spec, None, args.resources, &args.policy)?,
+        Some(url) => {
+            let mut client = Client::connect(url)?;
+            let id = client.submit(args.id, spec)?;
+            display::note(format_args!(
+                "submitted as job {id}, which goes on even if this command is stopped"
+            ));
+            job::follow(&mut client, &id)?
+        }
+    };
+    job::conclude(&status, args.report.as_deref())
+}
