@@ -24,7 +24,7 @@ sightings! {
     // A job's usual course.
     Submitted, Started, InputRead, MemberRunning, Superstep, AllPermitsInUse, CheckpointFileSaved,
     CheckpointLogged, OldCheckpointDeleted, MemberWriting, MemberFinished, Committed, PartPublished, Success,
-    Done, OutputEmptied, UserLeft,
+    CheckpointOfPreparedGraph, Done, OutputEmptied, UserLeft,
     // Recovery.
     Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, Yielded, OutOfMemory,
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,

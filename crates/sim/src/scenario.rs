@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_protocol::{Exchange, Footprint, InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
+use lockstep_protocol::{
+    Exchange, Footprint, InputSpec, InputWeights, JobId, JobSpec, Layout, OutputFormat, PreparedGraph,
+    ProgramSpec,
+};
 
 use crate::world::{Dice, millis, seconds};
 
@@ -77,6 +80,8 @@ pub struct JobPlan {
     /// The longest that a member takes for each.
     pub superstep_time: Duration,
     pub load_time: Duration,
+    /// If the input is one. Its layout suits the job unless its edges lead both ways.
+    pub prepared: Option<PreparedGraph>,
     /// The job whose output folder is emptied for this one, once it has ended.
     pub follows: Option<usize>,
 }
@@ -102,6 +107,7 @@ impl Scenario {
             last_superstep: 7,
             superstep_time: millis(1200),
             load_time: millis(500),
+            prepared: None,
             follows: None,
         };
         Scenario {
@@ -204,6 +210,7 @@ impl Scenario {
                 dice.pick(&[millis(10), millis(100), millis(400)])
             },
             load_time: dice.pick(&[millis(20), millis(500)]),
+            prepared: dice.one_in(5).then(|| prepared_graph(dice)),
             follows,
         });
     }
@@ -223,6 +230,25 @@ fn plain_spec(input: usize, output: usize) -> JobSpec {
         exchange: None,
         checkup: None,
         prepare: None,
+    }
+}
+
+/// With too few partitions for some jobs, and numbers that do not divide among the workers of others.
+fn prepared_graph(dice: &Dice) -> PreparedGraph {
+    PreparedGraph {
+        partitions: dice.pick(&[2, 7, 16, 32]),
+        layout: Layout { both_ways: dice.one_in(4), split_hubs: true, regions: false },
+        has_hubs: false,
+        is_renumbered: false,
+        is_undirected: false,
+        weights: InputWeights::Absent,
+    }
+}
+
+impl JobPlan {
+    /// Whether a job with so many partitions takes those of its input as they are.
+    pub fn uses_prepared(&self, partitions: u32) -> bool {
+        self.prepared.is_some_and(|graph| !graph.layout.both_ways && graph.partitions == partitions)
     }
 }
 

@@ -95,3 +95,24 @@ fn quotas(partitions: u32, holders: &[Holder]) -> Vec<u32> {
     }
     quotas
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn members_return_to_their_first_runs_even_if_the_partitions_do_not_divide() {
+        let newcomer = Holder { held: Vec::new(), capacity: u32::MAX };
+        for partitions in 4..40 {
+            let first = deal(partitions, &vec![newcomer.clone(); 4]);
+            let survivor = |rank| {
+                let held = (0..partitions).map(PartitionId).filter(|id| first[id.index()] == Rank(rank));
+                (rank, Holder { held: held.collect(), ..newcomer })
+            };
+            let mut members = vec![survivor(0), survivor(3), survivor(2), (1, newcomer.clone())];
+            restore_first_layout(partitions, &mut members);
+            let (ranks, holders): (Vec<u32>, Vec<Holder>) = members.into_iter().unzip();
+            assert_eq!((ranks, deal(partitions, &holders)), (vec![0, 1, 2, 3], first));
+        }
+    }
+}

@@ -18,6 +18,7 @@ mod jobs;
 mod local_cluster;
 mod partitions;
 mod paths;
+mod prepared;
 mod readme;
 mod regions;
 mod relays;

@@ -105,7 +105,10 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             let restore = job.checkpoints.last().map(|checkpoint| checkpoint.id);
             job.attempts.push(AttemptFacts { roster, restore, logged_at: world.now(), has_paused: false });
         }
-        JobEvent::GraphSaved(files) => job.graph.extend(files),
+        JobEvent::GraphSaved(files) => {
+            ensure!(!uses_prepared(world, job), "a prepared graph is saved again");
+            job.graph.extend(files);
+        }
         JobEvent::CheckpointComplete(checkpoint) => {
             check_checkpoint(world, job, &checkpoint)?;
             world.see(Seen::CheckpointLogged);
@@ -186,12 +189,21 @@ fn check_roster(world: &World, job: &JobFacts, spec: &JobSpec, roster: &Roster) 
     Ok(())
 }
 
+fn uses_prepared(world: &World, job: &JobFacts) -> bool {
+    job.start.as_ref().is_some_and(|start| world.scenario.jobs[job.index].uses_prepared(start.partitions))
+}
+
 fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> Verdict {
     let id = checkpoint.id;
     ensure!(id.attempt.0 as usize == job.attempts.len(), "checkpoint {id:?} is of an older attempt");
     check_files(world, job, &checkpoint.files, id.superstep)
         .map_err(|it| format!("checkpoint {id:?} {it}"))?;
-    check_files(world, job, &job.graph, 0).map_err(|it| format!("at checkpoint {id:?}, the graph {it}"))?;
+    if uses_prepared(world, job) {
+        world.see(Seen::CheckpointOfPreparedGraph);
+    } else {
+        check_files(world, job, &job.graph, 0)
+            .map_err(|it| format!("at checkpoint {id:?}, the graph {it}"))?;
+    }
     if world.scenario.theme == Theme::Calm {
         for (old, _) in job.superseded.iter().filter(|(_, since)| world.now() > *since + SWEEP_TIME) {
             ensure!(world.storage.list(&old.folder(&job.folder)).is_empty(), "old checkpoint {old:?} stays");

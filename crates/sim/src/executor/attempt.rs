@@ -74,7 +74,10 @@ impl Executor {
 
     async fn acquire(&mut self, assignment: &Assignment) -> Result<()> {
         self.held.retain(|id, _| assignment.plan.owners[id.index()] == assignment.rank);
-        let found = save::read_graph(assignment, &self.missing(assignment)).await?;
+        let found = match self.plan().uses_prepared(self.graph.vertices) {
+            true => self.read_prepared(assignment).await?,
+            false => save::read_graph(assignment, &self.missing(assignment)).await?,
+        };
         self.held.extend(found.into_iter().map(|id| (id, Rc::new(Cell::new(true)))));
         let missing = self.missing(assignment);
         if assignment.round(Vec::new(), !missing.is_empty()).await?.ayes > 0 {
@@ -90,16 +93,30 @@ impl Executor {
         Ok(())
     }
 
-    async fn read_input(&self, assignment: &Assignment) -> Result<()> {
-        let Line { node, process, job, resources, .. } = &*assignment.line;
+    async fn read_prepared(&self, assignment: &Assignment) -> Result<Vec<PartitionId>> {
+        assignment.report(|progress| progress.uses_prepared_partitions = true);
+        let missing = self.missing(assignment);
+        if !missing.is_empty() {
+            self.open_input(assignment).await?;
+            self.admit(assignment)?;
+        }
+        Ok(missing)
+    }
+
+    async fn open_input(&self, assignment: &Assignment) -> Result<()> {
+        let Line { process, job, resources, .. } = &*assignment.line;
         self.world.see(Seen::InputRead);
         let read = async || {
             let listing =
                 storage::get(process, &resources.store_url, &job.listing).await.map_err(of_store)?;
             storage::perform(process, Operation::CheckInput(listing)).await.map_err(of_store)
         };
-        assignment.retry(Need::Essential, read).await?;
-        if node.scratch_faults.get() > 0 {
+        assignment.retry(Need::Essential, read).await.map(drop)
+    }
+
+    async fn read_input(&self, assignment: &Assignment) -> Result<()> {
+        self.open_input(assignment).await?;
+        if assignment.line.node.scratch_faults.get() > 0 {
             return Err(Error::Trouble(Trouble::Unfit("its scratch disk is full".to_owned())));
         }
         assignment.work_for(self.plan().load_time).await?;

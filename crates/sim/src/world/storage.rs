@@ -191,7 +191,9 @@ impl Request {
             }
             // An input is one object. Its listing is its path and the time at which it last changed.
             Operation::ListInput(input) => {
-                Ok(Answer::Input { listing: self.listing(&input.edges), estimated_edges: 0, prepared: None })
+                let job = world.scenario.jobs.iter().find(|job| job.spec.input == *input);
+                let prepared = job.expect("each input is some job's").prepared;
+                Ok(Answer::Input { listing: self.listing(&input.edges), estimated_edges: 0, prepared })
             }
             Operation::CheckInput(listing) => {
                 let (path, _): (&str, Option<Duration>) = postcard::from_bytes(listing).expect("a listing");

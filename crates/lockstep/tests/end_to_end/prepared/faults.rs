@@ -1,0 +1,118 @@
+//! Workers are lost while a graph is prepared, and while a job runs on one.
+
+use std::thread;
+use std::time::Duration;
+
+use lockstep_protocol::{Attempt, JobState};
+
+use super::built_nothing;
+use crate::crashes::names;
+use crate::rig::Storage::{Bucket, Folder};
+use crate::rig::{CHECKSUM, Job, Order, PAGERANK, Rig, SSSP, Target};
+use crate::support::{OutputWatcher, Process, StatusRecorder, side_by_side};
+
+fn start_preparing(rig: &Rig, output: &str) -> Process {
+    let [input, url] = ["edges", output].map(|name| rig.place.url(name));
+    rig.place.spawn(&format!(
+        "prepare --input {input} --output {url} --workers 3 --job-id {output} --report {output}.json"
+    ))
+}
+
+fn prepare(rig: &Rig, output: &str) {
+    rig.network().set_gate_open(true);
+    start_preparing(rig, output).finish().succeeded();
+}
+
+fn submit_on_prepared(rig: &Rig, (program, _): (&str, &str), workers: u32) -> Job {
+    let question = format!("{program} --input {}", rig.place.url("prepared"));
+    let (id, output, how) = ("job".into(), "out".into(), "--checkpoint-every 10 --strict".into());
+    rig.network().set_gate_open(false);
+    Job::submit(&rig.place, Order { id, question, output, workers, min_workers: 2, how })
+}
+
+#[track_caller]
+fn verify_against_edge_files(rig: &Rig, (program, _): (&str, &str)) {
+    let [input, output] = ["edges", "out"].map(|name| rig.place.url(name));
+    rig.place.site.lockstep(&format!("verify {program} --input {input} --output {output}")).succeeded();
+}
+
+#[test]
+fn a_worker_is_killed_while_a_graph_is_prepared() {
+    side_by_side([(Folder, JobState::Loading), (Bucket, JobState::Writing)], |(storage, state)| {
+        let mut rig = Rig::start(storage, 3);
+        let place = rig.place.clone();
+        let input_bytes = place.site.store(&place.url("edges")).head("edges.tsv").unwrap().bytes;
+        let statuses = StatusRecorder::of(place.site.store(&place.url("store")), "prepared");
+        let folder = OutputWatcher::start(&place.site, &place.url("prepared"));
+        rig.network().set_gate_open(state == JobState::Writing);
+        if state == JobState::Writing {
+            rig.hold_writes("w1", "/partitions-");
+        }
+        let preparing = start_preparing(&rig, "prepared");
+        let creep = |_: Option<&_>| {
+            place.network.tick(4);
+            thread::sleep(Duration::from_millis(8));
+        };
+        statuses.until_while(creep, |status| status.state == state && status.input_bytes_read >= input_bytes);
+        if state == JobState::Writing {
+            rig.await_write("w1", "/partitions-");
+        }
+        assert!(folder.now().is_empty());
+        rig.kill("w1", Target::Both);
+        rig.network().set_gate_open(true);
+        preparing.finish().succeeded();
+
+        let report = place.site.report("prepared.json");
+        assert!(report.attempt > Attempt(1) && names(&report) == ["w0", "w2"], "{report:?}");
+        assert!(report.input_bytes_read < input_bytes * 3 / 2, "survivors read their shares again");
+        assert!(built_nothing(&submit_on_prepared(&rig, CHECKSUM, 2).finish()));
+        verify_against_edge_files(&rig, CHECKSUM);
+    });
+}
+
+#[test]
+fn a_job_on_a_prepared_graph_resumes_from_a_checkpoint_and_leaves_the_graph_alone() {
+    side_by_side([(Folder, 3, SSSP), (Bucket, 4, PAGERANK)], |(storage, machines, program)| {
+        let mut rig = Rig::start(storage, machines);
+        prepare(&rig, "prepared");
+        let folder = OutputWatcher::start(&rig.place.site, &rig.place.url("prepared"));
+        let files = folder.now();
+        let mut job = submit_on_prepared(&rig, program, 3);
+        let before = job.advance_past_checkpoint(10);
+        rig.kill(&before.workers[1].name, Target::Both);
+        let report = if machines == 4 { job.finish_with_the_same_bits() } else { job.finish() };
+        assert!(report.attempt > before.attempt && built_nothing(&report), "{report:?}");
+        assert!(
+            report.input_bytes_read < before.input_bytes_read * 3 / 2,
+            "survivors read their parts again"
+        );
+        verify_against_edge_files(&rig, program);
+        assert_eq!(folder.now(), files);
+    });
+}
+
+#[test]
+fn a_prepared_graph_that_is_deleted_or_replaced_under_a_job_fails_it() {
+    let cases = [(Folder, false, true), (Bucket, true, true), (Folder, true, false)];
+    side_by_side(cases, |(storage, is_replaced, loses_a_worker)| {
+        let mut rig = Rig::start(storage, 3);
+        ["prepared", "twin"].iter().for_each(|output| prepare(&rig, output));
+        let mut job = submit_on_prepared(&rig, CHECKSUM, 3);
+        job.advance_past_checkpoint(10);
+        let [folder, twin] = ["prepared", "twin"].map(|name| rig.place.site.store(&rig.place.url(name)));
+        for file in twin.list("").unwrap() {
+            match is_replaced {
+                true => folder.put(&file.path, twin.get(&file.path).unwrap()).unwrap(),
+                false => folder.delete(&file.path).unwrap(),
+            }
+        }
+        if loses_a_worker {
+            rig.kill("w1", Target::Both);
+        }
+        rig.network().set_gate_open(true);
+        let record = job.record();
+        let (state, reason) = record.report.map(|it| (it.state, it.reason.unwrap_or_default())).unwrap();
+        assert!(state == JobState::Failed && reason.contains("has changed"), "{state:?}: {reason}");
+        assert!(record.listing_at_end.is_empty());
+    });
+}
