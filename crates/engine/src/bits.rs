@@ -1,6 +1,7 @@
 //! Sets of a shard's vertices, 64 to a word.
 
 use std::mem::take;
+use std::ops::Range;
 
 pub fn none(vertices: usize) -> Vec<u64> {
     vec![0; vertices.div_ceil(64)]
@@ -99,6 +100,11 @@ impl Set {
     pub fn members(&self) -> impl Iterator<Item = usize> {
         let words = self.occupied.iter().map(|&word| word as usize);
         words.flat_map(|word| ones(self.words[word]).map(move |bit| word * 64 + bit))
+    }
+
+    /// Ranges of 64 that together hold all members.
+    pub fn spans(&self) -> impl Iterator<Item = Range<usize>> {
+        self.occupied.iter().map(|&word| word as usize * 64..(word as usize + 1) * 64)
     }
 
     pub fn clear(&mut self) {

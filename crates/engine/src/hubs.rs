@@ -31,7 +31,10 @@ impl<M: Datum> FromHubs<M> {
     /// `input` has pairs of a hub's number and its message.
     pub fn replace(&mut self, mut input: &[u8]) -> Result<()> {
         for layer in &mut self.layers {
-            layer.senders.members().for_each(|hub| layer.mask[hub] = false);
+            layer
+                .senders
+                .spans()
+                .for_each(|hubs| layer.mask[hubs.start..hubs.end.min(self.hubs)].fill(false));
             layer.senders.clear();
         }
         while !input.is_empty() {
