@@ -5,11 +5,12 @@
 //!
 //! Invariant: the way decides the order of a fold, so it depends only on who sent, and on the plan.
 
+use lockstep_graph::BLOCK_SENDERS;
 use lockstep_program::Program;
 
 use crate::outbox::Outbox;
 use crate::rows::Broadcast;
-use crate::shard::{HUB, Shard};
+use crate::shard::{HUB, Outlet, Shard};
 use crate::{Plan, Settings};
 
 /// Addressing a message costs about as much as passing over this many edges or slots.
@@ -33,22 +34,32 @@ pub(crate) fn send_rest<P: Program>(
     outbox: &mut Outbox<P>,
 ) {
     let Broadcast { senders, messages, .. } = broadcast;
-    let mut send_from_hub =
-        |vertex: usize| outbox.send_from_hub(vertex, messages[shard.outlets[vertex].place as usize].clone());
+    let from_hub = |vertex: usize, outbox: &mut Outbox<P>| {
+        outbox.send_from_hub(vertex, messages[shard.outlets[vertex].place as usize].clone())
+    };
     if by_slot {
         let hubs = shard.hubs.iter().map(|hub| hub.vertex as usize);
-        return hubs.filter(|&vertex| senders.contains(vertex)).for_each(send_from_hub);
+        return hubs.filter(|&vertex| senders.contains(vertex)).for_each(|vertex| from_hub(vertex, outbox));
     }
+    let from_block = |places: &mut Vec<usize>, outbox: &mut Outbox<P>| {
+        places.sort_unstable();
+        outbox.send_along_edges(places, |place| &messages[place]);
+        places.clear();
+    };
+    // Ascending vertices come block by block, though in no order within one.
     let mut places = Vec::new();
     for vertex in senders.members() {
-        match shard.outlets[vertex].degree {
-            0 => {}
-            HUB => send_from_hub(vertex),
-            _ => places.push(shard.outlets[vertex].place as usize),
+        let Outlet { place, degree } = shard.outlets[vertex];
+        if degree == HUB {
+            from_hub(vertex, outbox);
+        } else if degree > 0 {
+            if places.last().is_some_and(|last| last / BLOCK_SENDERS != place as usize / BLOCK_SENDERS) {
+                from_block(&mut places, outbox);
+            }
+            places.push(place as usize);
         }
     }
-    places.sort_unstable();
-    outbox.send_along_edges(&places, |place| &messages[place]);
+    from_block(&mut places, outbox);
 }
 
 /// By outlet, the messages that were sent.

@@ -1,11 +1,13 @@
 //! Supersteps in which few vertices send.
 
+use lockstep_graph::{Alone, Chunk};
 use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, Weights};
 use lockstep_protocol::Exchange::Relayed;
 use lockstep_protocol::Footprint;
 
 use super::cluster::{Cluster, Edge, THREE};
 use super::{scramble, serial};
+use crate::rows::{Piece, RowMap};
 
 const HUBS: u64 = 60;
 const SPEAKERS: u64 = 2 * HUBS;
@@ -89,4 +91,20 @@ fn the_work_of_quiet_supersteps_does_not_grow_with_the_graph() {
     let small = late_work(THREE, 60_000);
     assert!(late_work(THREE, 480_000) < small / 10 * 11);
     assert!(late_work(CRAMPED, 480_000) > small * 2, "without an index it does");
+}
+
+#[test]
+fn a_rows_slot_is_found_in_any_block_and_beyond_16_bits() {
+    let (sources, targets) = (0..250_000).map(|nth| (nth % 100_000, scramble(nth) % 200_000)).collect();
+    let chunk = Chunk { sources, targets, ..Chunk::default() };
+    let blocks = Alone::build(&chunk, &Alone::cut(&chunk, 64, 1, false)).remove(0).blocks;
+    let pieces = (0..)
+        .zip(&blocks)
+        .flat_map(|(block, edges)| edges.classes().map(move |rows| Piece { shard: 0, block, rows }));
+    let slots = Vec::from_iter(blocks.iter().flat_map(|block| block.targets.iter().map(|id| id as u32)));
+    let map = RowMap::new(pieces, &slots);
+    for (number, block) in blocks.iter().enumerate() {
+        let rows = Vec::from_iter((0..block.targets.len() as u32).step_by(3));
+        assert!(map.slots_of(number, &rows).map(u64::from).eq(block.targets.iter().step_by(3)));
+    }
 }
