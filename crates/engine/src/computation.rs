@@ -62,8 +62,8 @@ impl Traits {
         }
     }
 
-    /// Whether a job's vertices settle within a superstep, rather than keep to strict ones.
-    pub fn settles(&self, spec: &JobSpec) -> bool {
+    /// Whether a job's vertices may settle within a superstep, rather than keep to strict ones.
+    pub fn may_settle(&self, spec: &JobSpec) -> bool {
         self.any_order && spec.combine && !spec.strict
     }
 
@@ -77,7 +77,7 @@ impl Traits {
         Layout {
             both_ways: self.edges == Edges::Both || spec.input.undirected,
             split_hubs: self.edges != Edges::Own,
-            regions: self.settles(spec),
+            regions: self.may_settle(spec),
         }
     }
 }

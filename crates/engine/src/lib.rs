@@ -15,8 +15,10 @@
 //! `neighbours.rs` chooses so that a superstep costs in proportion to its active vertices and messages.
 //! A vertex can also ask for another's value, which takes no message (`requests.rs`).
 //!
+//! All that is for strict supersteps. A program that takes its messages in any order has its own (`settle/`).
+//!
 //! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
-//! same partitions at the same ranks and the same routes, a superstep gives the same bits.
+//! same partitions at the same ranks and the same routes, a strict superstep gives the same bits.
 
 mod bits;
 mod cache;
@@ -49,6 +51,7 @@ pub use error::{Error, Result, panic_message};
 pub use parallel::{parallel_map, parallel_map_on};
 pub use plan::Plan;
 pub use scratch::{Extent, Scratch};
+pub use settle::settling_pays;
 pub use shard::Shard;
 pub use snapshot::{ReadPieces, Snapshot};
 pub use sorter::Spill;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{
-    AnyProgram, Computation, Error, Plan, Position, Result, Settings, Snapshot, Spill, Traits,
+    AnyProgram, Computation, Error, Plan, Position, Result, Settings, Snapshot, Spill, Traits, settling_pays,
 };
 use lockstep_program::Edges;
 use lockstep_protocol::{Activity, CheckpointId, JobSetup, Phase, Rank, Resources, Totals};
@@ -103,10 +103,12 @@ impl Executor {
     fn plan(&mut self, assignment: &Assignment) -> Result<Arc<Plan>> {
         let (survey, partitions) = self.loader.acquire(assignment)?;
         assignment.begin(Activity::Plan);
+        self.budget.settles =
+            self.traits.may_settle(&self.job.spec) && settling_pays(&assignment.mesh, &partitions)?;
         let working_bytes =
             self.budget.admit_built(assignment, &survey, partitions.iter().map(|(_, it)| &**it))?;
         let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
-        let by_slot = self.combine && !self.traits.settles(&self.job.spec);
+        let by_slot = self.combine && !self.budget.settles;
         let plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, by_slot, working_bytes)?;
         if let Some(id) = plan.first_unknown(&assignment.mesh, &self.traits.required_vertices)? {
             let program = &self.job.spec.program.name;
@@ -138,7 +140,7 @@ impl Executor {
         let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id));
         self.spill.allow(room.message_bytes);
         let settings = Settings {
-            settle: self.traits.settles(&self.job.spec),
+            settle: self.budget.settles,
             combine: self.combine,
             index: room.for_index,
             spill: self.spill.clone(),

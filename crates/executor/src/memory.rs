@@ -42,8 +42,9 @@ pub struct Budget {
     threads: u64,
     weight_bytes: u64,
     combine: bool,
-    settles: bool,
-    needs_index: bool,
+    /// Known once the graph is built.
+    pub settles: bool,
+    reads_edges: bool,
     requests: bool,
     snapshots: bool,
     /// Whether snapshots or results go to a bucket.
@@ -90,8 +91,8 @@ impl Budget {
             threads: threads(resources),
             weight_bytes: if traits.weights == Weights::Ignored { 0 } else { 8 },
             combine,
-            settles: traits.settles(spec),
-            needs_index: !combine || traits.settles(spec) || traits.edges == Edges::Own,
+            settles: false,
+            reads_edges: traits.edges == Edges::Own,
             requests: traits.requests,
             snapshots: spec.checkpoint_every != Some(0),
             uploads,
@@ -165,14 +166,14 @@ impl Budget {
     ) -> Result<()> {
         let sizes = self.estimate(assignment, &survey.cuts);
         let sizes = Sizes { partition_bytes: unweighted_bytes + sizes.edges * self.weight_bytes, ..sizes };
-        self.admit(assignment, self.computing(sizes, self.needs_index)).map(drop)
+        self.admit(assignment, self.computing(sizes, self.needs_index())).map(drop)
     }
 
     /// Before the shuffle. Gives how many partitions can be built at once.
     pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<usize> {
         let (cuts, owned) = (&survey.cuts, assignment.partitions().count() as u64);
         let sizes = self.estimate(assignment, cuts);
-        let computing = self.computing(sizes, self.needs_index);
+        let computing = self.computing(sizes, self.needs_index());
         let largest = cuts.edges().iter().chain(cuts.vertices()).max().expect("there is a partition");
         let builder_bytes = (largest * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1);
         let chunk_bytes = survey.chunk_bytes / cuts.partitions() as u64;
@@ -212,7 +213,7 @@ impl Budget {
             // It takes as many in as a relay, and its own relays have combined some.
             sizes.inflow_slots += sizes.inflow_slots / 2;
         }
-        let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index))?;
+        let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index()))?;
         // Values and messages do not exist yet.
         Ok(spare_bytes
             + self.threads * THREAD_BYTES
@@ -224,7 +225,7 @@ impl Budget {
         let sizes = Sizes::of(&plan.cuts, plan.shards.iter().map(|shard| &*shard.partition));
         let sizes = Sizes { vertices: plan.own_vertices(), inflow_slots: plan.inflow_slots(), ..sizes };
         let sizes = Sizes { exits: if self.settles { plan.most_exits() } else { 0 }, ..sizes };
-        let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index))?;
+        let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index()))?;
         let indexed = self.computing(sizes, true);
         let (spare_bytes, for_index) =
             match self.limit_bytes.checked_sub(need_bytes(indexed, sizes.partitions)) {
@@ -238,6 +239,10 @@ impl Budget {
             uploads: 1 + (spare_bytes / BUCKET_WRITER_BYTES) as usize,
             for_index,
         })
+    }
+
+    fn needs_index(&self) -> bool {
+        !self.combine || self.settles || self.reads_edges
     }
 
     fn computing(&self, sizes: Sizes, indexed: bool) -> Footprint {

@@ -16,9 +16,10 @@ mod queue;
 use std::ops::Range;
 use std::sync::Arc;
 
+use lockstep_graph::Partition;
 use lockstep_net::Mesh;
 use lockstep_program::{Datum, Fold, NamedColumn, Output, Program};
-use lockstep_protocol::Rank;
+use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
 use self::adjacency::Adjacency;
@@ -179,6 +180,13 @@ impl<P: Program> Settling<P> {
         aggregate.encode(&mut note.aggregate);
         (note, front)
     }
+}
+
+/// Hubs' messages always wait for the barrier. Where most edges are theirs, the graph is a small world
+/// in which strict supersteps are few, and their passes over the edges are quicker. All members call this together.
+pub fn settling_pays(mesh: &Mesh, partitions: &[(PartitionId, Arc<Partition>)]) -> Result<bool> {
+    let surplus = |(_, it): &(_, Arc<Partition>)| it.block_edges() as i64 - it.hub_edges() as i64;
+    Ok(mesh.all_reduce(partitions.iter().map(surplus).sum(), i64::wrapping_add)? >= 0)
 }
 
 fn part(notes: Vec<(Note, Front)>) -> (Vec<Note>, Front) {
