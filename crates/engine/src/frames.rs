@@ -4,8 +4,8 @@
 //! in a plan  { partition  ids } ...
 //! BY_SLOT    { partition  messages  entries  length:u32  [slot:u32 ...]  message ... } ...
 //! ADDRESSED  partition  ids  message ...
-//! REQUESTS   partition  first  ids
-//! responses  partition  first  value ...
+//! REQUESTS   partition  asking_partition  first  ids
+//! responses  asking_partition  first  value ...
 //! ```
 //! A *parcel* in a `BY_SLOT` frame lists its slots only if it has fewer entries than the plan has slots.
 
@@ -114,20 +114,20 @@ impl ReturnAddress {
     }
 }
 
-/// `ids` ascend, and are of one partition.
-pub fn requests(from: ReturnAddress, ids: &[u64]) -> Vec<u8> {
+/// `ids` ascend, and are of partition `to`.
+pub fn requests(to: PartitionId, from: ReturnAddress, ids: &[u64]) -> Vec<u8> {
     let mut frame = vec![REQUESTS];
+    put_count(&mut frame, to.0.into());
     from.put(&mut frame);
     Packed::put_ids(ids, &mut frame);
     frame
 }
 
-/// Replaces the contents of `ids`.
-pub fn open_requests(frame: &[u8], ids: &mut Vec<u64>) -> Option<ReturnAddress> {
+/// The partition that a whole `REQUESTS` frame is for, where it came from, and its ids.
+pub fn open_requests(frame: &[u8]) -> Option<(PartitionId, ReturnAddress, Packed)> {
     let mut input = frame.strip_prefix(&[REQUESTS])?;
-    let from = ReturnAddress::take(&mut input)?;
-    ids.clear();
-    Packed::take_ids(&mut input, ids).map(|()| from)
+    let to = PartitionId(take_count(&mut input)?.try_into().ok()?);
+    Some((to, ReturnAddress::take(&mut input)?, Packed::take(&mut input)?))
 }
 
 /// The start of a frame, with room for its values.

@@ -16,6 +16,7 @@ use crate::bits::Set;
 use crate::frames::{self, BY_SLOT, REQUESTS};
 use crate::hubs::FromHubs;
 use crate::inflow::Parcels;
+use crate::requests::Asked;
 use crate::shard::Shard;
 use crate::sorter::{Merge, Run, Sorter};
 use crate::{Error, Plan, Result, Spill, bits, parallel_map};
@@ -94,7 +95,8 @@ pub(crate) struct Arrivals<'a, M> {
     plan: &'a Plan,
     by_shard: Vec<Mutex<Arrived<M>>>,
     by_junction: Mutex<Vec<Parcels>>,
-    requests: Mutex<Vec<Vec<u8>>>,
+    /// By shard.
+    requests: Mutex<Vec<Asked>>,
 }
 
 pub(crate) struct Arrived<M> {
@@ -146,7 +148,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             plan,
             by_shard: plan.shards.iter().map(nothing).collect(),
             by_junction,
-            requests: Mutex::default(),
+            requests: Mutex::new(vec![Asked::new(); plan.shards.len()]),
         }
     }
 
@@ -155,8 +157,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             return self.sort_parcels(from, Arc::new(frame)).ok_or_else(Error::malformed_frame);
         }
         if frame.first() == Some(&REQUESTS) {
-            self.requests.lock().push(frame);
-            return Ok(());
+            return self.sort_requests(&frame).ok_or_else(Error::malformed_frame);
         }
         let (partition, ids, mut input) =
             frames::open_addressed(&frame).ok_or_else(Error::malformed_frame)?;
@@ -187,13 +188,19 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         Some(())
     }
 
+    fn sort_requests(&self, frame: &[u8]) -> Option<()> {
+        let (partition, from, ids) = frames::open_requests(frame)?;
+        self.requests.lock()[self.plan.shard_index(partition)?].push((from, ids));
+        Some(())
+    }
+
     /// For when the row has sent all that it will.
     pub fn take_relayed(&self) -> Vec<Parcels> {
         std::mem::take(&mut self.by_junction.lock())
     }
 
-    /// Their frames, for when the barrier has opened.
-    pub fn take_requests(&self) -> Vec<Vec<u8>> {
+    /// For when the barrier has opened.
+    pub fn take_requests(&self) -> Vec<Asked> {
         std::mem::take(&mut self.requests.lock())
     }
 

@@ -7,8 +7,8 @@
 
 use std::cell::Cell;
 
-use lockstep_graph::Numbering;
 use lockstep_graph::bytes::{put_array, take_array};
+use lockstep_graph::{Numbering, Packed};
 use lockstep_net::{Cost, Mesh, Round};
 use lockstep_program::{Datum, Program, VertexId};
 use lockstep_protocol::PartitionId;
@@ -26,6 +26,9 @@ pub(crate) struct Requests {
     /// For each asker.
     ids: Vec<VertexId>,
 }
+
+/// Those that have come for one shard, by the shard that made them.
+pub(crate) type Asked = Vec<(ReturnAddress, Packed)>;
 
 /// What one shard's vertices asked for in the last superstep.
 #[derive(Default)]
@@ -72,7 +75,7 @@ impl Requests {
             let to = plan.cuts.partition_of(id);
             let count = distinct[first..].partition_point(|&id| plan.cuts.partition_of(id) == to);
             let frame =
-                frames::requests(ReturnAddress { partition: from, first }, &distinct[first..][..count]);
+                frames::requests(to, ReturnAddress { partition: from, first }, &distinct[first..][..count]);
             round.send(plan.owners[to.index()], count as u64, frame)?;
             first += count;
         }
@@ -116,12 +119,12 @@ impl<V> Reader<V> {
     }
 }
 
-/// The second round. Answers the frames of `requests` that came in the first, and fills in the responses
-/// that this member's shards wait for.
+/// The second round. Answers the `requests` that came for each shard in the first, and fills in the
+/// responses that this member's shards wait for.
 pub(crate) fn respond<P: Program>(
     mesh: &Mesh,
     plan: &Plan,
-    requests: Vec<Vec<u8>>,
+    requests: Vec<Asked>,
     states: &mut [State<P>],
 ) -> Result<Cost> {
     let (values, awaited): (Vec<&[P::Value]>, Vec<_>) =
@@ -136,18 +139,19 @@ pub(crate) fn respond<P: Program>(
     };
     let receive = |_, count, frame: Vec<u8>| fill(&frame, count as usize).ok_or_else(Error::malformed_frame);
     let round = mesh.round(&receive);
-    parallel_map(requests, |ids: &mut Vec<VertexId>, request| {
-        let from = frames::open_requests(&request, ids).ok_or_else(Error::malformed_frame)?;
-        let shard = ids.first().and_then(|&id| plan.shard_index(plan.cuts.partition_of(id)));
-        let (shard, &asker) =
-            shard.zip(plan.owners.get(from.partition.index())).ok_or_else(Error::malformed_frame)?;
-        let (mut frame, mut vertex) = (frames::responses(from, ids.len() * size_of::<P::Value>()), 0);
-        for &id in &*ids {
-            let no_vertex = || Error::fatal(format!("the program requested {id}, which is not a vertex"));
-            vertex = plan.shards[shard].ids.find(vertex, id).ok_or_else(no_vertex)?;
-            values[shard][vertex].encode(&mut frame);
+    // A shard at a time, so that its ids and values stay in cache.
+    parallel_map(plan.shards.iter().zip(values).zip(requests), |(), ((shard, values), requests)| {
+        for (from, ids) in requests {
+            let (mut frame, mut vertex) = (frames::responses(from, ids.len() * size_of::<P::Value>()), 0);
+            for id in ids.iter() {
+                let no_vertex = || Error::fatal(format!("the program requested {id}, which is not a vertex"));
+                vertex = shard.ids.find(vertex, id).ok_or_else(no_vertex)?;
+                values[vertex].encode(&mut frame);
+            }
+            let asker = plan.owners.get(from.partition.index()).ok_or_else(Error::malformed_frame)?;
+            round.send(*asker, ids.len() as u64, frame)?;
         }
-        round.send(asker, ids.len() as u64, frame)
+        Ok(())
     })?;
     let (crossing, _) = round.turn(())?;
     Ok(crossing.finish(())?.1)

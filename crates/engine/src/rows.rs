@@ -1,6 +1,8 @@
 //! The edge loop: folds what a block's edges carry along its rows, and each row into its slot.
 
+use std::hint::select_unpredictable;
 use std::marker::PhantomData;
+use std::mem::needs_drop;
 
 use lockstep_graph::{BLOCK_SENDERS, Block, RowShape, Rows};
 use lockstep_program::{Combiner, Fold, Program, Weights};
@@ -127,9 +129,17 @@ fn fold_counted<P: Program>(
     slots: &[u16],
     totals: &mut [(P::Message, u64)],
 ) {
-    let term = move |edge: usize, sender: u16| match mask[usize::from(sender)] {
-        true => (along(program, &messages[usize::from(sender)], &block.weights, edge), 1),
-        false => Counting::<P>::identity(),
+    let mask = &mask[..messages.len()];
+    let term = move |edge: usize, sender: u16| {
+        let (message, was_sent) = (&messages[usize::from(sender)], mask[usize::from(sender)]);
+        // Who sent has no pattern, so a copy that is free and harmless is better made than branched on.
+        if P::WEIGHTS == Weights::Ignored && !needs_drop::<P::Message>() {
+            (select_unpredictable(was_sent, message.clone(), P::Combiner::empty()), was_sent.into())
+        } else if was_sent {
+            (along(program, message, &block.weights, edge), 1)
+        } else {
+            Counting::<P>::identity()
+        }
     };
     fold::<_, Counting<P>>(block, rows, slots, totals, term);
 }

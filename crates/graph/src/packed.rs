@@ -135,8 +135,18 @@ impl Packed {
     }
 
     /// The index of `id` in an ascending list, looking no further back than `from`.
+    /// It starts where `id` would be if ids were evenly spread, and gallops back from there if need be.
+    #[inline]
     pub fn find(&self, from: usize, id: u64) -> Option<usize> {
-        Some(self.seek(from..self.len(), id)).filter(|&index| index < self.len() && self.get(index) == id)
+        let last = self.len().checked_sub(1).filter(|&last| from <= last)?;
+        let (ahead, span) = (id.checked_sub(self.get(from))?, self.get(last) - self.get(from));
+        let guess =
+            from + ((ahead as f64 / span as f64 * (last - from) as f64 + 0.5) as usize).min(last - from);
+        let (mut start, mut step) = (guess, 1);
+        while self.get(start) > id {
+            (start, step) = (start.saturating_sub(step).max(from), step * 2);
+        }
+        Some(self.seek(start..self.len(), id)).filter(|&index| index <= last && self.get(index) == id)
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {

@@ -1,14 +1,14 @@
 //! Connected components, in a number of supersteps that grows with the logarithm of the graph.
 //!
-//! Vertices are put in a scrambled order that starts with a *pivot*, the vertex of highest degree. Each
-//! keeps as its label the first vertex that it knows of in its component, its *parent*, and tells its
-//! neighbours of every change. That alone gives a component one label, after as many supersteps as it is
-//! wide. Two steps of Shiloach and Vishkin's make it quick, much as in FastSV (Zhang, Azad and Hu, 2020):
-//! a vertex takes its parent's label, which halves the way to the root of its tree, and passes any better
-//! label on to its grandparent, which hooks the whole tree to another.
+//! Vertices are put in a scrambled order that starts with a *pivot*, the vertex of highest degree. A vertex's
+//! *label* is the place in that order of its *parent*, the first vertex that it knows to be in its component.
+//! It tells its neighbours of every change, and that alone makes the answer right, after as many supersteps as
+//! a component is wide. Two steps of Shiloach and Vishkin's make it quick, much as in FastSV (Zhang, Azad and
+//! Hu, 2020): a vertex takes its parent's label, which halves the way to the root of its tree, and passes
+//! a still better one on to its grandparent, which hooks the whole tree to another.
 //!
-//! The order is scrambled so that no numbering of the input is a bad one, and so that roots lie on all
-//! workers rather than among the smallest ids. So a last step finds each component's smallest id.
+//! The order is scrambled so that sorted ids are no special case, and so that roots, which all their
+//! trees ask for, lie on all workers rather than among the smallest ids.
 
 use lockstep_program::{Edges, Max, Messages, Min, Parameters, Program, Sum, Vertex, VertexId};
 
@@ -16,31 +16,30 @@ use lockstep_program::{Edges, Max, Messages, Min, Parameters, Program, Sum, Vert
 pub struct Components;
 
 // The stages, which all vertices go through together.
-/// Find the pivot.
+/// The pivot is found.
 const ELECT: u32 = 0;
-/// Only the pivot's label spreads. In a small world it soon has most vertices, and each sent but once.
+/// Its label spreads alone, for as long as each superstep more than triples the vertices that have it.
+/// In a small world that is nearly all of them, and each sends only once.
 const FLOOD: u32 = 1;
-/// All other vertices tell their neighbours their own labels.
-const ANNOUNCE: u32 = 2;
-/// Until no label changes.
-const HOOK: u32 = 3;
-/// Ids go to their roots, ...
-const GATHER: u32 = 4;
-/// ... which keep the smallest, ...
-const CHOOSE: u32 = 5;
-/// ... for the others to copy.
-const COPY: u32 = 6;
+/// All labels spread, until none changes.
+const HOOK: u32 = 2;
+/// The pivot's component is done, as an aggregator has its smallest id. In the others, ids go to the root, ...
+const GATHER: u32 = 3;
+/// ... which keeps the smallest, ...
+const CHOOSE: u32 = 4;
+/// ... for the rest to copy.
+const COPY: u32 = 5;
 
-/// The flood goes on while each superstep multiplies what it has reached by this.
-const FLOOD_GROWTH: u64 = 4;
+const PIVOTS_LABEL: u64 = 0;
 
 impl Program for Components {
-    /// A label, and in the end an id.
+    /// A label, and from [`GATHER`] on an id.
     type Value = u64;
     type Message = u64;
     type Combiner = Min<u64>;
-    /// The pivot's degree and id, the stage, how many have the pivot's label, and how many changed theirs.
-    type Aggregator = (Max<(u64, VertexId)>, Max<u32>, Sum<u64>, Sum<u64>);
+    /// How many labels changed, and then what all vertices hand on from superstep to superstep: the stage, the
+    /// pivot's degree and id, how many changes there were before, and the smallest id with the pivot's label.
+    type Aggregator = (Sum<u64>, (Max<u32>, Max<(u64, VertexId)>, Max<u64>, Min<VertexId>));
 
     const EDGES: Edges = Edges::Both;
     const SENDS_BY_ID: bool = true;
@@ -50,62 +49,75 @@ impl Program for Components {
         Ok(Components)
     }
 
-    #[inline]
+    #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        let ((_, pivot), last_stage, flooded, changed) = *vertex.aggregated();
+        let (changes, (last_stage, mut pivot, earlier_changes, mut smallest)) = *vertex.aggregated();
         let stage = match last_stage {
             _ if vertex.superstep() == 0 => ELECT,
-            FLOOD if flooded >= FLOOD_GROWTH * flooded.saturating_sub(changed) => FLOOD,
-            HOOK if changed > 0 => HOOK,
+            FLOOD if changes > 2 * earlier_changes => FLOOD,
+            HOOK if changes > 0 => HOOK,
             _ => last_stage + 1,
         };
-        let (id, before, heard) = (vertex.id(), *vertex.value, messages.combined());
-        let order = Order { pivot };
-        let mut label = if last_stage == ELECT { order.label_of(id) } else { before.min(heard) };
-        match stage {
-            ELECT => label = u64::MAX,
-            FLOOD | ANNOUNCE => {
-                if (label == 0 && before > 0) || (label > 0 && stage == ANNOUNCE) {
-                    vertex.send_to_neighbours(label);
-                }
+        let (order, before, heard) = (Order { pivot: pivot.1 }, *vertex.value, messages.combined());
+        let best = before.min(heard);
+        *vertex.value = match stage {
+            ELECT => {
+                pivot = (vertex.out_degree(), vertex.id());
+                u64::MAX
             }
-            HOOK => {
-                let grandparent = vertex.response().copied().unwrap_or(before);
-                if heard < grandparent && order.id_of(grandparent) != id {
-                    vertex.send(order.id_of(grandparent), heard);
-                }
-                label = label.min(grandparent);
-                if label < before {
-                    vertex.send_to_neighbours(label);
-                }
-                if label > 0 && order.id_of(label) != id {
-                    vertex.request(order.id_of(label));
-                }
+            FLOOD if last_stage == ELECT && vertex.id() == order.pivot => PIVOTS_LABEL,
+            FLOOD => best,
+            HOOK if before == PIVOTS_LABEL => before,
+            HOOK => hook(vertex, &order, heard),
+            GATHER if before == PIVOTS_LABEL => {
+                vertex.vote_to_halt();
+                smallest
             }
             GATHER => {
-                label = order.id_of(label);
-                if id < label {
-                    vertex.send(label, id);
+                let (id, root) = (vertex.id(), order.id_of(before));
+                if id < root {
+                    vertex.send(root, id);
                 }
+                root
             }
-            CHOOSE if before != id => vertex.request(before),
-            CHOOSE => {}
+            CHOOSE => {
+                vertex.request(before);
+                best
+            }
             COPY.. => {
-                label = vertex.response().copied().unwrap_or(label);
                 vertex.vote_to_halt();
+                *vertex.response().expect("every vertex has asked its root")
+            }
+        };
+        let changed = stage <= HOOK && *vertex.value < before;
+        if changed {
+            vertex.send_to_neighbours(*vertex.value);
+            if *vertex.value == PIVOTS_LABEL {
+                smallest = smallest.min(vertex.id());
             }
         }
-        *vertex.value = label;
-        vertex.aggregate((
-            (vertex.out_degree(), id),
-            stage,
-            u64::from(label == 0),
-            u64::from(label < before),
-        ));
+        vertex.aggregate((changed.into(), (stage, pivot, earlier_changes + changes, smallest)));
     }
 }
 
-/// A bijection between ids and labels, in which the pivot's is 0.
+/// Gives the vertex's next label. `heard` is the best from its neighbours and its descendants.
+#[inline(always)]
+fn hook(vertex: &mut Vertex<Components>, order: &Order, heard: u64) -> u64 {
+    let own = order.label_of(vertex.id());
+    let mut label = own.min(*vertex.value).min(heard);
+    if let Some(&grandparent) = vertex.response() {
+        if heard < grandparent {
+            vertex.send(order.id_of(grandparent), heard);
+        }
+        label = label.min(grandparent);
+    }
+    if label != own && label != PIVOTS_LABEL {
+        vertex.request(order.id_of(label));
+    }
+    label
+}
+
+/// A bijection between ids and labels, in which the pivot has [`PIVOTS_LABEL`].
 struct Order {
     pivot: VertexId,
 }
