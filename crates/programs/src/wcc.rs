@@ -9,6 +9,9 @@
 //!
 //! The order is scrambled so that sorted ids are no special case, and so that roots, which all their
 //! trees ask for, lie on all workers rather than among the smallest ids.
+//!
+//! In a small world the pivot's label reaches most vertices within a superstep or two. They then keep it to
+//! themselves unless a neighbour lacks it, which skips most edges, as Afforest does (Sutton et al., 2018).
 
 use lockstep_program::{Edges, Max, Messages, Min, Parameters, Program, Sum, Vertex, VertexId};
 
@@ -16,30 +19,35 @@ use lockstep_program::{Edges, Max, Messages, Min, Parameters, Program, Sum, Vert
 pub struct Components;
 
 // The stages, which all vertices go through together.
-/// The pivot is found.
+/// The pivot is found, ...
 const ELECT: u32 = 0;
-/// Its label spreads alone, for as long as each superstep more than triples the vertices that have it.
-/// In a small world that is nearly all of them, and each sends only once.
+/// ... and its label spreads alone, for as long as its front grows fourfold and is small beside the graph.
 const FLOOD: u32 = 1;
-/// All labels spread, until none changes.
+/// Labels spread, until none changes.
 const HOOK: u32 = 2;
+/// The pivot's label has just gone along two edges for each vertex, so most have it. Nobody tells a label.
+const HUSH: u32 = 3;
+/// Those that still lack it tell their labels. Those that have it will reply if they hear one.
+const CALL: u32 = 4;
 /// The pivot's component is done, as an aggregator has its smallest id. In the others, ids go to the root, ...
-const GATHER: u32 = 3;
+const GATHER: u32 = 5;
 /// ... which keeps the smallest, ...
-const CHOOSE: u32 = 4;
+const CHOOSE: u32 = 6;
 /// ... for the rest to copy.
-const COPY: u32 = 5;
+const COPY: u32 = 7;
 
 const PIVOTS_LABEL: u64 = 0;
+/// What a vertex hears from nobody. As a label it is the last, so it is never news.
+const NOTHING: u64 = u64::MAX;
 
 impl Program for Components {
     /// A label, and from [`GATHER`] on an id.
     type Value = u64;
     type Message = u64;
     type Combiner = Min<u64>;
-    /// How many labels changed, and then what all vertices hand on from superstep to superstep: the stage, the
-    /// pivot's degree and id, how many changes there were before, and the smallest id with the pivot's label.
-    type Aggregator = (Sum<u64>, (Max<u32>, Max<(u64, VertexId)>, Max<u64>, Min<VertexId>));
+    /// How many vertices told their label, and the edges of those that took the pivot's. Then what all hand on from
+    /// superstep to superstep: the stage, the pivot's degree and id, and the smallest id with the pivot's label.
+    type Aggregator = (Sum<u64>, Sum<u64>, (Max<u32>, Max<(u64, VertexId)>, Min<VertexId>));
 
     const EDGES: Edges = Edges::Both;
     const SENDS_BY_ID: bool = true;
@@ -51,52 +59,64 @@ impl Program for Components {
 
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        let (changes, (last_stage, mut pivot, earlier_changes, mut smallest)) = *vertex.aggregated();
-        let stage = match last_stage {
-            _ if vertex.superstep() == 0 => ELECT,
-            FLOOD if changes > 2 * earlier_changes => FLOOD,
-            HOOK if changes > 0 => HOOK,
-            _ => last_stage + 1,
-        };
+        let (.., (last_stage, mut pivot, mut smallest)) = *vertex.aggregated();
+        let stage = stage(vertex);
         let (order, before, heard) = (Order { pivot: pivot.1 }, *vertex.value, messages.combined());
-        let best = before.min(heard);
-        *vertex.value = match stage {
-            ELECT => {
-                pivot = (vertex.out_degree(), vertex.id());
-                u64::MAX
-            }
-            FLOOD if last_stage == ELECT && vertex.id() == order.pivot => PIVOTS_LABEL,
-            FLOOD => best,
-            HOOK if before == PIVOTS_LABEL => before,
-            HOOK => hook(vertex, &order, heard),
+        let mut value = before.min(heard);
+        match stage {
+            ELECT => (value, pivot) = (NOTHING, (vertex.out_degree(), vertex.id())),
+            FLOOD if last_stage == ELECT && vertex.id() == order.pivot => value = PIVOTS_LABEL,
+            FLOOD => {}
+            HOOK..=CALL if before == PIVOTS_LABEL => {}
+            HOOK..=CALL => value = hook(vertex, &order, heard),
             GATHER if before == PIVOTS_LABEL => {
+                value = smallest;
                 vertex.vote_to_halt();
-                smallest
             }
             GATHER => {
-                let (id, root) = (vertex.id(), order.id_of(before));
-                if id < root {
-                    vertex.send(root, id);
+                value = order.id_of(before);
+                if vertex.id() < value {
+                    vertex.send(value, vertex.id());
                 }
-                root
             }
-            CHOOSE => {
-                vertex.request(before);
-                best
-            }
+            CHOOSE => vertex.request(before),
             COPY.. => {
+                value = *vertex.response().expect("every vertex has asked its root");
                 vertex.vote_to_halt();
-                *vertex.response().expect("every vertex has asked its root")
-            }
-        };
-        let changed = stage <= HOOK && *vertex.value < before;
-        if changed {
-            vertex.send_to_neighbours(*vertex.value);
-            if *vertex.value == PIVOTS_LABEL {
-                smallest = smallest.min(vertex.id());
             }
         }
-        vertex.aggregate((changed.into(), (stage, pivot, earlier_changes + changes, smallest)));
+        *vertex.value = value;
+
+        let tells = match (last_stage, stage) {
+            // Even those that have told, as a superstep in which all send is the cheapest.
+            (FLOOD, HOOK) => true,
+            (CALL, HOOK) if before == PIVOTS_LABEL => heard != NOTHING,
+            (_, FLOOD | HOOK) => value < before,
+            (_, CALL) => value != PIVOTS_LABEL,
+            _ => false,
+        };
+        if tells {
+            vertex.send_to_neighbours(value);
+        }
+        let mut edges_won = 0;
+        if stage < GATHER && value == PIVOTS_LABEL && value < before {
+            (edges_won, smallest) = (vertex.out_degree(), smallest.min(vertex.id()));
+        }
+        vertex.aggregate((tells.into(), edges_won, (stage, pivot, smallest)));
+    }
+}
+
+#[inline(always)]
+fn stage(vertex: &Vertex<Components>) -> u32 {
+    let (tellers, edges_won, (last_stage, ..)) = *vertex.aggregated();
+    let (superstep, vertices) = (vertex.superstep(), vertex.vertex_count());
+    match last_stage {
+        _ if superstep == 0 => ELECT,
+        FLOOD if (1 << (2 * superstep)..vertices / 64).contains(&edges_won) => FLOOD,
+        HOOK if edges_won > 2 * vertices => HUSH,
+        HOOK | CALL if tellers > 0 => HOOK,
+        HOOK | CALL => GATHER,
+        _ => last_stage + 1,
     }
 }
 
@@ -111,8 +131,10 @@ fn hook(vertex: &mut Vertex<Components>, order: &Order, heard: u64) -> u64 {
         }
         label = label.min(grandparent);
     }
-    if label != own && label != PIVOTS_LABEL {
-        vertex.request(order.id_of(label));
+    // A root asks its best neighbour instead, which may have had a better label to keep quiet about.
+    let parent = if label == own { heard } else { label };
+    if label != PIVOTS_LABEL && parent != NOTHING {
+        vertex.request(order.id_of(parent));
     }
     label
 }

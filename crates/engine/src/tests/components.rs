@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lockstep_programs::Components;
 
 use super::cluster::{Cluster, Edge, THREE};
-use super::scramble;
+use super::{scramble, serial};
 
 const BITS: u32 = 13;
 const PLACES: u64 = 1 << BITS;
@@ -73,4 +73,41 @@ fn components_can_move_to_other_members_after_every_superstep() {
         outcome = cluster.run(Components, &edges).unwrap();
     }
     assert!(outcome.values == answers);
+}
+
+/// A dense core with a sparse fringe, in which some vertices hang from the core and others form islands.
+fn small_world(seed: u64, core: u64, fringe: u64) -> Vec<Edge> {
+    let pick = |edge: u64, among: u64| scramble(scramble(edge) ^ seed) % among;
+    let core_edges = (0..30 * core).map(|edge| (pick(edge, core), pick(!edge, 1 + pick(edge << 32, core))));
+    let fringe_edges =
+        (0..fringe * 2 / 3).map(|edge| (core + pick(edge, fringe), pick(!edge, core + fringe)));
+    core_edges.chain(fringe_edges).map(|(a, b)| (scramble(a ^ seed), scramble(b ^ seed), 1.0)).collect()
+}
+
+/// By relaxing all edges until none is left to relax.
+fn smallest_ids(edges: &[Edge]) -> BTreeMap<u64, u64> {
+    let mut smallest = BTreeMap::from_iter(edges.iter().flat_map(|&(a, b, _)| [(a, a), (b, b)]));
+    while edges.iter().any(|(a, b, _)| smallest[a] != smallest[b]) {
+        for &(a, b, _) in edges {
+            let least = smallest[&a].min(smallest[&b]);
+            smallest.extend([(a, least), (b, least)]);
+        }
+    }
+    smallest
+}
+
+#[test]
+fn no_fringe_is_cut_off_while_the_pivots_component_keeps_quiet() {
+    for seed in 0..100 {
+        let edges = small_world(seed, 10 + seed, 50 * (1 + seed % 7));
+        assert!(serial::run(Components, &edges).0 == smallest_ids(&edges), "seed {seed}");
+    }
+}
+
+#[test]
+fn most_edges_of_a_small_world_carry_one_message_each_way() {
+    let edges = small_world(1, 5000, 500);
+    let outcome = THREE.run(Components, &edges).unwrap();
+    assert!(outcome.values == smallest_ids(&edges));
+    assert!(outcome.totals.messages_sent < 3 * edges.len() as u64, "{:?}", outcome.totals);
 }
