@@ -62,6 +62,12 @@ proptest! {
         ids.sort_unstable();
         let id = ids.get(nth).map_or(u64::MAX, |id| id.wrapping_add(offset));
         prop_assert_eq!(Packed::new(&ids).seek(0..ids.len(), id), ids.partition_point(|&other| other < id));
+        ids.dedup();
+        let packed = Packed::new(&ids);
+        prop_assert_eq!(packed.find(0, id), ids.binary_search(&id).ok());
+        for (index, &id) in ids.iter().enumerate() {
+            prop_assert_eq!([0, index / 2, index + 1].map(|from| packed.find(from, id)), [Some(index), Some(index), None]);
+        }
     }
 
     #[test]
