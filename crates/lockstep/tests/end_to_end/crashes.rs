@@ -9,7 +9,7 @@ use crate::rig::Storage::{Bucket, Folder};
 use crate::rig::{
     CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, Job, PAGERANK, Rig, SSSP, SUPERSTEPS, Target, WCC,
 };
-use crate::support::{Signal, side_by_side};
+use crate::support::{Signal, graphs, side_by_side};
 
 const OFTEN: &str = "--checkpoint-every 10";
 
@@ -239,4 +239,17 @@ fn a_cluster_that_is_killed_whole_resumes_from_its_last_checkpoint() {
         assert!(Some(job.await_recovery(&before).superstep) >= before.checkpoint_superstep);
         assert_eq!(job.finish_with_the_same_bits().input_bytes_read, before.input_bytes_read);
     });
+}
+
+/// Responses that were lost midway would leave the labels right, but change the count of messages.
+#[test]
+fn responses_to_requests_are_part_of_a_checkpoint() {
+    let mut rig = Rig::start(Folder, 3);
+    let edges = graphs::chain(3000).renamed(|place| place * 337 % 3001).tsv();
+    rig.place.site.write("edges/edges.tsv", edges);
+    let mut job = rig.submit("job", WCC, [2, 3], "--checkpoint-every 2");
+    let before = job.advance_by(1024, |status| status.checkpoint_superstep >= Some(8));
+    rig.kill("w1", Target::Both);
+    let report = job.finish_with_the_same_rows();
+    assert!(before.superstep + 4 < report.superstep, "the kill came too late");
 }

@@ -23,6 +23,7 @@ mod readme;
 mod regions;
 mod relays;
 mod rig;
+mod settling;
 mod skew;
 mod sleepers;
 mod storage;

@@ -1,9 +1,11 @@
 //! The random campaign: rounds of concurrent jobs under random faults, each held to the promises.
 //!
-//! A round's seed fixes its graphs, its jobs, its faults and the progress at which each strikes. It does
-//! not fix how real processes interleave, so a seed that failed may need several runs to fail again.
+//! A round's suite and seed fix its graphs, its jobs, its faults and the progress at which each strikes.
+//! They do not fix how real processes interleave, so a seed that failed may need several runs to fail again.
 
+mod client;
 mod fault;
+mod long_graphs;
 mod plan;
 mod round;
 
@@ -12,8 +14,10 @@ use std::ops::Range;
 use std::path::Path;
 use std::{env, fs, thread};
 
+use lockstep_protocol::{JobState, JobStatus};
 use parking_lot::Mutex;
 
+use self::plan::Suite;
 use self::round::Round;
 use crate::support::side_by_side;
 
@@ -28,13 +32,28 @@ impl Summary {
         let mut count = |what: String, more: usize| *self.counts.entry(what).or_default() += more;
         count(format!("rounds on a {}", round.storage), 1);
         for record in &round.records {
-            let was_struck = round.strikes.iter().any(|strike| strike.job == record.id);
+            let was_struck = round.strikes.iter().any(|strike| strike.status.job.0 == record.id);
             let rollbacks = record.statuses.last().map_or(0, |status| status.attempt.0.saturating_sub(1));
             count("jobs".into(), 1);
             count(format!("jobs faulted on a {}", round.storage), was_struck.into());
             count("jobs faulted with relayed exchange".into(), (was_struck && round.is_relayed).into());
             count("jobs that rolled back".into(), (rollbacks > 0).into());
             count("jobs compared byte for byte".into(), record.must_keep_bits.into());
+            let program = record.report.as_ref().map_or("nothing", |report| &report.program);
+            let resumed = record.statuses.array_windows().filter(|[before, after]| {
+                after.attempt > before.attempt && is_saved_midway(after, record.statuses.last().unwrap())
+            });
+            count(
+                "jobs compared with a strict run's rows".into(),
+                record.clean.as_ref().is_some_and(|it| it.strict_rows.is_some()).into(),
+            );
+            count(format!("jobs of {program}"), 1);
+            count(format!("jobs of {program} faulted"), was_struck.into());
+            count(format!("rollbacks of {program} to a checkpoint midway"), resumed.count());
+            count(
+                "jobs that found regions".into(),
+                record.statuses.iter().any(|it| it.phases.regions > 0.0).into(),
+            );
             count("rollbacks".into(), rollbacks as usize);
             count("statuses checked".into(), record.statuses.len());
             count("listings checked".into(), record.listings.len());
@@ -42,22 +61,30 @@ impl Summary {
         for strike in &round.strikes {
             count("faults".into(), 1);
             count(format!("faults of kind {:?}", strike.kind), 1);
-            count(format!("faults while {:?}", strike.state), 1);
+            count(format!("faults while {:?}", strike.status.state), 1);
+            let JobStatus { state, phases, .. } = strike.status;
+            let is_in_regions = state == JobState::Loading && phases.regions > 0.0 && phases.shuffle == 0.0;
+            count("faults while finding regions".into(), is_in_regions.into());
         }
         count("violations".into(), round.violations.len());
     }
 }
 
+/// Whether a job has a checkpoint that is neither of its start nor of its `end`.
+fn is_saved_midway(status: &JobStatus, end: &JobStatus) -> bool {
+    status.checkpoint_superstep.is_some_and(|superstep| (2..end.superstep).contains(&superstep))
+}
+
 /// Leaves each round's record in `folder`, and fails if any promise was broken.
-fn campaign(seeds: Range<u64>, at_once: u64, folder: &Path) -> BTreeMap<String, usize> {
+fn campaign(suite: Suite, seeds: Range<u64>, at_once: u64, folder: &Path) -> BTreeMap<String, usize> {
     fs::create_dir_all(folder).unwrap();
     let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
     let next_seed = || seeds.lock().next();
     side_by_side(0..at_once, |_| {
         while let Some(seed) = next_seed() {
-            let file = folder.join(format!("seed-{seed}.json"));
+            let file = folder.join(format!("{suite:?}-{seed}.json"));
             let playing =
-                thread::Builder::new().name(format!("seed {seed}")).spawn(move || round::play(seed));
+                thread::Builder::new().name(format!("seed {seed}")).spawn(move || round::play(suite, seed));
             let violations = playing.unwrap().join().map_or(vec!["the round panicked".into()], |round| {
                 fs::write(&file, serde_json::to_vec(&round).unwrap()).unwrap();
                 summary.lock().add(&round);
@@ -70,6 +97,7 @@ fn campaign(seeds: Range<u64>, at_once: u64, folder: &Path) -> BTreeMap<String, 
         }
     });
     let Summary { counts, failed_seeds } = summary.into_inner();
+    println!("{suite:?}:");
     counts.iter().for_each(|(what, count)| println!("{count:8} {what}"));
     assert!(failed_seeds.is_empty(), "{failed_seeds:?} failed; repeat one with `scripts/campaign 1 SEED`");
     counts
@@ -77,18 +105,37 @@ fn campaign(seeds: Range<u64>, at_once: u64, folder: &Path) -> BTreeMap<String, 
 
 #[test]
 fn a_short_campaign_breaks_no_promise() {
-    let counts = campaign(1..4, 3, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("short-campaign"));
+    let counts =
+        campaign(Suite::Strict, 1..4, 3, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("short-campaign"));
     assert!(counts["jobs faulted on a folder"] > 0 && counts["jobs faulted on a bucket"] > 0);
     assert!(counts["jobs faulted with relayed exchange"] > 0);
 }
 
 #[test]
+fn a_short_campaign_on_long_graphs_breaks_no_promise() {
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("short-campaign");
+    let counts = campaign(Suite::LongGraphs, 1..2, 1, &folder);
+    assert!(counts["jobs of sssp faulted"] > 0 && counts["jobs that found regions"] > 0);
+}
+
+#[test]
 #[ignore = "takes minutes; run it with scripts/campaign"]
-fn a_long_campaign_breaks_no_promise() {
+fn a_long_campaign_of_strict_jobs_breaks_no_promise() {
+    long_campaign(Suite::Strict);
+}
+
+#[test]
+#[ignore = "takes minutes; run it with scripts/campaign"]
+fn a_long_campaign_on_long_graphs_breaks_no_promise() {
+    long_campaign(Suite::LongGraphs);
+}
+
+fn long_campaign(suite: Suite) {
     let setting = |name: &str, default: u64| env::var(name).map_or(default, |value| value.parse().unwrap());
     let (first_seed, rounds) = (setting("CAMPAIGN_FIRST_SEED", 1), setting("CAMPAIGN_ROUNDS", 100));
     let at_once = setting("CAMPAIGN_AT_ONCE", thread::available_parallelism().unwrap().get() as u64);
     campaign(
+        suite,
         first_seed..first_seed + rounds,
         at_once,
         &Path::new(env!("CARGO_TARGET_TMPDIR")).join("campaign"),

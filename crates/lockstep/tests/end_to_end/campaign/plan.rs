@@ -1,4 +1,4 @@
-//! What a round's seed decides.
+//! What a round's suite and seed decide.
 
 use std::time::Duration;
 
@@ -6,9 +6,18 @@ use fastrand::Rng;
 use lockstep_protocol::{JobState, JobStatus};
 
 use super::fault::{Fault, Kind};
+use super::long_graphs;
 use crate::rig::{Order, Storage};
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Suite {
+    /// Hundreds of strict supersteps, most of them busy.
+    Strict,
+    /// Shortest paths that settle, components, and prepared graphs: see [`long_graphs`].
+    LongGraphs,
+}
 
 pub struct Plan {
     pub storage: Storage,
@@ -16,16 +25,26 @@ pub struct Plan {
     pub is_heavy: bool,
     /// Jobs that exchange by row and column. They take 5 to 7 workers, so that most have a short row.
     pub is_relayed: bool,
-    /// Each client runs its jobs in turn, into one folder that it empties between them.
+    pub most_threads: u32,
+    /// Each client runs its jobs in turn, and empties a folder before it uses it again.
     pub clients: Vec<Vec<PlannedJob>>,
 }
 
 pub struct PlannedJob {
-    /// The arguments of `lockstep generate`.
-    pub graph: String,
+    pub input: Input,
     /// Its question is the program alone, which lacks the input and any source.
     pub order: Order,
+    pub sources: usize,
     pub faults: Vec<(Trigger, Fault)>,
+}
+
+pub enum Input {
+    /// The arguments of `lockstep generate`.
+    Generated(String),
+    /// So few random edges that most components are tiny trees, and a few are long ones.
+    Forest { ids: u64, edges: u64 },
+    /// What the client has prepared last.
+    Prepared,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +52,8 @@ pub enum Trigger {
     State(JobState),
     /// Once this share of the supersteps is behind.
     Progress(f64),
+    /// Once regions are sought for the first time, and loading is this far.
+    Regions(f64),
 }
 
 impl Trigger {
@@ -42,16 +63,25 @@ impl Trigger {
             Trigger::Progress(share) => {
                 !status.state.has_ended() && status.superstep as f64 > share * supersteps as f64
             }
+            Trigger::Regions(loaded) => {
+                status.state == JobState::Loading
+                    && status.phases.regions > 0.0
+                    && status.loaded_fraction >= loaded
+            }
         }
     }
 }
 
 impl Plan {
-    pub fn draw(seed: u64) -> Plan {
+    pub fn draw(suite: Suite, seed: u64) -> Plan {
         let mut rng = Rng::with_seed(seed);
         let storage = if seed.is_multiple_of(2) { Storage::Bucket } else { Storage::Folder };
         let (is_heavy, is_relayed) = (seed % 10 >= 8, matches!(seed % 4, 0 | 3));
-        let mut plan = Plan { storage, is_heavy, is_relayed, clients: Vec::new() };
+        let mut plan = Plan { storage, is_heavy, is_relayed, most_threads: 1, clients: Vec::new() };
+        if suite == Suite::LongGraphs {
+            let clients = (0..3).map(|client| long_graphs::draw_client(&plan, &mut rng, client)).collect();
+            return Plan { most_threads: rng.u32(1..4), clients, ..plan };
+        }
         for (client, jobs) in [2, 1, 1].into_iter().enumerate() {
             let jobs = (0..jobs).map(|turn| plan.draw_job(&mut rng, client, turn)).collect();
             plan.clients.push(jobs);
@@ -85,19 +115,35 @@ impl Plan {
         let interval =
             rng.choice([None, None, None, Some(0), Some(1), Some(5), Some(20), Some(1000)]).unwrap();
         let interval = interval.map_or(String::new(), |every| format!("--checkpoint-every {every}"));
-        let (exchange, sizes) = if self.is_relayed { ("--exchange relayed", 5..8) } else { ("", 2..5) };
+        let exchange = self.exchange();
         let format = pick(rng, &["parquet", "tsv", "csv"]);
         let strict = if program == "sssp" { "--strict" } else { "" };
         let how = format!("{strict} {combiner} {interval} {exchange} --output-format {format}");
-        let (id, output, workers) = (format!("job-{client}-{turn}"), format!("out-{client}"), rng.u32(sizes));
-        let min_workers = if rng.bool() { workers } else { rng.u32(1..workers) };
-        let order = Order { id, question: program, output, workers, min_workers, how };
+        let (sources, order) = ((program == "sssp").into(), self.draw_order(rng, client, turn, program, how));
         let faults =
             (0..rng.usize(2..6)).map(|nth| (draw_trigger(rng, nth == 0), self.draw_fault(rng))).collect();
-        PlannedJob { graph, order, faults }
+        PlannedJob { input: Input::Generated(graph), order, sources, faults }
     }
 
-    fn draw_fault(&self, rng: &mut Rng) -> Fault {
+    pub fn exchange(&self) -> &'static str {
+        if self.is_relayed { "--exchange relayed" } else { "" }
+    }
+
+    pub fn draw_order(
+        &self,
+        rng: &mut Rng,
+        client: usize,
+        turn: usize,
+        question: String,
+        how: String,
+    ) -> Order {
+        let workers = rng.u32(if self.is_relayed { 5..8 } else { 2..5 });
+        let min_workers = if rng.bool() { workers } else { rng.u32(1..workers) };
+        let (id, output) = (format!("job-{client}-{turn}"), format!("out-{client}"));
+        Order { id, question, output, workers, min_workers, how }
+    }
+
+    pub fn draw_fault(&self, rng: &mut Rng) -> Fault {
         let kinds = match self.storage {
             Storage::Bucket if rng.u8(0..4) == 0 => Kind::OF_A_BUCKET,
             _ => Kind::ANYWHERE,
@@ -119,6 +165,6 @@ fn draw_trigger(rng: &mut Rng, is_first: bool) -> Trigger {
     }
 }
 
-fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+pub fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }

@@ -2,17 +2,17 @@
 //! those jobs progress. Nothing in it assumes how the cluster should react, only what it promises.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::JobStatus;
 use serde::Serialize;
 
+use super::client::{self, Errand};
 use super::fault::{Fault, Kind, Repair};
-use super::plan::{FAILURE_TIMEOUT, Plan, PlannedJob, Trigger};
-use crate::rig::promises::{self, CleanRun, Record};
-use crate::rig::{Job, Order, Place, Rig};
+use super::plan::{FAILURE_TIMEOUT, Plan, PlannedJob, Suite, Trigger};
+use crate::rig::Rig;
+use crate::rig::promises::{self, Record};
 use crate::support::StatusRecorder;
 
 const TICK: Duration = Duration::from_millis(10);
@@ -30,9 +30,8 @@ pub struct Round {
 
 #[derive(Serialize)]
 pub struct Strike {
-    pub job: String,
-    /// As last seen before the fault.
-    pub state: JobState,
+    /// The job that set it off, as last seen before.
+    pub status: JobStatus,
     pub kind: Kind,
     victims: String,
     at: String,
@@ -52,23 +51,29 @@ struct Saboteur {
     repairs: Vec<(Instant, Repair)>,
 }
 
-pub fn play(seed: u64) -> Round {
-    let plan = Plan::draw(seed);
-    let (workers, Plan { storage, is_heavy, is_relayed, clients }) = (plan.workers(), plan);
-    let mut rig = Rig::with_timeout(storage, workers, FAILURE_TIMEOUT);
+pub fn play(suite: Suite, seed: u64) -> Round {
+    let plan = Plan::draw(suite, seed);
+    let (workers, Plan { storage, is_heavy, is_relayed, most_threads, clients }) = (plan.workers(), plan);
+    let mut rig = Rig::with_threads(storage, workers, FAILURE_TIMEOUT, most_threads);
     rig.launch("c1");
     rig.network().set_gate_open(is_heavy);
-    let (place, mut quarries) = (rig.place.clone(), Vec::new());
-    let mut prepare_all =
-        |jobs: Vec<_>| jobs.into_iter().map(|job| prepare(&place, job, &mut quarries)).collect();
-    let clients: Vec<Vec<_>> = clients.into_iter().map(&mut prepare_all).collect();
-    let ids: Vec<String> = clients.iter().flatten().map(|(order, _)| order.id.clone()).collect();
+    let place = rig.place.clone();
+    let errands: Vec<Vec<Errand>> =
+        clients.iter().map(|jobs| client::rehearse(&place, most_threads, jobs)).collect();
+    let ids: Vec<String> = errands.iter().flatten().map(|errand| errand.order.id.clone()).collect();
+    let stalk = |(PlannedJob { faults, .. }, Errand { order, clean, .. }): (PlannedJob, &Errand)| Quarry {
+        statuses: StatusRecorder::of(place.site.store(&place.url("store")), &order.id),
+        supersteps: clean.as_ref().map_or(0, |clean| clean.supersteps),
+        faults,
+    };
+    let mut quarries: Vec<Quarry> =
+        clients.into_iter().flatten().zip(errands.iter().flatten()).map(stalk).collect();
 
     let start = |jobs| {
         let place = place.clone();
-        thread::Builder::new().name(format!("seed {seed}")).spawn(move || run_client(&place, jobs)).unwrap()
+        thread::Builder::new().name(format!("seed {seed}")).spawn(move || client::run(&place, jobs)).unwrap()
     };
-    let clients: Vec<_> = clients.into_iter().map(start).collect();
+    let clients: Vec<_> = errands.into_iter().map(start).collect();
     let mut saboteur = Saboteur { rig, strikes: Vec::new(), repairs: Vec::new() };
     while !(clients.iter().all(|client| client.is_finished()) && saboteur.repairs.is_empty()) {
         quarries.iter_mut().for_each(|quarry| saboteur.hunt(quarry));
@@ -86,8 +91,8 @@ pub fn play(seed: u64) -> Round {
     }
     for client in clients {
         match client.join() {
-            Ok((mut theirs, last_job)) => {
-                last_job.update(theirs.last_mut().unwrap());
+            Ok((mut theirs, watched)) => {
+                watched.iter().for_each(|(index, job)| job.update(&mut theirs[*index]));
                 records.extend(theirs);
             }
             Err(_) => violations
@@ -101,36 +106,6 @@ pub fn play(seed: u64) -> Round {
     let Saboteur { rig, strikes, .. } = saboteur;
     let storage = format!("{storage:?}").to_lowercase();
     Round { storage, is_relayed, records, strikes, violations, logs: rig.logs() }
-}
-
-/// Makes a job's graph, and runs the job once without faults.
-fn prepare(place: &Place, job: PlannedJob, quarries: &mut Vec<Quarry>) -> (Order, CleanRun) {
-    let PlannedJob { graph, mut order, faults } = job;
-    let input = place.url(&format!("edges-{}", order.id));
-    let made: serde_json::Value = place.site.lockstep(&format!("generate {graph} --output {input}")).json();
-    if order.question == "sssp" {
-        order.question += &format!(" --source {}", made["source"]);
-    }
-    order.question += &format!(" --input {input}");
-    let clean = order.run_clean(place);
-    let statuses = StatusRecorder::of(place.site.store(&place.url("store")), &order.id);
-    quarries.push(Quarry { statuses, supersteps: clean.supersteps, faults });
-    (order, clean)
-}
-
-/// Gives the last job too, whose output is still being watched.
-fn run_client(place: &Arc<Place>, jobs: Vec<(Order, CleanRun)>) -> (Vec<Record>, Job) {
-    let (mut records, mut last_job) = (Vec::new(), None::<Job>);
-    for (order, clean) in jobs {
-        if let Some(job) = last_job.take() {
-            job.update(records.last_mut().unwrap());
-            job.empty_output();
-        }
-        let must_keep_bits = order.min_workers == order.workers;
-        let job = last_job.insert(Job::submit(place, order));
-        records.push(Record { clean: Some(clean), must_keep_bits, ..job.record() });
-    }
-    (records, last_job.unwrap())
 }
 
 impl Saboteur {
@@ -148,8 +123,7 @@ impl Saboteur {
         self.repairs
             .extend(damage.repairs.into_iter().map(|repair| (Instant::now() + fault.duration, repair)));
         self.strikes.push(Strike {
-            job: status.job.0,
-            state: status.state,
+            status,
             kind: fault.kind,
             victims: damage.victims,
             at: humantime::format_rfc3339_millis(std::time::SystemTime::now()).to_string(),

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::Place;
 use super::promises::{self, CleanRun, Record};
+use super::{Place, rows};
 use crate::support::graphs::{self, Graph};
 use crate::support::{OutputWatcher, Process, StatusRecorder};
 
@@ -58,12 +58,34 @@ impl Order {
         format!("{question} --output {output_url} --workers {workers} --min-workers {min_workers} {how}")
     }
 
-    /// Runs the same job on a cluster of its own, without faults.
+    /// Whether its output is a prepared graph, rather than an answer.
+    pub fn prepares(&self) -> bool {
+        self.question.starts_with("prepare")
+    }
+
+    fn settles(&self) -> bool {
+        self.question.starts_with("sssp")
+            && !self.how.contains("--strict")
+            && !self.how.contains("--no-combiner")
+    }
+
+    /// Runs the same job on a cluster of its own, without faults. One that settles runs strictly as well.
     pub fn run_clean(&self, place: &Place) -> CleanRun {
         let (site, name) = (&place.site, format!("clean-{}", self.id));
         site.lockstep(&format!("run {} --threads 1 --report {name}.json", self.line(&name))).succeeded();
         let JobStatus { messages_sent: messages, superstep, .. } = site.report(&format!("{name}.json"));
-        CleanRun { messages, supersteps: superstep, listing: OutputWatcher::start(site, &name).now() }
+        let listing = OutputWatcher::start(site, &name).now();
+        let strict_name = if self.settles() { format!("strict-{}", self.id) } else { name };
+        if self.settles() {
+            site.lockstep(&format!("run {} --threads 1 --strict", self.line(&strict_name))).succeeded();
+        }
+        let is_exact = !self.question.starts_with("pagerank");
+        CleanRun {
+            messages: (!self.settles()).then_some(messages),
+            supersteps: superstep,
+            listing,
+            strict_rows: is_exact.then(|| rows::digest(site, &strict_name).unwrap()),
+        }
     }
 }
 
@@ -73,9 +95,14 @@ impl Job {
         let (id, output_url) = (&order.id, place.url(&order.output));
         let output = OutputWatcher::start(&place.site, &output_url);
         let statuses = StatusRecorder::of(place.site.store(&place.url("store")), id);
-        let submit = format!("submit {} --job-id {id}", order.line(&output_url));
-        let replies_to_submit = [(); 2].map(|()| place.spawn(&submit).finish().succeeded().stdout).into();
-        let wait = Some(place.spawn(&format!("wait {id} --report {id}.json")));
+        let line = format!("{} --job-id {id}", order.line(&output_url));
+        let submit = |()| place.spawn(&format!("submit {line}")).finish().succeeded().stdout;
+        let (replies_to_submit, wait) = match order.prepares() {
+            // That command both submits and waits.
+            true => (Vec::new(), line),
+            false => ([(); 2].map(submit).into(), format!("wait {id}")),
+        };
+        let wait = Some(place.spawn(&format!("{wait} --report {id}.json")));
         Job { statuses, output, place: place.clone(), order, replies_to_submit, wait }
     }
 
@@ -139,20 +166,27 @@ impl Job {
     /// Lets the job run to its end, asserts every promise, and gives the report.
     #[track_caller]
     pub fn finish(&mut self) -> JobStatus {
-        self.finish_beside(None)
+        self.finish_beside(None, false)
     }
 
     /// Also asserts that the output has the very bytes of a run without faults.
     #[track_caller]
     pub fn finish_with_the_same_bits(&mut self) -> JobStatus {
         let clean = self.order.run_clean(&self.place);
-        self.finish_beside(Some(clean))
+        self.finish_beside(Some(clean), true)
+    }
+
+    /// Also asserts that the output has the rows of a strict run without faults, in whichever parts.
+    #[track_caller]
+    pub fn finish_with_the_same_rows(&mut self) -> JobStatus {
+        let clean = self.order.run_clean(&self.place);
+        self.finish_beside(Some(clean), false)
     }
 
     #[track_caller]
-    fn finish_beside(&mut self, clean: Option<CleanRun>) -> JobStatus {
+    fn finish_beside(&mut self, clean: Option<CleanRun>, must_keep_bits: bool) -> JobStatus {
         self.place.network.set_gate_open(true);
-        let record = Record { must_keep_bits: clean.is_some(), clean, ..self.record() };
+        let record = Record { must_keep_bits, clean, ..self.record() };
         let broken = promises::check(&record);
         assert!(broken.is_empty(), "{broken:#?}\n{}", record.history());
         record.report.unwrap()
@@ -164,11 +198,14 @@ impl Job {
         let waited = self.wait.take().expect("a job ends once").finish();
         let listing_at_end = self.output.now();
         let report = site.path(&format!("{id}.json")).exists().then(|| site.report(&format!("{id}.json")));
-        let verified = site.lockstep(&format!("verify {question} --output {}", self.place.url(output)));
+        // A prepared graph is judged by the answers of the jobs that take it.
+        let answer = (!self.order.prepares()).then(|| self.place.url(output));
+        let verified = answer.as_ref().map(|url| site.lockstep(&format!("verify {question} --output {url}")));
         self.statuses.until(|status| status.state.has_ended());
         Record {
             id: id.clone(),
             submitted: self.order.line(&self.place.url(output)),
+            prepares: self.order.prepares(),
             min_workers: *min_workers,
             replies_to_submit: self.replies_to_submit.clone(),
             statuses: self.statuses.statuses(),
@@ -176,7 +213,8 @@ impl Job {
             report,
             listing_at_end,
             listings: self.output.listings(),
-            verify_complaint: (verified.code != Some(0)).then_some(verified.stderr),
+            verify_complaint: verified.filter(|it| it.code != Some(0)).map(|it| it.stderr),
+            rows: answer.and_then(|url| rows::digest(site, &url)),
             clean: None,
             must_keep_bits: false,
         }

@@ -8,6 +8,7 @@ mod job;
 mod network;
 pub mod promises;
 mod promises_tests;
+mod rows;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -52,6 +53,7 @@ pub struct Place {
 pub struct Rig {
     nodes: BTreeMap<String, Node>,
     failure_timeout: Duration,
+    most_threads: u32,
     pub storage: Storage,
     pub place: Arc<Place>,
 }
@@ -99,12 +101,22 @@ impl Rig {
     }
 
     pub fn with_timeout(storage: Storage, workers: usize, failure_timeout: Duration) -> Rig {
+        Rig::with_threads(storage, workers, failure_timeout, 1)
+    }
+
+    /// The workers have from one thread to `most_threads`, in turn.
+    pub fn with_threads(
+        storage: Storage,
+        workers: usize,
+        failure_timeout: Duration,
+        most_threads: u32,
+    ) -> Rig {
         let (env, root) = match storage {
             Storage::Folder => (Vec::new(), String::new()),
             Storage::Bucket => (S3Server::shared().env(), S3Server::shared().new_bucket_url() + "/"),
         };
         let place = Arc::new(Place { site: Site::with_env(env), network: Arc::default(), root });
-        let mut rig = Rig { nodes: BTreeMap::new(), failure_timeout, storage, place };
+        let mut rig = Rig { nodes: BTreeMap::new(), failure_timeout, most_threads, storage, place };
         rig.launch("c0");
         (0..workers).for_each(|number| rig.launch(&format!("w{number}")));
         rig.await_workers(workers);
@@ -137,7 +149,10 @@ impl Rig {
         });
         let role = match is_coordinator {
             true => format!("coordinator --failure-timeout {}ms", self.failure_timeout.as_millis()),
-            false => format!("worker --name {name} --threads 1 --scratch scratch-{name}"),
+            false => {
+                let threads = 1 + name[1..].parse::<u32>().unwrap() % self.most_threads;
+                format!("worker --name {name} --threads {threads} --scratch scratch-{name}")
+            }
         };
         let mut command = place.site.command(&format!(
             "{role} {options} {} --store {}",

@@ -5,7 +5,7 @@
 use lockstep_protocol::{JobState, JobStatus};
 use serde::Serialize;
 
-use crate::support::watcher::{Listing, SUCCESS, check_listings};
+use crate::support::watcher::{Listing, SUCCESS, check_listings, check_listings_of};
 
 /// Reports that were on their way when a job paused may still arrive for this long.
 const PAUSE_SETTLING_SECONDS: f64 = 1.0;
@@ -15,6 +15,7 @@ pub struct Record {
     pub id: String,
     /// The arguments of `lockstep submit`.
     pub submitted: String,
+    pub prepares: bool,
     pub min_workers: u32,
     /// The standard output of each `submit` of this job.
     pub replies_to_submit: Vec<String>,
@@ -27,6 +28,8 @@ pub struct Record {
     pub listings: Vec<Listing>,
     /// From `lockstep verify`.
     pub verify_complaint: Option<String>,
+    /// The output's digest.
+    pub rows: Option<u64>,
     pub clean: Option<CleanRun>,
     /// Whether lost workers could only be replaced one for one.
     pub must_keep_bits: bool,
@@ -35,20 +38,24 @@ pub struct Record {
 /// The same job without faults.
 #[derive(Clone, Debug, Serialize)]
 pub struct CleanRun {
-    pub messages: u64,
+    /// `None` for a job that settles, whose count depends on its members and its rollbacks.
+    pub messages: Option<u64>,
     pub supersteps: u64,
     pub listing: Listing,
+    /// The digest of the output of strict supersteps, for a program whose answer is exact.
+    pub strict_rows: Option<u64>,
 }
 
 type Verdict = Result<(), String>;
 type Check = fn(&Record) -> Verdict;
 
-pub const PROMISES: [(&str, Check); 11] = [
+pub const PROMISES: [(&str, Check); 12] = [
     ("it finishes", finishes),
     ("the answer is right", |record| record.verify_complaint.clone().map_or(Ok(()), Err)),
+    ("the rows are those of a strict run", has_strict_rows),
     ("no message is lost or doubled", messages_add_up),
     ("done means written", done_means_written),
-    ("the output only grows, until _SUCCESS", |record| check_listings(&record.listings)),
+    ("the output only grows, until _SUCCESS", only_grows),
     ("replacements keep the bits", keeps_bits),
     ("it resumes from its last checkpoint", resumes_from_checkpoint),
     ("history is not rewritten", history_stands),
@@ -101,10 +108,15 @@ fn finishes(record: &Record) -> Verdict {
     })
 }
 
+fn has_strict_rows(record: &Record) -> Verdict {
+    let Some(strict) = record.clean.as_ref().and_then(|clean| clean.strict_rows) else { return Ok(()) };
+    require(record.rows == Some(strict), || format!("their digest is {:x?}, not {strict:x}", record.rows))
+}
+
 fn messages_add_up(record: &Record) -> Verdict {
     let Some(report) = record.report.as_ref().filter(|it| it.state == JobState::Done) else { return Ok(()) };
     let (sent, received) = (report.messages_sent, report.messages_received);
-    let clean = record.clean.as_ref().map_or(sent, |clean| clean.messages);
+    let clean = record.clean.as_ref().and_then(|clean| clean.messages).unwrap_or(sent);
     require(sent == received && sent == clean, || {
         format!("{sent} sent, {received} received, {clean} without faults")
     })
@@ -114,6 +126,13 @@ fn done_means_written(record: &Record) -> Verdict {
     require(record.listing_at_end.contains_key(SUCCESS) == (record.wait_code == Some(0)), || {
         format!("wait gave {:?}, and the output held {:?}", record.wait_code, record.listing_at_end.keys())
     })
+}
+
+fn only_grows(record: &Record) -> Verdict {
+    match record.prepares {
+        true => check_listings_of(|name| name.ends_with(".prepared"), &record.listings),
+        false => check_listings(&record.listings),
+    }
 }
 
 fn keeps_bits(record: &Record) -> Verdict {

@@ -18,9 +18,9 @@ fn real_record() -> Record {
     job.await_recovery(&before);
     rig.network().set_gate_open(true);
     let record = job.record();
-    let (messages, supersteps) = (record.report.as_ref().unwrap().messages_sent, SUPERSTEPS);
+    let (messages, supersteps) = (record.report.as_ref().map(|it| it.messages_sent), SUPERSTEPS);
     Record {
-        clean: Some(CleanRun { messages, supersteps, listing: job.output.now() }),
+        clean: Some(CleanRun { messages, supersteps, listing: job.output.now(), strict_rows: record.rows }),
         must_keep_bits: true,
         ..record
     }
@@ -50,8 +50,10 @@ fn a_doctored_record_breaks_the_promise_that_it_should() {
         ("it finishes", |it| last(it, Done).state = JobState::Failed),
         ("it finishes", |it| it.wait_code = Some(1)),
         ("the answer is right", |it| it.verify_complaint = Some("vertex 7 differs".into())),
+        ("the rows are those of a strict run", |it| *it.rows.as_mut().unwrap() ^= 1),
+        ("the rows are those of a strict run", |it| it.rows = None),
         ("no message is lost or doubled", |it| it.report.as_mut().unwrap().messages_received -= 1),
-        ("no message is lost or doubled", |it| it.clean.as_mut().unwrap().messages += 1),
+        ("no message is lost or doubled", |it| *it.clean.as_mut().unwrap().messages.as_mut().unwrap() += 1),
         ("done means written", |it| drop(it.listing_at_end.remove(SUCCESS))),
         ("the output only grows, until _SUCCESS", |it| a_part(it).hash += 1),
         ("the output only grows, until _SUCCESS", |it| a_part(it).version.push('2')),
@@ -65,6 +67,7 @@ fn a_doctored_record_breaks_the_promise_that_it_should() {
             let stray = a_part(it).clone();
             it.listings.iter_mut().for_each(|listing| drop(listing.insert(".tmp".into(), stray.clone())));
         }),
+        ("the output only grows, until _SUCCESS", |it| it.prepares = true),
         ("replacements keep the bits", |it| it.listing_at_end.values_mut().last().unwrap().hash += 1),
         ("it resumes from its last checkpoint", |it| last(it, Running).superstep = 0),
         ("it resumes from its last checkpoint", |it| last(it, Running).checkpoint_superstep = None),

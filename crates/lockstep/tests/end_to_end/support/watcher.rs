@@ -70,6 +70,11 @@ pub fn check_listings(listings: &[Listing]) -> Result<(), String> {
     let is_part = |name: &str| {
         name.starts_with("part-") && [".parquet", ".tsv", ".csv"].iter().any(|end| name.ends_with(end))
     };
+    check_listings_of(is_part, listings)
+}
+
+/// As [`check_listings`], for parts of other names.
+pub fn check_listings_of(is_part: fn(&str) -> bool, listings: &[Listing]) -> Result<(), String> {
     let belongs = |name: &str, file: &File| is_part(name) || (name == SUCCESS && file.bytes == 0);
     if let Some((name, _)) = listings.iter().flatten().find(|(name, file)| !belongs(name, file)) {
         return Err(format!("{name} is neither a part nor an empty {SUCCESS}"));

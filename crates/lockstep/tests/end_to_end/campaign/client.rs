@@ -1,0 +1,80 @@
+//! A client of a round: its graphs, its jobs without faults, and then the same jobs on the cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::plan::{Input, PlannedJob};
+use crate::rig::promises::{CleanRun, Record};
+use crate::rig::{Job, Order, Place};
+use crate::support::graphs;
+
+/// A job that is ready to be submitted.
+pub struct Errand {
+    pub order: Order,
+    pub clean: Option<CleanRun>,
+    must_keep_bits: bool,
+}
+
+#[derive(Clone)]
+struct EdgeFiles {
+    url: String,
+    /// The generator's choice, and then some vertices with out-edges.
+    sources: Vec<String>,
+}
+
+/// Makes the graphs, and runs each job once without faults. That is always on edge files, so that the
+/// answer from a prepared graph is compared with one that owes it nothing.
+pub fn rehearse(place: &Place, most_threads: u32, jobs: &[PlannedJob]) -> Vec<Errand> {
+    let mut prepared = None::<(EdgeFiles, String)>;
+    let rehearse = |PlannedJob { input, order, sources, .. }: &PlannedJob| {
+        let url = place.url(&format!("edges-{}", order.id));
+        let (files, input_url) = match input {
+            Input::Generated(graph) => (generate(place, graph, &url), url),
+            Input::Forest { ids, edges } => {
+                place.site.store(&url).put("edges.tsv", graphs::random(*ids, *edges).tsv().into()).unwrap();
+                (EdgeFiles { url: url.clone(), sources: Vec::new() }, url)
+            }
+            Input::Prepared => prepared.clone().unwrap(),
+        };
+        let sources: String = files.sources[..*sources].iter().map(|id| format!(" --source {id}")).collect();
+        let on = |url: &str| Order {
+            question: format!("{}{sources} --input {url}", order.question),
+            ..order.clone()
+        };
+        let clean = (!order.prepares()).then(|| on(&files.url).run_clean(place));
+        // How rows are divided into parts depends on the threads, and on a prepared graph's partitions.
+        let has_clean_parts = most_threads == 1 && clean.is_some() && input_url == files.url;
+        let must_keep_bits = has_clean_parts && order.min_workers == order.workers;
+        if order.prepares() {
+            prepared = Some((files, place.url(&order.output)));
+        }
+        Errand { order: on(&input_url), clean, must_keep_bits }
+    };
+    jobs.iter().map(rehearse).collect()
+}
+
+fn generate(place: &Place, graph: &str, url: &str) -> EdgeFiles {
+    let made: serde_json::Value = place.site.lockstep(&format!("generate {graph} --output {url}")).json();
+    let folder = place.site.store(url);
+    let file = folder.list("").unwrap().into_iter().max_by_key(|file| file.bytes).unwrap();
+    let text = String::from_utf8(folder.get(&file.path).unwrap().into()).unwrap();
+    let lines = text.lines().step_by(text.lines().count() / 5).skip(1);
+    let others = lines.map(|line| line.split('\t').next().unwrap().to_owned());
+    EdgeFiles { url: url.into(), sources: [made["source"].to_string()].into_iter().chain(others).collect() }
+}
+
+/// Also gives the jobs whose outputs are still being watched, each with the place of its record.
+pub fn run(place: &Arc<Place>, errands: Vec<Errand>) -> (Vec<Record>, Vec<(usize, Job)>) {
+    let (mut records, mut by_output) = (Vec::new(), BTreeMap::<String, (usize, Job)>::new());
+    for Errand { order, clean, must_keep_bits } in errands {
+        let output = order.output.clone();
+        if let Some((index, job)) = by_output.remove(&output) {
+            job.update(&mut records[index]);
+            job.empty_output();
+        }
+        let mut job = Job::submit(place, order);
+        records.push(Record { clean, must_keep_bits, ..job.record() });
+        by_output.insert(output, (records.len() - 1, job));
+    }
+    (records, by_output.into_values().collect())
+}
