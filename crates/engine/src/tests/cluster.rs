@@ -1,11 +1,11 @@
 //! Several members in one process, on real sockets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use lockstep_graph::{Alone, Chunk, Cuts, Partition};
+use lockstep_graph::{Alone, Chunk, Cuts, Names, Packed, Partition, Renumbering};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Program, Weights};
 use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
@@ -27,6 +27,8 @@ pub struct Cluster<'a> {
     pub allowance_bytes: usize,
     pub stop_at: Option<u64>,
     pub resume_from: &'a [Snapshot],
+    /// For a partition that has one, a vertex's name is the complement of its id.
+    pub renumbering: fn(PartitionId) -> Option<Renumbering>,
 }
 
 pub const THREE: Cluster = Cluster {
@@ -39,6 +41,7 @@ pub const THREE: Cluster = Cluster {
     allowance_bytes: 1 << 30,
     stop_at: None,
     resume_from: &[],
+    renumbering: |_| None,
 };
 
 #[derive(Default)]
@@ -55,7 +58,7 @@ pub struct Outcome {
 impl Cluster<'_> {
     /// The error, if any, is one that did not merely follow from another member's.
     pub fn run<P: Program>(self, program: P, edges: &[Edge]) -> Result<Outcome> {
-        let (cuts, partitions) = partition::<P>(edges);
+        let (cuts, partitions) = partition::<P>(edges, self.renumbering);
         let program = erase(program);
         let combine = self.combine && program.traits().has_combiner;
         let settle = combine && !self.strict && program.traits().any_order;
@@ -127,7 +130,10 @@ fn bits(column: Column) -> Vec<u64> {
     }
 }
 
-fn partition<P: Program>(edges: &[Edge]) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Partition>)>) {
+fn partition<P: Program>(
+    edges: &[Edge],
+    renumbering: fn(PartitionId) -> Option<Renumbering>,
+) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Partition>)>) {
     let (sources, targets, weights) = edges.iter().copied().collect();
     let mut chunk = Chunk { sources, targets, weights, vertices: Vec::new() };
     chunk.weights.retain(|_| P::WEIGHTS != Weights::Ignored);
@@ -135,7 +141,14 @@ fn partition<P: Program>(edges: &[Edge]) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Pa
         chunk.add_reversed();
     }
     let cuts = Alone::cut(&chunk, 1, PARTITIONS, P::EDGES != Edges::Own);
-    let partitions =
-        (0..).map(PartitionId).zip(Alone::build(&chunk, &cuts).into_iter().map(Arc::new)).collect();
+    let ids: BTreeSet<u64> = chunk.sources.iter().chain(&chunk.targets).copied().collect();
+    let name = |(id, mut partition): (PartitionId, Partition)| {
+        partition.names = renumbering(id).map(|renumbering| {
+            let own = ids.iter().filter(|&&vertex| cuts.partition_of(vertex) == id);
+            Names { renumbering, by_vertex: Packed::new(&own.map(|vertex| !vertex).collect::<Vec<_>>()) }
+        });
+        (id, Arc::new(partition))
+    };
+    let partitions = (0..).map(PartitionId).zip(Alone::build(&chunk, &cuts)).map(name).collect();
     (Arc::new(cuts), partitions)
 }

@@ -1,6 +1,7 @@
 mod cluster;
 mod components;
 mod large_counts;
+mod names;
 mod quiet;
 mod requests;
 mod serial;

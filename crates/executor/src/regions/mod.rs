@@ -26,13 +26,12 @@ use self::level::Level;
 pub use self::post::{Post, Stop};
 pub use self::prospect::would_pay;
 
-/// A shortest path crosses about the square root of this many borders, whatever the size of the graph.
-const REGIONS: u64 = 4096;
-/// So that the widest cluster's workers still have several each.
-const LEAST_REGIONS_A_PARTITION: u64 = 4;
+/// Or one for each partition, if that is more. On a plane, a shortest path crosses a few times the square
+/// root of this many borders, whatever the size of the graph.
+const REGIONS: u64 = 1024;
 const LEAST_REGION_VERTICES: u64 = 256;
 /// Up to 2 to this power of nodes make a cell. More would take more rounds, and fewer make borders ragged.
-const LEVEL_BITS: u32 = 6;
+const LEVEL_BITS: u32 = 7;
 /// Even a chain, whose cells grow the slowest, needs fewer.
 const MOST_LEVELS: usize = 12;
 
@@ -49,7 +48,7 @@ pub struct Share<'a> {
 /// All members call this together.
 pub fn find(post: &Post, share: Share) -> Result<Directory, Stop> {
     let (mut level, mut links) = Level::of_vertices(post, share)?;
-    let regions = REGIONS.max(LEAST_REGIONS_A_PARTITION * post.homes() as u64);
+    let regions = REGIONS.max(post.homes() as u64);
     let region_vertices = (level.census.vertices / regions).max(LEAST_REGION_VERTICES);
     let mut below = Vec::new();
     while below.len() < MOST_LEVELS

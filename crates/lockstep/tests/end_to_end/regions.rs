@@ -37,13 +37,6 @@ fn delete_saved_graph(rig: &Rig, files: usize) {
         .for_each(|file| store.delete(&file.path).unwrap());
 }
 
-/// Gives the first status after the job has restored, or failed to.
-fn resume(job: &Job, before: &JobStatus) -> JobStatus {
-    let is_computing =
-        |status: &JobStatus| status.attempt > before.attempt && status.state == JobState::Running;
-    job.creep_until(|status| if status.state == JobState::Running { 1 } else { 1 << 20 }, is_computing)
-}
-
 #[test]
 fn only_a_job_that_settles_on_ids_without_locality_is_renumbered() {
     let site = Site::new();
@@ -73,15 +66,14 @@ fn a_worker_may_be_lost_at_any_stage_of_renumbering() {
     let moments: [Moment; 5] = [
         ("linking vertices", |status| status.phases.regions > 0.0),
         ("growing cells", |status| status.loaded_fraction > 0.4),
-        ("handing ids down", |status| status.loaded_fraction > 0.45),
+        ("on the level of cells", |status| status.loaded_fraction > 0.435),
         ("asking for ids", |status| status.loaded_fraction > 0.49),
         ("shuffling", |status| status.phases.shuffle > 0.0),
     ];
     side_by_side(moments.into_iter().zip([3, 4].into_iter().cycle()), |((_, has_come), machines)| {
         let mut rig = start(&graphs::grid(100, 100).renamed(scramble), machines);
         let mut job = rig.submit("job", SSSP, [2, 3], "");
-        let before =
-            job.creep_until(|status| if status.phases.regions > 0.0 { 2048 } else { 1 << 14 }, has_come);
+        let before = job.creep_until(|status| if status.loaded_fraction < 0.52 { 2048 } else { 256 }, has_come);
         assert_eq!(before.state, JobState::Loading);
         rig.kill(&before.workers[1].name, Target::Both);
         assert!(job.finish().phases.regions > before.phases.regions);
@@ -100,7 +92,7 @@ fn a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph() {
         delete_saved_graph(&rig, files);
         victims.iter().for_each(|victim| rig.kill(victim, Target::Both));
         victims.iter().skip(1).for_each(|victim| rig.launch(victim));
-        let resumed = resume(&job, &before);
+        let resumed = job.await_recovery(&before);
         assert!(resumed.superstep >= 10 && resumed.checkpoint_superstep >= before.checkpoint_superstep);
         let report = job.finish();
         assert_eq!(report.workers.len(), 2);
@@ -112,11 +104,11 @@ fn a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph() {
 /// back with the memory to compute, but not to renumber.
 fn lose_a_file_and_memory(how: &str, saved: fn(&JobStatus) -> bool) -> (Rig, Job, JobStatus) {
     // Loops at one vertex take far more memory to renumber than to compute on.
-    let graph = graphs::grid(250, 250).and(Graph(vec![(77, 77); 500_000])).renamed(scramble);
+    let graph = graphs::grid(60, 1000).and(Graph(vec![(77, 77); 500_000])).renamed(scramble);
     let mut rig = start(&graph, 3);
     let job = rig.submit("job", SSSP, [3, 3], how);
-    let before =
-        job.creep_until(|status| if status.state == JobState::Running { 64 } else { 1 << 20 }, saved);
+    job.advance_until(|status| status.state == JobState::Running);
+    let before = job.creep_until(|_| 64, saved);
     assert!(before.phases.regions > 0.0);
     delete_saved_graph(&rig, 1);
     before.workers.iter().for_each(|member| rig.kill(&member.name, Target::Both));
@@ -138,6 +130,6 @@ fn short_of_memory_a_job_moves_rather_than_give_up_a_renumbered_checkpoint() {
         lose_a_file_and_memory("--checkpoint-every 2", |status| status.checkpoint_superstep.is_some());
     ["w3", "w4", "w5"].into_iter().for_each(|spare| rig.launch(spare));
     rig.await_workers(6);
-    assert!(resume(&job, &before).checkpoint_superstep >= before.checkpoint_superstep);
+    assert!(job.await_recovery(&before).checkpoint_superstep >= before.checkpoint_superstep);
     assert!(job.finish().workers.iter().any(|member| member.name.as_str() >= "w3"));
 }
