@@ -95,8 +95,8 @@ impl Growth<'_> {
                 self.cells[node] = self.cells[node].min(cell);
             }
         }
-        let links = heard.into_iter().map(|(node, cell)| [self.cells[node], cell]);
-        self.borders.add(&links.filter(|[own, other]| own != other).collect::<Vec<_>>());
+        heard.retain(|&(node, cell)| self.cells[node] != cell && self.links.of(node).len() > 0);
+        self.borders.add(&heard.into_iter().map(|(node, cell)| [self.cells[node], cell]).collect::<Vec<_>>());
         Ok(joiners)
     }
 

@@ -1,16 +1,16 @@
 //! A graph whose nodes are the vertices, or the cells of the level below. A cell has the id of its seed.
 //!
-//! Links run both ways, and each node is kept at its id's home.
+//! Links run both ways, but for those to a node with too many. Each node is kept at its id's home.
 
 use lockstep_engine::{Error, Result};
 use lockstep_graph::Packed;
 use serde::{Deserialize, Serialize};
 
-use super::Share;
 use super::cells::{Cells, Members};
 use super::index::Index;
 use super::parcels::Parcels;
 use super::post::{Post, Stop};
+use super::{MOST_NEIGHBOURS, Share};
 
 /// For each link that arrives, at worst: two copies of it, and a node with its growing index.
 const LINK_BYTES: u64 = 64;
@@ -140,7 +140,7 @@ impl Nodes {
 }
 
 impl Links {
-    /// Groups `[node, neighbour]` by node, each neighbour once.
+    /// Groups `[node, neighbour]` by node, each neighbour once. A node with too many keeps none.
     fn new(links: Parcels<2>) -> Result<(Index, Links)> {
         let (mut index, mut numbered) = (Index::default(), Vec::with_capacity(links.records() as usize));
         links.for_each(|_, [id, neighbour]| {
@@ -167,6 +167,9 @@ impl Links {
                 neighbours[kept] = neighbour;
                 kept += usize::from(neighbour != last && neighbour != id);
                 last = neighbour;
+            }
+            if kept - bounds[node] as usize > MOST_NEIGHBOURS {
+                kept = bounds[node] as usize;
             }
         }
         bounds[index.ids().len()] = kept as u32;

@@ -32,6 +32,9 @@ const REGIONS: u64 = 1024;
 const LEAST_REGION_VERTICES: u64 = 256;
 /// Up to 2 to this power of nodes make a cell. More would take more rounds, and fewer make borders ragged.
 const LEVEL_BITS: u32 = 7;
+/// A node with more neighbours, such as a depot, is a short cut between places that are far apart. No cell
+/// grows through it.
+const MOST_NEIGHBOURS: usize = 64;
 /// Even a chain, whose cells grow the slowest, needs fewer.
 const MOST_LEVELS: usize = 12;
 

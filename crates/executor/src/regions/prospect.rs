@@ -4,13 +4,14 @@
 //! the edges show how fast the surroundings of some vertices grow, hop by hop. If that is faster than in
 //! three dimensions, as in a random or a social graph, no region is compact, and paths are short anyway.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_engine::{Result, parallel_map};
 use lockstep_graph::{Cuts, Sample};
 use lockstep_net::Mesh;
+use parking_lot::Mutex;
 
-use super::{Share, hash};
+use super::{MOST_NEIGHBOURS, Share, hash};
 
 const LEAST_VERTICES: u64 = 8192;
 /// Roads have about 3, and meshes 6.
@@ -21,6 +22,8 @@ const MOST_STARTS: u64 = 256;
 /// So that their surroundings seldom meet.
 const VERTICES_A_START: u64 = 512;
 const HOPS: usize = 4;
+/// Short cuts are passed over, unless more than one vertex in this many of a ring is one.
+const VERTICES_A_SHORT_CUT: usize = 32;
 const START_SALT: u64 = 3;
 const FILTER_BITS: u32 = 18;
 
@@ -30,25 +33,30 @@ pub fn would_pay(mesh: &Mesh, cuts: &Cuts, sample: &Sample, share: Share) -> Res
     if vertices < LEAST_VERTICES || edges > vertices * MOST_EDGES_A_VERTEX || is_local(mesh, cuts, sample)? {
         return Ok(false);
     }
-    let sources = sample.edges.iter().map(|&(source, _)| (hash(source, START_SALT), source));
-    let starts =
-        least_of_all(mesh, sources.collect(), (vertices / VERTICES_A_START).min(MOST_STARTS) as usize)?;
-    let mut ring: BTreeSet<u64> = starts.into_iter().map(|(_, source)| source).collect();
+    let mut ring = starts(mesh, sample, (vertices / VERTICES_A_START).min(MOST_STARTS) as usize)?;
     let mut within = ring.clone();
     for hop in 0..HOPS {
+        let (short_cuts, others): (Vec<_>, Vec<_>) =
+            neighbours(mesh, share, &ring)?.into_values().partition(|ids| ids.len() > MOST_NEIGHBOURS);
+        let next: BTreeSet<u64> = others.into_iter().flatten().filter(|id| !within.contains(id)).collect();
         // In three dimensions a ring grows with the square of its distance.
-        let most = match hop {
-            0 => ring.len() * 4 * MOST_EDGES_A_VERTEX as usize,
-            _ => ring.len() * (hop + 1).pow(2) / hop.pow(2),
-        };
-        ring = least_of_all(mesh, next_ring(mesh, share, &ring, &within, most + 1)?, most + 1)?;
-        if ring.len() > most {
+        let grows_too_fast = hop > 0 && next.len() * hop.pow(2) > ring.len() * (hop + 1).pow(2);
+        // Where nothing is left to reach, paths are short too.
+        if grows_too_fast || next.is_empty() || short_cuts.len() > 1 + ring.len() / VERTICES_A_SHORT_CUT {
             return Ok(false);
         }
-        within.extend(&ring);
+        within.extend(&next);
+        ring = next;
     }
-    // Where nothing is left to reach, paths are short too.
-    Ok(!ring.is_empty())
+    Ok(true)
+}
+
+/// Some `count` sources of all members' sampled edges.
+fn starts(mesh: &Mesh, sample: &Sample, count: usize) -> Result<BTreeSet<u64>> {
+    let own: BTreeSet<_> =
+        sample.edges.iter().map(|&(source, _)| (hash(source, START_SALT), source)).collect();
+    let least = |a: BTreeSet<_>, b: BTreeSet<_>| a.union(&b).copied().take(count).collect();
+    Ok(mesh.all_reduce(least(own, BTreeSet::new()), least)?.into_iter().map(|(_, source)| source).collect())
 }
 
 fn is_local(mesh: &Mesh, cuts: &Cuts, sample: &Sample) -> Result<bool> {
@@ -58,41 +66,35 @@ fn is_local(mesh: &Mesh, cuts: &Cuts, sample: &Sample) -> Result<bool> {
     Ok(far * LOCAL_EDGES_A_FAR_ONE <= all)
 }
 
-/// The neighbours of `ring` by this member's edges that are not `within` already, or `enough` of them.
-fn next_ring(
-    mesh: &Mesh,
-    share: Share,
-    ring: &BTreeSet<u64>,
-    within: &BTreeSet<u64>,
-    enough: usize,
-) -> Result<BTreeSet<u64>> {
+/// Of each vertex in a ring: all of them, or one too many.
+type Neighbours = BTreeMap<u64, BTreeSet<u64>>;
+
+fn add(neighbours: &mut Neighbours, near: u64, far: u64) {
+    let known = neighbours.entry(near).or_default();
+    if known.len() <= MOST_NEIGHBOURS {
+        known.insert(far);
+    }
+}
+
+/// By one pass over all members' edges.
+fn neighbours(mesh: &Mesh, share: Share, ring: &BTreeSet<u64>) -> Result<Neighbours> {
     let place = |id: u64| (id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - FILTER_BITS)) as usize;
     let mut may_be_in_ring = vec![false; 1 << FILTER_BITS];
     ring.iter().for_each(|&id| may_be_in_ring[place(id)] = true);
-    let next = parking_lot::Mutex::new(BTreeSet::new());
+    let is_in_ring = |id| may_be_in_ring[place(id)] && ring.contains(&id);
+    let own = Mutex::new(Neighbours::new());
     parallel_map(share.splits, |(), &split| {
         (share.replay)(split, &mut |chunk| {
             for (near, far) in [(&chunk.sources, &chunk.targets), (&chunk.targets, &chunk.sources)] {
-                let leaving =
-                    near.iter().zip(far).filter(|&(&id, _)| may_be_in_ring[place(id)] && ring.contains(&id));
-                for (_, &id) in leaving.filter(|(_, id)| !within.contains(id)) {
-                    let mut next = next.lock();
-                    if next.len() < enough {
-                        next.insert(id);
-                    }
+                for (&near, &far) in near.iter().zip(far).filter(|&(&near, _)| is_in_ring(near)) {
+                    add(&mut own.lock(), near, far);
                 }
             }
             Ok(mesh.interrupt().check()?)
         })
     })?;
-    Ok(next.into_inner())
-}
-
-/// The `count` least of all members' items.
-fn least_of_all<T>(mesh: &Mesh, own: BTreeSet<T>, count: usize) -> Result<BTreeSet<T>>
-where
-    T: Ord + Copy + serde::Serialize + serde::de::DeserializeOwned,
-{
-    let least = |a: BTreeSet<T>, b: BTreeSet<T>| a.union(&b).copied().take(count).collect();
-    Ok(mesh.all_reduce(least(own, BTreeSet::new()), least)?)
+    Ok(mesh.all_reduce(own.into_inner(), |mut all, more| {
+        more.iter().for_each(|(&near, ids)| ids.iter().for_each(|&far| add(&mut all, near, far)));
+        all
+    })?)
 }

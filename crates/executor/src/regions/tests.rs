@@ -24,6 +24,14 @@ fn chain(length: u64) -> Edges {
     (1..length).map(|id| (id - 1, id)).collect()
 }
 
+/// Adds a vertex with an edge to every seventh, and one from every fifth.
+fn with_depot(mut edges: Edges) -> Edges {
+    let depot = edges.iter().map(|&(source, target)| source.max(target) + 1).max().unwrap();
+    edges.extend((0..depot).step_by(7).map(|id| (depot, id)));
+    edges.extend((0..depot).step_by(5).map(|id| (id, depot)));
+    edges
+}
+
 fn scrambled(edges: Edges) -> Edges {
     edges.into_iter().map(|(source, target)| (hash(source, 77), hash(target, 77))).collect()
 }
@@ -33,11 +41,15 @@ fn chunk_of(edges: &[(u64, u64)]) -> Chunk {
     Chunk { sources, targets, ..Chunk::default() }
 }
 
-/// A grid, a chain, islands of two, a loop, repeated edges, and vertices that are only listed.
+/// A grid with a depot, a chain, islands of two, a loop, repeated edges, and vertices that are only listed.
 fn mixture() -> Vec<Chunk> {
     let chain = chain(3000).into_iter().map(|(source, target)| (source + 100_000, target + 100_000));
     let islands = (100_000..101_000).map(|island| (2 * island, 2 * island + 1));
-    let edges = grid(100).into_iter().chain(chain).chain(islands).chain([(7, 7), (300_000, 300_000), (1, 0)]);
+    let edges = with_depot(grid(100)).into_iter().chain(chain).chain(islands).chain([
+        (7, 7),
+        (300_000, 300_000),
+        (1, 0),
+    ]);
     let mut splits = splits_of(&scrambled(edges.collect()));
     splits[3].vertices = vec![0, u64::MAX, 0, hash(5, 77)];
     splits
@@ -131,7 +143,7 @@ fn renumber(post: &Post, share: Share) -> Result<(Found, BTreeMap<u64, Vec<u64>>
 fn every_vertex_gets_one_id_and_its_name_leads_back() {
     let splits = mixture();
     let (found, _) = THREE.renumber(&splits);
-    assert_eq!(found.names.len(), 10_000 + 3000 + 2000 + 1 + 2);
+    assert_eq!(found.names.len(), 10_001 + 3000 + 2000 + 1 + 2);
     let names = |ids: &[u64]| ids.iter().map(|&id| found.names[id as usize]).collect();
     let named = found.splits.values().map(|split| Chunk {
         sources: names(&split.sources),
@@ -158,7 +170,8 @@ fn the_ids_do_not_depend_on_members_routes_threads_or_splits() {
 
 #[test]
 fn few_edges_leave_a_partition_and_few_steps_are_taken() {
-    for (edges, most_cut_percent) in [(grid(110), 12), (chain(12_000), 1)] {
+    // Of the depot's graph, 15% of the edges are its own, and must be cut.
+    for (edges, most_cut_percent) in [(grid(110), 12), (chain(12_000), 1), (with_depot(grid(110)), 24)] {
         let (found, steps) = THREE.renumber(&splits_of(&scrambled(edges.clone())));
         let ends = found.splits.values().flat_map(|split| split.sources.iter().zip(&split.targets));
         let cut = ends.filter(|(source, target)| *source / 1000 != *target / 1000).count();
@@ -194,6 +207,7 @@ fn regions_are_sought_only_where_there_are_some_and_the_ids_hide_them() {
     let star = (1..20_000).map(|leaf| (0, leaf)).collect();
     let pairs = (0..10_000).map(|pair| (2 * pair, 2 * pair + 1)).collect();
     assert!(THREE.would_pay(scrambled(grid(150))));
+    assert!(THREE.would_pay(scrambled(with_depot(grid(150)))));
     assert!(THREE.would_pay(scrambled(chain(20_000))));
     let hopeless = [random(50_000), random(200_000), scrambled(star), scrambled(pairs)];
     for (nth, edges) in

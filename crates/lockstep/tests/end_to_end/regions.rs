@@ -73,7 +73,8 @@ fn a_worker_may_be_lost_at_any_stage_of_renumbering() {
     side_by_side(moments.into_iter().zip([3, 4].into_iter().cycle()), |((_, has_come), machines)| {
         let mut rig = start(&graphs::grid(100, 100).renamed(scramble), machines);
         let mut job = rig.submit("job", SSSP, [2, 3], "");
-        let before = job.creep_until(|status| if status.loaded_fraction < 0.52 { 2048 } else { 256 }, has_come);
+        let before =
+            job.creep_until(|status| if status.loaded_fraction < 0.52 { 2048 } else { 256 }, has_come);
         assert_eq!(before.state, JobState::Loading);
         rig.kill(&before.workers[1].name, Target::Both);
         assert!(job.finish().phases.regions > before.phases.regions);
