@@ -58,7 +58,9 @@ fn a_killed_workers_part_is_spread_over_the_survivors() {
         let mut job = rig.submit("job", program, [2, 3], OFTEN);
         let before = match program {
             // It has so few supersteps that each must take many ticks.
-            WCC => job.advance_by(256, |status| status.checkpoint_superstep >= Some(10)),
+            WCC => {
+                job.advance_by(256, |status| status.checkpoint_superstep >= Some(10) && status.superstep > 12)
+            }
             _ => job.advance_past_checkpoint(10),
         };
         rig.kill("w1", target);
