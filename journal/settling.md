@@ -74,9 +74,22 @@ I expected to spend long on the constants. They hardly matter. Supersteps, with 
 
 `road24` took 0.29 to 0.39 s in all of them.
 
-**A wrong guess:** that a small superstep should always lengthen the stride. With scrambled ids and no regions, nearly every
-edge is a border, so supersteps stay small however long the stride is. It grew without end, and `road18` took 31 visits
-where strict supersteps take 3.4. Now a message that leaves counts as 8 edges (14 visits), and growth stops while most recent work is rework.
+**A wrong fix.** With scrambled ids and no regions, nearly every edge is a border, so supersteps stay small however long the
+stride is. It grew without end, and `road18` took 31 visits where strict supersteps take 3.4. So I let it shrink whenever most
+recent work was rework (d138ec9). That was far worse: a late correction that sweeps a settled area is all rework at any stride,
+so the stride fell to nothing, and a scrambled grid of 56 million vertices took 191,818 supersteps. The graphs that I had tuned on
+all missed it. Now a small superstep always doubles the stride, and that grid takes 168. A graph that is all
+borders does not settle at all.
+
+The floor on a superstep's size trades supersteps for rework where weights are hard. With 16M vertices and weights over 18 decades:
+
+| Floor, as a share of the allowance | In row order: supersteps, s, visits | Scrambled, with regions |
+|---|---|---|
+| 0.03 | 255, 0.53, 1.39 | 645, 0.75, 2.08 |
+| 0.06 | 199, 0.58, 1.47 | 491, 0.86, 3.02 |
+| 0.1 | 160, 0.66, 1.70 | 426, 1.32, 4.59 |
+
+It is 0.05, since barriers cost more between machines than on one.
 
 ## Where it does not pay
 
@@ -86,7 +99,7 @@ where strict supersteps take 3.4. Now a message that leaves counts as 8 edges (1
 | `kron22`, weights 1 to 255 | 18, 0.68, 1.6, 144 | 14, 0.37 to 0.49, 0.8 to 1.1, 90 |
 | `web24` | 14, 1.1 to 1.2, 3.1 to 3.6, 478 | 16, 1.0 to 1.2, 2.0 to 2.6, 283 |
 
-A small world has few supersteps to save, and passes over rows beat a queue. Where most edges are hubs', whose messages
-wait for the barrier anyway, the engine now keeps to strict supersteps; d138ec9 settled there too. That covers both
-Kronecker graphs. A crawl still settles, and pays for it in load and memory: it may have long tails, and nothing known before
+A small world has few supersteps to save, and passes over rows beat a queue. Where three quarters of the edges leave
+their partitions, and so wait for the barrier anyway, the engine now keeps to strict supersteps; d138ec9 settled there too. That covers both
+Kronecker graphs, and a scrambled `road24` without regions, which took 15 s settling. A crawl still settles, and pays for it in load and memory: it may have long tails, and nothing known before
 the first superstep tells. Starting strict and changing over after some dozens of supersteps would have both; it was not built.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lockstep_graph::bytes::{put_count, take_count};
-use lockstep_graph::{Block, Cuts, Packed, Partition};
+use lockstep_graph::{Cuts, Packed, Partition};
 use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
@@ -104,14 +104,9 @@ impl Plan {
 
     /// A bound on the targets that this member's threads would have outside their own shards, added up.
     pub fn most_exits(&self) -> u64 {
-        let leaving_rows = |shard: &Shard| -> u64 {
-            let (start, end) = (self.cuts.start_of(shard.id), self.cuts.end_of(shard.id));
-            let leaving = |block: &Block, rows| {
-                let (below, rest) = block.split(rows, start);
-                below.range().len() + end.map_or(0, |end| block.split(rest, end).1.range().len())
-            };
-            let blocks = shard.partition.blocks.iter();
-            blocks.flat_map(|block| block.classes().map(|rows| leaving(block, rows) as u64)).sum()
+        let leaving_rows = |Shard { id, partition, .. }: &Shard| {
+            let inner = partition.inner_rows(&self.cuts, *id).map(|(_, rows)| rows.range().len() as u64);
+            partition.rows() - inner.sum::<u64>()
         };
         let rows: u64 = self.shards.iter().map(leaving_rows).sum();
         rows.min(self.vertices * rayon::current_num_threads() as u64)

@@ -103,8 +103,8 @@ impl Executor {
     fn plan(&mut self, assignment: &Assignment) -> Result<Arc<Plan>> {
         let (survey, partitions) = self.loader.acquire(assignment)?;
         assignment.begin(Activity::Plan);
-        self.budget.settles =
-            self.traits.may_settle(&self.job.spec) && settling_pays(&assignment.mesh, &partitions)?;
+        self.budget.settles = self.traits.may_settle(&self.job.spec)
+            && settling_pays(&assignment.mesh, &survey.cuts, &partitions)?;
         let working_bytes =
             self.budget.admit_built(assignment, &survey, partitions.iter().map(|(_, it)| &**it))?;
         let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());

@@ -14,11 +14,9 @@ const BARRIER_WORK: u64 = 4000;
 /// A district ends its superstep once its work reaches its size over this, whatever the limit.
 const LEAST_SUPERSTEPS: u64 = 8;
 /// The share of that allowance which the busiest district should use.
-const FULLNESS: std::ops::Range<f64> = 0.03..0.25;
+const FULLNESS: std::ops::Range<f64> = 0.05..0.25;
 /// The share of work that may be a vertex's second or later sending.
 const REWORK: std::ops::Range<f64> = 0.15..0.25;
-/// Above this share in recent supersteps, longer strides are not what saves barriers: every path is full of borders.
-const HOPELESS_REWORK: f64 = 0.6;
 /// By how many strides the limit may lead the lowest message. Corrections trail behind the front, and
 /// waiting for each would stall it.
 const LEAD_STRIDES: f64 = 4.0;
@@ -59,21 +57,16 @@ impl Front {
 pub struct Limit {
     pub key: Key,
     stride: f64,
-    /// Sums that fade by a tenth in each superstep.
-    recent_work: f64,
-    recent_rework: f64,
 }
 
 impl Limit {
     /// Superstep 0 settles nothing.
-    pub const FIRST: Limit = Limit { key: Key::LEAST, stride: 0.0, recent_work: 0.0, recent_rework: 0.0 };
+    pub const FIRST: Limit = Limit { key: Key::LEAST, stride: 0.0 };
 
     /// The new limit is never below the lowest message, so the job gets on whatever its priorities are.
     pub fn advance(&mut self, front: Front) {
         let (reached, lowest) = (self.key.priority(), front.lowest.priority());
         if self.key != Key::LEAST {
-            self.recent_work = 0.9 * self.recent_work + front.work as f64;
-            self.recent_rework = 0.9 * self.recent_rework + front.rework as f64;
             // The first gap between two priorities gives the scale.
             let stride = if self.stride == 0.0 { lowest - reached } else { self.stride * self.factor(front) };
             self.stride = if stride > 0.0 { stride.min(f64::MAX) } else { 0.0 };
@@ -84,8 +77,8 @@ impl Limit {
 
     fn factor(&self, front: Front) -> f64 {
         let rework = front.rework as f64 / front.work.max(1) as f64;
-        let is_hopeless = self.recent_rework > HOPELESS_REWORK * self.recent_work;
-        if !is_hopeless && (front.most_work < BARRIER_WORK || front.fullness < FULLNESS.start) {
+        // Small supersteps come first: a correction that sweeps a settled area is all rework at any stride.
+        if front.most_work < BARRIER_WORK || front.fullness < FULLNESS.start {
             2.0
         } else if front.fullness > FULLNESS.end || rework > REWORK.end {
             0.8
@@ -114,10 +107,10 @@ mod tests {
     #[test]
     fn the_stride_follows_the_work() {
         let stride = |work, rework| after([1.0, 2.0, 3.0, 4.0].map(|at| front(at, work, rework))).stride;
-        assert_eq!(stride(10, 0), 4.0);
+        assert_eq!([stride(10, 0), stride(10, 10)], [4.0; 2]);
         assert_eq!(stride(100_000, 20_000), 1.0);
         assert!(stride(100_000, 0) > 1.0);
-        assert!(stride(100_000, 50_000) < 1.0 && stride(900_000, 0) < 1.0 && stride(10, 9) < 1.0);
+        assert!(stride(100_000, 50_000) < 1.0 && stride(900_000, 0) < 1.0);
     }
 
     #[test]

@@ -16,7 +16,7 @@ mod queue;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lockstep_graph::Partition;
+use lockstep_graph::{Cuts, Partition};
 use lockstep_net::Mesh;
 use lockstep_program::{Datum, Fold, NamedColumn, Output, Program};
 use lockstep_protocol::{PartitionId, Rank};
@@ -182,10 +182,14 @@ impl<P: Program> Settling<P> {
     }
 }
 
-/// Hubs' messages always wait for the barrier. Where most edges are theirs, the graph is a small world
-/// in which strict supersteps are few, and their passes over the edges are quicker. All members call this together.
-pub fn settling_pays(mesh: &Mesh, partitions: &[(PartitionId, Arc<Partition>)]) -> Result<bool> {
-    let surplus = |(_, it): &(_, Arc<Partition>)| it.block_edges() as i64 - it.hub_edges() as i64;
+/// Whether a quarter of all edges stay within their partitions. If not, nearly every step of a path waits
+/// for a barrier anyway, and strict supersteps pass over the edges more quickly. All members call this
+/// together, and the answer does not depend on who they are, so it holds for a whole job.
+pub fn settling_pays(mesh: &Mesh, cuts: &Cuts, partitions: &[(PartitionId, Arc<Partition>)]) -> Result<bool> {
+    let surplus = |(id, partition): &(_, Arc<Partition>)| {
+        let inner: usize = partition.inner_rows(cuts, *id).map(|(block, rows)| block.edges(rows).len()).sum();
+        4 * inner as i64 - partition.edges() as i64
+    };
     Ok(mesh.all_reduce(partitions.iter().map(surplus).sum(), i64::wrapping_add)? >= 0)
 }
 
