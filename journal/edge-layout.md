@@ -18,8 +18,8 @@ edges each. One compressed-row array over a whole worker has the fewest rows, bu
 whenever the worker adopts a partition.
 
 **Supersteps in which only some vertices send** use the same rows with a mask, while a partition's
-senders have at least 1/32 of its edges. Below that they walk the senders' own edges, from an index that
-is built on first use, and address each message.
+senders have at least 1/32 of its edges. Below that they walk the senders' own edges, and address each
+message; [quiet-supersteps.md](quiet-supersteps.md) tells how those edges are found.
 
 ## What was measured
 

@@ -11,7 +11,8 @@ Only this was built.
 **What may shrink.** Addressed messages spill. The index of edges by sender (4 bytes an edge) is left out
 if there is no room, and quiet supersteps then pass over all rows. Counting it always would have asked about
 280 MiB for a `web24` worker that uses 150. The price is a cliff: shortest paths on `road24` took 91 s at the
-least memory accepted, and 6 s with room.
+least memory accepted, and 6 s with room. They have since come to [search](quiet-supersteps.md) only the
+blocks that have a sender, which took 25 s.
 
 **Measured** at `a4538cd`, on 16 workers, raising the limit to what each refusal asked for:
 

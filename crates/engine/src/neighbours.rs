@@ -34,12 +34,13 @@ pub(crate) fn send_rest<P: Program>(
     outbox: &mut Outbox<P>,
 ) {
     let Broadcast { senders, messages, .. } = broadcast;
-    let from_hub = |vertex: usize, outbox: &mut Outbox<P>| {
-        outbox.send_from_hub(vertex, messages[shard.outlets[vertex].place as usize].clone())
-    };
     if by_slot {
-        let hubs = shard.hubs.iter().map(|hub| hub.vertex as usize);
-        return hubs.filter(|&vertex| senders.contains(vertex)).for_each(|vertex| from_hub(vertex, outbox));
+        for (hub, message) in shard.hubs.iter().zip(&messages[shard.partition.senders.len()..]) {
+            if senders.contains(hub.vertex as usize) {
+                outbox.send_from_hub(hub, message.clone());
+            }
+        }
+        return;
     }
     let from_block = |places: &mut Vec<usize>, outbox: &mut Outbox<P>| {
         places.sort_unstable();
@@ -49,9 +50,9 @@ pub(crate) fn send_rest<P: Program>(
     // Ascending vertices come block by block, though in no order within one.
     let mut places = Vec::new();
     for vertex in senders.members() {
-        let Outlet { place, degree } = shard.outlets[vertex];
+        let outlet @ Outlet { place, degree } = shard.outlets[vertex];
         if degree == HUB {
-            from_hub(vertex, outbox);
+            outbox.send_from_hub(shard.hub_at(outlet), messages[place as usize].clone());
         } else if degree > 0 {
             if places.last().is_some_and(|last| last / BLOCK_SENDERS != place as usize / BLOCK_SENDERS) {
                 from_block(&mut places, outbox);

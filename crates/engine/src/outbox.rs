@@ -10,7 +10,7 @@ use lockstep_protocol::Trouble;
 
 use crate::requests::{Reader, Requests, Responses};
 use crate::rows::along;
-use crate::shard::{HUB, Shard};
+use crate::shard::{HUB, Hub, Shard};
 use crate::{Error, Plan, Result, Settings, frames};
 
 /// Addressed messages leave in batches of this size. It is a constant because messages are combined
@@ -82,8 +82,7 @@ impl<'a, P: Program> Outbox<'a, P> {
         self.failure.map_or(Ok(self.sent), Err)
     }
 
-    pub fn send_from_hub(&mut self, vertex: usize, message: P::Message) {
-        let hub = self.shard.hub_at(self.shard.outlets[vertex]);
+    pub fn send_from_hub(&mut self, hub: &Hub, message: P::Message) {
         self.sent.from_hubs.push((hub.number, message));
         self.sent.along_hub_edges += hub.degree;
     }
@@ -172,7 +171,7 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message) {
         let outlet = self.shard.outlets[vertex];
         if outlet.degree == HUB {
-            self.send_from_hub(vertex, message);
+            self.send_from_hub(self.shard.hub_at(outlet), message);
         } else if outlet.degree > 0 && self.failure.is_none() {
             // Without an index, each of these calls would search a block.
             if let Err(footprint) = self.settings.index {
