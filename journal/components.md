@@ -1,0 +1,82 @@
+# Components in logarithmically many supersteps
+
+**Problem.** `wcc` passed the smallest id along one edge a superstep, so a chain of ten million took as many
+supersteps. It was slow on small worlds too: `kron24` took 1.0 to 1.2 s, as each edge carried 3.8 messages each way.
+
+**Setting.** 16 workers of one thread on 16 cores. The machine's other cores were overloaded, and one binary's times
+varied by up to two, so trust counts and large ratios. Supersteps of real runs are the report's, which counts from 0.
+
+## Which algorithm
+
+Simulated serially, on a million vertices. Supersteps, and in brackets the messages to ids for each vertex.
+
+| | Chain, shuffled | Chain, sorted | Chain, bits reversed | Road, shuffled | Road, sorted |
+|---|---|---|---|---|---|
+| Large star, small star | 34 (51) | 42 (63) | 42 (63) | 20 (32) | 26 (46) |
+| Cracker | 40 (7) | not done in 40 s | 34 (6) | 23 (10) | 32 (114) |
+| Take the parent's label, no hooking | over 300 | 24 | over 300 | over 300 | 25 |
+| The same, passing every change to the old parent | 40 (10) | 24 (19) | 58 (7) | 24 (9) | 16 (10) |
+| **The same, passing only news to the grandparent** | 39 (0.6) | 24 (0) | 58 (0.7) | 22 (1.1) | 16 (0.2) |
+
+The stars end with a whole component's messages at one vertex, and no combiner can merge them. Cracker sends least on
+shuffled ids, but a vertex needs lists of edges and of children, and its messages cannot be combined either. The last row,
+close to FastSV, needs one number a vertex and `Min`, and its 17 to 42 messages a vertex along edges take the engine's fast way.
+Its answer is right for the same reason as before, as every change is told to the neighbours.
+
+It does need to read the parent's label in each superstep, so the trait gained **requests**, as in Pregel+. With
+messages alone, a root would get one from every vertex of its tree, and take a second superstep to answer. We first meant
+to deliver the response as a message, which needs no new state, but then a vertex cannot tell news from what its parent
+already knows: that is the row above the last. **A superstep with requests has two rounds on the network**, so the
+chain's 49 supersteps are about 90 rounds.
+
+**Labels are scrambled ids.** With plain ids, roots are the smallest ones, so all requests would go to the few workers that
+own them. We reasoned this and did not measure it. Scrambling also makes the table's columns alike: a sorted chain is
+now as slow as a shuffled one. It costs two more supersteps at the end, to find each component's smallest id.
+
+The logarithm is measured, not proved. Ten shuffles of a chain of ten million took 45 to 49 supersteps, and a tenfold
+length adds about 8. The scrambling is fixed, so ids can be chosen to undo it; the worst order that we know then takes
+about three supersteps for each doubling.
+
+## Small worlds
+
+Seconds of compute, and millions of messages.
+
+| | `kron24` | `web24` | Power law, scale 23 | Uniform, 8M vertices, 100M edges |
+|---|---|---|---|---|
+| Before | 1.03 to 1.22, 2,025 | 1.41, 2,062 | 0.84, 1,083 | 1.87, 1,219 |
+| A. Flood from the pivot for as long as it triples | 0.42 to 0.69, 536 | 0.84, 536 | 0.70, 268 | 0.79, 200 |
+| B. One step of flood, then all send, then the pivot's component keeps quiet | 0.61 to 0.89, 601 | 0.56, 560 | 0.36, 281 | 1.84, 973 |
+| **C. Flood while the front is small, then as B, and roots ask a neighbour** | 0.35 to 0.59, 538 | 0.37, 560 | 0.33, 272 | 0.70, 226 |
+
+A sends no more messages than C, but in two passes in which only some vertices send. Each took about 160 ms on `kron24`,
+and a pass in which all send 70. Per worker, A computed for 0.27 to 0.33 s at best, and C for 0.19 to 0.22.
+
+B failed on `kron24` because a leaf whose own label is better than its neighbour's has no parent to ask. Those leaves
+called, and the replies went along 64 million edges. In C a root asks its best neighbour, and 1 million remain.
+
+## What else was tried
+
+- The first version called for its id and folded five aggregates in every call, out of line: 17 ms for a superstep of
+  `kron24` with nothing to do. Inlined, and with a short way for the pivot's component, it is 5 to 8.
+- Selecting rather than branching on who sent took about 40% off the samples in the long rows of a partial pass. Halving
+  the stripes, or not loading the messages of those that did not send, made no difference that showed through the noise.
+- Finding requested ids by galloping, frame by frame as they came, was a fifth of the samples on the shuffled road. Answering
+  a shard at a time, from an interpolated guess, halved that.
+
+## Where it stands
+
+| | Supersteps | Compute, s | Union-find on one core, s |
+|---|---|---|---|
+| `kron24` | 12 | 0.35 to 0.52 | 6.5 |
+| `road24` | 31 | 1.8 | 0.39 |
+| `road24`, scrambled ids | 30 | 4.9 | 1.0 |
+| Chain of 10M, scrambled ids | 48 | 3.8 | |
+| Chain of 10M, sorted | 48 | 1.7 | |
+| 5 million pairs | 7 | 0.67 | |
+| A star of 10M | 4 | 0.09 | |
+
+On roads, sixteen workers are five times slower than one core's union-find. A label changes 13 times, and every vertex
+outside the pivot's component makes a request in every superstep until the last component is done. Contraction would do
+less. Requests are merged for each shard, not each worker, and take 56 bytes a vertex of the memory budget.
+With `--no-combiner`, the root of a large component that lacks the pivot gets up to one message from each of its vertices;
+they spill like any others.
