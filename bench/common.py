@@ -58,7 +58,7 @@ def build():
 
 def generate(binary, options, output, *more):
     graph = ["--scale", options.scale, "--seed", options.seed, *more]
-    call(binary, "generate", options.kind, "--output", output, *graph)
+    return json.loads(call(binary, "generate", options.kind, "--output", output, *graph))
 
 
 def peak_memory_bytes(report):

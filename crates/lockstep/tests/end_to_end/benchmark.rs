@@ -1,13 +1,13 @@
-//! `bench/main-job` and `bench/machines`, run small. No time is asserted.
+//! `bench/main-job`, `bench/query` and `bench/machines`, run small. No time is asserted.
 
 use serde_json::Value;
 
 use crate::support::{Process, Site, private_address};
 
 /// Returns the trials that the last line lists. The script fails unless it has verified each.
-fn main_job(options: &str) -> Vec<Value> {
+fn trials(script: &str, options: &str) -> Vec<Value> {
     let site = Site::new();
-    let mut command = site.program(concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/main-job"));
+    let mut command = site.program(format!("{}/../../bench/{script}", env!("CARGO_MANIFEST_DIR")));
     command.args(["--binary", env!("CARGO_BIN_EXE_lockstep")]).args(options.split(' '));
     let stdout = Process::spawn(command).finish().succeeded().stdout;
     assert_eq!(site.names_in("tmp"), [""; 0]);
@@ -18,7 +18,8 @@ fn main_job(options: &str) -> Vec<Value> {
 #[test]
 fn every_trial_is_reported_with_its_phases_and_memory() {
     // A few iterations could fall between two reports to the coordinator, and be counted as no time.
-    let trials = main_job(
+    let trials = trials(
+        "main-job",
         "--kind power-law --scale 10 --workers 2 --iterations 2000 --trials 2 -- --output-format tsv",
     );
     assert_eq!(trials.len(), 2);
@@ -30,10 +31,19 @@ fn every_trial_is_reported_with_its_phases_and_memory() {
     }
 }
 
+#[test]
+fn a_query_is_reported_with_its_supersteps() {
+    let supersteps = |options: &str| {
+        let options = format!("sssp --kind road --scale 14 --workers 2 --trials 1 {options}");
+        trials("query", &options)[0]["supersteps"].as_u64().unwrap()
+    };
+    assert!(supersteps("--prepared") * 3 < supersteps("-- --strict"));
+}
+
 /// On a graph this small, loading and writing may pass unseen, but thousands of iterations cannot.
 #[test]
 fn the_schedule_of_faults_costs_the_job_workers() {
-    let trial = &main_job("--scale 10 --workers 4 --iterations 20000 --trials 1 --faults")[0];
+    let trial = &trials("main-job", "--scale 10 --workers 4 --iterations 20000 --trials 1 --faults")[0];
     assert!(trial["faults"].as_array().unwrap().iter().any(|fault| fault["signal"] == "SIGSTOP"), "{trial}");
     assert!(trial["attempt"].as_u64() > Some(1) && trial["workers_left"].as_u64() < Some(4), "{trial}");
 }
