@@ -3,10 +3,11 @@
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
 //!
-//! Invariant: a member's partitions are all of its survey's [`Renumbering`], or lack of one, and once they
+//! Invariant: a member's partitions are all of its survey's renumbering, or lack of one, and once they
 //! are acquired all members have the same survey. Whatever is of another is dropped and built again.
 
 mod deal;
+mod inventory;
 mod prepared;
 mod renumber;
 mod shuffle;
@@ -19,13 +20,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use lockstep_engine::{Error, Result, parallel_map_on};
-use lockstep_graph::{BuildError, Builder, Names, Partition, Renumbering};
+use lockstep_graph::{BuildError, Builder, Names, Partition};
 use lockstep_program::Weights;
-use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId, Rank};
+use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
 use lockstep_store::Store;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
+use self::inventory::Inventory;
 use self::shuffle::Pages;
 pub use self::spool::Spools;
 pub use self::survey::Survey;
@@ -53,15 +54,6 @@ pub struct Loader {
 pub struct Held {
     pub partition: Arc<Partition>,
     pub saved: Arc<AtomicBool>,
-}
-
-/// What each member has, and lacks, at the start of an attempt.
-#[derive(Serialize, Deserialize)]
-struct Inventory {
-    /// Its survey's, if it has a survey.
-    renumbering: Option<Option<Renumbering>>,
-    missing: Vec<PartitionId>,
-    spooled: Vec<usize>,
 }
 
 /// A stage of loading, as a stretch of the progress bar.
@@ -134,9 +126,7 @@ impl Loader {
             spooled: self.spools.splits(),
         };
         let inventories = assignment.mesh.all_gather(inventory)?;
-        let is_complete =
-            |it: &Inventory| it.missing.is_empty() && it.renumbering == inventories[0].renumbering;
-        if !inventories.iter().all(is_complete) {
+        if !inventory::is_complete(&inventories) {
             self.build_missing(assignment, &inventories)?;
         }
         let survey = self.survey.as_ref().expect("it comes with any partition");
@@ -207,7 +197,8 @@ impl Loader {
         let builders = budget.admit_surveyed(assignment, &survey)?;
         assignment.begin(Activity::Shuffle);
 
-        let (wanted, missing) = (wanted(assignment, inventories, &survey), self.missing(assignment));
+        let wanted = inventory::wanted(inventories, &assignment.plan.owners, survey.renumbering);
+        let missing = self.missing(assignment);
         let replay = move |split, take: TakeChunk| match &renumbered {
             Some(renumbered) => renumbered.replay(split, take),
             None => (share.replay)(split, take),
@@ -227,11 +218,8 @@ impl Loader {
         share: Share<'a>,
     ) -> Result<(Survey, Option<Renumbered<'a>>, BTreeMap<PartitionId, Names>)> {
         let mesh = &surveyor.assignment.mesh;
-        let holders = inventories.iter().enumerate().filter(|(_, it)| it.renumbering.is_some());
-        let alike =
-            |one: &Inventory| inventories.iter().filter(|it| it.renumbering == one.renumbering).count();
-        let (survey, needs_regions) = match holders.max_by_key(|(_, inventory)| alike(inventory)) {
-            Some((holder, _)) => {
+        let (survey, needs_regions) = match inventory::survey_holder(inventories) {
+            Some(holder) => {
                 let survey = survey::share(mesh, holder, self.survey.as_deref())?;
                 let is_renumbered = survey.renumbering.is_some();
                 (survey, is_renumbered)
@@ -276,14 +264,6 @@ impl Loader {
         })?;
         Ok(())
     }
-}
-
-/// By partition, whether its owner lacks it, or has it under other ids than the `survey`'s.
-fn wanted(assignment: &Assignment, inventories: &[Inventory], survey: &Survey) -> Vec<bool> {
-    let is_stale = |owner: &Rank| inventories[owner.index()].renumbering != Some(survey.renumbering);
-    let mut wanted: Vec<bool> = assignment.plan.owners.iter().map(is_stale).collect();
-    inventories.iter().flat_map(|it| &it.missing).for_each(|partition| wanted[partition.index()] = true);
-    wanted
 }
 
 impl Held {
