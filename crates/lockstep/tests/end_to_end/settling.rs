@@ -26,9 +26,11 @@ fn start(storage: Storage, workers: usize) -> Rig {
 
 /// Brings the job to a standstill past a checkpoint, and in the first part of the chain.
 fn hold_midway(job: &Job) -> JobStatus {
-    let is_saved = |status: &JobStatus| status.checkpoint_superstep >= Some(4);
+    let is_saved = |status: &JobStatus| status.checkpoint_superstep >= Some(12);
     let status = job.advance_by(256, is_saved);
     assert!(status.state == JobState::Running && status.superstep < CROSSINGS / 2, "{status:?}");
+    // Strict supersteps would have sent more than that within the grid by now.
+    assert!((1..=CROSSINGS).contains(&status.messages_sent), "nothing is held back: {status:?}");
     status
 }
 
