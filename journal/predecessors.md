@@ -43,6 +43,7 @@ the pass is repeated while it marks anything. Predecessors take the same route: 
 | Half of the weights 0; with predecessors | 7.4; 6.8 | 550; 484 |
 | 18 decades; with predecessors | 3.5; 4.5 | 313; 490 |
 | 893 million vertices, from S3, on a machine of its own | 69 | not measured |
+| The same with scrambled ids | 189 | 9,312 |
 
 With scrambled ids, finding the vertices alone takes 96 s at that size, against 13, and keeps two cores busy, not seven.
 The threads merge their ids under one lock. That was left as it is.
