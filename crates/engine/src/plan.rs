@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use crate::inflow::{Inflows, SlotLists};
 use crate::relay::{Junctions, Key};
+use crate::rows::Piece;
 use crate::stripe::{Layout, Stripe};
 use crate::{Error, Result, Shard, frames, parallel_map_on};
 
@@ -39,8 +40,8 @@ pub struct Plan {
 
 impl Plan {
     /// All members call this together, each with the partitions that `owners` gives it, ascending.
-    /// Unless `by_slot`, no slots are kept: every message will be addressed. No more threads work at once
-    /// than `working_bytes` allow.
+    /// Unless `by_slot`, no slots are kept, and a row whose target is in its own shard is never given one.
+    /// No more threads work at once than `working_bytes` allow.
     pub fn agree(
         mesh: &Mesh,
         cuts: Arc<Cuts>,
@@ -52,21 +53,33 @@ impl Plan {
         let own: Vec<&Partition> = partitions.iter().map(|(_, partition)| &**partition).collect();
         let layout =
             Layout { own: &own, cuts: &cuts, owners: &owners, rank: mesh.rank(), routes: mesh.routes() };
-        let (stripes, junctions, mut lists) = exchange_slots(mesh, &layout, by_slot, working_bytes)?;
+        let divide = |(shard, (id, partition)): (u32, &(_, Arc<_>))| {
+            let [inner, leaving] = Piece::inner_and_leaving(shard, *id, partition, &cuts);
+            (inner, leaving)
+        };
+        let (inner, leaving): (Vec<_>, Vec<_>) = match by_slot {
+            true => (vec![Vec::new(); own.len()], vec![layout.all_rows()]),
+            false => (0..).zip(&partitions).map(divide).unzip(),
+        };
+        let (stripes, junctions, mut lists) =
+            exchange_slots(mesh, &layout, leaving.concat(), by_slot, working_bytes)?;
         let hub_degrees = hub_degrees(mesh, &cuts, &owners, &own)?;
 
-        let mut with_lists =
-            |(id, partition)| (id, partition, lists.remove(&(mesh.rank(), id)).unwrap_or_default());
-        let partitions: Vec<(_, Arc<Partition>, _)> = partitions.into_iter().map(&mut with_lists).collect();
-        let named_ids = partitions.iter().map(|(_, partition, lists)| {
+        let mut with_lists = |((id, partition), inner)| {
+            (id, partition, inner, lists.remove(&(mesh.rank(), id)).unwrap_or_default())
+        };
+        let partitions: Vec<(_, Arc<Partition>, Vec<Piece>, _)> =
+            partitions.into_iter().zip(inner).map(&mut with_lists).collect();
+        let named_ids = partitions.iter().map(|(_, partition, inner, lists)| {
             partition.senders.len() as u64
                 + partition.hub_rows()
                 + partition.listed.len() as u64
+                + rows_in(inner)
                 + ids_in(lists)
         });
         let threads = threads_for(working_bytes, named_ids);
-        let shards = parallel_map_on(threads, partitions, |memory, (id, partition, lists)| {
-            let shard = Shard::new(id, partition, lists, (&cuts, &hub_degrees), memory);
+        let shards = parallel_map_on(threads, partitions, |memory, (id, partition, inner, lists)| {
+            let shard = Shard::new(id, partition, inner, lists, (&cuts, &hub_degrees), memory);
             Ok(if by_slot { shard } else { Shard { inflows: Inflows::default(), ..shard } })
         })?;
         check_names(mesh, &shards)?;
@@ -96,18 +109,13 @@ impl Plan {
             return Ok(None);
         }
         let mut unknown: BTreeSet<u64> = names.iter().copied().collect();
-        for name in self.shards.iter().flat_map(|shard| shard.names().iter()) {
-            unknown.remove(&name);
-        }
+        self.shards.iter().for_each(|shard| shard.strike_off(&mut unknown));
         Ok(mesh.all_reduce(unknown, |a, b| &a & &b)?.first().copied())
     }
 
     /// A bound on the targets that this member's threads would have outside their own shards, added up.
     pub fn most_exits(&self) -> u64 {
-        let leaving_rows = |Shard { id, partition, .. }: &Shard| {
-            let inner = partition.inner_rows(&self.cuts, *id).map(|(_, rows)| rows.range().len() as u64);
-            partition.rows() - inner.sum::<u64>()
-        };
+        let leaving_rows = |shard: &Shard| shard.partition.rows() - shard.inner_rows.rows();
         let rows: u64 = self.shards.iter().map(leaving_rows).sum();
         rows.min(self.vertices * rayon::current_num_threads() as u64)
     }
@@ -117,10 +125,11 @@ impl Plan {
     }
 }
 
-/// Gives this member's stripes and junctions, and the lists of others' slots in its own partitions.
+/// Gives this member's stripes and junctions, for these `rows`, and the lists of others' slots in its own partitions.
 fn exchange_slots(
     mesh: &Mesh,
     layout: &Layout,
+    rows: Vec<Piece>,
     by_slot: bool,
     working_bytes: u64,
 ) -> Result<(Vec<Stripe>, Junctions, BTreeMap<Key, SlotLists>)> {
@@ -136,7 +145,7 @@ fn exchange_slots(
         Ok(())
     };
     let round = mesh.round(&receive);
-    let outlines = layout.outline();
+    let outlines = layout.outline(rows);
     let threads = threads_for(working_bytes, outlines.iter().map(|outline| outline.rows));
     let stripes = parallel_map_on(threads, outlines, |(ids, numbering), outline| {
         let stripe = layout.stripe(outline, ids, numbering);
@@ -173,6 +182,10 @@ fn check_names(mesh: &Mesh, shards: &[Shard]) -> Result<()> {
         Some(shard) => Err(Error::broken(format!("partition {} has not one name for each vertex", shard.id))),
         None => Ok(()),
     }
+}
+
+fn rows_in(pieces: &[Piece]) -> u64 {
+    pieces.iter().map(|piece| piece.rows.range().len() as u64).sum()
 }
 
 fn ids_in(lists: &SlotLists) -> u64 {

@@ -4,8 +4,9 @@ use std::hint::select_unpredictable;
 use std::marker::PhantomData;
 use std::mem::needs_drop;
 
-use lockstep_graph::{BLOCK_SENDERS, Block, RowShape, Rows};
+use lockstep_graph::{BLOCK_SENDERS, Block, Cuts, Partition, RowShape, Rows};
 use lockstep_program::{Combiner, Fold, Program, Weights};
+use lockstep_protocol::PartitionId;
 
 use crate::bits::Set;
 
@@ -32,6 +33,34 @@ pub struct Piece {
     pub rows: Rows,
 }
 
+impl Piece {
+    /// The rows of a shard's own senders: the *inner* ones, whose targets are in its own range, and those
+    /// that leave it.
+    pub fn inner_and_leaving(
+        shard: u32,
+        id: PartitionId,
+        partition: &Partition,
+        cuts: &Cuts,
+    ) -> [Vec<Piece>; 2] {
+        let (mut inner, mut leaving) = (Vec::new(), Vec::new());
+        for (block, edges) in (0..).zip(&partition.blocks) {
+            let piece = |rows: Rows| (!rows.range().is_empty()).then_some(Piece { shard, block, rows });
+            for rows in edges.classes() {
+                let (below, rest) = edges.split(rows, cuts.start_of(id));
+                let halves = cuts.end_of(id).map(|end| edges.split(rest, end));
+                inner.extend(piece(halves.map_or(rest, |(within, _)| within)));
+                leaving.extend(piece(below).into_iter().chain(halves.and_then(|(_, above)| piece(above))));
+            }
+        }
+        [inner, leaving]
+    }
+
+    /// Of its rows, if it is of one of these `blocks`.
+    pub fn targets<'a>(&self, blocks: &'a [Block]) -> impl Iterator<Item = u64> + use<'a> {
+        blocks[self.block as usize].targets.slice(self.rows.range())
+    }
+}
+
 /// Some rows, each with the slot that it is folded into.
 pub struct RowMap {
     /// Each with the first of the 65,536 slots among which those of its rows lie, and its start in `slots`.
@@ -53,6 +82,10 @@ impl RowMap {
             }
         }
         RowMap { pieces: paged, slots: slots.iter().map(|&slot| slot as u16).collect() }
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.slots.len() as u64
     }
 
     /// Each piece, a first slot, and its rows' slots counted from that.

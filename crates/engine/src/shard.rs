@@ -1,5 +1,6 @@
 //! A partition in its place: with its vertices, and with the slots that lead to them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lockstep_graph::{Cuts, Numbering, Packed, Partition};
@@ -25,6 +26,8 @@ pub struct Shard {
     pub(crate) inflows: Inflows,
     /// The vertices of all inflows together.
     pub(crate) reached: Vec<u64>,
+    /// In a plan without slots: the rows whose targets are in this shard, each with that vertex.
+    pub(crate) inner_rows: RowMap,
     /// The rows of the edges from hubs, whose slots are the vertices themselves.
     pub(crate) hub_rows: RowMap,
     pub(crate) reached_by_hubs: Vec<u64>,
@@ -48,11 +51,12 @@ pub(crate) struct Hub {
 }
 
 impl Shard {
-    /// The vertices are all the ids in this range that anything names: the partition itself, or the
-    /// `slots` of any member. `ids` and `numbering` are working memory.
+    /// The vertices are all the ids in this range that anything names: the partition itself, its
+    /// `inner` rows, or the `slots` of any member. `ids` and `numbering` are working memory.
     pub(crate) fn new(
         id: PartitionId,
         partition: Arc<Partition>,
+        inner: Vec<Piece>,
         mut slots: SlotLists,
         (cuts, hub_degrees): (&Cuts, &[u64]),
         (ids, numbering): &mut (Vec<u64>, Numbering),
@@ -64,6 +68,9 @@ impl Shard {
         ids.extend(&cuts.hubs().ids()[hub_numbers.clone()]);
         partition.hub_blocks.iter().for_each(|block| ids.extend(block.targets.iter()));
         slots.iter().for_each(|(_, targets)| ids.extend(targets.iter()));
+        let inner_start = ids.len();
+        inner.iter().for_each(|piece| ids.extend(piece.targets(&partition.blocks)));
+        let inner_count = ids.len() - inner_start;
         ids.extend(partition.listed.iter());
         numbering.number(ids);
 
@@ -73,6 +80,7 @@ impl Shard {
         let hub_targets = next(partition.hub_rows() as usize);
         let slot_vertices = next(slots.iter().map(|(_, targets)| targets.len()).sum());
         let inflows = Inflows::new(&slots, slot_vertices);
+        let inner_rows = RowMap::new(inner, next(inner_count));
 
         let nowhere = Outlet { place: (senders.len() + hub_vertices.len()) as u32, degree: 0 };
         let mut outlets = vec![nowhere; numbering.distinct.len()];
@@ -105,6 +113,7 @@ impl Shard {
             hubs,
             inflows,
             reached,
+            inner_rows,
             hub_rows,
             reached_by_hubs,
         }
@@ -114,6 +123,17 @@ impl Shard {
     #[inline]
     pub fn names(&self) -> &Packed {
         self.partition.names.as_ref().map_or(&self.ids, |names| &names.by_vertex)
+    }
+
+    /// Removes from `names` those that its vertices have.
+    pub(crate) fn strike_off(&self, names: &mut BTreeSet<u64>) {
+        if self.partition.names.is_none() {
+            return names.retain(|&id| self.ids.find(0, id).is_none());
+        }
+        let Some((&least, &most)) = names.first().zip(names.last()) else { return };
+        for name in self.names().iter().filter(|name| name.wrapping_sub(least) <= most - least) {
+            names.remove(&name);
+        }
     }
 
     pub(crate) fn outlet_places(&self) -> usize {

@@ -69,14 +69,18 @@ impl Layout<'_> {
         relay.0.wrapping_sub(self.rank.0 + 1)
     }
 
-    /// Cuts all rows into stripes, in the order in which they are best done.
-    pub fn outline(&self) -> Vec<Outline> {
+    pub fn all_rows(&self) -> Vec<Piece> {
         let mut pieces = Vec::new();
         for (shard, partition) in (0..).zip(self.own) {
             for (block, edges) in (0..).zip(&partition.blocks) {
                 pieces.extend(edges.classes().map(|rows| Piece { shard, block, rows }));
             }
         }
+        pieces
+    }
+
+    /// Cuts rows into stripes, in the order in which they are best done.
+    pub fn outline(&self, pieces: Vec<Piece>) -> Vec<Outline> {
         let threads = rayon::current_num_threads() as u64;
         let edges: u64 = self.own.iter().map(|partition| partition.block_edges()).sum();
         let most_edges = if threads == 1 { edges } else { edges / (threads * STRIPES_A_THREAD) };

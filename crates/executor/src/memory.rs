@@ -258,7 +258,7 @@ impl Budget {
             vertex_bytes += (8 + self.value_bytes) * if self.snapshots { 3 } else { 1 } + 8;
         }
         // A slot has its vertex, and an entry in a frame, perhaps with its number.
-        let slot_bytes = sizes.rows * 2 + sizes.inflow_slots * (8 + self.message_bytes);
+        let slot_bytes = sizes.inflow_slots * (8 + self.message_bytes);
         let combining_bytes = match (self.combine, self.settles) {
             (false, _) => 0,
             (true, false) => slot_bytes,
@@ -270,7 +270,7 @@ impl Budget {
         let index_bytes =
             sizes.edges * (4 + self.weight_bytes) + (sizes.vertices + hub_indexes * sizes.hubs) * 4;
         let bytes = sizes.partition_bytes
-            + sizes.hub_rows * 2
+            + (sizes.rows + sizes.hub_rows) * 2
             + sizes.vertices * vertex_bytes
             + combining_bytes
             + index_bytes * u64::from(indexed);

@@ -4,11 +4,9 @@
 //! changes once built. So it is valid on any worker and in any attempt of its job, and can be saved
 //! while supersteps read it.
 
-use lockstep_protocol::PartitionId;
-
 use crate::by_sender::{OutEdges, Side};
 use crate::bytes::{put_array, put_count, take_array, take_count};
-use crate::{BLOCK_SENDERS, Block, Cuts, Names, Packed, Renumbering, Rows};
+use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering};
 
 #[derive(Debug, PartialEq)]
 pub struct Partition {
@@ -49,16 +47,6 @@ impl Partition {
     /// Those of hubs' edges are not counted.
     pub fn rows(&self) -> u64 {
         self.blocks.iter().map(|block| block.targets.len() as u64).sum()
-    }
-
-    /// Those whose targets are in this partition too, which is number `id` of the `cuts`.
-    pub fn inner_rows(&self, cuts: &Cuts, id: PartitionId) -> impl Iterator<Item = (&Block, Rows)> {
-        let (start, end) = (cuts.start_of(id), cuts.end_of(id));
-        let classes = self.blocks.iter().flat_map(|block| block.classes().map(move |rows| (block, rows)));
-        classes.map(move |(block, rows)| {
-            let (_, from_start) = block.split(rows, start);
-            (block, end.map_or(from_start, |end| block.split(from_start, end).0))
-        })
     }
 
     pub fn hub_rows(&self) -> u64 {

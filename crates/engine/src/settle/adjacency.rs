@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use lockstep_graph::{BLOCK_SENDERS, Block, Numbering, Packed};
+use lockstep_graph::{BLOCK_SENDERS, Block, Numbering, Packed, RowShape};
 
 use crate::cache::scattered;
+use crate::rows::{Piece, RowMap};
 use crate::shard::HUB;
 use crate::{Plan, Shard};
 
@@ -107,8 +108,9 @@ impl Adjacency {
         (ids, numbering): &mut (Vec<u64>, Numbering),
     ) -> Packed {
         let shard = &plan.shards[self.shards.start + nth];
+        let [_, leaving] = Piece::inner_and_leaving(0, shard.id, &shard.partition, &plan.cuts);
         ids.clear();
-        shard.partition.blocks.iter().for_each(|block| ids.extend(block.targets.iter()));
+        leaving.iter().for_each(|piece| ids.extend(piece.targets(&shard.partition.blocks)));
         numbering.number(ids);
 
         let (mut places, mut exits, mut rest) = (Vec::new(), Vec::new(), &numbering.distinct[..]);
@@ -132,11 +134,11 @@ impl Adjacency {
         for (outlet, &bound) in shard.outlets.iter().zip(&self.bounds[self.firsts[nth] as usize..]) {
             cursors[outlet.place as usize] = bound;
         }
-        let mut row_places = numbering.numbers.iter().map(|&number| places[number as usize]);
-        for (block, cursors) in shard.partition.blocks.iter().zip(cursors.chunks_mut(BLOCK_SENDERS)) {
-            for rows in block.classes() {
-                self.add_rows(block, rows, &mut row_places, cursors);
-            }
+        let (blocks, mut numbers) = (&shard.partition.blocks, &numbering.numbers[..]);
+        self.add_mapped_rows(nth, blocks, &shard.inner_rows, &mut cursors);
+        for piece in &leaving {
+            let numbers = numbers.split_off(..piece.rows.range().len()).expect("a number for each row");
+            self.add_rows(blocks, piece, numbers.iter().map(|&number| places[number as usize]), &mut cursors);
         }
         Packed::new(&exits)
     }
@@ -172,33 +174,48 @@ impl Adjacency {
     fn add_hubs_edges(&mut self, own: &[Shard]) {
         let mut cursors = self.bounds[self.vertices()..].to_vec();
         for (nth, shard) in own.iter().enumerate() {
-            for (piece, first_vertex, vertices) in shard.hub_rows.iter() {
-                let first = self.firsts[nth] + first_vertex;
-                let places = &mut vertices.iter().map(|&vertex| first + u32::from(vertex));
-                let cursors = &mut cursors[piece.block as usize * BLOCK_SENDERS..];
-                self.add_rows(&shard.partition.hub_blocks[piece.block as usize], piece.rows, places, cursors);
-            }
+            self.add_mapped_rows(nth, &shard.partition.hub_blocks, &shard.hub_rows, &mut cursors);
         }
     }
 
-    /// Takes one of `places` for each row. `cursors` are where the next edges of the block's senders go.
+    /// For `rows` whose slots are the vertices of the `nth` shard.
+    fn add_mapped_rows(&mut self, nth: usize, blocks: &[Block], rows: &RowMap, cursors: &mut [u32]) {
+        for (piece, first_vertex, vertices) in rows.iter() {
+            let first = self.firsts[nth] + first_vertex;
+            self.add_rows(blocks, piece, vertices.iter().map(|&vertex| first + u32::from(vertex)), cursors);
+        }
+    }
+
+    /// `places` has one for each row. `cursors` are where the next edges of all the blocks' senders go.
     fn add_rows(
         &mut self,
-        block: &Block,
-        rows: lockstep_graph::Rows,
-        places: &mut impl Iterator<Item = u32>,
+        blocks: &[Block],
+        piece: &Piece,
+        places: impl Iterator<Item = u32>,
         cursors: &mut [u32],
     ) {
-        let mut edges = block.edges(rows);
-        for (length, place) in block.lengths(rows).zip(places) {
-            for edge in edges.by_ref().take(length) {
-                let cursor = &mut cursors[usize::from(block.senders[edge])];
-                self.targets[*cursor as usize] = place;
-                if let Some(&weight) = block.weights.get(edge) {
-                    self.weights[*cursor as usize] = weight;
+        let (block, cursors) =
+            (&blocks[piece.block as usize], &mut cursors[piece.block as usize * BLOCK_SENDERS..]);
+        let (targets, weights) = (&mut self.targets[..], &mut self.weights[..]);
+        let (senders, given_weights) = (&block.senders[..], &block.weights[..]);
+        let mut add = |edges: Range<usize>, place| {
+            for edge in edges {
+                let cursor = &mut cursors[usize::from(senders[edge])];
+                let at = std::mem::replace(cursor, *cursor + 1) as usize;
+                targets[at] = place;
+                if let Some(&weight) = given_weights.get(edge) {
+                    weights[at] = weight;
                 }
-                *cursor += 1;
             }
+        };
+        match block.shape(piece.rows) {
+            RowShape::Short { edges, length } => places.enumerate().for_each(|(row, place)| {
+                add(edges.start + row * length..edges.start + (row + 1) * length, place)
+            }),
+            RowShape::Long { bounds } => bounds
+                .windows(2)
+                .zip(places)
+                .for_each(|(ends, place)| add(ends[0] as usize..ends[1] as usize, place)),
         }
     }
 }

@@ -27,6 +27,7 @@ use self::district::{District, Outcome, Scene};
 use self::limit::{Front, Limit};
 use self::queue::Key;
 use crate::note::Note;
+use crate::rows::Piece;
 use crate::tally::Tally;
 use crate::{
     Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, frames, parallel_map, snapshot,
@@ -187,7 +188,9 @@ impl<P: Program> Settling<P> {
 /// together, and the answer does not depend on who they are, so it holds for a whole job.
 pub fn settling_pays(mesh: &Mesh, cuts: &Cuts, partitions: &[(PartitionId, Arc<Partition>)]) -> Result<bool> {
     let surplus = |(id, partition): &(_, Arc<Partition>)| {
-        let inner: usize = partition.inner_rows(cuts, *id).map(|(block, rows)| block.edges(rows).len()).sum();
+        let [pieces, _] = Piece::inner_and_leaving(0, *id, partition, cuts);
+        let inner: usize =
+            pieces.iter().map(|it| partition.blocks[it.block as usize].edges(it.rows).len()).sum();
         4 * inner as i64 - partition.edges() as i64
     };
     Ok(mesh.all_reduce(partitions.iter().map(surplus).sum(), i64::wrapping_add)? >= 0)
