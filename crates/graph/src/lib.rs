@@ -19,6 +19,7 @@ mod packed;
 mod partition;
 mod router;
 mod sample;
+mod weights;
 
 pub use alone::Alone;
 pub use block::{BLOCK_SENDERS, Block, RowShape, Rows};

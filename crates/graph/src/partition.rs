@@ -6,7 +6,7 @@
 
 use crate::by_sender::{OutEdges, Side};
 use crate::bytes::{put_array, put_count, take_array, take_count};
-use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering};
+use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering, weights};
 
 #[derive(Debug, PartialEq)]
 pub struct Partition {
@@ -111,11 +111,11 @@ impl Partition {
 
     /// Apart from the rest, so that a program that ignores them need not read them.
     pub fn put_weights(&self, out: &mut Vec<u8>) {
-        self.blocks.iter().chain(&self.hub_blocks).for_each(|block| put_array(out, &block.weights));
+        self.blocks.iter().chain(&self.hub_blocks).for_each(|block| weights::put(&block.weights, out));
     }
 
     pub fn take_weights(self, input: &mut &[u8]) -> Option<Partition> {
-        self.with_weights(|edges| take_array(input).filter(|weights| [0, edges].contains(&weights.len())))
+        self.with_weights(|edges| weights::take(input).filter(|weights| [0, edges].contains(&weights.len())))
     }
 
     /// Gives every edge a weight of 1.
