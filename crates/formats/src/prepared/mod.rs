@@ -26,8 +26,9 @@ pub use self::write::{Draft, EdgeCopier};
 use crate::find::{self, FileSet};
 use crate::{Error, Result};
 
-/// Must rise with any change to the bytes of a manifest, a survey, a partition or a chunk.
-const FORMAT: u32 = 1;
+/// Must rise with any change to what the bytes of a manifest, a survey, a partition or a chunk mean. The
+/// command's tests keep a graph in this format.
+const FORMAT: u32 = 2;
 const EXTENSION: &str = ".prepared";
 const MANIFEST: &str = "manifest.prepared";
 const FORMAT_KEY: u64 = 0;

@@ -1,14 +1,18 @@
-//! The README's examples, run as they are written but for their bucket and ports.
+//! The examples of the README and of `docs/prepare.md`, run as they are written but for their bucket and ports.
 
 use lockstep_testkit::S3Server;
 
 use crate::support::{Process, Site, graphs};
 
-const README: &str = include_str!("../../../../README.md");
+const PAGES: [&str; 2] = [include_str!("../../../../README.md"), include_str!("../../../../docs/prepare.md")];
 
-/// The lines of the fenced block that has `phrase`.
+/// The lines of the first fenced block that has `phrase`.
 fn example(phrase: &str) -> impl Iterator<Item = &'static str> {
-    let block = README.split("```").skip(1).step_by(2).find(|block| block.contains(phrase)).unwrap();
+    let block = PAGES
+        .iter()
+        .flat_map(|page| page.split("```").skip(1).step_by(2))
+        .find(|block| block.contains(phrase))
+        .unwrap();
     block.lines().skip(1).map(|line| line.trim_start_matches("$ "))
 }
 
@@ -32,6 +36,14 @@ fn a_graph_without_files_is_ranked_and_verified() {
     let site = Site::new();
     shell(&site, &example("--cache").collect::<Vec<_>>().join("\n")).finish().succeeded();
     assert_eq!(site.names_in("answers").len(), 1);
+}
+
+#[test]
+fn a_graph_is_prepared_once_and_queried_twice() {
+    let site = Site::new();
+    let script = example("--output roads-prepared").collect::<Vec<_>>().join("\n");
+    let outcome = shell(&site, &script).finish().succeeded();
+    assert!(!outcome.stderr.contains("anew"), "{}", outcome.stderr);
 }
 
 #[test]

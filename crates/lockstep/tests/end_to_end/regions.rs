@@ -11,13 +11,13 @@ const SSSP: (&str, &str) = ("sssp --source 0", "");
 const OFTEN: &str = "--checkpoint-every 10";
 
 /// One to one, and leaves 0 as it is.
-fn scramble(id: u64) -> u64 {
+pub fn scramble(id: u64) -> u64 {
     let product = id.wrapping_mul(0x9e37_79b9_7f4a_7c15);
     product ^ (product >> 32)
 }
 
 /// Two lanes, of which the paths from vertex 0 cross a region after another.
-fn long_road() -> Graph {
+pub fn long_road() -> Graph {
     graphs::grid(2, 30_000).renamed(scramble)
 }
 

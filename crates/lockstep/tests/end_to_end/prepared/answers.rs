@@ -6,6 +6,7 @@ use lockstep_protocol::JobStatus;
 use lockstep_testkit::S3Server;
 
 use super::built_nothing;
+use crate::regions::scramble;
 use crate::support::graphs::{self, Graph, programs};
 use crate::support::{Cluster, Site, side_by_side};
 
@@ -47,6 +48,40 @@ fn every_program_is_right_on_every_layout_and_loads_anew_only_if_it_must() {
         let logs: String = cluster.workers.values().map(|worker| worker.log()).collect();
         assert_eq!(logs.matches("anew from its edges").count(), fits.iter().filter(|fits| !**fits).count());
     });
+}
+
+#[test]
+fn a_renumbered_graph_serves_every_program_that_uses_no_id_as_an_address() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::grid(150, 150).renamed(scramble).tsv());
+    let (cluster, original) = (Cluster::start(&site, 3), "--input edges.tsv --undirected");
+    cluster
+        .lockstep(&format!("prepare {original} --workers 2 --output prepared --report report.json"))
+        .succeeded();
+    assert!(site.report("report.json").phases.regions > 0.0);
+    let sssp = format!("sssp --source {}", scramble(77));
+    let cases =
+        [(&*sssp, ""), (&*sssp, "--strict"), ("pagerank", ""), ("checksum", "--no-combiner"), ("wcc", "")];
+    for (program, how) in cases {
+        let report = check(&cluster, program, original, &format!("--workers 3 {how}"));
+        assert_eq!((built_nothing(&report), report.phases.regions), (program != "wcc", 0.0));
+    }
+    // The new ids are no vertices of the user's.
+    let job = cluster.submit("sssp --source 1 --input prepared --output out");
+    cluster.lockstep(&format!("wait {job}")).exited_with(1, &["not a vertex"]);
+}
+
+/// If this fails, saved graphs are misread: raise `FORMAT` in `lockstep_formats::prepared`, and fill the folder
+/// anew with `lockstep prepare --workers 1 --threads 1 --input 'generated:road?side=12&one-way=20'`.
+#[test]
+fn a_graph_that_an_earlier_build_prepared_in_this_format_is_still_read() {
+    let site = Site::new();
+    let kept = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/prepared/kept");
+    std::os::unix::fs::symlink(kept, site.path("prepared")).unwrap();
+    let cluster = Cluster::start(&site, 2);
+    for program in ["checksum", "sssp --source 78"] {
+        assert!(built_nothing(&cluster.check(&format!("{program} --input prepared"), "--workers 2")));
+    }
 }
 
 #[test]

@@ -7,8 +7,9 @@ use lockstep_protocol::{Attempt, JobState};
 
 use super::built_nothing;
 use crate::crashes::names;
+use crate::regions;
 use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{CHECKSUM, Job, Order, PAGERANK, Rig, SSSP, Target};
+use crate::rig::{CHECKSUM, FAILURE_TIMEOUT, Job, Order, PAGERANK, Rig, SSSP, Target};
 use crate::support::{OutputWatcher, Process, StatusRecorder, side_by_side};
 
 fn start_preparing(rig: &Rig, output: &str) -> Process {
@@ -23,9 +24,9 @@ fn prepare(rig: &Rig, output: &str) {
     start_preparing(rig, output).finish().succeeded();
 }
 
-fn submit_on_prepared(rig: &Rig, (program, _): (&str, &str), workers: u32) -> Job {
+fn submit_on_prepared(rig: &Rig, (program, how): (&str, &str), workers: u32) -> Job {
     let question = format!("{program} --input {}", rig.place.url("prepared"));
-    let (id, output, how) = ("job".into(), "out".into(), "--checkpoint-every 10 --strict".into());
+    let (id, output, how) = ("job".into(), "out".into(), format!("--checkpoint-every 10 {how}"));
     rig.network().set_gate_open(false);
     Job::submit(&rig.place, Order { id, question, output, workers, min_workers: 2, how })
 }
@@ -89,6 +90,20 @@ fn a_job_on_a_prepared_graph_resumes_from_a_checkpoint_and_leaves_the_graph_alon
         verify_against_edge_files(&rig, program);
         assert_eq!(folder.now(), files);
     });
+}
+
+#[test]
+fn a_job_that_settles_on_a_renumbered_prepared_graph_loses_a_worker() {
+    let mut rig = Rig::with_timeout(Folder, 3, FAILURE_TIMEOUT);
+    rig.place.site.write("edges/edges.tsv", regions::long_road().tsv());
+    prepare(&rig, "prepared");
+    assert!(rig.place.site.report("prepared.json").phases.regions > 0.0);
+    let mut job = submit_on_prepared(&rig, (SSSP.0, ""), 3);
+    let before = job.advance_past_checkpoint(10);
+    rig.kill("w1", Target::Both);
+    let report = job.finish();
+    assert!(report.attempt > before.attempt && built_nothing(&report), "{report:?}");
+    verify_against_edge_files(&rig, SSSP);
 }
 
 #[test]
