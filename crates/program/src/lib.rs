@@ -126,7 +126,9 @@ pub enum Delivery {
     /// then *settles* a worker's vertices: it calls them again and again within a superstep, by
     /// [`Program::priority`], and holds back the messages that are far ahead of other workers'.
     ///
-    /// Such a program has a combiner, and sends only to all neighbours.
+    /// Such a program has a combiner, and sends only to all neighbours. Each call adds to the aggregate, and a
+    /// message may wait for as long as more urgent ones keep the workers busy, so a superstep in which no
+    /// vertex changed does not show that none will.
     AnyOrder,
 }
 

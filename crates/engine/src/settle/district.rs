@@ -34,6 +34,8 @@ pub struct Outcome<P: Program> {
     pub sent: u64,
     /// With the hubs' numbers.
     pub from_hubs: Vec<(u32, P::Message)>,
+    /// Of the calls of vertices that were awake. They are made whatever the limit, so the front leaves them out.
+    pub awake_work: u64,
     pub front: Front,
     /// Whether any vertex is awake, or any message held back.
     pub has_more: bool,
@@ -68,6 +70,7 @@ impl<P: Program> District<P> {
             aggregate: P::Aggregator::identity(),
             sent: 0,
             from_hubs: Vec::new(),
+            awake_work: 0,
             front: Front::NONE,
             has_more: false,
         };
@@ -81,7 +84,8 @@ impl<P: Program> District<P> {
         outcome.front.most_work = outcome.front.work + EXIT_WORK * self.mail.used_exits() as u64;
         let leaving = self.mail.send(scene.program, scene.plan, &self.adjacency, scene.round)?;
         let from_hubs = outcome.from_hubs.iter().map(|(_, message)| Key::of(scene.program.priority(message)));
-        outcome.front.lowest = from_hubs.chain(self.mail.queue.lowest()).fold(leaving, Key::min);
+        outcome.front.lowest_held = self.mail.queue.lowest().unwrap_or(Key::MOST);
+        outcome.front.lowest = from_hubs.fold(leaving, Key::min).min(outcome.front.lowest_held);
         outcome.front.fullness = outcome.front.work as f64 / self.allowance() as f64;
         outcome.has_more = self.mail.queue.lowest().is_some() || !self.risers.is_empty();
         Ok(outcome)
@@ -104,6 +108,7 @@ impl<P: Program> District<P> {
             *current = vertex as usize;
             self.call::<false>(scene, outcome, *current, None);
         }
+        outcome.awake_work = std::mem::replace(&mut outcome.front, Front::NONE).work;
         let mut batch = Vec::new();
         while outcome.front.work < self.allowance() && self.mail.queue.pop(scene.limit, &mut batch) {
             // So that the waits for a batch's edges overlap.

@@ -31,6 +31,7 @@ pub fn allowance(size: u64) -> u64 {
 pub struct Front {
     /// Of the messages that are held back or on their way.
     pub lowest: Key,
+    pub lowest_held: Key,
     pub work: u64,
     pub rework: u64,
     /// Of the busiest district, and the greatest share of its allowance that any used.
@@ -39,11 +40,13 @@ pub struct Front {
 }
 
 impl Front {
-    pub const NONE: Front = Front { lowest: Key::MOST, work: 0, rework: 0, most_work: 0, fullness: 0.0 };
+    pub const NONE: Front =
+        Front { lowest: Key::MOST, lowest_held: Key::MOST, work: 0, rework: 0, most_work: 0, fullness: 0.0 };
 
     pub fn merge(self, other: Front) -> Front {
         Front {
             lowest: self.lowest.min(other.lowest),
+            lowest_held: self.lowest_held.min(other.lowest_held),
             work: self.work + other.work,
             rework: self.rework + other.rework,
             most_work: self.most_work.max(other.most_work),
@@ -67,8 +70,9 @@ impl Limit {
     pub fn advance(&mut self, front: Front) {
         let (reached, lowest) = (self.key.priority(), front.lowest.priority());
         if self.key != Key::LEAST {
-            // The first gap between two priorities gives the scale.
-            let stride = if self.stride == 0.0 { lowest - reached } else { self.stride * self.factor(front) };
+            // The first gap between two priorities gives the scale, even if new messages keep coming below it.
+            let gap = if lowest > reached { lowest } else { front.lowest_held.priority() } - reached;
+            let stride = if self.stride == 0.0 { gap } else { self.stride * self.factor(front) };
             self.stride = if stride > 0.0 { stride.min(f64::MAX) } else { 0.0 };
         }
         let limit = (reached.max(lowest) + self.stride).min(lowest + LEAD_STRIDES * self.stride);
@@ -95,7 +99,8 @@ mod tests {
     use super::*;
 
     fn front(lowest: f64, work: u64, rework: u64) -> Front {
-        Front { lowest: Key::of(lowest), work, rework, most_work: work, fullness: work as f64 / 1e6 }
+        let lowest = Key::of(lowest);
+        Front { lowest, lowest_held: lowest, work, rework, most_work: work, fullness: work as f64 / 1e6 }
     }
 
     fn after(fronts: impl IntoIterator<Item = Front>) -> Limit {

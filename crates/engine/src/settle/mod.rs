@@ -69,8 +69,9 @@ impl<P: Program> Computation for Settling<P> {
             Scene { program, plan, superstep: self.tally.superstep(), limit: self.limit.key, round: &round };
         let outcomes = parallel_map(&mut self.districts, |(), district| district.settle(&scene))?;
 
+        let settled: u64 = outcomes.iter().map(|outcome| outcome.awake_work + outcome.front.work).sum();
+        let work = (opened + settled) * WORK;
         let (note, front) = self.note(outcomes, received, vote());
-        let work = (front.work + opened) * WORK;
         let (crossing, row) = round.turn((note, front))?;
         let (row, front) = part(row);
         let (rows, cost) = crossing.finish((Note::merge::<P>(row)?.0, front))?;

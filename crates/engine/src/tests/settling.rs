@@ -140,6 +140,63 @@ fn vertices_that_stay_awake_are_called_in_every_superstep_even_with_the_worst_pr
     assert_matches_serial_run::<Latecomers>(&[], &islands.collect::<Vec<_>>());
 }
 
+/// Counts hops from vertex 0, which calls out in every superstep until all are reached. The others stay
+/// awake until they are.
+struct Watchful;
+
+impl Program for Watchful {
+    type Value = u64;
+    type Message = u64;
+    type Combiner = Min<u64>;
+    /// How many are still to be reached.
+    type Aggregator = Sum<u64>;
+
+    const DELIVERY: Delivery = Delivery::AnyOrder;
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(Watchful)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        if vertex.id() == 0 {
+            return match vertex.superstep() == 0 || *vertex.aggregated() > 0 {
+                true => vertex.send_to_neighbours(1),
+                false => vertex.vote_to_halt(),
+            };
+        }
+        if vertex.superstep() == 0 {
+            *vertex.value = u64::MAX;
+        }
+        let hops = messages.combined();
+        if hops < *vertex.value {
+            *vertex.value = hops;
+            vertex.send_to_neighbours(hops + 1);
+        }
+        match *vertex.value {
+            u64::MAX => vertex.aggregate(1),
+            _ => vertex.vote_to_halt(),
+        }
+    }
+
+    fn priority(&self, &hops: &u64) -> f64 {
+        hops as f64
+    }
+}
+
+#[test]
+fn vertices_that_stay_awake_neither_use_up_a_superstep_nor_hold_the_limit_back() {
+    let cluster = Cluster { members: 1, stop_at: Some(60), ..SETTLING };
+    let outcome = cluster.run(Watchful, &grid(300, true, |_| 1.0)).unwrap();
+    assert!(outcome.values.into_iter().eq((0..300 * 300).map(|id| (id, id / 300 + id % 300))));
+}
+
+#[test]
+fn urgent_messages_in_every_superstep_do_not_hold_the_others_back_for_ever() {
+    let edges = Vec::from_iter((1..200).map(|id| (id - 1, id, 1.0)).chain([(0, 199, 1.0)]));
+    let outcome = Cluster { stop_at: Some(60), ..SETTLING }.run(Watchful, &edges).unwrap();
+    assert!(outcome.values.into_iter().eq((0..199).map(|id| (id, id)).chain([(199, 1)])));
+}
+
 #[test]
 fn settling_saves_most_supersteps_and_repeats_little_work() {
     let edges = grid(300, true, |dice| (1 + dice % 20) as f64);
