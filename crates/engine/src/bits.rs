@@ -72,7 +72,7 @@ impl Set {
     }
 
     pub fn contains(&self, vertex: usize) -> bool {
-        self.words[vertex / 64] >> (vertex % 64) & 1 == 1
+        contains(&self.words, vertex)
     }
 
     #[inline]

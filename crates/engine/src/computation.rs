@@ -10,7 +10,7 @@ use lockstep_protocol::{Footprint, JobSpec, Layout, Totals};
 use serde::{Deserialize, Serialize};
 
 use crate::settle::Settling;
-use crate::superstep::Engine;
+use crate::strict::Strict;
 use crate::{Plan, ReadPieces, Result, Snapshot, Spill};
 
 pub trait AnyProgram: Send + Sync {
@@ -146,7 +146,7 @@ impl<P: Program> AnyProgram for P {
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Box<dyn Computation> {
         match P::DELIVERY {
             Delivery::AnyOrder if settings.settle => Box::new(Settling::new(self, plan)),
-            _ => Box::new(Engine::new(self, plan, settings)),
+            _ => Box::new(Strict::new(self, plan, settings)),
         }
     }
 }

@@ -6,21 +6,17 @@
 
 use std::sync::Arc;
 
-use lockstep_graph::bytes::{put_array, take_array};
-use lockstep_program::{Datum, Program};
+use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
 
-use crate::inbox::Waiting;
-use crate::requests::Responses;
-use crate::sorter::{Run, Sorter};
-use crate::state::State;
-use crate::{Error, Plan, Result, Shard, Spill, parallel_map};
+use crate::sorter::Run;
+use crate::{Error, Plan, Result, Shard, parallel_map};
 
 /// Hands each piece of a partition, in order, to the function given.
 pub type ReadPieces<'a> = dyn Fn(PartitionId, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> + Sync + 'a;
 
 pub struct Snapshot {
-    /// The same on all members: the position and the aggregate.
+    /// The same on all members: the position, the aggregate and, of a job that settles, the limit.
     pub header: Vec<u8>,
     parts: Vec<Part>,
 }
@@ -87,67 +83,6 @@ pub(crate) fn read_shard(
         is_own.then(|| take_vertices(piece)).flatten().ok_or_else(misfit)
     })?;
     has_vertices.then_some(()).ok_or_else(misfit)
-}
-
-/// The inbox must be open.
-pub(crate) fn put_state<P: Program>(
-    State { values, awake, inbox, responses }: &State<P>,
-    out: &mut Vec<u8>,
-) -> Vec<Arc<Run>> {
-    let (combined, runs) = match &inbox.messages {
-        Waiting::Combined(combined) if !inbox.mail.is_empty() => (&combined[..values.len()], Vec::new()),
-        Waiting::Combined(_) => (&[][..], Vec::new()),
-        Waiting::Singly(runs) => (&[][..], runs.clone()),
-    };
-    out.reserve(64 + 2 * size_of_val(awake.words()) + size_of_val(&**values) + size_of_val(combined));
-    put_array(out, awake.words());
-    put_array(out, inbox.mail.words());
-    P::Value::encode_all(values, out);
-    responses.put(out);
-    P::Message::encode_all(combined, out);
-    runs
-}
-
-/// `states` must not have run a superstep. After an error this may be called on them again.
-pub(crate) fn restore<P: Program>(
-    read: &ReadPieces,
-    plan: &Plan,
-    spill: &Arc<Spill>,
-    states: &mut [State<P>],
-) -> Result<()> {
-    parallel_map(plan.shards.iter().zip(states), |(), (shard, state)| {
-        let mut sorter = Sorter::new(spill, plan.shards.len());
-        let take_page = |mut page: &[u8]| {
-            while !page.is_empty() {
-                let Some((vertex, message)) = <(u32, P::Message)>::decode(&mut page) else { return Ok(None) };
-                sorter.push(vertex, message)?;
-            }
-            Ok(Some(()))
-        };
-        read_shard(read, shard, |input| restore_vertices(input, shard, state), take_page)?;
-        if let Waiting::Singly(runs) = &mut state.inbox.messages {
-            *runs = sorter.finish()?;
-        }
-        Ok(())
-    })
-    .map(drop)
-}
-
-fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut State<P>) -> Option<()> {
-    fn decode_into<T: Datum>(data: &mut [T], input: &mut &[u8]) -> Option<()> {
-        data.iter_mut().try_for_each(|datum| T::decode(input).map(|decoded| *datum = decoded))
-    }
-    state.awake = take_array(&mut input)?.into();
-    state.inbox.mail = take_array(&mut input)?.into();
-    decode_into(&mut state.values, &mut input)?;
-    state.responses = Responses::take(&mut input)?;
-    if let Waiting::Combined(combined) = &mut state.inbox.messages
-        && !input.is_empty()
-    {
-        combined.resize(shard.ids.len(), P::Message::default());
-        decode_into(combined, &mut input)?;
-    }
-    input.is_empty().then_some(())
 }
 
 /// Guards against state that was saved for other vertices than a rebuilt partition has.

@@ -73,9 +73,9 @@ impl<P: Program> Computation for Settling<P> {
         let work = (opened + settled) * WORK;
         let (note, front) = self.note(outcomes, received, vote());
         let (crossing, row) = round.turn((note, front))?;
-        let (row, front) = part(row);
+        let (row, front) = split(row);
         let (rows, cost) = crossing.finish((Note::merge::<P>(row)?.0, front))?;
-        let (rows, front) = part(rows);
+        let (rows, front) = split(rows);
         let all = self.tally.advance(rows, cost)?;
         self.limit.advance(front);
         self.unopened = arrivals.into_inner();
@@ -197,7 +197,8 @@ pub fn settling_pays(mesh: &Mesh, cuts: &Cuts, partitions: &[(PartitionId, Arc<P
     Ok(mesh.all_reduce(partitions.iter().map(surplus).sum(), i64::wrapping_add)? >= 0)
 }
 
-fn part(notes: Vec<(Note, Front)>) -> (Vec<Note>, Front) {
+/// Gives the notes as they are, and their fronts merged.
+fn split(notes: Vec<(Note, Front)>) -> (Vec<Note>, Front) {
     let front = notes.iter().map(|&(_, front)| front).fold(Front::NONE, Front::merge);
     (notes.into_iter().map(|(note, _)| note).collect(), front)
 }

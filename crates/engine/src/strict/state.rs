@@ -7,18 +7,18 @@ use lockstep_program::host::{Call, Outcome, Superstep};
 use lockstep_program::{Aggregate, Combiner, Fold, Program};
 use multiversion::multiversion;
 
+use super::inbox::{Inbox, Waiting};
+use super::outbox::Outbox;
+use super::requests::Responses;
 use crate::bits::Set;
 use crate::cache::prefetch_past;
-use crate::inbox::{Inbox, Waiting};
-use crate::outbox::Outbox;
-use crate::requests::Responses;
 use crate::rows::Broadcast;
 use crate::shard::{HUB, Shard};
 use crate::sorter::Merge;
 use crate::{Error, Result, bits};
 
 /// All that a checkpoint holds of a shard.
-pub(crate) struct State<P: Program> {
+pub(super) struct State<P: Program> {
     pub values: Vec<P::Value>,
     /// The vertices that have not voted to halt.
     pub awake: Set,
@@ -27,7 +27,7 @@ pub(crate) struct State<P: Program> {
 }
 
 /// What computing one shard came to.
-pub(crate) struct Computed<P: Program> {
+pub(super) struct Computed<P: Program> {
     pub aggregate: Aggregate<P>,
     pub calls: u64,
     pub any_awake: bool,

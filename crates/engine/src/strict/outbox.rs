@@ -8,7 +8,7 @@ use lockstep_program::host::Host;
 use lockstep_program::{Edge, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
-use crate::requests::{Reader, Requests, Responses};
+use super::requests::{Reader, Requests, Responses};
 use crate::rows::along;
 use crate::shard::{HUB, Hub, Shard};
 use crate::{Error, Plan, Result, Settings, frames};
@@ -17,7 +17,7 @@ use crate::{Error, Plan, Result, Settings, frames};
 /// within a batch, so the batches' borders show in the rounding.
 const BATCH_BYTES: usize = 512 << 10;
 
-pub(crate) struct Outbox<'a, P: Program> {
+pub(super) struct Outbox<'a, P: Program> {
     program: &'a P,
     plan: &'a Plan,
     shard: &'a Shard,
@@ -32,7 +32,7 @@ pub(crate) struct Outbox<'a, P: Program> {
 }
 
 #[derive(Default)]
-pub(crate) struct Sent<M> {
+pub(super) struct Sent<M> {
     /// How many messages were addressed, before combining.
     pub addressed: u64,
     /// With the hubs' numbers.

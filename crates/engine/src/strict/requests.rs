@@ -14,13 +14,13 @@ use lockstep_program::{Datum, Program, VertexId};
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
+use super::state::State;
 use crate::frames::{self, ReturnAddress};
-use crate::state::State;
 use crate::{Error, Plan, Result, parallel_map};
 
 /// Those that one shard's vertices make in a superstep.
 #[derive(Default)]
-pub(crate) struct Requests {
+pub(super) struct Requests {
     /// Ascending, as vertices are called.
     askers: Vec<u32>,
     /// For each asker.
@@ -28,11 +28,11 @@ pub(crate) struct Requests {
 }
 
 /// Those that have come for one shard, by the shard that made them.
-pub(crate) type Asked = Vec<(ReturnAddress, Packed)>;
+pub(super) type Asked = Vec<(ReturnAddress, Packed)>;
 
 /// What one shard's vertices asked for in the last superstep.
 #[derive(Default)]
-pub(crate) struct Responses<V> {
+pub(super) struct Responses<V> {
     /// Ascending.
     askers: Vec<u32>,
     /// For each asker, an index into `values`.
@@ -41,7 +41,7 @@ pub(crate) struct Responses<V> {
 }
 
 /// Reads responses for ascending vertices.
-pub(crate) struct Reader<V> {
+pub(super) struct Reader<V> {
     responses: Responses<V>,
     next_asker: Cell<usize>,
 }
@@ -121,7 +121,7 @@ impl<V> Reader<V> {
 
 /// The second round. Answers the `requests` that came for each shard in the first, and fills in the
 /// responses that this member's shards wait for.
-pub(crate) fn respond<P: Program>(
+pub(super) fn respond<P: Program>(
     mesh: &Mesh,
     plan: &Plan,
     requests: Vec<Asked>,

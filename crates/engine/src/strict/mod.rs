@@ -1,4 +1,27 @@
-//! One superstep: open the inboxes, compute, send, relay, meet at the barrier, respond to requests.
+//! A strict superstep: open the inboxes, compute, send, relay, meet at the barrier, respond to requests.
+//!
+//! A message takes one of three ways:
+//! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`../rows.rs`),
+//!   and travel as arrays whose meaning the plan fixed. A relay on their way combines them again
+//!   (`../relay.rs`).
+//! - *From a hub.* The one message goes to everyone at the barrier, and is spread where it lands
+//!   (`hubs.rs`).
+//! - *Addressed.* All others travel with their target's id (`outbox.rs`), and are sorted on arrival
+//!   (`../sorter.rs`), on disk if need be.
+//!
+//! `neighbours.rs` chooses so that a superstep costs in proportion to its active vertices and messages.
+//! A vertex can also ask for another's value, which takes no message (`requests.rs`).
+//!
+//! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
+//! same partitions at the same ranks and the same routes, a strict superstep gives the same bits.
+
+mod hubs;
+mod inbox;
+mod neighbours;
+mod outbox;
+mod requests;
+mod saved;
+mod state;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -6,17 +29,17 @@ use std::sync::Arc;
 use lockstep_net::{Cost, Mesh, Round};
 use lockstep_program::{Datum, Fold, NamedColumn, Output, Program};
 
-use crate::hubs::FromHubs;
-use crate::inbox::{Arrivals, Received, Trays};
+use self::hubs::FromHubs;
+use self::inbox::{Arrivals, Received, Trays};
+use self::outbox::{Outbox, Sent};
+use self::state::{Computed, State};
 use crate::note::Note;
-use crate::outbox::{Outbox, Sent};
 use crate::rows::Broadcast;
-use crate::state::{Computed, State};
 use crate::stripe::Sending;
 use crate::tally::Tally;
 use crate::{
-    Computation, Error, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step, neighbours,
-    parallel_map, requests, snapshot,
+    Computation, Error, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map,
+    snapshot,
 };
 
 /// What a call of the program, a request and an addressed message cost in edges.
@@ -24,7 +47,7 @@ const CALL_WORK: u64 = 4;
 const REQUEST_WORK: u64 = 16;
 const ADDRESSED_WORK: u64 = 64;
 
-pub(crate) struct Engine<P: Program> {
+pub(crate) struct Strict<P: Program> {
     program: Arc<P>,
     plan: Arc<Plan>,
     settings: Settings,
@@ -46,7 +69,7 @@ struct Outcome<P: Program> {
     by_slot: u64,
 }
 
-impl<P: Program> Computation for Engine<P> {
+impl<P: Program> Computation for Strict<P> {
     fn position(&self) -> Position {
         self.tally.position
     }
@@ -85,12 +108,12 @@ impl<P: Program> Computation for Engine<P> {
             self.open_and_reconcile(mesh)?;
         }
         snapshot::take(self.tally.header(), &self.plan, |shard, out| {
-            snapshot::put_state(&self.states[shard], out)
+            saved::put_state(&self.states[shard], out)
         })
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
-        snapshot::restore(read, &self.plan, &self.settings.spill, &mut self.states)?;
+        saved::restore(read, &self.plan, &self.settings.spill, &mut self.states)?;
         self.tally.restore(header)
     }
 
@@ -99,13 +122,13 @@ impl<P: Program> Computation for Engine<P> {
     }
 }
 
-impl<P: Program> Engine<P> {
+impl<P: Program> Strict<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Self {
         let fresh = parallel_map(&plan.shards, |(), shard| {
             Ok((State::new(shard, settings.combine), Broadcast::new(shard.ids.len(), shard.outlet_places())))
         });
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
-        Engine {
+        Strict {
             program,
             tally: Tally::new(&plan),
             from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),

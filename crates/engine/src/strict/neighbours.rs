@@ -8,7 +8,7 @@
 use lockstep_graph::BLOCK_SENDERS;
 use lockstep_program::Program;
 
-use crate::outbox::Outbox;
+use super::outbox::Outbox;
 use crate::rows::Broadcast;
 use crate::shard::{HUB, Outlet, Shard};
 use crate::{Plan, Settings};
@@ -17,7 +17,7 @@ use crate::{Plan, Settings};
 const BUSY_SHARE: u64 = 32;
 
 /// Given how many `messages` each shard's senders have, hubs aside, gives how many go by slot: all or none.
-pub(crate) fn by_slot(plan: &Plan, settings: &Settings, messages: &[u64]) -> Vec<u64> {
+pub(super) fn by_slot(plan: &Plan, settings: &Settings, messages: &[u64]) -> Vec<u64> {
     let if_busy = |(shard, &messages): (&Shard, &u64)| {
         if messages * BUSY_SHARE >= shard.block_edges { messages } else { 0 }
     };
@@ -27,7 +27,7 @@ pub(crate) fn by_slot(plan: &Plan, settings: &Settings, messages: &[u64]) -> Vec
 }
 
 /// Puts all of the `broadcast` that does not go by slot in the `outbox`.
-pub(crate) fn send_rest<P: Program>(
+pub(super) fn send_rest<P: Program>(
     shard: &Shard,
     broadcast: &Broadcast<P::Message>,
     by_slot: bool,
@@ -64,7 +64,7 @@ pub(crate) fn send_rest<P: Program>(
 }
 
 /// By outlet, the messages that were sent.
-pub(crate) fn mask<M>(shard: &Shard, broadcast: &Broadcast<M>) -> Vec<bool> {
+pub(super) fn mask<M>(shard: &Shard, broadcast: &Broadcast<M>) -> Vec<bool> {
     let mut mask = vec![false; shard.outlet_places()];
     broadcast.senders.members().for_each(|vertex| mask[shard.outlets[vertex].place as usize] = true);
     mask

@@ -6,8 +6,8 @@
 use lockstep_graph::{BLOCK_SENDERS, OutEdges};
 use lockstep_program::{Combiner, Datum, Program};
 
+use super::inbox::Received;
 use crate::bits::Set;
-use crate::inbox::Received;
 use crate::rows::{self, Broadcast, Piece, along};
 use crate::shard::Shard;
 use crate::{Error, Result};
@@ -16,7 +16,7 @@ use crate::{Error, Result};
 const WALK_COST: u64 = 16;
 
 /// The last superstep's.
-pub(crate) struct FromHubs<M> {
+pub(super) struct FromHubs<M> {
     hubs: usize,
     may_index: bool,
     /// By hub number. A hub that sent several has one in each of as many. They are kept for the next superstep.

@@ -12,16 +12,16 @@ use lockstep_program::{Combiner, Datum, Program, combine_all};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
+use super::hubs::FromHubs;
+use super::requests::Asked;
 use crate::bits::Set;
 use crate::frames::{self, BY_SLOT, REQUESTS};
-use crate::hubs::FromHubs;
 use crate::inflow::Parcels;
-use crate::requests::Asked;
 use crate::shard::Shard;
 use crate::sorter::{Merge, Run, Sorter};
 use crate::{Error, Plan, Result, Spill, bits, parallel_map};
 
-pub(crate) struct Inbox<M> {
+pub(super) struct Inbox<M> {
     /// What is still to be folded into the rest.
     pub unopened: Option<Arrived<M>>,
     /// The vertices that have any message.
@@ -29,7 +29,7 @@ pub(crate) struct Inbox<M> {
     pub messages: Waiting<M>,
 }
 
-pub(crate) enum Waiting<M> {
+pub(super) enum Waiting<M> {
     /// One for each vertex: the combiner's identity where there is no mail. Borrowed from the [`Trays`]
     /// while the inbox is open, and perhaps longer than needed.
     Combined(Vec<M>),
@@ -38,7 +38,7 @@ pub(crate) enum Waiting<M> {
 
 /// Of opening an inbox.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Received {
+pub(super) struct Received {
     /// As they were before combining.
     pub messages: u64,
     /// For those from hubs, in edges.
@@ -53,7 +53,7 @@ impl AddAssign for Received {
 
 /// Arrays of the combiner's identity, which shards take turns to use.
 #[derive(Default)]
-pub(crate) struct Trays<M>(Mutex<Vec<Vec<M>>>);
+pub(super) struct Trays<M>(Mutex<Vec<Vec<M>>>);
 
 impl<M: Datum> Inbox<M> {
     pub fn new(vertices: usize, combine: bool) -> Inbox<M> {
@@ -91,7 +91,7 @@ impl<M: Datum> Inbox<M> {
 }
 
 /// What has arrived for each shard and each junction in this superstep.
-pub(crate) struct Arrivals<'a, M> {
+pub(super) struct Arrivals<'a, M> {
     plan: &'a Plan,
     by_shard: Vec<Mutex<Arrived<M>>>,
     by_junction: Mutex<Vec<Parcels>>,
@@ -99,7 +99,7 @@ pub(crate) struct Arrivals<'a, M> {
     requests: Mutex<Vec<Asked>>,
 }
 
-pub(crate) struct Arrived<M> {
+pub(super) struct Arrived<M> {
     parcels: Parcels,
     sorter: Sorter<M>,
     addressees: Addressees,
