@@ -72,6 +72,7 @@ fn draw_job(
     let draw = |nth| {
         let trigger = match rng.u8(0..8) {
             _ if nth == 0 => Trigger::Progress(0.1 + 0.5 * rng.f64()),
+            _ if nth > 4 => Trigger::Saved(0.6 * rng.f64()),
             0..3 => Trigger::Progress(rng.f64()),
             3..5 => draw_stage_of_regions(rng),
             5 => Trigger::State(JobState::Loading),
@@ -80,7 +81,7 @@ fn draw_job(
         };
         (trigger, plan.draw_fault(rng))
     };
-    PlannedJob { input, order, sources, faults: (0..5).map(draw).collect() }
+    PlannedJob { input, order, sources, faults: (0..7).map(draw).collect() }
 }
 
 /// Now and then it is laid out for another program than the one that will take it.

@@ -19,6 +19,13 @@ pub enum Suite {
     LongGraphs,
 }
 
+impl Suite {
+    /// A paced job gains at most a superstep in each. Short jobs must not outrun their checkpoints.
+    pub fn tick(self) -> Duration {
+        Duration::from_millis(if self == Suite::Strict { 10 } else { 30 })
+    }
+}
+
 pub struct Plan {
     pub storage: Storage,
     /// Large jobs at full speed, rather than small ones that the network's gate paces.
@@ -52,6 +59,8 @@ pub enum Trigger {
     State(JobState),
     /// Once this share of the supersteps is behind.
     Progress(f64),
+    /// While it computes, once this share of the supersteps is in a checkpoint.
+    Saved(f64),
     /// Once regions are sought for the first time, and loading is this far.
     Regions(f64),
 }
@@ -62,6 +71,10 @@ impl Trigger {
             Trigger::State(state) => status.state == state,
             Trigger::Progress(share) => {
                 !status.state.has_ended() && status.superstep as f64 > share * supersteps as f64
+            }
+            Trigger::Saved(share) => {
+                let is_enough = |saved: u64| saved as f64 > share * supersteps as f64;
+                status.state == JobState::Running && status.checkpoint_superstep.is_some_and(is_enough)
             }
             Trigger::Regions(loaded) => {
                 status.state == JobState::Loading

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use lockstep_protocol::JobStatus;
 use serde::Serialize;
@@ -14,8 +14,6 @@ use super::plan::{FAILURE_TIMEOUT, Plan, PlannedJob, Suite, Trigger};
 use crate::rig::Rig;
 use crate::rig::promises::{self, Record};
 use crate::support::StatusRecorder;
-
-const TICK: Duration = Duration::from_millis(10);
 
 /// All that happened in a round.
 #[derive(Serialize)]
@@ -79,7 +77,7 @@ pub fn play(suite: Suite, seed: u64) -> Round {
         quarries.iter_mut().for_each(|quarry| saboteur.hunt(quarry));
         saboteur.repair();
         place.network.tick(usize::MAX);
-        thread::sleep(TICK);
+        thread::sleep(suite.tick());
     }
 
     // Every sleeper is awake by now, and has had its chance to do harm once it has joined again.
