@@ -67,7 +67,7 @@ called, and the replies went along 64 million edges. In C a root asks its best n
 
 | | Supersteps | Compute, s | Union-find on one core, s |
 |---|---|---|---|
-| `kron24` | 12 | 0.35 to 0.52 | 6.5 |
+| `kron24` | 12 | 0.35 to 0.54 | 6.5 |
 | `road24` | 31 | 1.8 | 0.39 |
 | `road24`, scrambled ids | 30 | 4.9 | 1.0 |
 | Chain of 10M, scrambled ids | 48 | 3.8 | |
@@ -77,6 +77,8 @@ called, and the replies went along 64 million edges. In C a root asks its best n
 
 On roads, sixteen workers are five times slower than one core's union-find. A label changes 13 times, and every vertex
 outside the pivot's component makes a request in every superstep until the last component is done. Contraction would do
-less. Requests are merged for each shard, not each worker, and take 56 bytes a vertex of the memory budget.
+less. Requests are merged for each shard, not each worker, and take about 80 bytes a vertex of the memory budget. We first
+reckoned 56, which left out the merging and what the allocator keeps: a chain with random ids, uncombined, was admitted at 288 MiB
+and peaked at 302. It now needs 318, and at 324 peaked at 285.
 With `--no-combiner`, the root of a large component that lacks the pivot gets up to one message from each of its vertices;
 they spill like any others.

@@ -28,6 +28,9 @@ const BUILDER_BYTES: u64 = 64;
 /// For each vertex of a job that settles: up to two entries in the queue.
 const QUEUE_BYTES: u64 = 24;
 
+/// A thread's working memory for each request of the shard that it computes, at worst.
+const REQUEST_MERGING_BYTES: u64 = 72;
+
 /// Every worker keeps each hub's id and its place in an index, and handles its degree and its message.
 const HUB_BYTES: u64 = 96;
 
@@ -254,8 +257,11 @@ impl Budget {
             vertex_bytes += 2 * (self.value_bytes + inbox_bytes) + inbox_bytes.max(self.value_bytes);
         }
         if self.requests {
-            // A response with its asker and place, which snapshots hold too, and an id in a frame of requests.
-            vertex_bytes += (8 + self.value_bytes) * if self.snapshots { 3 } else { 1 } + 8;
+            // A response with its asker and place: the last superstep's, whose memory the allocator may not
+            // manage to reuse, this one's, and the snapshots'. And an id in a frame of requests.
+            vertex_bytes += (8 + self.value_bytes) * if self.snapshots { 4 } else { 2 } + 8;
+            vertex_bytes +=
+                (REQUEST_MERGING_BYTES * self.threads).div_ceil(sizes.partitions.max(self.threads));
         }
         // A slot has its vertex, and an entry in a frame, perhaps with its number.
         let slot_bytes = sizes.inflow_slots * (8 + self.message_bytes);

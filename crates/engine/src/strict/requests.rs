@@ -79,7 +79,8 @@ impl Requests {
             round.send(plan.owners[to.index()], count as u64, frame)?;
             first += count;
         }
-        Ok(Responses { askers: self.askers, places, values: vec![V::default(); distinct.len()] })
+        // The askers are copied, as their list may have grown to twice their number.
+        Ok(Responses { askers: self.askers.to_vec(), places, values: vec![V::default(); distinct.len()] })
     }
 }
 
@@ -90,6 +91,11 @@ impl<V: Datum> Responses<V> {
 
     pub fn into_reader(self) -> Reader<V> {
         Reader { responses: self, next_asker: Cell::new(0) }
+    }
+
+    /// Without what values own on the heap.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.askers) + size_of_val(&*self.places) + size_of_val(&*self.values)
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {

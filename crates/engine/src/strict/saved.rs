@@ -23,7 +23,8 @@ pub(super) fn put_state<P: Program>(
         Waiting::Combined(_) => (&[][..], Vec::new()),
         Waiting::Singly(runs) => (&[][..], runs.clone()),
     };
-    out.reserve(64 + 2 * size_of_val(awake.words()) + size_of_val(&**values) + size_of_val(combined));
+    let flag_bytes = 2 * size_of_val(awake.words());
+    out.reserve(96 + flag_bytes + size_of_val(&**values) + responses.bytes() + size_of_val(combined));
     put_array(out, awake.words());
     put_array(out, inbox.mail.words());
     P::Value::encode_all(values, out);
