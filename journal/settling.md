@@ -91,6 +91,16 @@ The floor on a superstep's size trades supersteps for rework where weights are h
 
 It is 0.05, since barriers cost more between machines than on one.
 
+## What `sssp` on roads never showed
+
+- **Vertices that stay awake starved the rest.** Their calls counted towards a superstep's allowance, so with more than 64,000
+  of them in a sparse district no message was ever delivered. They are now counted apart, and do not tune the limit either.
+- **The stride could stay at 0.** It began with the first rise of the lowest priority, which never comes if a vertex repeats
+  its message in every superstep. The lowest message that is held back now serves instead.
+- **Frames that come in were reckoned to be as many as go out.** With 120 workers whose edges all lead to the same 100,000
+  vertices, one worker peaked at 164 MiB under `--memory 110MiB`. The plan now counts what all can send to each, and that job
+  is refused. It counts a member once however many threads it has, so it can still be too low where they share their targets.
+
 ## Where it does not pay
 
 | | Settling: supersteps, compute s, load s, MiB a worker | Strict |

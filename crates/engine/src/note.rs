@@ -11,6 +11,7 @@ use crate::{Error, Result};
 /// Of one member, one row, or all.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Note {
+    /// Or, in a job that settles, any message held back.
     pub any_awake: bool,
     pub any_requests: bool,
     pub sent: u64,

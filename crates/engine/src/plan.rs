@@ -33,6 +33,9 @@ pub struct Plan {
     /// Of all stripes together.
     pub(crate) slots: u64,
     pub(crate) junctions: Junctions,
+    /// All members' slots for this member's vertices, whether kept or not. So many values can arrive in one
+    /// superstep, if no relay combines them.
+    pub arrivals: u64,
     /// Of the whole graph.
     pub vertices: u64,
     pub edges: u64,
@@ -61,7 +64,7 @@ impl Plan {
             true => (vec![Vec::new(); own.len()], vec![layout.all_rows()]),
             false => (0..).zip(&partitions).map(divide).unzip(),
         };
-        let (stripes, junctions, mut lists) =
+        let Slots { stripes, junctions, mut lists, arrivals } =
             exchange_slots(mesh, &layout, leaving.concat(), by_slot, working_bytes)?;
         let hub_degrees = hub_degrees(mesh, &cuts, &owners, &own)?;
 
@@ -84,7 +87,8 @@ impl Plan {
         })?;
         check_names(mesh, &shards)?;
         let slots = stripes.iter().map(|stripe| stripe.slots as u64).sum();
-        let mut plan = Plan { cuts, owners, shards, stripes, slots, junctions, vertices: 0, edges: 0 };
+        let mut plan =
+            Plan { cuts, owners, shards, stripes, slots, junctions, arrivals, vertices: 0, edges: 0 };
         (plan.vertices, plan.edges) =
             mesh.all_reduce((plan.own_vertices(), plan.own_edges()), |a, b| (a.0 + b.0, a.1 + b.1))?;
         Ok(plan)
@@ -125,14 +129,22 @@ impl Plan {
     }
 }
 
-/// Gives this member's stripes and junctions, for these `rows`, and the lists of others' slots in its own partitions.
+struct Slots {
+    stripes: Vec<Stripe>,
+    junctions: Junctions,
+    /// Of others' slots in this member's partitions.
+    lists: BTreeMap<Key, SlotLists>,
+    arrivals: u64,
+}
+
+/// For these `rows` of this member's.
 fn exchange_slots(
     mesh: &Mesh,
     layout: &Layout,
     rows: Vec<Piece>,
     by_slot: bool,
     working_bytes: u64,
-) -> Result<(Vec<Stripe>, Junctions, BTreeMap<Key, SlotLists>)> {
+) -> Result<Slots> {
     let (own, relayed) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeMap::new()));
     let receive = |from, _, frame: Vec<u8>| -> Result<()> {
         let mut input = &frame[..];
@@ -145,13 +157,15 @@ fn exchange_slots(
         Ok(())
     };
     let round = mesh.round(&receive);
-    let outlines = layout.outline(rows);
+    let (outlines, by_owner) = (layout.outline(rows), Mutex::new(vec![0; mesh.members()]));
     let threads = threads_for(working_bytes, outlines.iter().map(|outline| outline.rows));
     let stripes = parallel_map_on(threads, outlines, |(ids, numbering), outline| {
         let stripe = layout.stripe(outline, ids, numbering);
         for (relay, outflows) in stripe.by_relay() {
             let mut frame = Vec::new();
             for outflow in outflows {
+                by_owner.lock()[layout.owners[outflow.partition.index()].index()] +=
+                    outflow.slots.len() as u64;
                 frames::put_slot_list(
                     &mut frame,
                     outflow.partition,
@@ -163,13 +177,15 @@ fn exchange_slots(
         Ok(by_slot.then_some(stripe))
     })?;
 
-    let (crossing, _) = round.turn(())?;
+    let sum = |notes: &[Vec<u64>], rank: usize| notes.iter().map(|by_owner| by_owner[rank]).sum::<u64>();
+    let (crossing, row) = round.turn(by_owner.into_inner())?;
     let relayed = std::mem::take(&mut *relayed.lock());
     let threads = threads_for(working_bytes, relayed.values().map(ids_in));
     let junctions = Junctions::agree(mesh.rank(), relayed, &crossing, threads)?;
-    crossing.finish(())?;
+    let (rows, _) = crossing.finish(Vec::from_iter((0..mesh.members()).map(|rank| sum(&row, rank))))?;
     let junctions = if by_slot { junctions } else { Junctions::default() };
-    Ok((stripes.into_iter().flatten().collect(), junctions, own.into_inner()))
+    let stripes = stripes.into_iter().flatten().collect();
+    Ok(Slots { stripes, junctions, lists: own.into_inner(), arrivals: sum(&rows, mesh.rank().index()) })
 }
 
 /// Partitions of different renumberings would give wrong answers and no other sign.

@@ -75,8 +75,10 @@ struct Sizes {
     rows: u64,
     hub_rows: u64,
     inflow_slots: u64,
-    /// Of a job that settles: the targets of edges that leave a district. Unknown before the plan.
+    /// Of a job that settles: the targets of edges that leave a district, and the messages that can come
+    /// in by others' exits. Unknown before the plan.
     exits: u64,
+    arrivals: u64,
     /// Of the whole graph.
     hubs: u64,
 }
@@ -227,7 +229,7 @@ impl Budget {
     pub fn admit_planned(&self, assignment: &Assignment, plan: &Plan) -> Result<Room> {
         let sizes = Sizes::of(&plan.cuts, plan.shards.iter().map(|shard| &*shard.partition));
         let sizes = Sizes { vertices: plan.own_vertices(), inflow_slots: plan.inflow_slots(), ..sizes };
-        let sizes = Sizes { exits: if self.settles { plan.most_exits() } else { 0 }, ..sizes };
+        let sizes = Sizes { exits: plan.most_exits(), arrivals: plan.arrivals, ..sizes };
         let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index()))?;
         let indexed = self.computing(sizes, true);
         let (spare_bytes, for_index) =
@@ -268,8 +270,12 @@ impl Budget {
         let combining_bytes = match (self.combine, self.settles) {
             (false, _) => 0,
             (true, false) => slot_bytes,
-            // An exit has its id, a message with its count, and an entry in a frame.
-            (true, true) => sizes.vertices * QUEUE_BYTES + sizes.exits * (28 + 2 * self.message_bytes),
+            // An exit has its id, and a message with its count. Frames that come in wait whole for the barrier.
+            (true, true) => {
+                sizes.vertices * QUEUE_BYTES
+                    + sizes.exits * (20 + self.message_bytes)
+                    + sizes.exits.max(sizes.arrivals) * (8 + self.message_bytes)
+            }
         };
         // A job that settles indexes the hubs' edges once for each thread, and any other for each partition.
         let hub_indexes = if self.settles { self.threads } else { sizes.partitions };

@@ -53,6 +53,8 @@ pub struct Outcome {
     pub snapshots: Vec<Snapshot>,
     /// Of each superstep that was run.
     pub work: Vec<u64>,
+    /// Of the member whose plan has the most.
+    pub arrivals: u64,
 }
 
 impl Cluster<'_> {
@@ -97,6 +99,7 @@ impl Cluster<'_> {
                 totals: computation.position().totals,
                 snapshots: vec![snapshot],
                 work,
+                arrivals: plan.arrivals,
             })
         };
 
@@ -113,6 +116,7 @@ impl Cluster<'_> {
         for result in results.into_iter().filter(|result| !matches!(result, Err(crate::Error::Interrupted))) {
             let outcome = result?;
             all.values.extend(outcome.values);
+            all.arrivals = all.arrivals.max(outcome.arrivals);
             all.snapshots.extend(outcome.snapshots);
             all.work.resize(outcome.work.len(), 0);
             all.work.iter_mut().zip(outcome.work).for_each(|(all, own)| *all += own);

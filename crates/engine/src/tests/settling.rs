@@ -207,6 +207,16 @@ fn settling_saves_most_supersteps_and_repeats_little_work() {
     assert!(settled.totals.messages_sent < edges.len() as u64 * 3 / 2);
 }
 
+#[test]
+fn a_plan_counts_what_all_members_can_send_to_one_even_through_relays() {
+    let edges = Vec::from_iter((50..6000).flat_map(|id| [(id - 1, id, 1.0), (id, id % 50, 1.0)]));
+    for exchange in [Direct, Relayed] {
+        let cluster = Cluster { members: 12, exchange, stop_at: Some(0), ..SETTLING };
+        let arrivals = cluster.run(program::<ShortestPaths>(&[("source", "49")]), &edges).unwrap().arrivals;
+        assert_eq!(arrivals, 11 * 50);
+    }
+}
+
 struct Panicking;
 
 impl Program for Panicking {
