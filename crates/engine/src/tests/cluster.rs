@@ -134,7 +134,7 @@ fn bits(column: Column) -> Vec<u64> {
     }
 }
 
-fn partition<P: Program>(
+pub fn partition<P: Program>(
     edges: &[Edge],
     renumbering: fn(PartitionId) -> Option<Renumbering>,
 ) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Partition>)>) {

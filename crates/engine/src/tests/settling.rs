@@ -1,13 +1,16 @@
 //! Programs that take their messages in any order.
 
+use std::time::Duration;
+
+use lockstep_net::Mesh;
 use lockstep_program::{Delivery, Edges, Max, Messages, Min, Parameters, Program, Sum, Vertex};
 use lockstep_programs::ShortestPaths;
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::Trouble;
 
-use super::cluster::{Cluster, Edge, THREE};
+use super::cluster::{Cluster, Edge, THREE, partition};
 use super::{graph, program, scramble, serial};
-use crate::Error;
+use crate::{Error, settling_pays};
 
 const SETTLING: Cluster = Cluster { strict: false, ..THREE };
 
@@ -205,6 +208,18 @@ fn settling_saves_most_supersteps_and_repeats_little_work() {
     assert!(settled.values == strict.values);
     assert!(settled.supersteps * 6 < strict.supersteps, "{} supersteps", settled.supersteps);
     assert!(settled.totals.messages_sent < edges.len() as u64 * 3 / 2);
+}
+
+#[test]
+fn settling_pays_on_a_grid_unless_its_ids_are_scrambled() {
+    let mesh = &Mesh::on_loopback(1, Direct, Duration::from_secs(60)).unwrap()[0];
+    let pays = |name: fn(u64) -> u64| {
+        let edges =
+            grid(70, true, |_| 1.0).into_iter().map(|(from, to, weight)| (name(from), name(to), weight));
+        let (cuts, partitions) = partition::<ShortestPaths>(&edges.collect::<Vec<_>>(), |_| None);
+        settling_pays(mesh, &cuts, &partitions).unwrap()
+    };
+    assert_eq!([pays(|id| id), pays(scramble)], [true, false]);
 }
 
 #[test]
