@@ -1,5 +1,7 @@
 //! Sharing work among a worker's threads.
 
+use std::sync::OnceLock;
+
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -21,17 +23,36 @@ pub fn parallel_map_on<T: Send, U: Send, W: Default>(
     map: impl Fn(&mut W, T) -> Result<U> + Sync,
 ) -> Result<Vec<U>> {
     let queue = Mutex::new(items.into_iter().enumerate());
-    let work = |_| {
+    let (results, failure) = (Mutex::new(Vec::new()), OnceLock::new());
+    on_threads(threads, &|| {
         let (mut memory, mut done) = (W::default(), Vec::new());
         let next = || queue.lock().next();
         while let Some((index, item)) = next() {
-            done.push((index, map(&mut memory, item).inspect_err(|_| queue.lock().by_ref().for_each(drop))?));
+            match map(&mut memory, item) {
+                Ok(result) => done.push((index, result)),
+                Err(error) => {
+                    failure.get_or_init(|| error);
+                    return queue.lock().by_ref().for_each(drop);
+                }
+            }
         }
-        Ok(done)
-    };
-    let by_thread: Vec<Vec<(usize, U)>> =
-        (0..threads.min(rayon::current_num_threads())).into_par_iter().map(work).collect::<Result<_>>()?;
-    let mut done: Vec<(usize, U)> = by_thread.into_iter().flatten().collect();
-    done.sort_by_key(|&(index, _)| index);
-    Ok(done.into_iter().map(|(_, result)| result).collect())
+        let mut results = results.lock();
+        for (index, result) in done {
+            if results.len() <= index {
+                results.resize_with(index + 1, || None);
+            }
+            results[index] = Some(result);
+        }
+    });
+    match failure.into_inner() {
+        Some(error) => Err(error),
+        None => {
+            Ok(results.into_inner().into_iter().map(|result| result.expect("each item was mapped")).collect())
+        }
+    }
+}
+
+/// Not generic, or rayon would be compiled again for each caller in each program: hundreds of times.
+fn on_threads(threads: usize, work: &(dyn Fn() + Sync)) {
+    (0..threads.min(rayon::current_num_threads())).into_par_iter().for_each(|_| work());
 }
