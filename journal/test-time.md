@@ -1,0 +1,70 @@
+# The time that `scripts/test` takes
+
+It has to pass in 15 minutes on a fresh machine of 2 cores, build included. It took 12.5 before the work on long graphs,
+which added programs and tests, and a Python package is still to come.
+
+All figures are CPU seconds, user and system, on a machine that was busy with other work (a load of 100 to 250 on
+32 cores). That inflates them: crates that nothing changed took 47 s in one build and 43 in the next. Builds were timed
+by a wrapper around each `rustc`, and tests one at a time with all their descendants.
+
+## Where it went
+
+| | Before | After |
+|---|---|---|
+| Building the engine's unit tests | 230 | 90 |
+| Building the `lockstep` binary | 76 | 30 |
+| Building the executor and its unit tests | 65 | 34 |
+| Building the rest of the workspace | 212 | 151 |
+| Building dependencies, with 50 in build scripts | 380 | the same |
+| Clippy, in an empty target folder; the build reuses its macros and C | 220 | the same |
+| 174 end-to-end tests, 269 of it in the kernel | 701 | the same |
+| The simulator's tests | 107 | the same |
+| All other tests | 54 | the same |
+
+Two end-to-end tests take 75 each: the store that is down for a minute, which runs 15 clusters, and the scripts for
+separate machines. Only five more take over 14.
+
+## What was changed
+
+- **`parallel_map` was most of the build.** The engine is compiled once for each program, 16 times in its tests, and
+  each of 200 copies of `parallel_map` brought its own rayon and its own stable sort. Counting symbols by name and size
+  (`nm -C -S`) showed it. Now the threads are started by a function that is not generic, and results are put in
+  their places. The engine's tests built in 108 s in place of 230. Each further program in them costs about 5 s.
+- **No debug information:** 95 s in place of 108 for the same crate.
+- **The small test binaries run two at a time** (`scripts/test-binaries`). The store's tests take 46 s of wall time for
+  8 of CPU, and three more binaries each wait for an S3 server. The simulator now runs meanwhile.
+
+## What failed
+
+- **Ten dependencies unoptimised** (`object_store`, `rustls`, the regex crates and so on) saved 63 s of build, and made
+  PageRank three times slower: 4.0 s against 1.3. Below level 2 a crate reuses the generic instances of the crates that
+  it depends on, so the engine's loops called an unoptimised `slice::Iter::next`. Every test still passed; a profile showed it.
+- **The engine's tests unoptimised** build in 17 s and run in 104, against 95 and 15.
+- **Two codegen units** for them: 99 s against 95. **The simulator at level 2** runs 5% faster and builds 2.5 s slower.
+- **Eight binaries at a time**, with the outage tests among them, passed on 14 cores. On 2 the store's S3 server was starved,
+  and `one_of_32_racing_creates_wins` had no answer in 45 s. The schedule was withdrawn, and the test is as it was.
+
+I expected to find dependencies built twice, or linking. Neither matters: the only large duplicate is `syn`, at 4 s, and
+a test binary with no tests compiles and links in about a second.
+
+## From scratch on two cores
+
+| | Wall seconds |
+|---|---|
+| Python packages, and `cargo fmt` | 21 |
+| Clippy | 139 |
+| Build | 272 |
+| End-to-end tests | 346 |
+| All others | 89 |
+
+That is 14.5 minutes and about 1,500 CPU seconds, and all 534 tests passed. Rust and the crates' sources were already there.
+It was timed in two pieces, since the schedule changed after the build. Other work took 16% of the two cores up to the end of the
+build and 2% after, so without it the run would take about 13.3 minutes. The other cores were busy throughout.
+While the tests ran the two were idle for 8% of the time, so only less work can shorten it much. **There is no room yet for three more minutes.**
+
+## What is left to take
+
+- Clippy checks every dependency again, for roughly 130 s. With `RUSTC_WORKSPACE_WRAPPER=clippy-driver` the build itself would
+  lint, and the engine's tests built and ran as fast that way (95 s and 14). It was not adopted because the tests would then
+  run Clippy's code and not the compiler's, and a plain `cargo test` would build the workspace again.
+- A native module should be built in this profile and target folder with the same features, or it pays for the dependencies again.
