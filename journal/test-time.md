@@ -68,3 +68,5 @@ While the tests ran the two were idle for 8% of the time, so only less work can 
   lint, and the engine's tests built and ran as fast that way (95 s and 14). It was not adopted because the tests would then
   run Clippy's code and not the compiler's, and a plain `cargo test` would build the workspace again.
 - A native module should be built in this profile and target folder with the same features, or it pays for the dependencies again.
+
+Formatting and Clippy have since moved to `scripts/lint`, which CI runs first. That takes 160 s off the figure above.
