@@ -22,7 +22,8 @@ pub(super) struct Meter {
     counted_to: Option<Tick>,
     /// What holds the job up for now. It shows as a pause, whatever the job is doing.
     obstacle: Option<String>,
-    /// Where a halted attempt stood. Only a commit moves it on, even if all turn out to have finished.
+    /// Where a halted attempt stood. If all turn out to have finished, it moves on only with the job's end,
+    /// since the store can hold the job up again after the commit.
     halted_superstep: Option<u64>,
     /// The last superstep is behind, so time counts as writing even while the state is `running`.
     has_halted: bool,
@@ -205,8 +206,8 @@ impl Meter {
 
     pub fn status(&self, attempt: Option<&LiveAttempt>, membership: &Membership) -> JobStatus {
         let mut status = self.tally.status.clone();
+        status.superstep = self.halted_superstep.unwrap_or(status.superstep);
         if let Some(attempt) = attempt {
-            status.superstep = self.halted_superstep.unwrap_or(status.superstep);
             status.workers = members(attempt, membership);
         }
         if self.obstacle.is_some() {

@@ -177,6 +177,32 @@ fn a_halted_job_that_is_stopped_does_not_show_the_end_that_its_members_reached()
 }
 
 #[test]
+fn a_halted_job_that_is_held_up_again_after_its_commit_does_not_show_as_advancing() {
+    let mut pauses_while_publishing = 0;
+    for operations in 0.. {
+        // The output is back for so many operations.
+        let mut world = halted_while_its_member_ran_on();
+        (world.storage.down_url, world.freeze_after) = (None, Some(operations));
+        while !world.coordinators[0].is_frozen {
+            world.run(MOMENT);
+        }
+        let has_published = world.storage.under("/data/out").iter().any(|path| path.contains("part-"));
+        world.storage.down_url = Some("/data");
+        world.freeze_after = None;
+        world.wake_coordinator(0);
+        world.run(3 * TIMEOUT);
+        let status = world.status();
+        if status.state == Done {
+            assert_eq!(status.superstep, 5);
+            break;
+        }
+        assert_eq!((status.state, status.superstep), (Paused, 0), "after {operations} operations");
+        pauses_while_publishing += u32::from(has_published);
+    }
+    assert!(pauses_while_publishing > 0);
+}
+
+#[test]
 fn a_new_leader_does_not_show_a_job_advancing_that_the_last_had_halted() {
     let mut world = halted_while_its_member_ran_on();
     let held = world.status();
