@@ -20,7 +20,7 @@ pub struct Beacon {
     pub term: Option<Term>,
     /// Differs in each write.
     pub beat: u64,
-    /// The workers that follow a leader, or that knock at a standby because they have no leader.
+    /// The workers that follow a leader, or that have none, and both reach and hear a standby.
     pub workers: u32,
 }
 
@@ -77,6 +77,8 @@ pub struct WorkerInfo {
 pub struct Report {
     /// The term of the leader that this worker has lately heard from, if any.
     pub following: Option<Term>,
+    /// Whether it has lately heard from the coordinator that this goes to, be that a leader or a standby.
+    pub hears_you: bool,
     pub work: Option<Box<Work>>,
 }
 

@@ -58,6 +58,7 @@ struct Link {
     has_joined: bool,
     heard_at: Tick,
     following: Option<Term>,
+    hears_us: bool,
     working_on: Option<JobKey>,
     told: Option<Told>,
 }
@@ -137,8 +138,15 @@ impl Membership {
         self.by_name.insert(worker.name.clone(), connection);
         self.by_incarnation.insert(worker.incarnation, connection);
         let heard_at = self.io.now();
-        let link =
-            Link { worker, has_joined: false, heard_at, following: None, working_on: None, told: None };
+        let link = Link {
+            worker,
+            has_joined: false,
+            heard_at,
+            following: None,
+            hears_us: false,
+            working_on: None,
+            told: None,
+        };
         self.links.insert(connection, link);
         self.io.step_shortly();
     }
@@ -146,7 +154,7 @@ impl Membership {
     /// Gives the sender, if it follows this coordinator.
     pub fn hear(&mut self, connection: ConnectionId, report: &Report) -> Option<Incarnation> {
         let link = self.links.get_mut(&connection)?;
-        link.following = report.following;
+        (link.following, link.hears_us) = (report.following, report.hears_you);
         // To a leader, a worker that cannot hear it is as good as silent.
         if self.term.is_some() && report.following != self.term {
             return None;
@@ -243,9 +251,10 @@ impl Membership {
         self.links.values().any(|link| link.has_joined && link.working_on == Some(job))
     }
 
-    /// See [`lockstep_protocol::Beacon::workers`].
+    /// See [`lockstep_protocol::Beacon::workers`]. A worker that hears no coordinator knocks at every standby,
+    /// and would follow none. If it counted, they would take the lead from each other for ever.
     pub fn beacon_count(&self) -> u32 {
-        self.links.values().filter(|link| link.following == self.term).count() as u32
+        self.links.values().filter(|link| link.hears_us && link.following == self.term).count() as u32
     }
 
     pub fn reassure_knockers(&mut self, outbox: &mut Outbox) {

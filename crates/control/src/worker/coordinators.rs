@@ -54,7 +54,9 @@ pub(super) struct Coordinators {
 
 struct Link {
     coordinator: CoordinatorId,
+    /// Or when it was dialled, until it has answered.
     heard_at: Tick,
+    has_answered: bool,
     /// When the last report went out, and whom it claimed to follow.
     reported: Option<(Tick, Option<Term>)>,
 }
@@ -97,7 +99,8 @@ impl Coordinators {
 
     /// Gives a directive only if it is to be obeyed.
     pub fn receive(&mut self, connection: ConnectionId, message: FromCoordinator) -> Option<Directive> {
-        self.links.get_mut(&connection)?.heard_at = self.io.now();
+        let link = self.links.get_mut(&connection)?;
+        (link.heard_at, link.has_answered) = (self.io.now(), true);
         match message {
             FromCoordinator::Directive(directive) if directive.term >= self.highest_term => {
                 let leader = Leader { connection, in_doubt: directive.in_doubt };
@@ -194,7 +197,12 @@ impl Coordinators {
             let connection = ConnectionId(self.links_dialled);
             self.links.insert(
                 connection,
-                Link { coordinator: *coordinator, heard_at: self.io.now(), reported: None },
+                Link {
+                    coordinator: *coordinator,
+                    heard_at: self.io.now(),
+                    has_answered: false,
+                    reported: None,
+                },
             );
             outbox.push_back(Action::Dial(connection, address.clone()));
             outbox.push_back(Action::Send(connection, ToCoordinator::Hello(*coordinator, self.info.clone())));
@@ -211,7 +219,9 @@ impl Coordinators {
             if (leads && has_news) || !link.reported.is_some_and(is_recent) {
                 link.reported = Some((self.io.now(), following));
                 let work = work.take_if(|_| leads).and_then(|work| work()).map(Box::new);
-                outbox.push_back(Action::Send(connection, ToCoordinator::Report(Report { following, work })));
+                let hears_you = link.has_answered && self.io.now() - link.heard_at < self.failure_timeout;
+                let report = Report { following, hears_you, work };
+                outbox.push_back(Action::Send(connection, ToCoordinator::Report(report)));
             }
         }
     }

@@ -35,6 +35,14 @@ fn a_standby_carries_the_attempt_on_however_the_leader_is_lost() {
 }
 
 #[test]
+fn a_worker_that_hears_no_coordinator_does_not_make_them_take_turns() {
+    let mut world = World::with_workers(1);
+    world.add_coordinator();
+    world.delay_directives(0, |world| world.run(12 * TIMEOUT));
+    assert_eq!(world.coordinators[1].machine.ledger().term(), Term(1));
+}
+
+#[test]
 fn time_without_a_coordinator_is_counted_even_if_the_attempt_broke_meanwhile() {
     let mut world = World::running(3, spec("out", 3));
     world.kill_coordinator(0);
