@@ -117,6 +117,8 @@ pub struct Tally {
     pub footprint: Option<Footprint>,
     /// The newest that the status counts.
     pub counted_checkpoint: Option<CheckpointId>,
+    /// What a committed job shows until its end, if it was halted there before all turned out to have finished.
+    pub halted_superstep: Option<u64>,
 }
 
 #[derive(Debug, Default)]

@@ -38,7 +38,7 @@ impl Meter {
             tally: record.tally.clone(),
             counted_to: Some(io.clock().real),
             obstacle: None,
-            halted_superstep: None,
+            halted_superstep: record.tally.halted_superstep,
             has_halted: false,
             is_publishing: false,
         }
@@ -226,6 +226,9 @@ impl Meter {
         membership: &Membership,
     ) -> Tally {
         let mut tally = self.tally.clone();
+        if record.commit.is_some() || matches!(event, JobEvent::Committed(_)) {
+            tally.halted_superstep = self.halted_superstep;
+        }
         let status = &mut tally.status;
         if let (JobEvent::Stopping { .. }, Some(superstep)) = (event, self.halted_superstep) {
             status.superstep = superstep;

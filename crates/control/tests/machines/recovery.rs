@@ -197,6 +197,11 @@ fn a_halted_job_that_is_held_up_again_after_its_commit_does_not_show_as_advancin
             break;
         }
         assert_eq!((status.state, status.superstep), (Paused, 0), "after {operations} operations");
+        world.kill_coordinator(0);
+        world.add_coordinator();
+        world.run(3 * TIMEOUT);
+        let status = world.status();
+        assert_eq!((status.state, status.superstep), (Paused, 0), "under a new leader, after {operations}");
         pauses_while_publishing += u32::from(has_published);
     }
     assert!(pauses_while_publishing > 0);
