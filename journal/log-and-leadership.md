@@ -17,6 +17,7 @@ coordinator, as any guess might undo a commit.
   coordinators that cannot reach each other take turns for ever.
 - Workers without a sure leader dial every beacon and stay connected to standbys. A new leader therefore has
   them at once, and their number tells a standby that the leader is cut off from workers but not the store.
+  Only those count that say they hear the standby, since the others would follow no leader.
 - A leader that cannot see the log marks what it says as *in doubt*, and workers and clients then look for a
   newer one. Without that, a leader cut off from the store would keep its workers for ever. Having all
   workers list the store regularly would also do, at 200 listings a second for 1,000 workers.

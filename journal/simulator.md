@@ -51,6 +51,9 @@ processor time each). The test's 10,000 take 22 s on two cores. The million had:
 Seeds 7,000,000 to 7,999,999 were first run at `852d5e7`, and one failed: 7481139, below. **With its fix, at
 `54c375b`, all of them pass.** They hold 1,869,270 jobs, 922,511 rollbacks and 610,697 changes of leader.
 
+Seeds 61,000,000 to 61,999,999 were first run at `4695950`, and four failed. Two others did at `a22eb56`, after the first
+fixes. **At `922d77a` all pass,** with 1,869,852 jobs, 922,905 rollbacks and 606,675 changes of leader.
+
 ## Bugs found
 
 The seeds are those of the simulator at the time; any change to the code or the model deals them anew. So
@@ -67,6 +70,9 @@ each fix has a test in `crates/control/tests`, except the first, which the simul
 | 337, 301476 | An upload that landed just after the end stayed, in the store or in staging | Both are deleted again |
 | 5296, 113353 | A paused job's superstep rose, on a late report or under a new leader | It is held, and the pause is logged |
 | 7481139 | It also rose when a late report showed that all had finished, while a full store held up the commit | It is held until the commit |
+| 61552492, 61637274 | It rose at that commit, and the store then paused the job again for the same reason | It is held until the end |
+| 61393662, 61918398 | With that fix alone, it rose under a leader who came after the commit | The held superstep is logged |
+| 61146758, 61457488 | **Coordinators took turns for ever, and a queued job never started.** Workers that could send but not hear knocked at every standby, and outnumbered the leader's | A standby counts only those that hear it |
 | 351737 | An advancing job showed as paused, by a silent member's old report | That report is ignored |
 | 363, 4307 | `queued` or `recovering` without a reason | There is always one |
 
