@@ -51,7 +51,7 @@ need_test_commands() {
     have ss || install_system_packages iproute2
 }
 
-# The S3 server and the Parquet readers of crates/testkit, unless LOCKSTEP_TEST_VENV already has them.
+# What crates/testkit and python/tests need from PyPI, unless LOCKSTEP_TEST_VENV already has them.
 need_test_venv() {
     [ -z "${LOCKSTEP_TEST_VENV:-}" ] || return 0
     requirements=crates/testkit/requirements.txt
