@@ -18,6 +18,14 @@ pub fn of_saved(error: lockstep_store::Error) -> Error {
     }
 }
 
+/// No attempt can do without the program's code.
+pub fn of_code(error: lockstep_store::Error) -> Error {
+    match error {
+        lockstep_store::Error::Refused(_) | lockstep_store::Error::Unavailable(_) => of_store(error),
+        _ => Error::fatal(format!("cannot fetch the program's code: {error}; submit the job again")),
+    }
+}
+
 pub fn damaged(what: impl ToString) -> Error {
     Error::Trouble(Trouble::CheckpointDamaged(what.to_string()))
 }

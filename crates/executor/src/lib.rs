@@ -8,6 +8,7 @@ mod assignment;
 mod attempt;
 mod cadence;
 mod checkup;
+mod code;
 mod failure;
 mod line;
 mod load;
@@ -24,17 +25,19 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::Arc;
 
 pub use cadence::Cadence;
 pub use lockstep_engine::{AnyProgram, Traits};
 use lockstep_engine::{Error, erase, panic_message};
 use lockstep_program::{Parameters, Program};
-use lockstep_protocol::{JobSetup, ProgramSpec, ToExecutor, Trouble, channel};
+use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, ToExecutor, Trouble, channel};
 use lockstep_store::Store;
 
 use crate::assignment::Assignment;
 use crate::attempt::Executor;
+use crate::code::CodeFile;
 use crate::line::Line;
 use crate::prepare::Preparer;
 
@@ -45,8 +48,10 @@ pub fn build<P: Program>(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, Stri
 
 /// Serves the worker at the other end of standard input, and exits the process when that closes.
 /// Returns only if there is no worker there.
+///
+/// `find_program` is given the job's library, if it has one, in a file that lasts for the call.
 pub fn serve(
-    find_program: impl Fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>, String>,
+    find_program: impl Fn(&ProgramSpec, Option<&Path>) -> Result<Arc<dyn AnyProgram>, String>,
 ) -> io::Result<std::convert::Infallible> {
     let worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let (ToExecutor::Setup(job, resources), _) = channel::receive_with_socket(&worker)? else {
@@ -71,9 +76,18 @@ pub fn serve(
             preparer.as_mut().map_err(|error| error.clone())?.run(assignment)
         });
     }
-    let program = find_program(&job.spec.program).map_err(Error::fatal);
-    let mut executor = program.and_then(|program| Executor::new(job.clone(), resources, program));
-    run_attempts(&line, &job, |assignment| executor.as_mut().map_err(|error| error.clone())?.run(assignment))
+    let start = |assignment: &Assignment| {
+        let spec = &job.spec.program;
+        let fetch = |code| CodeFile::fetch(assignment, &resources.store_url, code);
+        let library = spec.code.filter(|code| code.kind == CodeKind::Library).map(fetch).transpose()?;
+        let program = find_program(spec, library.as_ref().map(CodeFile::path).as_deref());
+        Executor::new(job.clone(), resources.clone(), program.map_err(Error::fatal)?)
+    };
+    let mut executor = None;
+    run_attempts(&line, &job, |assignment| match &mut executor {
+        Some(executor) => Executor::run(executor, assignment),
+        None => executor.insert(start(assignment)?).run(assignment),
+    })
 }
 
 fn run_attempts(

@@ -55,7 +55,7 @@ pub fn check(spec: &ProgramSpec) -> Result<(), String> {
 
 /// The body of an executor process.
 pub fn execute() -> ExitCode {
-    let Err(error) = lockstep_executor::serve(find);
+    let Err(error) = lockstep_executor::serve(|spec, _library| find(spec));
     display::note(format_args!("error: `lockstep execute` is for a worker to start: {error}"));
     ExitCode::FAILURE
 }

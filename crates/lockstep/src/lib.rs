@@ -3,5 +3,19 @@
 //! This is the crate that a vertex program depends on. The built-in [`programs`] are written against
 //! what is exported here and nothing else, so each is also an example.
 
+// These macros panic on a closed pipe. `display::result` and `display::note` do not.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+mod args;
+mod builtin;
+mod command;
+mod commands;
+mod display;
+mod local;
+mod logging;
+mod submission;
+
+#[doc(hidden)]
+pub use command::command;
 pub use lockstep_program::*;
 pub use lockstep_programs as programs;

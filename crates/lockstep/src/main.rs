@@ -1,50 +1,5 @@
-//! The `lockstep` command.
-//!
-//! Standard output carries only results; progress and logs go to standard error. The exit code is 0
-//! for success, 1 for a failure or a cancelled job, and 2 for wrong usage.
+//! The `lockstep` command. Its body is in the library, as users' own binaries share most of it.
 
-// These macros panic on a closed pipe. `display::result` and `display::note` do not.
-#![deny(clippy::print_stdout, clippy::print_stderr)]
-
-mod args;
-mod builtin;
-mod commands;
-mod display;
-mod local;
-mod logging;
-
-use std::process::ExitCode;
-
-use clap::Parser;
-
-use crate::args::{Command, UsageError};
-use crate::commands::{demo, doctor, graphs, job, prepare, run, serve};
-
-fn main() -> ExitCode {
-    let command = Command::parse();
-    logging::start(&command);
-    let outcome = match command {
-        Command::Demo => demo::demo(),
-        Command::Run(args) => run::run(args),
-        Command::Prepare(args) => prepare::prepare(args),
-        Command::Cluster(args) => serve::cluster(args),
-        Command::Coordinator(args) => serve::coordinator(args),
-        Command::Worker(args) => serve::worker(args),
-        Command::Submit(args) => job::submit(args),
-        Command::Status(args) => job::status(args),
-        Command::Wait(args) => job::wait(args),
-        Command::Cancel(args) => job::cancel(args),
-        Command::Doctor(args) => doctor::doctor(args),
-        Command::Generate(args) => graphs::generate(args),
-        Command::Verify(args) => graphs::verify(args),
-        Command::Execute => return builtin::execute(),
-        Command::Sweep => local::sweep(),
-    };
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
-    display::note(format_args!("error: {error:#}"));
-    if error.is::<UsageError>() {
-        display::note("\nFor more information, try '--help'.");
-        return ExitCode::from(2);
-    }
-    ExitCode::FAILURE
+fn main() -> std::process::ExitCode {
+    lockstep::command()
 }

@@ -148,7 +148,7 @@ pub struct Duty {
 /// Every request may be repeated, to the same coordinator or another, without harm.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    Submit(JobId, JobSpec),
+    Submit(JobId, Box<JobSpec>),
     Cluster,
     Status(JobId),
     /// Like `Status`, but answered after a tenth of a second, or as soon as the job has ended.

@@ -46,6 +46,24 @@ pub struct ProgramSpec {
     pub name: String,
     /// The program's options, named without their dashes: `iterations` gives `20`.
     pub parameters: BTreeMap<String, String>,
+    /// `None` for a built-in program.
+    pub code: Option<Code>,
+}
+
+/// A user's compiled program, which the client puts in the store before it submits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Code {
+    pub kind: CodeKind,
+    /// Of its bytes. It names them in the store, and whoever fetches them checks it.
+    pub hash: u128,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CodeKind {
+    /// A whole executor, which takes the place of the worker's own.
+    Executable,
+    /// A shared library, which the worker's own executor loads.
+    Library,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

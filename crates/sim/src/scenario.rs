@@ -218,7 +218,7 @@ impl Scenario {
 
 fn plain_spec(input: usize, output: usize) -> JobSpec {
     JobSpec {
-        program: ProgramSpec { name: "checksum".to_owned(), parameters: BTreeMap::new() },
+        program: ProgramSpec { name: "checksum".to_owned(), parameters: BTreeMap::new(), code: None },
         input: InputSpec { edges: format!("{INPUTS}/{input}"), ..InputSpec::default() },
         output: format!("{OUTPUTS}/{output}"),
         output_format: OutputFormat::Tsv,

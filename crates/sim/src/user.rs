@@ -38,7 +38,7 @@ async fn own(process: Rc<Process>, job: usize) {
 /// Gives false if the queue is full, and otherwise returns once the job is refused or has ended.
 async fn submit(process: &Rc<Process>, client: &mut Client, job: usize) -> bool {
     let (dice, plan) = (&process.world.dice, &process.world.scenario.jobs[job]);
-    let request = Request::Submit(plan.id.clone(), plan.spec.clone());
+    let request = Request::Submit(plan.id.clone(), plan.spec.clone().into());
     if !process.world.scenario.has_rival(job) && dice.one_in(4) {
         let (mut twin, request) = (Client::new(process, job), request.clone());
         process.spawn(async move { drop(twin.call(request).await) });

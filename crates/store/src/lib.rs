@@ -20,6 +20,7 @@ mod atomicity;
 mod backend;
 mod bucket;
 pub mod bundle;
+pub mod code;
 mod error;
 mod folder;
 mod pace;

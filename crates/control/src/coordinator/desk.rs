@@ -145,7 +145,8 @@ fn rule_submission(
     vetting: &mut Option<Task<Result<(), Error>>>,
 ) -> Ruling {
     if let Some(record) = ledger.jobs.get(id) {
-        let other = || Reply::Refused(format!("job {id} exists, with other options; choose another id"));
+        let what = if record.spec.program.code == spec.program.code { "options" } else { "code" };
+        let other = || Reply::Refused(format!("job {id} exists, with other {what}; choose another id"));
         return Ruling::Tell(if record.spec == *spec { Reply::Submitted } else { other() });
     }
     let output = match check_id(id).and(check_worker_counts(spec)).and(Output::at(&spec.output)) {

@@ -7,6 +7,7 @@ use lockstep_protocol::{Exchange, InputSpec, JobId, JobSpec, OutputFormat, Progr
 
 use super::{PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
 use crate::builtin;
+use crate::submission::{ChosenProgram, Submission};
 
 #[derive(Args)]
 pub struct RunArgs {
@@ -153,10 +154,11 @@ pub struct ProgramArgs {
 }
 
 impl JobArgs {
-    pub fn to_spec(&self) -> Result<JobSpec, UsageError> {
+    pub fn to_submission(&self) -> Result<Submission, UsageError> {
         check_worker_counts(self.workers, self.min_workers)?;
-        Ok(JobSpec {
-            program: self.program.to_spec()?,
+        let ChosenProgram { spec: program, code } = self.program.choose()?;
+        let spec = JobSpec {
+            program,
             input: self.input.to_spec(),
             output: self.output.clone(),
             output_format: self.output_format,
@@ -168,7 +170,8 @@ impl JobArgs {
             exchange: self.exchange,
             checkup: None,
             prepare: None,
-        })
+        };
+        Ok(Submission { id: self.id.clone(), spec, code })
     }
 }
 
@@ -185,6 +188,10 @@ impl InputArgs {
 }
 
 impl ProgramArgs {
+    fn choose(&self) -> Result<ChosenProgram, UsageError> {
+        Ok(ChosenProgram { spec: self.to_spec()?, code: None })
+    }
+
     pub fn to_spec(&self) -> Result<ProgramSpec, UsageError> {
         let options = [
             ("iterations", &self.iterations),
@@ -194,7 +201,7 @@ impl ProgramArgs {
             ("predecessors", &self.predecessors.then(|| "true".into())),
         ];
         let given = options.into_iter().filter_map(|(name, value)| Some((name.into(), value.clone()?)));
-        let spec = ProgramSpec { name: self.program.clone(), parameters: given.collect() };
+        let spec = ProgramSpec { name: self.program.clone(), parameters: given.collect(), code: None };
         builtin::check(&spec).map_err(UsageError)?;
         Ok(spec)
     }

@@ -47,7 +47,7 @@ impl PrepareArgs {
     pub fn to_spec(&self) -> Result<JobSpec, UsageError> {
         check_worker_counts(self.workers, self.min_workers)?;
         let spec = JobSpec {
-            program: ProgramSpec { name: "prepare".to_owned(), parameters: Default::default() },
+            program: ProgramSpec { name: "prepare".to_owned(), parameters: Default::default(), code: None },
             input: self.input.to_spec(),
             output: self.output.clone(),
             output_format: OutputFormat::default(),

@@ -11,6 +11,7 @@ use crate::commands::job;
 use crate::commands::run::Runner;
 use crate::display;
 use crate::local::ClusterPlan;
+use crate::submission::Submission;
 
 const WORKERS: u32 = 4;
 const TOP_PAGES: usize = 10;
@@ -25,7 +26,7 @@ pub fn demo() -> Result<()> {
         quiet: true,
     })?;
     let spec = JobSpec {
-        program: ProgramSpec { name: "pagerank".into(), parameters: Default::default() },
+        program: ProgramSpec { name: "pagerank".into(), parameters: Default::default(), code: None },
         input: InputSpec { edges: runner.cluster.temporary_url("links"), ..InputSpec::default() },
         output: runner.cluster.temporary_url("ranks"),
         output_format: OutputFormat::Parquet,
@@ -42,7 +43,7 @@ pub fn demo() -> Result<()> {
     let files = Files { count: WORKERS, format: OutputFormat::Tsv, share: None };
     let links = lockstep_formats::export(&Recipe::new(Base::Generated(CRAWL), 1)?, &spec.input.edges, files)?;
     display::note(format_args!("Ranking a made-up web of {} links on {WORKERS} workers.", HumanCount(links)));
-    job::conclude(&runner.run(None, spec.clone()), None)?;
+    job::conclude(&runner.run(Submission { id: None, spec: spec.clone(), code: None }), None)?;
     lockstep_reference::verify(&spec.program, &spec.input, &spec.output, None)?;
     display::note("Every rank matches a single-machine reference run. The top pages:\n");
 

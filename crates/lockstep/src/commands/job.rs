@@ -11,8 +11,8 @@ use crate::args::{CancelArgs, StatusArgs, SubmitArgs, WaitArgs};
 use crate::display::{self, Progress};
 
 pub fn submit(args: SubmitArgs) -> Result<()> {
-    let spec = args.job.to_spec()?;
-    display::result(Client::connect(&args.store.url)?.submit(args.job.id, spec)?)
+    let submission = args.job.to_submission()?;
+    display::result(submission.send(&mut Client::connect(&args.store.url)?)?)
 }
 
 pub fn status(args: StatusArgs) -> Result<()> {

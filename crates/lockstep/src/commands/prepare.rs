@@ -6,14 +6,15 @@ use lockstep_node::Client;
 use crate::args::PrepareArgs;
 use crate::commands::{job, run};
 use crate::display;
+use crate::submission::Submission;
 
 pub fn prepare(args: PrepareArgs) -> Result<()> {
-    let spec = args.to_spec()?;
+    let submission = Submission { spec: args.to_spec()?, id: args.id, code: None };
     let status = match &args.store {
-        None => run::run_locally(args.id, spec, None, args.resources, &args.policy)?,
+        None => run::run_locally(submission, None, args.resources, &args.policy)?,
         Some(url) => {
             let mut client = Client::connect(url)?;
-            let id = client.submit(args.id, spec)?;
+            let id = submission.send(&mut client)?;
             display::note(format_args!(
                 "submitted as job {id}, which goes on even if this command is stopped"
             ));

@@ -10,35 +10,36 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use lockstep_node::Client;
-use lockstep_protocol::{JobId, JobSpec, JobState, JobStatus};
+use lockstep_protocol::{JobId, JobState, JobStatus};
 
 use crate::args::{PolicyArgs, ResourceArgs, RunArgs};
 use crate::commands::job;
 use crate::display::{self, Progress};
 use crate::local::{self, Alarm, ClusterPlan, LocalCluster};
+use crate::submission::Submission;
 
 /// How long a job is given to acknowledge its cancellation before the cluster is stopped regardless.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
 
 pub fn run(args: RunArgs) -> Result<()> {
-    let spec = args.job.to_spec()?;
-    let status = run_locally(args.job.id, spec, args.store, args.resources, &args.policy)?;
+    let submission = args.job.to_submission()?;
+    let status = run_locally(submission, args.store, args.resources, &args.policy)?;
     job::conclude(&status, args.report.as_deref())
 }
 
 /// Gives the job's last status, once the cluster is gone.
 pub fn run_locally(
-    id: Option<JobId>,
-    mut spec: JobSpec,
+    mut submission: Submission,
     store_url: Option<String>,
     resources: ResourceArgs,
     policy: &PolicyArgs,
 ) -> Result<JobStatus> {
+    let spec = &mut submission.spec;
     let fitting = || local::workers_that_fit(&resources).max(spec.min_workers.unwrap_or(1));
     let workers = *spec.workers.get_or_insert_with(fitting);
     let plan =
         ClusterPlan { store_url, workers, resources, coordinator_options: policy.to_words(), quiet: true };
-    Ok(Runner::start(plan)?.run(id, spec))
+    Ok(Runner::start(plan)?.run(submission))
 }
 
 enum Event {
@@ -68,11 +69,11 @@ impl Runner {
     }
 
     /// Always gives the status of a job that has ended, made up here if the cluster could not give one.
-    pub fn run(&mut self, id: Option<JobId>, spec: JobSpec) -> JobStatus {
-        let mut latest = JobStatus { program: spec.program.name.clone(), ..JobStatus::default() };
+    pub fn run(&mut self, submission: Submission) -> JobStatus {
+        let mut latest = JobStatus { program: submission.spec.program.name.clone(), ..JobStatus::default() };
         let sender = self.sender.clone();
         self.in_background(move |client| {
-            let job = client.submit(id, spec)?;
+            let job = submission.send(client)?;
             let last =
                 client.wait(&job, |status| match sender.send(Event::Status(status.clone().into())) {
                     Ok(()) => ControlFlow::Continue(()),

@@ -19,8 +19,8 @@ impl Finder {
         Finder { store, leader: None, lookup: None }
     }
 
-    pub fn store_url(&self) -> &str {
-        self.store.url()
+    pub fn store(&self) -> &Store {
+        &self.store
     }
 
     pub fn leader(&self) -> Option<&Beacon> {

@@ -13,7 +13,7 @@ use lockstep_protocol::{
     Beacon, ClusterStatus, CoordinatorId, FromCoordinator, JobId, JobSpec, JobStatus, Reply, Request,
     ToCoordinator, channel,
 };
-use lockstep_store::Store;
+use lockstep_store::{Bytes, Store, code};
 
 use self::finder::Finder;
 use crate::{Error, connection, host};
@@ -49,10 +49,23 @@ impl Client {
         Client { finder: Finder::new(store), connection: None }
     }
 
+    /// Puts a program's code in the store, where a job's spec can then name it by [`code::hash`].
+    pub fn upload_code(&self, bytes: &Bytes) -> Result<(), Error> {
+        let began = Instant::now();
+        loop {
+            match code::upload(self.finder.store(), bytes) {
+                Err(lockstep_store::Error::Unavailable(_)) if began.elapsed() < CHANGE_PATIENCE => {
+                    std::thread::sleep(LONGEST_RETRY_DELAY)
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, id: Option<JobId>, spec: JobSpec) -> Result<JobId, Error> {
         let id = id.unwrap_or_else(|| JobId(format!("job-{:012x}", host::random() >> 16)));
-        match self.call(Request::Submit(id.clone(), spec), Some(CHANGE_PATIENCE)) {
+        match self.call(Request::Submit(id.clone(), Box::new(spec)), Some(CHANGE_PATIENCE)) {
             Ok(Reply::Submitted) => Ok(id),
             Ok(other) => Err(unexpected(&other)),
             Err(Error::Unavailable(why)) => Err(Error::Unavailable(format!(
@@ -140,7 +153,7 @@ impl Client {
             let patience =
                 patience.map(|long| if self.finder.leader().is_some() { long } else { STATUS_PATIENCE });
             if patience.is_some_and(|patience| began.elapsed() > patience) {
-                let url = self.finder.store_url();
+                let url = self.finder.store().url();
                 return Err(Error::Unavailable(format!(
                     "no coordinator answers for the store {url} ({trouble}); check the URL, or start one with \
                      `lockstep coordinator --store {url}`"

@@ -25,8 +25,11 @@ impl Case {
         let name = words.next().unwrap().into();
         let pairs = words.map(|word| word.split_once('=').unwrap());
         let parameters = pairs.map(|(name, value)| (name.into(), value.into())).collect();
-        let mut case =
-            Case { folder, program: ProgramSpec { name, parameters }, input: InputSpec::default() };
+        let mut case = Case {
+            folder,
+            program: ProgramSpec { name, parameters, code: None },
+            input: InputSpec::default(),
+        };
         case.input.edges = case.write("edges.txt", edges);
         case.write("out/_SUCCESS", "");
         case

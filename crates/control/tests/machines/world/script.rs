@@ -18,7 +18,7 @@ pub fn id(name: &str) -> JobId {
 
 pub fn spec(output: &str, workers: u32) -> JobSpec {
     JobSpec {
-        program: ProgramSpec { name: "checksum".into(), parameters: Default::default() },
+        program: ProgramSpec { name: "checksum".into(), parameters: Default::default(), code: None },
         input: InputSpec { edges: "/edges".into(), ..InputSpec::default() },
         output: format!("/data/{output}"),
         output_format: OutputFormat::Tsv,
@@ -73,7 +73,7 @@ impl World {
     }
 
     pub fn submit(&mut self, name: &str, spec: JobSpec) -> Reply {
-        let reply = self.ask(Request::Submit(id(name), spec));
+        let reply = self.ask(Request::Submit(id(name), spec.into()));
         self.run(MOMENT);
         reply
     }

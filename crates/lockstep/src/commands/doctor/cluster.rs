@@ -75,7 +75,7 @@ fn catch_signals() -> Result<Arc<AtomicBool>> {
 
 fn spec(args: &DoctorArgs, id: &JobId) -> JobSpec {
     JobSpec {
-        program: ProgramSpec { name: "doctor".to_owned(), parameters: Default::default() },
+        program: ProgramSpec { name: "doctor".to_owned(), parameters: Default::default(), code: None },
         input: InputSpec::default(),
         // Publishing an empty output tries the store's create-only copy. It goes with the job's folder.
         output: format!("{}/{}/output", args.store.url.trim_end_matches('/'), id.folder()),

@@ -1,0 +1,41 @@
+//! Fetches a user's compiled program from the store.
+//!
+//! The file lives in memory and has no name, so it needs no tidying, and no folder that allows execution.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
+
+use lockstep_engine::{Error, Result};
+use lockstep_protocol::{Code, Trouble};
+use lockstep_store::Store;
+use rustix::fs::{MemfdFlags, memfd_create};
+
+use crate::assignment::{Assignment, Need};
+use crate::failure;
+
+pub struct CodeFile(File);
+
+impl CodeFile {
+    /// Waits out an outage of the store.
+    pub fn fetch(assignment: &Assignment, store_url: &str, code: Code) -> Result<CodeFile> {
+        let store = Store::open(store_url).map_err(failure::of_store)?;
+        let get = || lockstep_store::code::fetch(&store, code.hash).map_err(failure::of_code);
+        let bytes = assignment.retry(Need::Essential, get)?;
+        CodeFile::holding(&bytes).map_err(|error| {
+            Error::Trouble(Trouble::Unfit(format!("cannot hold the program's code: {error}")))
+        })
+    }
+
+    fn holding(bytes: &[u8]) -> io::Result<CodeFile> {
+        let mut file = File::from(memfd_create("lockstep-program", MemfdFlags::CLOEXEC)?);
+        file.write_all(bytes)?;
+        Ok(CodeFile(file))
+    }
+
+    /// Valid in this process, for as long as `self` is.
+    pub fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
+    }
+}
