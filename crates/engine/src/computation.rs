@@ -115,7 +115,7 @@ pub trait Computation: Send + Sync {
 pub struct Position {
     /// The next to run, which is how many have run.
     pub superstep: u64,
-    /// Every vertex has halted, and every message sent has been read.
+    /// Every vertex has halted, and every message sent has arrived. All were read, unless the master ended the job.
     pub finished: bool,
     pub totals: Totals,
 }

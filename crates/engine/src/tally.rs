@@ -5,13 +5,15 @@
 //! and last counts meet at the next barrier, or before a snapshot, so no state that has lost or gained
 //! a message is ever saved or finished.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use lockstep_net::{Cost, Mesh};
 use lockstep_program::host::Superstep;
 use lockstep_program::{Aggregate, Datum, Fold, Program};
 use lockstep_protocol::Totals;
 
 use crate::note::{Late, Note};
-use crate::{Error, Plan, Position, Result};
+use crate::{Error, Plan, Position, Result, panic_message};
 
 pub(crate) struct Tally<P: Program> {
     pub position: Position,
@@ -39,15 +41,22 @@ impl<P: Program> Tally<P> {
         Note { late, veto: !vote, ..Note::default() }
     }
 
-    /// Moves on to the next superstep by the notes of all `rows`, and gives them merged.
-    pub fn advance(&mut self, rows: Vec<Note>, cost: Cost) -> Result<Note> {
-        let (all, aggregated) = Note::merge::<P>(rows)?;
+    /// Moves on to the next superstep by the notes of all `rows`, and gives them merged. All members have
+    /// the same bits of the aggregate, so each runs the master step for itself.
+    pub fn advance(&mut self, program: &P, rows: Vec<Note>, cost: Cost) -> Result<Note> {
+        let (all, mut aggregated) = Note::merge::<P>(rows)?;
         self.reconcile(all.late)?;
+        let ended = self.superstep();
+        let ends_job = catch_unwind(AssertUnwindSafe(|| ended.run_master(program, &mut aggregated)))
+            .map_err(|panic| {
+                let (number, why) = (ended.number, panic_message(&*panic));
+                Error::fatal(format!("the program's master step panicked after superstep {number}: {why}"))
+            })?;
         (self.aggregated, self.untold_network_bytes) = (aggregated, cost.sent_bytes);
         self.position.totals.messages_sent += all.sent;
         self.position.totals.spilled_bytes += all.spilled_bytes;
         self.position.superstep += 1;
-        self.position.finished = !all.any_awake && all.sent == 0;
+        self.position.finished = ends_job || (!all.any_awake && all.sent == 0);
         Ok(all)
     }
 

@@ -11,12 +11,35 @@ pub trait Fold: 'static {
 
     fn identity() -> Self::Item;
     fn fold(into: &mut Self::Item, item: Self::Item);
+
+    /// Of an aggregator: takes over what lasts from the superstep before, ahead of the master step.
+    fn carry(_earlier: &Self::Item, _into: &mut Self::Item) {}
 }
 
 /// Integer sums wrap around.
 pub struct Sum<T>(PhantomData<T>);
 pub struct Min<T>(PhantomData<T>);
 pub struct Max<T>(PhantomData<T>);
+
+/// An aggregator that only the [master step](crate::Master) writes. It starts as the default and keeps its value
+/// from one superstep to the next. What vertices contribute to it is ignored.
+pub struct Broadcast<T>(PhantomData<T>);
+
+impl<T: Datum> Fold for Broadcast<T> {
+    type Item = T;
+
+    #[inline]
+    fn identity() -> T {
+        T::default()
+    }
+
+    #[inline]
+    fn fold(_: &mut T, _: T) {}
+
+    fn carry(earlier: &T, into: &mut T) {
+        into.clone_from(earlier);
+    }
+}
 
 macro_rules! fold {
     ($name:ident<$number:ty>, $identity:expr, |$a:ident, $b:ident| $result:expr) => {
@@ -72,6 +95,10 @@ macro_rules! tuples {
             #[inline]
             fn fold(into: &mut Self::Item, item: Self::Item) {
                 $($part::fold(&mut into.$field, item.$field);)*
+            }
+
+            fn carry(earlier: &Self::Item, into: &mut Self::Item) {
+                $($part::carry(&earlier.$field, &mut into.$field);)*
             }
         }
     )*};

@@ -1,6 +1,6 @@
 //! The other side of the trait: what an engine, or a test harness, provides to run a program.
 
-use crate::{Aggregate, Edge, Messages, Program, Vertex, VertexId};
+use crate::{Aggregate, Edge, Fold, Master, Messages, Program, Vertex, VertexId};
 
 /// What all vertices see in one superstep.
 pub struct Superstep<P: Program> {
@@ -9,10 +9,38 @@ pub struct Superstep<P: Program> {
     pub aggregated: Aggregate<P>,
 }
 
+impl<P: Program> Superstep<P> {
+    /// The master step that follows this superstep, whose contributions came to `aggregated`. Gives whether it
+    /// ends the job.
+    pub fn run_master(&self, program: &P, aggregated: &mut Aggregate<P>) -> bool {
+        P::Aggregator::carry(&self.aggregated, aggregated);
+        let mut master =
+            Master { aggregated, superstep: self.number, vertex_count: self.vertex_count, ends_job: false };
+        program.master(&mut master);
+        master.ends_job
+    }
+}
+
+/// Why a job fails that does not drop unknown ids.
+pub fn unknown_target(id: VertexId, superstep: u64) -> String {
+    unknown_id("sent a message to", id, superstep)
+}
+
+/// As [`unknown_target`], for a request.
+pub fn unknown_requested(id: VertexId, superstep: u64) -> String {
+    unknown_id("requested", id, superstep)
+}
+
+fn unknown_id(deed: &str, id: VertexId, superstep: u64) -> String {
+    format!(
+        "in superstep {superstep} the program {deed} {id}, which is not a vertex; list that id in --vertices, or \
+         have the program declare drops_unknown_ids"
+    )
+}
+
 /// The less usual things that a vertex asks for. `vertex` is the host's own index.
 pub trait Host<P: Program> {
     fn id(&self, vertex: usize) -> VertexId;
-    fn edge(&self, vertex: usize, nth: u64) -> Edge;
     fn send(&mut self, to: VertexId, message: P::Message);
     /// For all but the last such message of a call, which is in its [`Outcome`].
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message);
@@ -26,6 +54,8 @@ pub struct Call<'a, P: Program> {
     pub host: &'a mut dyn Host<P>,
     pub vertex: usize,
     pub out_degree: u64,
+    /// Gives the vertex's nth edge. It is apart from the host so that a vertex can send while it walks its edges.
+    pub edge: &'a dyn Fn(u64) -> Edge,
     pub value: &'a mut P::Value,
     pub aggregate: &'a mut Aggregate<P>,
 }
@@ -45,9 +75,9 @@ impl<P: Program> Call<'_, P> {
         first: Option<P::Message>,
         rest: Option<&mut dyn Iterator<Item = P::Message>>,
     ) -> Outcome<P::Message> {
-        let Call { superstep, host, vertex: index, out_degree, value, aggregate } = self;
+        let Call { superstep, host, vertex: index, out_degree, edge, value, aggregate } = self;
         let outcome = Outcome { to_neighbours: None, halted: false };
-        let mut vertex = Vertex { value, superstep, host, index, out_degree, aggregate, outcome };
+        let mut vertex = Vertex { value, superstep, host, index, out_degree, edge, aggregate, outcome };
         program.compute(&mut vertex, Messages { first, rest });
         vertex.outcome
     }

@@ -3,10 +3,10 @@
 //! A job is a series of supersteps. In each, [`Program::compute`] is called once for every active
 //! vertex, with the messages sent to it in the superstep before. All vertices start active. One that
 //! votes to halt sleeps until a message wakes it, and the job ends when all sleep and no message is
-//! in flight (Malewicz et al., *Pregel*, 2010).
+//! in flight (Malewicz et al., *Pregel*, 2010), or when its [master step](Program::master) says so.
 //!
 //! ```
-//! use lockstep_program::{Messages, Parameters, Program, Sum, Vertex};
+//! use lockstep_program::{Harness, Messages, Parameters, Program, Sum, Vertex};
 //!
 //! /// Counts each vertex's in-edges.
 //! struct InDegree;
@@ -30,17 +30,25 @@
 //!         vertex.vote_to_halt();
 //!     }
 //! }
+//!
+//! let report = Harness::new(InDegree).edges([(1, 2), (1, 3), (2, 3)]).run()?;
+//! assert_eq!(report.values, [(1, 0), (2, 1), (3, 2)].into());
+//! # Ok::<(), String>(())
 //! ```
 
 mod datum;
 mod fold;
+mod harness;
 pub mod host;
+mod master;
 mod output;
 mod parameters;
 mod vertex;
 
 pub use datum::Datum;
-pub use fold::{Combiner, Fold, Max, Min, NoCombiner, Sum, combine_all};
+pub use fold::{Broadcast, Combiner, Fold, Max, Min, NoCombiner, Sum, combine_all};
+pub use harness::{Harness, Report};
+pub use master::Master;
 pub use output::{Column, NamedColumn, Output};
 pub use parameters::Parameters;
 pub use vertex::{Edge, Messages, Vertex};
@@ -75,6 +83,16 @@ pub trait Program: Sized + Send + Sync + 'static {
 
     /// The per-vertex function. Mark it `#[inline]`, so that it becomes part of the engine's loop.
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>);
+
+    /// Runs after each superstep, to read its aggregators, broadcast values, or end the job. Every worker runs
+    /// it on the same aggregate, so it must depend on nothing else. It keeps its state in a [`Broadcast`].
+    fn master(&self, _master: &mut Master<Self>) {}
+
+    /// Whether a message to an id that is no vertex is dropped, and a request for one has no response.
+    /// If not, either fails the job. A dropped message counts as sent and as received.
+    fn drops_unknown_ids(&self) -> bool {
+        false
+    }
 
     /// What a message to all neighbours becomes on an edge of this weight. Called only when
     /// [`Self::WEIGHTS`] is not `Ignored`.
@@ -112,8 +130,8 @@ pub enum Edges {
     Out,
     /// Every edge leads both ways.
     Both,
-    /// As `Out`, and [`Vertex::edges`] lists them one by one. All edges of a vertex then stay on
-    /// its worker, however many they are.
+    /// As `Out`, and [`Vertex::edges`] lists them one by one, for [`Vertex::send_along`]. All edges of a
+    /// vertex then stay on its worker, however many they are.
     Own,
 }
 
@@ -128,7 +146,8 @@ pub enum Delivery {
     ///
     /// Such a program has a combiner, and sends only to all neighbours. Each call adds to the aggregate, and a
     /// message may wait for as long as more urgent ones keep the workers busy, so a superstep in which no
-    /// vertex changed does not show that none will.
+    /// vertex changed does not show that none will. If its master ends the job early, the values that it has by
+    /// then depend on the workers.
     AnyOrder,
 }
 

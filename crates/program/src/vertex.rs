@@ -9,6 +9,7 @@ pub struct Vertex<'a, P: Program> {
     pub(crate) host: &'a mut dyn Host<P>,
     pub(crate) index: usize,
     pub(crate) out_degree: u64,
+    pub(crate) edge: &'a dyn Fn(u64) -> Edge,
     pub(crate) aggregate: &'a mut Aggregate<P>,
     pub(crate) outcome: Outcome<P::Message>,
 }
@@ -20,7 +21,7 @@ pub struct Edge {
     pub weight: f64,
 }
 
-impl<P: Program> Vertex<'_, P> {
+impl<'a, P: Program> Vertex<'a, P> {
     #[inline]
     pub fn id(&self) -> VertexId {
         self.host.id(self.index)
@@ -48,12 +49,21 @@ impl<P: Program> Vertex<'_, P> {
     pub fn edge(&self, nth: u64) -> Edge {
         const { assert!(matches!(P::EDGES, Edges::Own), "a program that reads its edges declares Edges::Own") };
         assert!(nth < self.out_degree, "there is no edge {nth} among {}", self.out_degree);
-        self.host.edge(self.index, nth)
+        (self.edge)(nth)
     }
 
-    /// All out-edges, in the same order every time. The program must declare [`Edges::Own`].
-    pub fn edges(&self) -> impl Iterator<Item = Edge> {
-        (0..self.out_degree).map(|nth| self.edge(nth))
+    /// All out-edges, in the same order every time. The vertex stays free to send meanwhile. The program must
+    /// declare [`Edges::Own`].
+    pub fn edges(&self) -> impl Iterator<Item = Edge> + use<'a, P> {
+        const { assert!(matches!(P::EDGES, Edges::Own), "a program that reads its edges declares Edges::Own") };
+        (0..self.out_degree).map(self.edge)
+    }
+
+    /// Sends `message`, as it is, along one of [`Self::edges`]. The program must declare [`Edges::Own`].
+    #[inline]
+    pub fn send_along(&mut self, edge: Edge, message: P::Message) {
+        const { assert!(matches!(P::EDGES, Edges::Own), "a program that sends along an edge declares Edges::Own") };
+        self.host.send(edge.target, message);
     }
 
     /// Sends `message` along every edge, through [`Program::along_edge`] if weights are used.
@@ -65,8 +75,8 @@ impl<P: Program> Vertex<'_, P> {
         }
     }
 
-    /// Sends `message` to any vertex. The job fails if there is none with that id. The program must
-    /// declare [`Program::SENDS_BY_ID`].
+    /// Sends `message` to any vertex. The job fails if there is none with that id, unless the program
+    /// [drops such messages](Program::drops_unknown_ids). It must declare [`Program::SENDS_BY_ID`].
     #[inline]
     pub fn send(&mut self, to: VertexId, message: P::Message) {
         const { assert!(P::SENDS_BY_ID, "a program that sends to an id declares SENDS_BY_ID") };
@@ -75,7 +85,8 @@ impl<P: Program> Vertex<'_, P> {
 
     /// Asks for the value that any vertex has at the end of this superstep, without waking it. A later request
     /// replaces an earlier one. Those for one id are merged, so a whole graph may ask for the same. The job
-    /// fails if there is no such vertex. The program must declare [`Program::REQUESTS`].
+    /// fails if there is no such vertex, unless the program [drops such requests](Program::drops_unknown_ids). It must
+    /// declare [`Program::REQUESTS`].
     #[inline]
     pub fn request(&mut self, of: VertexId) {
         const { assert!(P::REQUESTS, "a program that requests values declares REQUESTS") };
@@ -94,7 +105,8 @@ impl<P: Program> Vertex<'_, P> {
         P::Aggregator::fold(self.aggregate, item);
     }
 
-    /// The fold of all contributions of the superstep before; the identity if there were none.
+    /// The fold of all contributions of the superstep before, as [`Program::master`] left it. In superstep 0,
+    /// the identity.
     #[inline]
     pub fn aggregated(&self) -> &Aggregate<P> {
         &self.superstep.aggregated

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use lockstep_net::Round;
 use lockstep_program::host::{Call, Host, Superstep};
-use lockstep_program::{Aggregate, Datum, Edge, Fold, Program, VertexId};
+use lockstep_program::{Aggregate, Datum, Fold, Program, VertexId};
 
 use super::adjacency::Adjacency;
 use super::limit::{self, Front};
@@ -140,8 +140,9 @@ impl<P: Program> District<P> {
         let out_degree = hub.map_or(edges.len() as u64, |hub| hub.degree);
         let mut host = Desk { plan: scene.plan, adjacency, earlier: Vec::new() };
         let (value, aggregate) = (&mut values[vertex], &mut outcome.aggregate);
+        let edge = &|_| unreachable!("a program that settles does not read its edges");
         let call =
-            Call { superstep: &scene.superstep, host: &mut host, vertex, out_degree, value, aggregate };
+            Call { superstep: &scene.superstep, host: &mut host, vertex, out_degree, edge, value, aggregate };
         let called = call.run(scene.program, message, None);
         outcome.front.work += 1;
         if called.halted {
@@ -221,10 +222,6 @@ impl<P: Program> Host<P> for Desk<'_, P::Message> {
     fn id(&self, vertex: usize) -> VertexId {
         let (shard, vertex) = self.adjacency.home_of(vertex);
         self.plan.shards[shard].names().get(vertex)
-    }
-
-    fn edge(&self, _: usize, _: u64) -> Edge {
-        unreachable!("a program that settles does not read its edges")
     }
 
     fn send(&mut self, _: VertexId, _: P::Message) {

@@ -76,7 +76,7 @@ impl<P: Program> Computation for Settling<P> {
         let (row, front) = split(row);
         let (rows, cost) = crossing.finish((Note::merge::<P>(row)?.0, front))?;
         let (rows, front) = split(rows);
-        let all = self.tally.advance(rows, cost)?;
+        let all = self.tally.advance(&self.program, rows, cost)?;
         self.limit.advance(front);
         self.unopened = arrivals.into_inner();
         let mut input = &all.from_hubs[..];

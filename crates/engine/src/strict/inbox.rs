@@ -8,10 +8,11 @@
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use lockstep_program::{Combiner, Datum, Program, combine_all};
+use lockstep_program::{Combiner, Datum, Program, combine_all, host};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
+use super::UnknownIds;
 use super::hubs::FromHubs;
 use super::requests::Asked;
 use crate::bits::Set;
@@ -93,6 +94,7 @@ impl<M: Datum> Inbox<M> {
 /// What has arrived for each shard and each junction in this superstep.
 pub(super) struct Arrivals<'a, M> {
     plan: &'a Plan,
+    unknown_ids: UnknownIds,
     by_shard: Vec<Mutex<Arrived<M>>>,
     by_junction: Mutex<Vec<Parcels>>,
     /// By shard.
@@ -133,7 +135,7 @@ impl Addressees {
 }
 
 impl<'a, M: Datum> Arrivals<'a, M> {
-    pub fn new(plan: &'a Plan, spill: &Arc<Spill>) -> Self {
+    pub fn new(plan: &'a Plan, spill: &Arc<Spill>, unknown_ids: UnknownIds) -> Self {
         let nothing = |_| {
             let sorter = Sorter::new(spill, plan.shards.len());
             Mutex::new(Arrived {
@@ -146,6 +148,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         let by_junction = Mutex::new((0..plan.junctions.len()).map(|_| Parcels::default()).collect());
         Arrivals {
             plan,
+            unknown_ids,
             by_shard: plan.shards.iter().map(nothing).collect(),
             by_junction,
             requests: Mutex::new(vec![Asked::new(); plan.shards.len()]),
@@ -166,10 +169,15 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         arrived.addressed += messages;
         let mut vertex = 0;
         for id in ids {
-            let no_vertex =
-                || Error::fatal(format!("the program sent a message to {id}, which is not a vertex"));
-            vertex = shard.ids.find(vertex, id).ok_or_else(no_vertex)?;
-            arrived.push(shard, vertex as u32, M::decode(&mut input).ok_or_else(Error::malformed_frame)?)?;
+            let message = M::decode(&mut input).ok_or_else(Error::malformed_frame)?;
+            vertex = match (shard.ids.find(vertex, id), self.unknown_ids) {
+                (Some(found), _) => found,
+                (None, UnknownIds::Drop) => continue,
+                (None, UnknownIds::Fail { superstep }) => {
+                    return Err(Error::fatal(host::unknown_target(id, superstep)));
+                }
+            };
+            arrived.push(shard, vertex as u32, message)?;
         }
         Ok(())
     }

@@ -60,6 +60,13 @@ pub(crate) struct Strict<P: Program> {
     trays: Trays<P::Message>,
 }
 
+/// What becomes of a message or a request for an id that is no vertex.
+#[derive(Clone, Copy, PartialEq)]
+enum UnknownIds {
+    Drop,
+    Fail { superstep: u64 },
+}
+
 /// Of computing one shard.
 struct Outcome<P: Program> {
     received: Received,
@@ -76,7 +83,11 @@ impl<P: Program> Computation for Strict<P> {
 
     fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step> {
         let plan = self.plan.clone();
-        let arrivals = Arrivals::new(&plan, &self.settings.spill);
+        let unknown_ids = match self.program.drops_unknown_ids() {
+            true => UnknownIds::Drop,
+            false => UnknownIds::Fail { superstep: self.tally.position.superstep },
+        };
+        let arrivals = Arrivals::new(&plan, &self.settings.spill, unknown_ids);
         let receive = |from, messages, frame| arrivals.receive(from, messages, frame);
         let round = mesh.round(&receive);
 
@@ -88,10 +99,11 @@ impl<P: Program> Computation for Strict<P> {
         plan.junctions.pass_on::<P>(mesh.rank(), arrivals.take_relayed(), &crossing)?;
         let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
         if rows.iter().any(|row| row.any_requests) {
-            let more = requests::respond(mesh, &plan, arrivals.take_requests(), &mut self.states)?;
+            let more =
+                requests::respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
             cost = Cost { sent_bytes: cost.sent_bytes + more.sent_bytes, waited: cost.waited + more.waited };
         }
-        let all = self.tally.advance(rows, cost)?;
+        let all = self.tally.advance(&self.program, rows, cost)?;
         self.from_hubs.replace(&all.from_hubs)?;
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
             state.inbox.unopened = Some(arrived);

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use lockstep_graph::{BLOCK_SENDERS, OutEdges};
 use lockstep_net::Round;
 use lockstep_program::host::Host;
-use lockstep_program::{Edge, Program, VertexId, combine_all};
+use lockstep_program::{Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
@@ -139,12 +139,6 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
     #[inline]
     fn id(&self, vertex: usize) -> VertexId {
         self.shard.names().get(vertex)
-    }
-
-    fn edge(&self, vertex: usize, nth: u64) -> Edge {
-        let (target, weight) =
-            self.shard.partition.out_edge(self.shard.outlets[vertex].place as usize, nth as usize);
-        Edge { target, weight }
     }
 
     #[inline]

@@ -10,10 +10,11 @@ use std::cell::Cell;
 use lockstep_graph::bytes::{put_array, take_array};
 use lockstep_graph::{Numbering, Packed};
 use lockstep_net::{Cost, Mesh, Round};
-use lockstep_program::{Datum, Program, VertexId};
+use lockstep_program::{Datum, Program, VertexId, host};
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
+use super::UnknownIds;
 use super::state::State;
 use crate::frames::{self, ReturnAddress};
 use crate::{Error, Plan, Result, parallel_map};
@@ -93,6 +94,16 @@ impl<V: Datum> Responses<V> {
         Reader { responses: self, next_asker: Cell::new(0) }
     }
 
+    /// Forgets the askers of the ids at these places, which are no vertices.
+    fn strike_off(&mut self, mut unknown: Vec<u32>) {
+        if unknown.is_empty() {
+            return;
+        }
+        unknown.sort_unstable();
+        let all = self.askers.iter().copied().zip(self.places.iter().copied());
+        (self.askers, self.places) = all.filter(|(_, place)| unknown.binary_search(place).is_err()).unzip();
+    }
+
     /// Without what values own on the heap.
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.askers) + size_of_val(&*self.places) + size_of_val(&*self.values)
@@ -126,20 +137,30 @@ impl<V> Reader<V> {
 }
 
 /// The second round. Answers the `requests` that came for each shard in the first, and fills in the
-/// responses that this member's shards wait for.
+/// responses that this member's shards wait for. If unknown ids are dropped, a flag says whether each has a value.
 pub(super) fn respond<P: Program>(
     mesh: &Mesh,
     plan: &Plan,
     requests: Vec<Asked>,
+    unknown_ids: UnknownIds,
     states: &mut [State<P>],
 ) -> Result<Cost> {
-    let (values, awaited): (Vec<&[P::Value]>, Vec<_>) =
-        states.iter_mut().map(|state| (&state.values[..], Mutex::new(&mut state.responses.values))).unzip();
+    let (values, awaited): (Vec<&[P::Value]>, Vec<_>) = states
+        .iter_mut()
+        .map(|state| (&state.values[..], Mutex::new((&mut state.responses, Vec::new()))))
+        .unzip();
+    let is_flagged = unknown_ids == UnknownIds::Drop;
     let fill = |frame: &[u8], count: usize| {
         let (to, mut input) = frames::open_responses(frame)?;
-        let mut values = awaited[plan.shard_index(to.partition)?].lock();
-        for value in values.get_mut(to.first..)?.get_mut(..count)? {
-            *value = Datum::decode(&mut input)?;
+        let (responses, unknown) = &mut *awaited[plan.shard_index(to.partition)?].lock();
+        for (value, place) in
+            responses.values.get_mut(to.first..)?.get_mut(..count)?.iter_mut().zip(to.first..)
+        {
+            if is_flagged && !bool::decode(&mut input)? {
+                unknown.push(place as u32);
+            } else {
+                *value = Datum::decode(&mut input)?;
+            }
         }
         Some(())
     };
@@ -150,9 +171,16 @@ pub(super) fn respond<P: Program>(
         for (from, ids) in requests {
             let (mut frame, mut vertex) = (frames::responses(from, ids.len() * size_of::<P::Value>()), 0);
             for id in ids.iter() {
-                let no_vertex = || Error::fatal(format!("the program requested {id}, which is not a vertex"));
-                vertex = shard.ids.find(vertex, id).ok_or_else(no_vertex)?;
-                values[vertex].encode(&mut frame);
+                let found = shard.ids.find(vertex, id);
+                if is_flagged {
+                    found.is_some().encode(&mut frame);
+                }
+                if let Some(found) = found {
+                    vertex = found;
+                    values[vertex].encode(&mut frame);
+                } else if let UnknownIds::Fail { superstep } = unknown_ids {
+                    return Err(Error::fatal(host::unknown_requested(id, superstep)));
+                }
             }
             let asker = plan.owners.get(from.partition.index()).ok_or_else(Error::malformed_frame)?;
             round.send(*asker, ids.len() as u64, frame)?;
@@ -160,5 +188,9 @@ pub(super) fn respond<P: Program>(
         Ok(())
     })?;
     let (crossing, _) = round.turn(())?;
-    Ok(crossing.finish(())?.1)
+    let cost = crossing.finish(())?.1;
+    for (responses, unknown) in awaited.into_iter().map(Mutex::into_inner) {
+        responses.strike_off(unknown);
+    }
+    Ok(cost)
 }

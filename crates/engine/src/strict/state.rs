@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use lockstep_program::host::{Call, Outcome, Superstep};
-use lockstep_program::{Aggregate, Combiner, Fold, Program};
+use lockstep_program::{Aggregate, Combiner, Edge, Fold, Program};
 use multiversion::multiversion;
 
 use super::inbox::{Inbox, Waiting};
@@ -145,7 +145,12 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
                 prefetch_past(value, 2048);
                 prefetch_past(&outlets[vertex], 2048);
             }
-            let call = Call { superstep, host: outbox, vertex, out_degree, value, aggregate: &mut aggregate };
+            let edge = &move |nth| {
+                let (target, weight) = shard.partition.out_edge(outlet.place as usize, nth as usize);
+                Edge { target, weight }
+            };
+            let call =
+                Call { superstep, host: outbox, vertex, out_degree, edge, value, aggregate: &mut aggregate };
             let outcome = run(program, call, mail >> bit & 1 == 1);
             stays_awake |= u64::from(!outcome.halted) << bit;
             if let Some(message) = outcome.to_neighbours {

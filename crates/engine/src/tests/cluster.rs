@@ -126,7 +126,7 @@ impl Cluster<'_> {
     }
 }
 
-fn bits(column: Column) -> Vec<u64> {
+pub fn bits(column: Column) -> Vec<u64> {
     match column {
         Column::U64(values) => values,
         Column::F64(values) => values.into_iter().map(f64::to_bits).collect(),

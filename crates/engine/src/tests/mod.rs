@@ -1,11 +1,13 @@
 mod cluster;
 mod components;
 mod large_counts;
+mod master;
 mod names;
 mod quiet;
 mod requests;
 mod serial;
 mod settling;
+mod unknown_ids;
 
 use lockstep_program::{
     Column, Edges, Max, Messages, NamedColumn, NoCombiner, Output, Parameters, Program, Sum, Vertex, Weights,
@@ -163,7 +165,6 @@ impl Program for Trails {
     type Aggregator = ();
 
     const EDGES: Edges = Edges::Own;
-    const SENDS_BY_ID: bool = true;
     const WEIGHTS: Weights = Weights::Any;
 
     fn new(_: &mut Parameters) -> Result<Self, String> {
@@ -175,8 +176,8 @@ impl Program for Trails {
         trails.sort();
         let trail = trails.first().cloned().unwrap_or_default();
         vertex.value.0.extend(trails.into_iter().take(3));
-        for edge in vertex.edges().filter(|_| vertex.superstep() < 5).collect::<Vec<_>>() {
-            vertex.send(edge.target, [&trail[..], &[vertex.id(), edge.weight.to_bits()]].concat());
+        for edge in vertex.edges().take(if vertex.superstep() < 5 { usize::MAX } else { 0 }) {
+            vertex.send_along(edge, [&trail[..], &[vertex.id(), edge.weight.to_bits()]].concat());
         }
         vertex.vote_to_halt();
     }
@@ -228,37 +229,28 @@ fn an_inbox_of_many_times_the_allowance_is_read_whole() {
     assert!(outcome.values == serial::run(new(), &star).0);
 }
 
-struct Misbehaving<const PANICS: bool>;
+struct Panicking;
 
-impl<const PANICS: bool> Program for Misbehaving<PANICS> {
+impl Program for Panicking {
     type Value = u64;
     type Message = u64;
     type Combiner = Sum<u64>;
     type Aggregator = ();
-
-    const SENDS_BY_ID: bool = true;
 
     fn new(_: &mut Parameters) -> Result<Self, String> {
         Ok(Self)
     }
 
     fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
-        if (vertex.id(), vertex.superstep()) == (1234, 2) {
-            assert!(!PANICS, "on purpose");
-            vertex.send(VERTICES, 1);
-        }
+        assert!((vertex.id(), vertex.superstep()) != (1234, 2), "on purpose");
     }
 }
 
 #[test]
-fn a_program_that_misbehaves_fails_its_job_and_is_told_where() {
+fn a_program_that_panics_fails_its_job_and_is_told_where() {
     let fatal = |why: &str| Some(Error::Trouble(Trouble::Fatal(why.into())));
     assert_eq!(
-        THREE.run(Misbehaving::<true>, &graph()).err(),
+        THREE.run(Panicking, &graph()).err(),
         fatal("the program panicked at vertex 1234 in superstep 2: on purpose")
-    );
-    assert_eq!(
-        THREE.run(Misbehaving::<false>, &graph()).err(),
-        fatal("the program sent a message to 3000, which is not a vertex")
     );
 }

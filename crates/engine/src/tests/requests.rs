@@ -1,11 +1,9 @@
 //! Requests for other vertices' values.
 
 use lockstep_program::{Messages, Parameters, Program, Sum, Vertex};
-use lockstep_protocol::Trouble;
 
 use super::cluster::{Edge, THREE};
-use super::{VERTICES, assert_matches_serial_run, graph, scramble};
-use crate::Error;
+use super::{VERTICES, assert_matches_serial_run, scramble};
 
 /// Makes no, one or two requests, of few vertices or of any, sleeps through some responses, and hashes all it sees.
 struct Curious;
@@ -77,10 +75,4 @@ fn requests_for_one_vertex_cross_the_network_merged() {
     let outcome = THREE.run(Follow(77), &chain).unwrap();
     assert!(outcome.values.values().all(|&value| value == 77));
     assert!(outcome.totals.network_bytes < 10_000, "{:?}", outcome.totals);
-}
-
-#[test]
-fn a_request_for_no_vertex_fails_the_job() {
-    let why = "the program requested 3000, which is not a vertex";
-    assert_eq!(THREE.run(Follow(VERTICES), &graph()).err(), Some(Error::Trouble(Trouble::Fatal(why.into()))));
 }

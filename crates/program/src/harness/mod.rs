@@ -1,0 +1,218 @@
+//! The Pregel model with nothing clever: maps, one thread, every message on its own.
+//!
+//! The engine's own tests hold it to what this gives.
+
+mod post;
+
+use std::collections::BTreeMap;
+
+use self::post::{Post, Sent};
+use crate::host::{self, Call, Superstep};
+use crate::{Aggregate, Datum, Edge, Edges, Fold, Parameters, Program, VertexId, Weights};
+
+const DEFAULT_SUPERSTEP_LIMIT: u64 = 100_000;
+
+/// Runs a program on a small graph in the calling thread, for unit tests. Printing, panics and debuggers
+/// work as in any other code.
+///
+/// Supersteps are strict, and no message is combined on its way. A cluster gives the same values, but for
+/// the rounding of folds and the order of a vertex's edges.
+///
+/// ```
+/// use lockstep_program::{Edges, Harness, Max, Messages, Parameters, Program, Sum, Vertex, Weights};
+///
+/// /// Each vertex votes for the target of its heaviest edge.
+/// struct Votes;
+///
+/// impl Program for Votes {
+///     type Value = u64;
+///     type Message = u64;
+///     type Combiner = Sum<u64>;
+///     type Aggregator = Max<u64>;
+///
+///     const EDGES: Edges = Edges::Own;
+///     const WEIGHTS: Weights = Weights::Any;
+///
+///     fn new(_: &mut Parameters) -> Result<Self, String> {
+///         Ok(Votes)
+///     }
+///
+///     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+///         if vertex.superstep() > 0 {
+///             *vertex.value = messages.combined();
+///             vertex.aggregate(*vertex.value);
+///         } else if let Some(edge) = vertex.edges().max_by(|a, b| a.weight.total_cmp(&b.weight)) {
+///             vertex.send_along(edge, 1);
+///         }
+///         vertex.vote_to_halt();
+///     }
+/// }
+///
+/// let report = Harness::new(Votes).weighted_edges([(1, 2, 0.5), (1, 3, 2.0), (2, 3, 1.0)]).run()?;
+/// assert_eq!(report.values, [(1, 0), (2, 0), (3, 2)].into());
+/// assert_eq!((report.supersteps, report.messages), (2, 2));
+/// assert_eq!(report.aggregates, [0, 2]);
+/// # Ok::<(), String>(())
+/// ```
+pub struct Harness<P: Program> {
+    program: P,
+    edges: Vec<(VertexId, VertexId, f64)>,
+    vertices: Vec<VertexId>,
+    is_undirected: bool,
+    superstep_limit: u64,
+}
+
+/// What a run in the [`Harness`] came to.
+pub struct Report<P: Program> {
+    pub values: BTreeMap<VertexId, P::Value>,
+    pub supersteps: u64,
+    /// One for each superstep, as the master step left it.
+    pub aggregates: Vec<Aggregate<P>>,
+    /// All that were sent.
+    pub messages: u64,
+}
+
+#[derive(Default)]
+struct State<V> {
+    value: V,
+    halted: bool,
+    edges: Vec<Edge>,
+}
+
+impl<P: Program> Harness<P> {
+    /// With an empty graph.
+    pub fn new(program: P) -> Self {
+        Harness {
+            program,
+            edges: Vec::new(),
+            vertices: Vec::new(),
+            is_undirected: false,
+            superstep_limit: DEFAULT_SUPERSTEP_LIMIT,
+        }
+    }
+
+    /// Builds the program as a job would, from options such as `[("iterations", "3")]`.
+    pub fn from_options(options: &[(&str, &str)]) -> Result<Self, String> {
+        let options = options.iter().map(|&(name, value)| (name.into(), value.into()));
+        Parameters::build(options.collect()).map(Harness::new)
+    }
+
+    /// Adds edges of weight 1, each from a source to a target.
+    pub fn edges(self, edges: impl IntoIterator<Item = (VertexId, VertexId)>) -> Self {
+        self.weighted_edges(edges.into_iter().map(|(source, target)| (source, target, 1.0)))
+    }
+
+    pub fn weighted_edges(mut self, edges: impl IntoIterator<Item = (VertexId, VertexId, f64)>) -> Self {
+        self.edges.extend(edges);
+        self
+    }
+
+    /// Adds ids that are vertices even if they are in no edge.
+    pub fn vertices(mut self, ids: impl IntoIterator<Item = VertexId>) -> Self {
+        self.vertices.extend(ids);
+        self
+    }
+
+    /// Counts each edge in the other direction too.
+    pub fn undirected(self) -> Self {
+        Harness { is_undirected: true, ..self }
+    }
+
+    /// Fails a run that needs more, so that a test cannot hang. It is 100,000 unless set.
+    pub fn superstep_limit(self, superstep_limit: u64) -> Self {
+        Harness { superstep_limit, ..self }
+    }
+
+    /// The error is what would have failed the job.
+    pub fn run(&self) -> Result<Report<P>, String> {
+        let (program, mut vertices) = (&self.program, self.graph()?);
+        let vertex_count = vertices.len() as u64;
+        let mut superstep = Superstep { number: 0, vertex_count, aggregated: P::Aggregator::identity() };
+        let (mut inboxes, mut responses) = (BTreeMap::new(), BTreeMap::new());
+        let (mut aggregates, mut messages) = (Vec::new(), 0);
+        while !inboxes.is_empty() || vertices.values().any(|vertex| !vertex.halted) {
+            if superstep.number == self.superstep_limit {
+                return Err(format!("the program has not halted after {} supersteps", superstep.number));
+            }
+            let (sent, mut aggregate) = self.compute(&superstep, &mut vertices, inboxes, &responses);
+            messages += sent.messages.values().map(|inbox| inbox.len() as u64).sum::<u64>();
+            if !program.drops_unknown_ids() {
+                if let Some(&id) = sent.messages.keys().find(|id| !vertices.contains_key(id)) {
+                    return Err(host::unknown_target(id, superstep.number));
+                }
+                if let Some(&id) = sent.requests.values().find(|id| !vertices.contains_key(id)) {
+                    return Err(host::unknown_requested(id, superstep.number));
+                }
+            }
+            let respond = |(asker, of)| Some((asker, vertices.get(&of)?.value.clone()));
+            responses = sent.requests.into_iter().filter_map(respond).collect();
+            inboxes = sent.messages;
+            let ends_job = superstep.run_master(program, &mut aggregate);
+            aggregates.push(aggregate.clone());
+            (superstep.number, superstep.aggregated) = (superstep.number + 1, aggregate);
+            if ends_job {
+                break;
+            }
+        }
+        let values = vertices.into_iter().map(|(id, vertex)| (id, vertex.value)).collect();
+        Ok(Report { values, supersteps: superstep.number, aggregates, messages })
+    }
+
+    fn graph(&self) -> Result<BTreeMap<VertexId, State<P::Value>>, String> {
+        let mut vertices = BTreeMap::from_iter(self.vertices.iter().map(|&id| (id, State::default())));
+        let both_ways = self.is_undirected || P::EDGES == Edges::Both;
+        for &(source, target, weight) in &self.edges {
+            let weight = match P::WEIGHTS {
+                Weights::Ignored => 1.0,
+                Weights::Any if !weight.is_nan() => weight,
+                Weights::NonNegative if weight >= 0.0 => weight,
+                _ => {
+                    return Err(format!(
+                        "the program refuses the weight {weight}, from {source} to {target}"
+                    ));
+                }
+            };
+            vertices.entry(source).or_default().edges.push(Edge { target, weight });
+            vertices
+                .entry(target)
+                .or_default()
+                .edges
+                .extend(both_ways.then_some(Edge { target: source, weight }));
+        }
+        match self.program.required_vertices().into_iter().find(|id| !vertices.contains_key(id)) {
+            Some(id) => Err(format!("the program was given {id}, which is not a vertex")),
+            None => Ok(vertices),
+        }
+    }
+
+    /// Calls each vertex that is awake or has mail.
+    fn compute(
+        &self,
+        superstep: &Superstep<P>,
+        vertices: &mut BTreeMap<VertexId, State<P::Value>>,
+        mut inboxes: BTreeMap<VertexId, Vec<P::Message>>,
+        responses: &BTreeMap<VertexId, P::Value>,
+    ) -> (Sent<P::Message>, Aggregate<P>) {
+        let (program, mut sent, mut aggregate) = (&self.program, Sent::default(), P::Aggregator::identity());
+        for (&id, State { value, halted, edges }) in vertices {
+            let Some(mut inbox) = inboxes.remove(&id).or((!*halted).then(Vec::new)) else { continue };
+            inbox.sort_by(Datum::order);
+            let mut post = Post { program, id, edges, response: responses.get(&id), sent: &mut sent };
+            let call = Call {
+                superstep,
+                host: &mut post,
+                vertex: 0,
+                out_degree: edges.len() as u64,
+                edge: &|nth| edges[nth as usize],
+                value,
+                aggregate: &mut aggregate,
+            };
+            let outcome = call.run(program, None, Some(&mut inbox.into_iter()));
+            if let Some(message) = outcome.to_neighbours {
+                host::Host::send_to_neighbours(&mut post, 0, message);
+            }
+            *halted = outcome.halted;
+        }
+        (sent, aggregate)
+    }
+}

@@ -1,0 +1,51 @@
+//! The harness's side of one call.
+
+use std::collections::BTreeMap;
+
+use crate::host::Host;
+use crate::{Edge, Program, VertexId, Weights};
+
+pub(super) struct Post<'a, P: Program> {
+    pub program: &'a P,
+    pub id: VertexId,
+    pub edges: &'a [Edge],
+    pub response: Option<&'a P::Value>,
+    pub sent: &'a mut Sent<P::Message>,
+}
+
+/// In one superstep.
+#[derive(Default)]
+pub(super) struct Sent<M> {
+    /// By target.
+    pub messages: BTreeMap<VertexId, Vec<M>>,
+    /// By asker.
+    pub requests: BTreeMap<VertexId, VertexId>,
+}
+
+impl<P: Program> Host<P> for Post<'_, P> {
+    fn id(&self, _: usize) -> VertexId {
+        self.id
+    }
+
+    fn send(&mut self, to: VertexId, message: P::Message) {
+        self.sent.messages.entry(to).or_default().push(message);
+    }
+
+    fn request(&mut self, _: usize, of: VertexId) {
+        self.sent.requests.insert(self.id, of);
+    }
+
+    fn response(&self, _: usize) -> Option<&P::Value> {
+        self.response
+    }
+
+    fn send_to_neighbours(&mut self, _: usize, message: P::Message) {
+        for edge in self.edges {
+            let message = match P::WEIGHTS {
+                Weights::Ignored => message.clone(),
+                _ => self.program.along_edge(message.clone(), edge.weight),
+            };
+            self.send(edge.target, message);
+        }
+    }
+}
