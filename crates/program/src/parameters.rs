@@ -39,4 +39,12 @@ impl Parameters {
         let parse = |item: &str| item.parse().map_err(|error| format!("--{name} {item:?}: {error}"));
         list.split(',').map(str::trim).map(parse).collect()
     }
+
+    pub fn optional_list<T, List>(&mut self, name: &str) -> Result<Option<List>, String>
+    where
+        T: FromStr<Err: Display>,
+        List: FromIterator<T>,
+    {
+        self.0.contains_key(name).then(|| self.required_list(name)).transpose()
+    }
 }

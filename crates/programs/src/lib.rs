@@ -1,12 +1,21 @@
 //! The built-in programs. They use the public trait and nothing else, as a user's would.
 
+mod bfs;
+mod biased_pagerank;
+mod cdlp;
 mod checksum;
+mod lcc;
 mod pagerank;
 mod predecessors;
 mod sssp;
+mod tally;
 mod wcc;
 
+pub use bfs::BreadthFirst;
+pub use biased_pagerank::{PersonalisedPageRank, WeightedPageRank};
+pub use cdlp::Communities;
 pub use checksum::Checksum;
+pub use lcc::Clustering;
 pub use pagerank::PageRank;
 pub use predecessors::ShortestPathTree;
 pub use sssp::ShortestPaths;

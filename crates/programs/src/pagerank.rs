@@ -6,9 +6,9 @@ use lockstep_program::{Messages, Parameters, Program, Sum, Vertex};
 ///
 /// With a tolerance, it stops after the first update whose absolute changes sum to less than that.
 pub struct PageRank {
-    iterations: u64,
-    damping: f64,
-    tolerance: f64,
+    pub(crate) iterations: u64,
+    pub(crate) damping: f64,
+    pub(crate) tolerance: f64,
 }
 
 impl Program for PageRank {

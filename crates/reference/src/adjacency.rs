@@ -67,8 +67,10 @@ impl Adjacency {
         self.neighbours[self.places(vertex)].iter().map(|&neighbour| neighbour as usize)
     }
 
-    pub fn weights_of(&self, vertex: usize) -> impl Iterator<Item = f64> {
-        self.weights[self.places(vertex)].iter().copied()
+    /// With the edges' weights, which are 1 unless the graph is weighted.
+    pub fn weighted(&self, vertex: usize) -> impl Iterator<Item = (usize, f64)> {
+        self.places(vertex)
+            .map(|place| (self.neighbours[place] as usize, *self.weights.get(place).unwrap_or(&1.0)))
     }
 
     fn places(&self, vertex: usize) -> Range<usize> {

@@ -1,8 +1,7 @@
 //! Textbook algorithms. Each returns one value for each vertex, by index.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
+use std::collections::{BinaryHeap, VecDeque};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -25,30 +24,37 @@ pub(crate) fn compensated_sum(terms: impl Iterator<Item = f64>) -> f64 {
     sum
 }
 
-/// Power iteration from 1/N, never renormalised:
-/// `(1 - d) / N + d * (sum of rank / out-degree over in-edges + dangling rank / N)`.
+/// Power iteration from the preferences `p`, which are even over the ascending `seeds` or else over all vertices:
+/// `(1 - d) * p + d * (sum of rank * weight / out-weight over in-edges + dangling rank * p)`, never renormalised.
 /// It ends early after the first update whose changes sum to less than `tolerance`.
 pub(crate) fn pagerank(
     graph: &Graph,
     iterations: u64,
     damping: f64,
     tolerance: Option<f64>,
+    seeds: Option<Vec<usize>>,
 ) -> Result<Vec<f64>, Error> {
     let vertices = graph.vertices.len();
     let sources = Adjacency::read(graph, Direction::In)?;
-    let mut out_degrees = vec![0u64; vertices];
-    (0..vertices).flat_map(|vertex| sources.of(vertex)).for_each(|source| out_degrees[source] += 1);
-    let dangling: Vec<usize> = (0..vertices).filter(|&vertex| out_degrees[vertex] == 0).collect();
+    let mut out_weights = vec![0.0; vertices];
+    (0..vertices)
+        .flat_map(|vertex| sources.weighted(vertex))
+        .for_each(|(source, weight)| out_weights[source] += weight);
+    let dangling: Vec<usize> = (0..vertices).filter(|&vertex| out_weights[vertex] == 0.0).collect();
+    let preference = |vertex: usize| match &seeds {
+        Some(seeds) => f64::from(seeds.binary_search(&vertex).is_ok()) / seeds.len() as f64,
+        None => 1.0 / vertices as f64,
+    };
 
-    let n = vertices as f64;
-    let mut ranks = vec![1.0 / n; vertices];
+    let mut ranks: Vec<f64> = (0..vertices).map(preference).collect();
     for _ in 0..iterations {
         let dangling_rank = compensated_sum(dangling.iter().map(|&vertex| ranks[vertex]));
-        let shares: Vec<f64> =
-            ranks.par_iter().zip(&out_degrees).map(|(rank, &degree)| rank / degree as f64).collect();
+        let share = |(rank, &weight): (&f64, &f64)| if weight > 0.0 { rank / weight } else { 0.0 };
+        let shares: Vec<f64> = ranks.par_iter().zip(&out_weights).map(share).collect();
         let update = |vertex| {
-            let linked_rank = compensated_sum(sources.of(vertex).map(|source| shares[source]));
-            (1.0 - damping) / n + damping * (linked_rank + dangling_rank / n)
+            let linked_rank =
+                compensated_sum(sources.weighted(vertex).map(|(source, weight)| shares[source] * weight));
+            (1.0 - damping + damping * dangling_rank) * preference(vertex) + damping * linked_rank
         };
         let before = std::mem::replace(&mut ranks, (0..vertices).into_par_iter().map(update).collect());
         let changes = ranks.iter().zip(&before).map(|(new, old)| (new - old).abs());
@@ -72,7 +78,7 @@ pub(crate) fn sssp(graph: &Graph, sources: &[usize]) -> Result<Vec<f64>, Error> 
         if distance > distances[vertex] {
             continue;
         }
-        for (target, weight) in targets.of(vertex).zip(targets.weights_of(vertex)) {
+        for (target, weight) in targets.weighted(vertex) {
             if distance + weight < distances[target] {
                 distances[target] = distance + weight;
                 frontier.push(Reverse((distances[target].to_bits(), target)));
@@ -80,6 +86,24 @@ pub(crate) fn sssp(graph: &Graph, sources: &[usize]) -> Result<Vec<f64>, Error> 
         }
     }
     Ok(distances)
+}
+
+/// Breadth-first search with a queue.
+pub(crate) fn bfs(graph: &Graph, sources: &[usize]) -> Result<Vec<u64>, Error> {
+    const UNREACHED: u64 = (1 << 63) - 1;
+    let mut depths = vec![UNREACHED; graph.vertices.len()];
+    let targets = Adjacency::read(graph, Direction::Out)?;
+    sources.iter().for_each(|&source| depths[source] = 0);
+    let mut queue = VecDeque::from_iter(sources.iter().copied());
+    while let Some(vertex) = queue.pop_front() {
+        for target in targets.of(vertex) {
+            if depths[target] == UNREACHED {
+                depths[target] = depths[vertex] + 1;
+                queue.push_back(target);
+            }
+        }
+    }
+    Ok(depths)
 }
 
 /// Union-find with path halving, in one pass over the edges. The smaller root wins, so a parent is always

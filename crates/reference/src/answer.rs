@@ -5,7 +5,7 @@ use lockstep_protocol::InputSpec;
 use crate::graph::Graph;
 use crate::program::Program;
 use crate::vertices::Vertices;
-use crate::{Error, algorithms};
+use crate::{Error, algorithms, neighbourhoods};
 
 pub(crate) struct Answer {
     pub vertices: Vertices,
@@ -19,12 +19,16 @@ impl Answer {
     pub fn compute(program: &Program, input: &InputSpec, is_generated: bool) -> Result<Answer, Error> {
         let graph = Graph::read(input, program.weights())?;
         let values = match *program {
-            Program::PageRank { iterations, damping, tolerance } => {
-                bytemuck::cast_vec(algorithms::pagerank(&graph, iterations, damping, tolerance)?)
+            Program::PageRank { iterations, damping, tolerance, ref bias } => {
+                let seeds = bias.seeds.as_ref().map(|seeds| graph.indices_of_sources(seeds)).transpose()?;
+                bytemuck::cast_vec(algorithms::pagerank(&graph, iterations, damping, tolerance, seeds)?)
             }
             Program::Sssp { ref sources, .. } => {
                 bytemuck::cast_vec(algorithms::sssp(&graph, &graph.indices_of_sources(sources)?)?)
             }
+            Program::Bfs { ref sources } => algorithms::bfs(&graph, &graph.indices_of_sources(sources)?)?,
+            Program::Cdlp { iterations } => neighbourhoods::cdlp(&graph, iterations)?,
+            Program::Lcc => bytemuck::cast_vec(neighbourhoods::lcc(&graph)?),
             Program::Wcc => algorithms::wcc(&graph)?,
             Program::Checksum { iterations } if is_generated => {
                 algorithms::streamed_checksum(&graph, iterations)?

@@ -65,7 +65,7 @@ impl Expected<'_> {
                 let (ranks, copies, mut worst) = (values.into_floats(), self.copies() as f64, 0f64);
                 let rank = |bits| f64::from_bits(bits) / copies;
                 let findings = self.each_row(&part.ids, &ranks, seen, rank, |found, expected| {
-                    worst = worst.max((found - expected).abs() / expected);
+                    worst = worst.max(relative_error(found, expected));
                     is_close(found, expected)
                 })?;
                 Ok(Findings {
@@ -74,7 +74,7 @@ impl Expected<'_> {
                     ..findings
                 })
             }
-            (Program::Sssp { .. }, values) => {
+            (Program::Sssp { .. } | Program::Lcc, values) => {
                 let same_bits = |found: f64, expected: f64| found.to_bits() == expected.to_bits();
                 self.each_row(&part.ids, &values.into_floats(), seen, f64::from_bits, same_bits)
             }
@@ -125,5 +125,10 @@ impl Expected<'_> {
 }
 
 fn is_close(found: f64, expected: f64) -> bool {
-    (found - expected).abs() <= RANK_BOUND * expected
+    relative_error(found, expected) <= RANK_BOUND
+}
+
+/// Far from the seeds, a personalised rank is 0 or too small for a float to hold all its digits.
+fn relative_error(found: f64, expected: f64) -> f64 {
+    (found - expected).abs() / expected.max(f64::MIN_POSITIVE)
 }

@@ -1,4 +1,4 @@
-//! The four built-in programs, computed the plain way on one machine, to check the engine's output.
+//! The built-in programs, computed the plain way on one machine, to check the engine's output.
 //!
 //! Nothing here knows of supersteps, messages or partitions. All that is shared with the engine is the
 //! reading of input. An output is checked a few parts at a time, against an answer of 8 bytes a vertex.
@@ -6,8 +6,11 @@
 //!
 //! | Program | Memory |
 //! |---|---|
-//! | `pagerank` | 4 bytes an edge and about 45 a vertex; of a lifted graph, only those of its base |
+//! | `pagerank` | 4 bytes an edge, or 12 with weights, and about 45 a vertex; for the plain kind on a lift, only those of its base |
 //! | `sssp` | 12 bytes an edge and about 25 a vertex |
+//! | `bfs` | 4 bytes an edge and about 25 a vertex |
+//! | `cdlp` | 8 bytes an edge and about 32 a vertex |
+//! | `lcc` | about 20 bytes an edge and 150 a vertex |
 //! | `wcc` | 8 bytes a vertex |
 //! | `checksum` | 16 bytes a vertex of a `generated:` input; of files, 4 an edge and 24 a vertex |
 //!
@@ -21,6 +24,7 @@ mod compare;
 mod conditions;
 mod graph;
 mod marks;
+mod neighbourhoods;
 mod output;
 mod program;
 #[cfg(test)]
@@ -35,7 +39,7 @@ use crate::compare::Expected;
 use crate::conditions::Effort;
 use crate::output::Parts;
 pub use crate::output::{Output, Values, read_output};
-use crate::program::Program;
+use crate::program::{Bias, Program};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Verified {
@@ -82,10 +86,10 @@ pub fn verify(
     let program = Program::parse(program)?;
     let parts = Parts::list(output_url)?;
 
-    // The ranks of a lift follow from those of its base.
+    // The plain ranks of a lift follow from those of its base.
     let recipe = Recipe::from_url(&input.edges).map_err(lockstep_formats::Error::from)?;
     let (input, lift) = match (&recipe, &program) {
-        (Some(recipe), Program::PageRank { .. }) => {
+        (Some(recipe), Program::PageRank { bias, .. }) if *bias == Bias::default() => {
             (InputSpec { edges: recipe.base_url(), ..input.clone() }, recipe.lift())
         }
         _ => (input.clone(), None),

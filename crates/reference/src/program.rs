@@ -10,10 +10,20 @@ use crate::Error;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Program {
-    PageRank { iterations: u64, damping: f64, tolerance: Option<f64> },
+    PageRank { iterations: u64, damping: f64, tolerance: Option<f64>, bias: Bias },
     Sssp { sources: BTreeSet<u64>, predecessors: bool },
     Wcc,
     Checksum { iterations: u64 },
+    Bfs { sources: BTreeSet<u64> },
+    Cdlp { iterations: u64 },
+    Lcc,
+}
+
+/// How PageRank departs from the plain kind, which is the default.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Bias {
+    pub is_weighted: bool,
+    pub seeds: Option<BTreeSet<u64>>,
 }
 
 impl Program {
@@ -26,21 +36,19 @@ impl Program {
                     iterations: parameter(spec, "iterations")?.unwrap_or(default_iterations),
                     damping: parameter(spec, "damping")?.unwrap_or(0.85),
                     tolerance,
+                    bias: Bias {
+                        is_weighted: spec.parameters.contains_key("weighted"),
+                        seeds: ids(spec, "personalise")?,
+                    },
                 }
             }
-            "sssp" => {
-                let list = spec
-                    .parameters
-                    .get("source")
-                    .ok_or_else(|| Error::BadProgram("sssp needs --source".into()))?;
-                Program::Sssp {
-                    sources: list
-                        .split(',')
-                        .map(|id| parse("source", id.trim()))
-                        .collect::<Result<_, _>>()?,
-                    predecessors: spec.parameters.contains_key("predecessors"),
-                }
-            }
+            "sssp" => Program::Sssp {
+                sources: sources(spec)?,
+                predecessors: spec.parameters.contains_key("predecessors"),
+            },
+            "bfs" => Program::Bfs { sources: sources(spec)? },
+            "cdlp" => Program::Cdlp { iterations: parameter(spec, "iterations")?.unwrap_or(10) },
+            "lcc" => Program::Lcc,
             "wcc" => Program::Wcc,
             "checksum" => Program::Checksum { iterations: parameter(spec, "iterations")?.unwrap_or(20) },
             other => return Err(Error::BadProgram(format!("there is no reference for {other:?}"))),
@@ -53,10 +61,21 @@ impl Program {
 
     pub fn weights(&self) -> Weights {
         match self {
-            Program::Sssp { .. } => Weights::NonNegative,
+            Program::Sssp { .. } | Program::PageRank { bias: Bias { is_weighted: true, .. }, .. } => {
+                Weights::NonNegative
+            }
             _ => Weights::Ignore,
         }
     }
+}
+
+fn sources(spec: &ProgramSpec) -> Result<BTreeSet<u64>, Error> {
+    ids(spec, "source")?.ok_or_else(|| Error::BadProgram(format!("{} needs --source", spec.name)))
+}
+
+fn ids(spec: &ProgramSpec, name: &str) -> Result<Option<BTreeSet<u64>>, Error> {
+    let parse_all = |list: &String| list.split(',').map(|id| parse(name, id.trim())).collect();
+    spec.parameters.get(name).map(parse_all).transpose()
 }
 
 fn parameter<T: FromStr>(spec: &ProgramSpec, name: &str) -> Result<Option<T>, Error> {

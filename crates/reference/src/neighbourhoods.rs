@@ -1,0 +1,51 @@
+//! The programs that look at all of a vertex's neighbours together, straight from their definitions.
+//! Each returns one value for each vertex, by index.
+
+use std::cmp::Reverse;
+
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::Error;
+use crate::adjacency::{Adjacency, Direction};
+use crate::graph::Graph;
+
+/// From its id, each vertex repeatedly takes the smallest of the commonest labels over its in-edges and out-edges.
+pub(crate) fn cdlp(graph: &Graph, iterations: u64) -> Result<Vec<u64>, Error> {
+    let (sources, targets) =
+        (Adjacency::read(graph, Direction::In)?, Adjacency::read(graph, Direction::Out)?);
+    let mut labels: Vec<u64> = graph.vertices.ids().collect();
+    for _ in 0..iterations {
+        let update = |vertex: usize| {
+            let mut counts = FxHashMap::<u64, u64>::default();
+            for neighbour in sources.of(vertex).chain(targets.of(vertex)) {
+                *counts.entry(labels[neighbour]).or_default() += 1;
+            }
+            let commonest = counts.into_iter().min_by_key(|&(label, count)| (Reverse(count), label));
+            commonest.map_or(labels[vertex], |(label, _)| label)
+        };
+        labels = (0..labels.len()).into_par_iter().map(update).collect();
+    }
+    Ok(labels)
+}
+
+/// The share of the ordered pairs of a vertex's neighbours that are an edge. Each vertex counts its own.
+pub(crate) fn lcc(graph: &Graph) -> Result<Vec<f64>, Error> {
+    let vertices = graph.vertices.len();
+    let distinct_others = |direction| {
+        let edges = Adjacency::read(graph, direction)?;
+        let set =
+            |vertex| edges.of(vertex).filter(|&other| other != vertex).map(|other| other as u32).collect();
+        Ok::<Vec<FxHashSet<u32>>, Error>((0..vertices).into_par_iter().map(set).collect())
+    };
+    let (sources, targets) = (distinct_others(Direction::In)?, distinct_others(Direction::Out)?);
+    let coefficient = |vertex: usize| {
+        let neighbours = &sources[vertex] | &targets[vertex];
+        let edges_from = |&neighbour: &u32| targets[neighbour as usize].intersection(&neighbours).count();
+        match neighbours.iter().map(edges_from).sum() {
+            0usize => 0.0,
+            edges => edges as f64 / (neighbours.len() as f64 * (neighbours.len() - 1) as f64),
+        }
+    };
+    Ok((0..vertices).into_par_iter().map(coefficient).collect())
+}
