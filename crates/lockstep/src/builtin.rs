@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use lockstep_executor::{AnyProgram, Traits, build};
 use lockstep_program::Program;
-use lockstep_programs::{Checksum, Components, PageRank, ShortestPathTree, ShortestPaths};
+use lockstep_programs::{
+    BreadthFirst, Checksum, Clustering, Communities, Components, PageRank, PersonalisedPageRank,
+    ShortestPathTree, ShortestPaths, WeightedPageRank,
+};
 use lockstep_protocol::ProgramSpec;
 
 use crate::display;
@@ -22,12 +25,26 @@ impl Builtin {
 
     fn named(name: &str) -> Result<Builtin, String> {
         match name {
-            "pagerank" => Ok(Builtin::of::<PageRank>()),
+            "pagerank" => Ok(Builtin { build: pagerank, ..Builtin::of::<PageRank>() }),
             "sssp" => Ok(Builtin { build: shortest_paths, ..Builtin::of::<ShortestPaths>() }),
+            "bfs" => Ok(Builtin::of::<BreadthFirst>()),
+            "cdlp" => Ok(Builtin::of::<Communities>()),
+            "lcc" => Ok(Builtin::of::<Clustering>()),
             "wcc" => Ok(Builtin::of::<Components>()),
             "checksum" => Ok(Builtin::of::<Checksum>()),
-            other => Err(format!("there is no program {other:?}; try pagerank, sssp, wcc or checksum")),
+            other => Err(format!(
+                "there is no program {other:?}; try pagerank, sssp, bfs, wcc, cdlp, lcc or checksum"
+            )),
         }
+    }
+}
+
+fn pagerank(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
+    let mut spec = spec.clone();
+    match spec.parameters.remove("weighted") {
+        Some(_) => build::<WeightedPageRank>(&spec),
+        None if spec.parameters.contains_key("personalise") => build::<PersonalisedPageRank>(&spec),
+        None => build::<PageRank>(&spec),
     }
 }
 

@@ -132,10 +132,11 @@ pub struct InputArgs {
 #[derive(Args)]
 #[command(next_help_heading = "Program")]
 pub struct ProgramArgs {
-    /// pagerank, sssp (shortest paths), wcc (components) or checksum
+    /// pagerank, sssp (shortest paths), bfs (hops), wcc (components), cdlp (communities), lcc (clustering)
+    /// or checksum
     #[arg(help_heading = "Arguments")]
     program: String,
-    /// pagerank, checksum: how many updates [default: 20, or 1000 with --tolerance]
+    /// pagerank, cdlp, checksum: how many updates [default: 20; 10 for cdlp; 1000 with --tolerance]
     #[arg(long, value_name = "K")]
     iterations: Option<String>,
     /// pagerank: the chance of following a link [default: 0.85]
@@ -144,7 +145,13 @@ pub struct ProgramArgs {
     /// pagerank: stop once an update's absolute changes sum to less than this
     #[arg(long, value_name = "T")]
     tolerance: Option<String>,
-    /// sssp: the vertex from which distances are measured; of several, the nearest counts
+    /// pagerank: follow a link in proportion to its weight
+    #[arg(long)]
+    weighted: bool,
+    /// pagerank: start from these vertices, and jump only to them
+    #[arg(long, value_name = "ID[,ID...]", alias = "personalize")]
+    personalise: Vec<String>,
+    /// sssp, bfs: the vertex from which distances are measured; of several, the nearest counts
     #[arg(long, value_name = "ID[,ID...]")]
     source: Vec<String>,
     /// sssp: also write each vertex's predecessor on a shortest path; a source, or a vertex that is
@@ -197,6 +204,8 @@ impl ProgramArgs {
             ("iterations", &self.iterations),
             ("damping", &self.damping),
             ("tolerance", &self.tolerance),
+            ("weighted", &self.weighted.then(|| "true".into())),
+            ("personalise", &(!self.personalise.is_empty()).then(|| self.personalise.join(","))),
             ("source", &(!self.source.is_empty()).then(|| self.source.join(","))),
             ("predecessors", &self.predecessors.then(|| "true".into())),
         ];

@@ -19,6 +19,7 @@ mod local_cluster;
 mod partitions;
 mod paths;
 mod prepared;
+mod programs;
 mod readme;
 mod regions;
 mod relays;

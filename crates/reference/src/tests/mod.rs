@@ -110,6 +110,22 @@ fn a_missing_weight_is_one_and_the_source_must_be_a_vertex() {
 }
 
 #[test]
+fn a_personalised_rank_follows_weights_and_is_zero_where_no_seed_leads() {
+    let case =
+        Case::new("pagerank iterations=1 damping=0.5 weighted=true personalise=1", "1 2 3\n1 3 1\n4 1 1\n");
+    case.verify_rows("1 0.5; 2 0.375; 3 0.125; 4 0").unwrap();
+    assert_wrong(case.verify_rows("1 0.5; 2 0.25; 3 0.25; 4 0"), "2 of 4 vertices differ");
+    assert_wrong(case.verify_rows("1 0.5; 2 0.375; 3 0.125; 4 1e-300"), "vertex 4");
+}
+
+#[test]
+fn a_coefficient_counts_directed_edges_between_distinct_neighbours() {
+    let case = Case::new("lcc", "1 2\n3 1\n2 3\n3 2\n3 2\n1 1\n4 4\n");
+    case.verify_rows("1 1; 2 0.5; 3 0.5; 4 0").unwrap();
+    assert_wrong(case.verify_rows("1 1; 2 1; 3 0.5; 4 0"), "vertex 2");
+}
+
+#[test]
 fn components_ignore_direction_and_include_listed_vertices() {
     let mut case = Case::new("wcc", "18446744073709551615 5\n18446744073709551615 0\n7 6\n");
     case.input.vertices = Some(case.write("vertices.txt", "5\n9\n"));
