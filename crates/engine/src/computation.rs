@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_net::Mesh;
-use lockstep_program::{Combiner, Delivery, Edges, NamedColumn, Program, VertexId, Weights};
+use lockstep_program::{Declarations, Delivery, Edges, NamedColumn, Program, VertexId, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Layout, Totals};
 use serde::{Deserialize, Serialize};
 
@@ -39,22 +39,18 @@ pub struct Traits {
 impl Traits {
     /// Without those that depend on the program's options.
     pub fn of<P: Program>() -> Traits {
-        let has_combiner = const {
-            let combines = <P::Combiner as Combiner<P::Message>>::COMBINES;
-            let sends_singly = P::SENDS_BY_ID || P::REQUESTS || matches!(P::EDGES, Edges::Own);
-            assert!(
-                matches!(P::DELIVERY, Delivery::NextSuperstep) || (combines && !sends_singly),
-                "a program with Delivery::AnyOrder has a combiner, and sends only to all neighbours"
-            );
-            combines
-        };
+        Traits::declared::<P>(Declarations::of::<P>())
+    }
+
+    fn declared<P: Program>(declarations: Declarations) -> Traits {
+        let Declarations { edges, weights, delivery, combines, sends_by_id, requests } = declarations;
         Traits {
-            edges: P::EDGES,
-            weights: P::WEIGHTS,
-            has_combiner,
-            any_order: P::DELIVERY == Delivery::AnyOrder,
-            sends_by_id: P::SENDS_BY_ID || P::REQUESTS,
-            requests: P::REQUESTS,
+            edges,
+            weights,
+            has_combiner: combines,
+            any_order: delivery == Delivery::AnyOrder,
+            sends_by_id: sends_by_id || requests,
+            requests,
             required_vertices: Vec::new(),
             supersteps: None,
             value_bytes: size_of::<P::Value>() as u64,
@@ -139,7 +135,7 @@ impl<P: Program> AnyProgram for P {
         Traits {
             required_vertices: self.required_vertices(),
             supersteps: self.supersteps(),
-            ..Traits::of::<P>()
+            ..Traits::declared::<P>(self.declarations())
         }
     }
 

@@ -166,7 +166,7 @@ fn fold_counted<P: Program>(
     let term = move |edge: usize, sender: u16| {
         let (message, was_sent) = (&messages[usize::from(sender)], mask[usize::from(sender)]);
         // Who sent has no pattern, so a copy that is free and harmless is better made than branched on.
-        if P::WEIGHTS == Weights::Ignored && !needs_drop::<P::Message>() {
+        if !uses_weights(program) && !needs_drop::<P::Message>() {
             (select_unpredictable(was_sent, message.clone(), P::Combiner::empty()), was_sent.into())
         } else if was_sent {
             (along(program, message, &block.weights, edge), 1)
@@ -180,10 +180,12 @@ fn fold_counted<P: Program>(
 /// What a message to all neighbours is on one edge.
 #[inline(always)]
 pub fn along<P: Program>(program: &P, message: &P::Message, weights: &[f64], edge: usize) -> P::Message {
-    match P::WEIGHTS {
-        Weights::Ignored => message.clone(),
-        _ => program.along_edge(message.clone(), weights[edge]),
-    }
+    if uses_weights(program) { program.along_edge(message.clone(), weights[edge]) } else { message.clone() }
+}
+
+#[inline(always)]
+fn uses_weights<P: Program>(program: &P) -> bool {
+    P::WEIGHTS != Weights::Ignored && program.declarations().weights != Weights::Ignored
 }
 
 /// `slots` has one for each row. `term` gives what an edge carries, from its index and its sender.

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use lockstep_executor::{AnyProgram, Traits, build};
+use lockstep_native::Library;
 use lockstep_program::Program;
 use lockstep_programs::{
     BreadthFirst, Checksum, Clustering, Communities, Components, PageRank, PersonalisedPageRank,
@@ -72,7 +73,10 @@ pub fn check(spec: &ProgramSpec) -> Result<(), String> {
 
 /// The body of an executor process.
 pub fn execute() -> ExitCode {
-    let Err(error) = lockstep_executor::serve(|spec, _library| find(spec));
+    let Err(error) = lockstep_executor::serve(|spec, library| match library {
+        Some(path) => Library::open(path)?.into_program(spec.parameters.clone()),
+        None => find(spec),
+    });
     display::note(format_args!("error: `lockstep execute` is for a worker to start: {error}"));
     ExitCode::FAILURE
 }

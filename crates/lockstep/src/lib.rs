@@ -10,6 +10,7 @@ mod args;
 mod builtin;
 mod command;
 mod commands;
+mod compiled;
 mod display;
 mod local;
 mod logging;

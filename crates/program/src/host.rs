@@ -66,7 +66,23 @@ pub struct Outcome<M> {
     pub halted: bool,
 }
 
-impl<P: Program> Call<'_, P> {
+impl<'a, P: Program> Call<'a, P> {
+    /// The call that `vertex` is in, for a program that hands it on to other code. That code keeps to
+    /// [`Program::declarations`] unchecked.
+    #[inline(always)]
+    pub fn of(vertex: &'a mut Vertex<P>) -> Self {
+        let Vertex { value, superstep, host, index, out_degree, edge, aggregate, .. } = vertex;
+        Call {
+            superstep,
+            host: &mut **host,
+            vertex: *index,
+            out_degree: *out_degree,
+            edge: *edge,
+            value,
+            aggregate,
+        }
+    }
+
     /// The vertex's messages are `first`, then those of `rest`.
     #[inline(always)]
     pub fn run(

@@ -37,6 +37,7 @@
 //! ```
 
 mod datum;
+mod declarations;
 mod fold;
 mod harness;
 pub mod host;
@@ -46,6 +47,7 @@ mod parameters;
 mod vertex;
 
 pub use datum::Datum;
+pub use declarations::Declarations;
 pub use fold::{Broadcast, Combiner, Fold, Max, Min, NoCombiner, Sum, combine_all};
 pub use harness::{Harness, Report};
 pub use master::Master;
@@ -110,6 +112,13 @@ pub trait Program: Sized + Send + Sync + 'static {
     /// now or later. The engine may then drop it, and save a call.
     fn is_superseded(&self, _message: &Self::Message, _value: &Self::Value) -> bool {
         false
+    }
+
+    /// The constants above, which few programs need to override. One that learns its needs only when it is built
+    /// may, but can use weights and settle only if its constants say so too.
+    #[inline]
+    fn declarations(&self) -> Declarations {
+        Declarations::of::<Self>()
     }
 
     /// Ids that the options name. The job fails before its first superstep if one is no vertex.

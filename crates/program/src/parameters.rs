@@ -12,11 +12,19 @@ pub struct Parameters(BTreeMap<String, String>);
 impl Parameters {
     /// Builds a program, refusing any option that it does not take.
     pub fn build<P: Program>(options: BTreeMap<String, String>) -> Result<P, String> {
+        Parameters::take_all(options, P::new)
+    }
+
+    /// Gives what `take` makes of the options, refusing any that it leaves.
+    pub fn take_all<T>(
+        options: BTreeMap<String, String>,
+        take: impl FnOnce(&mut Parameters) -> Result<T, String>,
+    ) -> Result<T, String> {
         let mut parameters = Parameters(options);
-        let program = P::new(&mut parameters)?;
+        let taken = take(&mut parameters)?;
         match parameters.0.keys().next() {
             Some(name) => Err(format!("this program does not take --{name}")),
-            None => Ok(program),
+            None => Ok(taken),
         }
     }
 

@@ -129,11 +129,17 @@ pub struct Messages<'a, P: Program> {
 impl<P: Program> Messages<'_, P> {
     /// All of them merged by the program's combiner; its identity if there are none.
     #[inline]
-    pub fn combined(self) -> P::Message {
+    pub fn combined(mut self) -> P::Message {
+        self.take_combined().unwrap_or_else(P::Combiner::empty)
+    }
+
+    /// As [`Self::combined`], but `None` if there are none.
+    #[inline]
+    pub fn take_combined(&mut self) -> Option<P::Message> {
         const { assert!(<P::Combiner as Combiner<P::Message>>::COMBINES, "this program has no combiner") };
-        match self.rest {
-            None => self.first.unwrap_or_else(P::Combiner::empty),
-            Some(rest) => combine_stream::<P>(self.first, rest),
+        match self.rest.take() {
+            None => self.first.take(),
+            Some(rest) => combine_stream::<P>(self.first.take(), rest),
         }
     }
 }
@@ -143,8 +149,9 @@ impl<P: Program> Messages<'_, P> {
 fn combine_stream<P: Program>(
     first: Option<P::Message>,
     rest: &mut dyn Iterator<Item = P::Message>,
-) -> P::Message {
-    combine_all::<_, P::Combiner>(first.into_iter().chain(rest))
+) -> Option<P::Message> {
+    let first = first.or_else(|| rest.next())?;
+    Some(combine_all::<_, P::Combiner>(std::iter::once(first).chain(rest)))
 }
 
 impl<P: Program> Iterator for Messages<'_, P> {

@@ -1,13 +1,14 @@
 //! Options that describe a job, and those of the commands that handle one.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use clap::Args;
 use lockstep_protocol::{Exchange, InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
 
 use super::{PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
-use crate::builtin;
 use crate::submission::{ChosenProgram, Submission};
+use crate::{builtin, compiled};
 
 #[derive(Args)]
 pub struct RunArgs {
@@ -133,7 +134,7 @@ pub struct InputArgs {
 #[command(next_help_heading = "Program")]
 pub struct ProgramArgs {
     /// pagerank, sssp (shortest paths), bfs (hops), wcc (components), cdlp (communities), lcc (clustering)
-    /// or checksum
+    /// or checksum. To run or submit a program of your own, its FILE.py
     #[arg(help_heading = "Arguments")]
     program: String,
     /// pagerank, cdlp, checksum: how many updates [default: 20; 10 for cdlp; 1000 with --tolerance]
@@ -196,10 +197,19 @@ impl InputArgs {
 
 impl ProgramArgs {
     fn choose(&self) -> Result<ChosenProgram, UsageError> {
+        if compiled::is_file(&self.program) {
+            return compiled::choose(self.program.as_ref(), self.parameters()).map_err(UsageError);
+        }
         Ok(ChosenProgram { spec: self.to_spec()?, code: None })
     }
 
     pub fn to_spec(&self) -> Result<ProgramSpec, UsageError> {
+        let spec = ProgramSpec { name: self.program.clone(), parameters: self.parameters(), code: None };
+        builtin::check(&spec).map_err(UsageError)?;
+        Ok(spec)
+    }
+
+    fn parameters(&self) -> BTreeMap<String, String> {
         let options = [
             ("iterations", &self.iterations),
             ("damping", &self.damping),
@@ -209,10 +219,7 @@ impl ProgramArgs {
             ("source", &(!self.source.is_empty()).then(|| self.source.join(","))),
             ("predecessors", &self.predecessors.then(|| "true".into())),
         ];
-        let given = options.into_iter().filter_map(|(name, value)| Some((name.into(), value.clone()?)));
-        let spec = ProgramSpec { name: self.program.clone(), parameters: given.collect(), code: None };
-        builtin::check(&spec).map_err(UsageError)?;
-        Ok(spec)
+        options.into_iter().filter_map(|(name, value)| Some((name.into(), value.clone()?))).collect()
     }
 }
 

@@ -1,0 +1,63 @@
+//! Programs in files: `FILE.py`, which is compiled here on the client, and `FILE.so`, which already was.
+//!
+//! Either is loaded and given its options before it is submitted, so that a mistake starts no job.
+
+use std::collections::BTreeMap;
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use lockstep_native::Library;
+use lockstep_protocol::{Code, CodeKind, ProgramSpec};
+
+use crate::submission::ChosenProgram;
+
+/// How `lockstep.compile` exits when it has said what is wrong with the program.
+const REFUSED: i32 = 2;
+
+pub fn is_file(program: &str) -> bool {
+    program.ends_with(".py") || program.ends_with(".so")
+}
+
+pub fn choose(file: &Path, parameters: BTreeMap<String, String>) -> Result<ChosenProgram, String> {
+    let unreadable = |error| format!("{} cannot be read: {error}", file.display());
+    file.metadata().map_err(unreadable)?;
+    let folder = tempfile::tempdir().map_err(|error| format!("no temporary folder can be made: {error}"))?;
+    let mut path = file.to_owned();
+    if file.extension().is_some_and(|extension| extension == "py") {
+        path = folder.path().join("program.so");
+        compile(file, &path)?;
+    }
+    let library = Library::open(&path)?;
+    library.check(parameters.clone()).map_err(|why| format!("{}: {why}", file.display()))?;
+    let bytes = std::fs::read(&path).map_err(unreadable)?;
+    let code = Code { kind: CodeKind::Library, hash: lockstep_store::code::hash(&bytes) };
+    let spec = ProgramSpec { name: library.name().into(), parameters, code: Some(code) };
+    Ok(ChosenProgram { spec, code: Some(bytes.into()) })
+}
+
+fn compile(source: &Path, library: &Path) -> Result<(), String> {
+    let python = python();
+    let advice = "install lockstep's Python package with pip, or set LOCKSTEP_PYTHON to a Python that has it";
+    let output = Command::new(&python)
+        .args(["-m", "lockstep.compile"])
+        .args([source, library])
+        .stdin(Stdio::null())
+        .output()
+        .map_err(|error| format!("{} cannot be started: {error}; {advice}", python.display()))?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    match output.status.code() {
+        Some(0) => Ok(()),
+        Some(REFUSED) => Err(said.trim_end().into()),
+        _ if said.contains("No module named") && said.contains("lockstep.compile") => {
+            Err(format!("{} has no lockstep package to compile with; {advice}", python.display()))
+        }
+        _ => Err(format!("compiling {} failed ({}):\n{}", source.display(), output.status, said.trim_end())),
+    }
+}
+
+/// pip installs this binary beside the Python of its environment, which need not be the one on the path.
+fn python() -> PathBuf {
+    let beside = || Some(env::current_exe().ok()?.with_file_name("python")).filter(|python| python.exists());
+    env::var_os("LOCKSTEP_PYTHON").map(PathBuf::from).or_else(beside).unwrap_or_else(|| "python3".into())
+}

@@ -1,0 +1,89 @@
+//! The C interface between the engine and a library. `python/lockstep` generates the other side.
+//!
+//! All data are *words*: the 8 bytes of an `f64`, `i64` or `u64`. A record is its fields' words in order.
+//! The symbol `lockstep_manifest` is an array of JSON that ends in NUL. Each function below is the symbol of
+//! its name, such as `lockstep_along_edge`. It may be called by many threads at once, and does not unwind.
+
+use std::ffi::{CStr, c_char, c_void};
+
+/// Goes up with any change that a library compiled before it would misread.
+pub const VERSION: u64 = 1;
+
+pub type Word = u64;
+
+/// What every function returns: null, or if it raised, a text that ends in NUL and outlives the call.
+#[must_use]
+#[repr(transparent)]
+pub struct Raised(*const c_char);
+
+impl Raised {
+    #[inline]
+    pub fn into_result(self) -> Result<(), String> {
+        if self.0.is_null() { Ok(()) } else { Err(self.text()) }
+    }
+
+    /// Makes an exception a panic, which the engine reports with its vertex and superstep.
+    #[inline]
+    pub fn unwind(self) {
+        if !self.0.is_null() {
+            std::panic::resume_unwind(Box::new(self.text()));
+        }
+    }
+
+    #[cold]
+    fn text(self) -> String {
+        // SAFETY: only a library's functions make a `Raised`, and this is their side of the interface.
+        unsafe { CStr::from_ptr(self.0) }.to_string_lossy().into_owned()
+    }
+}
+
+pub type Compute = unsafe extern "C" fn(call: *mut Call) -> Raised;
+/// `combine`, for messages, and `fold_aggregates`, for the words of all aggregators at once.
+pub type Fold = unsafe extern "C" fn(into: *mut Word, item: *const Word) -> Raised;
+pub type AlongEdge = unsafe extern "C" fn(parameters: *const Word, message: *mut Word, weight: f64) -> Raised;
+pub type Priority =
+    unsafe extern "C" fn(parameters: *const Word, message: *const Word, out: *mut f64) -> Raised;
+pub type IsSuperseded = unsafe extern "C" fn(
+    parameters: *const Word,
+    message: *const Word,
+    value: *const Word,
+    out: *mut u64,
+) -> Raised;
+/// Raises to refuse a job's options.
+pub type Check = unsafe extern "C" fn(parameters: *const Word) -> Raised;
+
+/// One call of `compute`. Flags are 0 or 1.
+#[repr(C)]
+pub struct Call {
+    pub superstep: u64,
+    pub vertex_count: u64,
+    pub out_degree: u64,
+    pub parameters: *const Word,
+    pub aggregated: *const Word,
+    /// Holds other vertices' contributions already. The library folds this one's into it.
+    pub aggregate: *mut Word,
+    pub value: *mut Word,
+    /// With a combiner, all messages merged, or its identity if there are none.
+    pub message: *const Word,
+    /// To send to all neighbours, the library calls `flush` if `sent` is set, writes here, and sets `sent`.
+    pub outgoing: *mut Word,
+    pub has_message: u64,
+    pub sent: u64,
+    pub halted: u64,
+    pub callbacks: *const Callbacks,
+    /// For the callbacks alone.
+    pub host: *mut c_void,
+}
+
+/// The less usual things that a vertex asks for. Each takes the call that is under way.
+#[repr(C)]
+pub struct Callbacks {
+    pub id: unsafe extern "C" fn(*mut Call) -> u64,
+    /// Gives 0 when there are no more. With a combiner there is one at most.
+    pub next_message: unsafe extern "C" fn(*mut Call, out: *mut Word) -> u64,
+    /// Sends `outgoing` to all neighbours, and clears `sent`.
+    pub flush: unsafe extern "C" fn(*mut Call),
+    pub send: unsafe extern "C" fn(*mut Call, to: u64, message: *const Word),
+    /// Writes the target and the weight of an edge, whose number is below the out-degree.
+    pub edge: unsafe extern "C" fn(*mut Call, nth: u64, out: *mut [Word; 2]),
+}

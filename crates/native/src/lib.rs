@@ -1,0 +1,17 @@
+//! Runs a vertex program that was compiled to a shared library, as one written in Python is.
+//!
+//! The library describes itself in a manifest (`manifest.rs`), and has a few functions with a C interface
+//! (`abi.rs`). `program.rs` makes an ordinary [`Program`](lockstep_program::Program) of those, so that it is
+//! placed, saved and recovered like any other. The engine's types are fixed when it is compiled, and a
+//! library's only when it is loaded, so the engine is compiled for a few shapes (`shapes.rs`), and a library
+//! gets the first that fits.
+
+mod abi;
+mod library;
+mod manifest;
+mod parameters;
+mod program;
+mod shapes;
+mod words;
+
+pub use library::Library;

@@ -1,0 +1,102 @@
+//! A loaded library. It has every function that its manifest calls for.
+
+use std::collections::BTreeMap;
+use std::ffi::{CStr, c_char};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use libloading::os::unix::{self as loader, RTLD_LOCAL, RTLD_NOW};
+use lockstep_engine::AnyProgram;
+use lockstep_program::Parameters;
+
+use crate::manifest::Manifest;
+use crate::parameters::Arguments;
+use crate::{abi, shapes};
+
+/// Combiners, aggregators and values have no `self` through which to reach their program. An executor runs
+/// one job, so they find it here.
+static RUNNING: OnceLock<Library> = OnceLock::new();
+
+pub struct Library {
+    pub(crate) manifest: Manifest,
+    pub(crate) compute: abi::Compute,
+    pub(crate) combine: Option<abi::Fold>,
+    pub(crate) fold_aggregates: Option<abi::Fold>,
+    pub(crate) along_edge: Option<abi::AlongEdge>,
+    pub(crate) priority: Option<abi::Priority>,
+    pub(crate) is_superseded: Option<abi::IsSuperseded>,
+    check: Option<abi::Check>,
+    /// The functions above last as long as this.
+    _handle: loader::Library,
+}
+
+impl Library {
+    /// Runs the library's code in this process, and trusts it as one trusts any program that one starts.
+    pub fn open(path: &Path) -> Result<Library, String> {
+        let refuse = |why| format!("{} is no program that lockstep can load: {why}", path.display());
+        // The loader would look for a bare name among the system's libraries.
+        let absolute = std::path::absolute(path).map_err(|error| refuse(error.to_string()))?;
+        // SAFETY: a library whose manifest has our version keeps to `abi.rs`, which gives each symbol's type.
+        unsafe { Library::load(&absolute) }.map_err(refuse)
+    }
+
+    pub fn name(&self) -> &str {
+        &self.manifest.name
+    }
+
+    /// Refuses an option that is missing, unknown or bad.
+    pub fn check(&self, options: BTreeMap<String, String>) -> Result<(), String> {
+        Parameters::take_all(options, |options| self.arguments(options)).map(drop)
+    }
+
+    /// Makes this the one library that the process runs.
+    pub fn into_program(self, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
+        assert!(RUNNING.set(self).is_ok(), "a process runs one library");
+        shapes::build(&Library::running().manifest, options)
+    }
+
+    #[inline]
+    pub(crate) fn running() -> &'static Library {
+        RUNNING.get().expect("only `into_program` leads here")
+    }
+
+    pub(crate) fn arguments(&self, options: &mut Parameters) -> Result<Arguments, String> {
+        let arguments = Arguments::take(&self.manifest.parameters, options)?;
+        if let Some(check) = self.check {
+            // SAFETY: these are the words of the parameters that the library declared.
+            unsafe { check(arguments.words.as_ptr()) }.into_result()?;
+        }
+        Ok(arguments)
+    }
+
+    unsafe fn load(path: &Path) -> Result<Library, String> {
+        // SAFETY: as in `open`.
+        unsafe {
+            let handle =
+                loader::Library::open(Some(path), RTLD_NOW | RTLD_LOCAL).map_err(|it| it.to_string())?;
+            let json = required::<*const c_char>(&handle, "manifest")?;
+            let manifest = Manifest::parse(CStr::from_ptr(json).to_bytes())?;
+            let aggregates = !manifest.aggregate_identity.is_empty();
+            Ok(Library {
+                compute: required(&handle, "compute")?,
+                combine: manifest.combiner.map(|_| required(&handle, "combine")).transpose()?,
+                fold_aggregates: aggregates.then(|| required(&handle, "fold_aggregates")).transpose()?,
+                along_edge: required(&handle, "along_edge").ok(),
+                priority: required(&handle, "priority").ok(),
+                is_superseded: required(&handle, "is_superseded").ok(),
+                check: required(&handle, "check").ok(),
+                manifest,
+                _handle: handle,
+            })
+        }
+    }
+}
+
+/// # Safety
+///
+/// `T` is a pointer to what the symbol is, and is used no longer than `handle`.
+unsafe fn required<T: Copy>(handle: &loader::Library, name: &str) -> Result<T, String> {
+    let name = format!("lockstep_{name}");
+    // SAFETY: the caller's promise.
+    unsafe { handle.get::<T>(name.as_bytes()) }.map(|symbol| *symbol).map_err(|_| format!("it has no {name}"))
+}

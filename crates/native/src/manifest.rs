@@ -1,0 +1,164 @@
+//! What a library says of itself. One that parses fits the widest shape, and declares nothing that the
+//! engine cannot give.
+
+use lockstep_program::{Declarations, Delivery, Edges, Weights};
+use serde::Deserialize;
+
+use crate::abi::{VERSION, Word};
+use crate::parameters::Parameter;
+use crate::words::MOST_WORDS;
+
+#[derive(Deserialize)]
+pub struct Manifest {
+    pub name: String,
+    /// The output's columns.
+    pub value: Vec<Field>,
+    pub message: Vec<Field>,
+    pub combiner: Option<Combiner>,
+    #[serde(default)]
+    pub message_identity: Vec<Word>,
+    /// A word for each field of each aggregator.
+    #[serde(default)]
+    pub aggregate_identity: Vec<Word>,
+    #[serde(default)]
+    pub parameters: Vec<Parameter>,
+    #[serde(default = "out", with = "EdgesName")]
+    edges: Edges,
+    #[serde(default = "ignored", with = "WeightsName")]
+    weights: Weights,
+    #[serde(default = "next_superstep", with = "DeliveryName")]
+    delivery: Delivery,
+    #[serde(default)]
+    sends_by_id: bool,
+}
+
+#[derive(Deserialize)]
+pub struct Field {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub number: Number,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Number {
+    F64,
+    I64,
+    U64,
+}
+
+/// What the library's `combine` does, so that for a message of one field the engine can do it without a call.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Combiner {
+    Sum,
+    Min,
+    Max,
+    Custom,
+}
+
+impl Manifest {
+    pub fn parse(json: &[u8]) -> Result<Manifest, String> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u64,
+        }
+        let unreadable = |error| format!("its manifest cannot be read: {error}");
+        let Versioned { version } = serde_json::from_slice(json).map_err(unreadable)?;
+        if version != VERSION {
+            return Err(format!(
+                "it was compiled for interface {version}, and this lockstep has {VERSION}; \
+                 use the same version of lockstep for the client and the workers"
+            ));
+        }
+        let manifest: Manifest = serde_json::from_slice(json).map_err(unreadable)?;
+        manifest.check().map(|()| manifest)
+    }
+
+    pub fn declarations(&self) -> Declarations {
+        Declarations {
+            edges: self.edges,
+            weights: self.weights,
+            delivery: self.delivery,
+            combines: self.combiner.is_some(),
+            sends_by_id: self.sends_by_id,
+            requests: false,
+        }
+    }
+
+    fn check(&self) -> Result<(), String> {
+        let (values, messages) = (self.value.len(), self.message.len());
+        if values.min(messages) == 0 || values.max(messages).max(self.aggregate_identity.len()) > MOST_WORDS {
+            return Err(format!(
+                "a value and a message have 1 to {MOST_WORDS} fields, and all aggregators {MOST_WORDS} at most"
+            ));
+        }
+        if self.combiner.is_some() && self.message_identity.len() != messages {
+            return Err("its combiner's identity is not a message".into());
+        }
+        if !self.declarations().agree() {
+            return Err("to take messages in any order, a program has a combiner, and sends only to all \
+                        neighbours"
+                .into());
+        }
+        Ok(())
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "Edges", rename_all = "snake_case")]
+enum EdgesName {
+    Out,
+    Both,
+    Own,
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "Weights", rename_all = "snake_case")]
+enum WeightsName {
+    Ignored,
+    Any,
+    NonNegative,
+}
+
+#[derive(Deserialize)]
+#[serde(remote = "Delivery", rename_all = "snake_case")]
+enum DeliveryName {
+    NextSuperstep,
+    AnyOrder,
+}
+
+fn out() -> Edges {
+    Edges::Out
+}
+
+fn ignored() -> Weights {
+    Weights::Ignored
+}
+
+fn next_superstep() -> Delivery {
+    Delivery::NextSuperstep
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(version: u64, more: &str) -> Option<String> {
+        let field = r#"[{"name": "value", "type": "f64"}]"#;
+        let json =
+            format!(r#"{{"version": {version}, "name": "p", "value": {field}, "message": {field}{more}}}"#);
+        Manifest::parse(json.as_bytes()).err()
+    }
+
+    #[test]
+    fn a_library_of_another_version_or_with_declarations_that_clash_is_refused() {
+        assert_eq!(refusal(VERSION, ""), None);
+        assert!(refusal(VERSION + 1, r#", "edges": "novel""#).unwrap().contains("same version"));
+        assert!(refusal(VERSION, r#", "delivery": "any_order""#).unwrap().contains("has a combiner"));
+        assert!(refusal(VERSION, r#", "combiner": "sum""#).unwrap().contains("identity"));
+        assert!(
+            refusal(VERSION, r#", "aggregate_identity": [0,0,0,0,0,0,0,0,0]"#).unwrap().contains("at most")
+        );
+    }
+}

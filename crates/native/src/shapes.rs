@@ -1,0 +1,169 @@
+//! The types that the engine is compiled for. Each costs seconds of build, so they are few.
+//!
+//! The usual combiners are part of the edge loop. Any other costs a call for each edge.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lockstep_engine::{AnyProgram, erase};
+use lockstep_program::{Datum, Delivery, Fold, Min, Parameters, Sum};
+
+use crate::abi::Word;
+use crate::manifest::{Combiner, Manifest, Number};
+use crate::program::Native;
+use crate::words::{Combine, MOST_WORDS, Words};
+
+/// How the engine holds and combines a library's messages, which fit `M` words.
+pub trait Shape<const M: usize>: Send + Sync + 'static {
+    type Message: Datum + Copy;
+    type Combiner: Fold<Item = Self::Message>;
+
+    /// `AnyOrder` if the engine is compiled to settle it too.
+    const DELIVERY: Delivery;
+
+    fn of(manifest: &Manifest) -> Self;
+    fn pack(&self, words: Words<M>) -> Self::Message;
+    fn unpack(&self, message: Self::Message) -> Words<M>;
+}
+
+pub fn build(manifest: &Manifest, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
+    let sizes = (manifest.value.len(), manifest.message.len());
+    match (sizes, manifest.combiner, manifest.message[0].number) {
+        ((1, 1), Some(Combiner::Sum), Number::F64) => {
+            Parameters::build::<Native<FloatSum, 1, 1>>(options).map(erase)
+        }
+        ((1, 1), Some(Combiner::Min | Combiner::Max) | None, _) => {
+            Parameters::build::<Native<Ordered, 1, 1>>(options).map(erase)
+        }
+        ((..=4, ..=2), ..) => Parameters::build::<Native<Record, 4, 2>>(options).map(erase),
+        _ => Parameters::build::<Native<Record, MOST_WORDS, MOST_WORDS>>(options).map(erase),
+    }
+}
+
+struct FloatSum;
+
+impl Shape<1> for FloatSum {
+    type Message = f64;
+    type Combiner = Sum<f64>;
+
+    const DELIVERY: Delivery = Delivery::NextSuperstep;
+
+    fn of(_: &Manifest) -> Self {
+        FloatSum
+    }
+
+    #[inline]
+    fn pack(&self, Words([word]): Words<1>) -> f64 {
+        f64::from_bits(word)
+    }
+
+    #[inline]
+    fn unpack(&self, message: f64) -> Words<1> {
+        Words([message.to_bits()])
+    }
+}
+
+/// The least or the greatest of any kind of number, as the least of keys that sort like it.
+struct Ordered {
+    /// What to invert in a negative number, because floats count those the other way.
+    if_negative: Word,
+    /// What to invert then: the sign, and for the greatest everything.
+    always: Word,
+    /// With a combiner of floats, its identity. NaN counts as that, since it loses every comparison.
+    for_nan: Option<Word>,
+}
+
+const SIGN: Word = 1 << 63;
+
+impl Ordered {
+    fn new(number: Number, combiner: Option<Combiner>, identity: Option<Word>) -> Ordered {
+        let sign = if number == Number::U64 { 0 } else { SIGN };
+        Ordered {
+            if_negative: if number == Number::F64 { !SIGN } else { 0 },
+            always: if combiner == Some(Combiner::Max) { !sign } else { sign },
+            for_nan: identity.filter(|_| number == Number::F64 && combiner.is_some()),
+        }
+    }
+
+    /// Its own inverse, as it keeps the sign.
+    #[inline]
+    fn turn_negative(&self, word: Word) -> Word {
+        word ^ ((word as i64 >> 63) as Word & self.if_negative)
+    }
+}
+
+impl Shape<1> for Ordered {
+    type Message = u64;
+    type Combiner = Min<u64>;
+
+    const DELIVERY: Delivery = Delivery::AnyOrder;
+
+    fn of(manifest: &Manifest) -> Self {
+        Ordered::new(
+            manifest.message[0].number,
+            manifest.combiner,
+            manifest.message_identity.first().copied(),
+        )
+    }
+
+    #[inline]
+    fn pack(&self, Words([word]): Words<1>) -> u64 {
+        self.turn_negative(self.for_nan.filter(|_| f64::from_bits(word).is_nan()).unwrap_or(word))
+            ^ self.always
+    }
+
+    #[inline]
+    fn unpack(&self, key: u64) -> Words<1> {
+        Words([self.turn_negative(key ^ self.always)])
+    }
+}
+
+struct Record;
+
+impl<const M: usize> Shape<M> for Record {
+    type Message = Words<M>;
+    type Combiner = Combine<M>;
+
+    const DELIVERY: Delivery = if M < MOST_WORDS { Delivery::AnyOrder } else { Delivery::NextSuperstep };
+
+    fn of(_: &Manifest) -> Self {
+        Record
+    }
+
+    #[inline]
+    fn pack(&self, words: Words<M>) -> Words<M> {
+        words
+    }
+
+    #[inline]
+    fn unpack(&self, message: Words<M>) -> Words<M> {
+        message
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_sort_as_their_numbers_do_and_give_them_back() {
+        let floats = [f64::NEG_INFINITY, -2.5, -1e-300, 0.0, 1.0, f64::INFINITY].map(f64::to_bits);
+        let signed = [i64::MIN, -2, -1, 0, 1, i64::MAX].map(|number| number as Word);
+        let unsigned = [0, 1, 2, SIGN - 1, SIGN, u64::MAX];
+        for (number, ascending) in [(Number::F64, floats), (Number::I64, signed), (Number::U64, unsigned)] {
+            for combiner in [Combiner::Min, Combiner::Max] {
+                let shape = Ordered::new(number, Some(combiner), Some(0));
+                let keys = ascending.map(|word| shape.pack(Words([word])));
+                assert!(keys.is_sorted_by(|a, b| if combiner == Combiner::Min { a < b } else { a > b }));
+                assert_eq!(keys.map(|key| shape.unpack(key).0[0]), ascending);
+            }
+        }
+    }
+
+    #[test]
+    fn nan_of_either_sign_is_never_the_least() {
+        let shape = Ordered::new(Number::F64, Some(Combiner::Min), Some(f64::INFINITY.to_bits()));
+        let key = |number: f64| shape.pack(Words([number.to_bits()]));
+        assert!(key(f64::MAX) < key(f64::NAN).min(key(-f64::NAN)));
+    }
+}

@@ -1,0 +1,42 @@
+//! What a program asks of the engine, gathered in one value.
+
+use crate::{Combiner, Delivery, Edges, Program, Weights};
+
+/// The constants of a [`Program`], which says what each means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Declarations {
+    pub edges: Edges,
+    pub weights: Weights,
+    pub delivery: Delivery,
+    /// Whether it has a combiner.
+    pub combines: bool,
+    pub sends_by_id: bool,
+    pub requests: bool,
+}
+
+impl Declarations {
+    /// Does not compile unless they [agree](Self::agree).
+    pub const fn of<P: Program>() -> Declarations {
+        const {
+            let declarations = Declarations {
+                edges: P::EDGES,
+                weights: P::WEIGHTS,
+                delivery: P::DELIVERY,
+                combines: <P::Combiner as Combiner<P::Message>>::COMBINES,
+                sends_by_id: P::SENDS_BY_ID,
+                requests: P::REQUESTS,
+            };
+            assert!(
+                declarations.agree(),
+                "a program with Delivery::AnyOrder has a combiner, and sends only to all neighbours"
+            );
+            declarations
+        }
+    }
+
+    /// Whether one program can have them all.
+    pub const fn agree(&self) -> bool {
+        let sends_singly = self.sends_by_id || self.requests || matches!(self.edges, Edges::Own);
+        matches!(self.delivery, Delivery::NextSuperstep) || (self.combines && !sends_singly)
+    }
+}
