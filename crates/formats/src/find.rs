@@ -22,12 +22,8 @@ impl FileSet {
     /// A URL that matches nothing gives an empty set.
     pub(crate) fn find(url: &str) -> Result<FileSet> {
         let found = |root: &str, files| Ok(FileSet { url: url.to_owned(), root: root.to_owned(), files });
-        if let Some((parent, name)) = split_url(url) {
-            match open(&parent)?.head(&name) {
-                Ok(file) => return found(&parent, vec![file]),
-                Err(lockstep_store::Error::NotFound(_)) => {}
-                Err(error) => return Err(Error::from_store(url, error)),
-            }
+        if let Some(set) = FileSet::of_file(url)? {
+            return Ok(set);
         }
         // A real name wins over a pattern, so that `edges[2024]` needs no escaping.
         let mut files = list(url)?;
@@ -40,6 +36,16 @@ impl FileSet {
             None => (".", url),
         };
         found(root, matching(root, pattern.trim_end_matches('/'))?)
+    }
+
+    /// If there is a file at exactly `url`.
+    pub(crate) fn of_file(url: &str) -> Result<Option<FileSet>> {
+        let Some((root, name)) = split_url(url) else { return Ok(None) };
+        match open(&root)?.head(&name) {
+            Ok(file) => Ok(Some(FileSet { url: url.to_owned(), root, files: vec![file] })),
+            Err(lockstep_store::Error::NotFound(_)) => Ok(None),
+            Err(error) => Err(Error::from_store(url, error)),
+        }
     }
 
     pub(crate) fn url_of(&self, file: &Object) -> String {

@@ -4,7 +4,7 @@
 //! without any I/O, so every worker finds the same ones, and a [`Reader`] turns a split into
 //! [`Batch`]es. Each edge of the input is in exactly one split. Whatever cannot be read as an edge is
 //! an [`Error`] that names its place: nothing is skipped but comments, blank lines and a header.
-//! A DIMACS `.gr` file gives the vertices that it declares as well as its edges.
+//! A DIMACS `.gr` file, or a graph in WebGraph's format, gives the vertices that it declares as well as its edges.
 //! A `generated:` URL is read in the same way, but its edges are computed, or lifted from other files.
 //! So is a [`prepared`] graph, from which a job may instead take whole partitions.
 //!
@@ -12,6 +12,7 @@
 //! writes files that a `Reader` can read, and [`export`] writes a whole input as such files.
 
 mod batch;
+mod bvgraph;
 mod columns;
 mod encoding;
 mod error;
@@ -22,6 +23,7 @@ mod generated;
 mod listing;
 mod opened;
 mod output;
+mod panics;
 mod parquet;
 pub mod prepared;
 mod reader;

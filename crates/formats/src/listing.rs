@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::batch::Content;
+use crate::bvgraph::BvGraph;
 use crate::encoding::Encoding;
 use crate::file::damaged;
 use crate::find::FileSet;
@@ -31,6 +32,7 @@ pub(crate) enum Edges {
     Files(FileSet),
     Generated(GraphSpec),
     Prepared(prepared::Folder),
+    BvGraph(BvGraph),
 }
 
 /// One of the equal pieces of one file. Of text it holds the lines that start in its bytes, and of
@@ -52,6 +54,7 @@ pub struct Split {
 
 impl Listing {
     /// Fails if the edges are missing or have no bytes, or if the vertices are missing.
+    /// Of a graph in WebGraph's format, this reads all of the offsets, or else all of the graph.
     pub fn list(input: &InputSpec) -> Result<Listing> {
         let recipe = Recipe::from_url(&input.edges)?;
         let edges = match recipe.as_ref().map(Recipe::base) {
@@ -71,7 +74,11 @@ impl Listing {
                 )));
             }
         }
-        let vertices = input.vertices.as_deref().map(find_existing).transpose()?;
+        if let (Edges::BvGraph(graph), Some(_)) = (&edges, &recipe) {
+            let url = &graph.sets[0].url;
+            return Err(Error::BadInput(format!("{url} is in WebGraph's format; a base must be edge files")));
+        }
+        let vertices = input.vertices.as_deref().map(|url| existing(FileSet::find(url)?)).transpose()?;
         Ok(Listing { edges, vertices, lift: recipe.and_then(|recipe| recipe.lift()) })
     }
 
@@ -125,10 +132,16 @@ impl Listing {
         splits
     }
 
+    /// Whoever has read all splits must call this with the edges that they gave, since no one split can
+    /// tell whether the input has as many as it declares.
+    pub fn check_edge_count(&self, found: u64) -> Result<()> {
+        self.bv_graph().map_or(Ok(()), |graph| graph.check_edge_count(found))
+    }
+
     /// Fails if a listed file now has another version. One that is gone matters only if it is read again.
     pub fn check_unchanged(&self) -> Result<()> {
-        for listed in self.sets().map(|(_, set)| set).chain(self.prepared_folder().map(|folder| &folder.set))
-        {
+        let sets = self.sets().map(|(_, set)| set).chain(self.prepared_folder().map(|folder| &folder.set));
+        for listed in sets.chain(self.bv_graph().into_iter().flat_map(|graph| &graph.sets)) {
             for now in FileSet::find(&listed.url)?.files {
                 if let Ok(index) = listed.files.binary_search_by(|file| file.path.cmp(&now.path))
                     && listed.files[index] != now
@@ -141,6 +154,13 @@ impl Listing {
             }
         }
         Ok(())
+    }
+
+    fn bv_graph(&self) -> Option<&BvGraph> {
+        match &self.edges {
+            Edges::BvGraph(graph) => Some(graph),
+            _ => None,
+        }
     }
 
     fn copies(&self) -> u64 {
@@ -166,6 +186,9 @@ impl Listing {
         for (file, bytes, rows) in self.prepared_folder().into_iter().flat_map(prepared::Folder::edge_files) {
             wholes.push((whole(Content::Edges, file, bytes, rows * TYPICAL_LINE_BYTES), true));
         }
+        if let Some(graph) = self.bv_graph() {
+            wholes.push((whole(Content::Edges, 0, graph.bytes(), graph.edges() * TYPICAL_LINE_BYTES), true));
+        }
         for (content, set) in self.sets() {
             for (file, Object { path, bytes, .. }) in set.files.iter().enumerate() {
                 let encoding = Encoding::from_name(path);
@@ -181,7 +204,7 @@ impl Listing {
     fn sets(&self) -> impl Iterator<Item = (Content, &FileSet)> {
         let edges = match &self.edges {
             Edges::Files(set) => Some((Content::Edges, set)),
-            Edges::Generated(_) | Edges::Prepared(_) => None,
+            Edges::Generated(_) | Edges::Prepared(_) | Edges::BvGraph(_) => None,
         };
         edges.into_iter().chain(self.vertices.iter().map(|set| (Content::Vertices, set)))
     }
@@ -208,7 +231,11 @@ impl Split {
 }
 
 fn find_edges(url: &str) -> Result<Edges> {
-    let set = find_existing(url)?;
+    let set = FileSet::find(url)?;
+    if let Some(graph) = BvGraph::among(&set)? {
+        return Ok(Edges::BvGraph(graph));
+    }
+    let set = existing(set)?;
     if prepared::Folder::is_among(&set) {
         return prepared::Folder::of(set).map(Edges::Prepared);
     }
@@ -218,8 +245,8 @@ fn find_edges(url: &str) -> Result<Edges> {
     Ok(Edges::Files(set))
 }
 
-fn find_existing(url: &str) -> Result<FileSet> {
-    let set = FileSet::find(url)?;
+fn existing(set: FileSet) -> Result<FileSet> {
+    let url = &set.url;
     if set.files.is_empty() {
         return Err(Error::BadInput(format!(
             "no files found at {url}; check the path, and note that names starting with _ or . are skipped"

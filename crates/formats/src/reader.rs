@@ -8,6 +8,7 @@ use lockstep_protocol::InputSpec;
 use lockstep_store::Store;
 
 use crate::batch::{Batch, Content, Sink, Weights};
+use crate::bvgraph::BvGraph;
 use crate::columns::Request;
 use crate::encoding::Encoding;
 use crate::file::{InputFile, damaged};
@@ -28,6 +29,7 @@ enum EdgeSource {
     Files(Source),
     Generated(Graph, Weights),
     Prepared(prepared::Folder, Store, Weights),
+    BvGraph(BvGraph, InputFile),
 }
 
 struct Source {
@@ -63,6 +65,7 @@ impl Reader {
                 Edges::Prepared(folder) => {
                     EdgeSource::Prepared(folder.clone(), find::open(&folder.set.root)?, weights)
                 }
+                Edges::BvGraph(graph) => EdgeSource::BvGraph(graph.clone(), graph.open_graph_file()?),
             },
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
             lift: listing.lift,
@@ -73,6 +76,7 @@ impl Reader {
     pub fn is_remote(&self) -> bool {
         match &self.edges {
             EdgeSource::Files(Source { store, .. }) | EdgeSource::Prepared(_, store, _) => !store.is_local(),
+            EdgeSource::BvGraph(_, file) => !file.store.is_local(),
             EdgeSource::Generated(..) => false,
         }
     }
@@ -97,6 +101,7 @@ impl Reader {
             (Content::Edges, EdgeSource::Prepared(folder, store, weights)) => {
                 return folder.read(store, split, *weights, sink);
             }
+            (Content::Edges, EdgeSource::BvGraph(graph, file)) => return graph.read(file, split, sink),
             (Content::Edges, EdgeSource::Files(source)) => source,
             (Content::Vertices, _) => self.vertices.as_ref().expect("the split is of this reader's listing"),
         };

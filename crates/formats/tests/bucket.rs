@@ -10,6 +10,7 @@ use std::ops::ControlFlow;
 use lockstep_formats::{Error, Listing, Reader, Weights};
 use lockstep_protocol::{InputSpec, OutputFormat};
 use lockstep_store::Store;
+use lockstep_testkit::{crawl_edges, write_bvgraph};
 use support::{assert_bad_input, edges, encode, gzip, read_splits, sample_edges};
 
 #[test]
@@ -35,6 +36,15 @@ fn a_bucket_is_read_like_a_folder_and_an_outage_is_not_bad_input() {
     assert!(edges(&input("g/*.tsv")) == written);
     assert_eq!(Listing::list(&input("")).unwrap().splits(1).len(), 3);
     assert_bad_input(Listing::list(&input("missing")), &["no files found"]);
+
+    let (folder, links) = (tempfile::tempdir().unwrap(), crawl_edges(5_000));
+    write_bvgraph(&folder.path().join("crawl"), 5_000, &links, Default::default());
+    for name in ["crawl.properties", "crawl.graph", "crawl.offsets"] {
+        store.put(&format!("web/{name}"), std::fs::read(folder.path().join(name)).unwrap().into()).unwrap();
+        if name != "crawl.properties" {
+            assert!(edges(&input("web/crawl")).iter().map(|edge| (edge.0, edge.1)).eq(links.iter().copied()));
+        }
+    }
 
     for (path, _) in files {
         let listing = Listing::list(&input(path)).unwrap();

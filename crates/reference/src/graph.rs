@@ -43,6 +43,7 @@ impl Graph {
         let ids = Mutex::new(IdSet::default());
         let edges: u64 =
             splits.par_iter().map(|split| find_ids(&reader, split, &ids)).sum::<Result<_, _>>()?;
+        listing.check_edge_count(edges)?;
         Ok(Graph {
             vertices: ids.into_inner().into_vertices(),
             edges: edges << u32::from(undirected),

@@ -40,6 +40,7 @@ pub struct Spools {
 }
 
 struct Input {
+    listing: Listing,
     reader: Reader,
     splits: Vec<Split>,
     /// From the sizes of the files.
@@ -104,6 +105,7 @@ impl Spools {
                 listing.estimated_edges() << u32::from(self.both_ways),
                 self.job.partitions,
             ),
+            listing,
         })
     }
 
@@ -172,6 +174,14 @@ impl Spools {
             Counts { chunk_bytes: counts.chunk_bytes + added * size_of::<f64>() as u64, ..*counts }
         };
         splits.iter().map(|split| with_weights(&by_split[split])).sum()
+    }
+
+    /// Fails if `all` the splits together have not as many edges as the input declares.
+    pub fn check_edge_count(&self, all: Counts) -> Result<()> {
+        self.input()
+            .listing
+            .check_edge_count(all.edges >> u32::from(self.both_ways))
+            .map_err(failure::of_input)
     }
 
     /// Of some spooled `splits` together.

@@ -108,10 +108,10 @@ impl Surveyor<'_> {
     }
 
     fn count(&self) -> Result<Counts> {
-        Ok(self
-            .assignment
-            .mesh
-            .all_reduce(self.spools.counts(self.splits), |a, b| [a, b].into_iter().sum())?)
+        let own = self.spools.counts(self.splits);
+        let all = self.assignment.mesh.all_reduce(own, |a, b| [a, b].into_iter().sum())?;
+        self.spools.check_edge_count(all)?;
+        Ok(all)
     }
 
     fn cut(&self, all: Counts, sample: &Sample, stride: u64, sample_at: Resample<Error>) -> Result<Survey> {

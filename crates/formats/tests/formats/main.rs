@@ -1,5 +1,6 @@
 //! The crate through its public interface, on real files.
 
+mod bvgraph;
 mod compressed;
 mod dimacs;
 mod generated;

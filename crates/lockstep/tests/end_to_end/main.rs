@@ -7,6 +7,7 @@ mod answers;
 mod bad_input;
 mod benchmark;
 mod buckets;
+mod bvgraph;
 mod campaign;
 mod coordinator_faults;
 mod crashes;

@@ -1,0 +1,117 @@
+//! Graphs in WebGraph's BV format: `NAME.graph`, `NAME.properties` and perhaps `NAME.offsets`.
+//!
+//! The graph file is a stream of bits with a list of targets for each of the vertices `0..n`. Nothing in it
+//! shows where a list starts, so the listing holds a bounded number of [`marks`], and a split runs from one
+//! mark to a later one. It fails unless it arrives exactly there. The first mark is at bit 0, so if all
+//! splits succeed they have given what one reader from the start would, whatever the offsets file says.
+//!
+//! The format has no checksum: damage that leaves a valid graph of the same size cannot be noticed.
+
+mod bits;
+mod decoder;
+mod marks;
+mod properties;
+mod split;
+
+use serde::{Deserialize, Serialize};
+
+use self::marks::Mark;
+use self::properties::Properties;
+use crate::encoding::Encoding;
+use crate::file::{GLANCE_BYTES, InputFile};
+use crate::find::{self, FileSet};
+use crate::{Error, Result};
+
+const GRAPH_SUFFIX: &str = ".graph";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BvGraph {
+    /// One file each: the graph, its properties, and its offsets if they were used.
+    pub(crate) sets: Vec<FileSet>,
+    properties: Properties,
+    marks: Vec<Mark>,
+}
+
+impl BvGraph {
+    /// The graph among the files `found` at a URL, or the one whose `NAME` that URL is.
+    pub(crate) fn among(found: &FileSet) -> Result<Option<BvGraph>> {
+        let urls = found.files.iter().map(|file| found.url_of(file));
+        let mut names: Vec<String> =
+            urls.filter_map(|url| Some(url.strip_suffix(GRAPH_SUFFIX)?.into())).collect();
+        if found.files.is_empty() {
+            names.push(found.url.clone());
+        }
+        let Some(name) = names.first() else { return Ok(None) };
+        let Some(graph) = one_file(name, GRAPH_SUFFIX)? else { return Ok(None) };
+        let Some(properties) = one_file(name, ".properties")? else {
+            return match holds_another_format(&open(&graph)?)? {
+                true => Ok(None),
+                false => Err(Error::BadInput(format!(
+                    "{} seems to be in WebGraph's format, which cannot be read without {name}.properties; \
+                     put that file beside it",
+                    graph.url
+                ))),
+            };
+        };
+        let is_stranger = |url: &String| !url.strip_prefix(name).is_some_and(|rest| rest.starts_with('.'));
+        if let Some(other) = found.files.iter().map(|file| found.url_of(file)).find(is_stranger) {
+            return Err(Error::BadInput(format!(
+                "{} holds {other} as well as a graph in WebGraph's format, which must be the whole input; \
+                 to read that graph, give {}",
+                found.url, graph.url
+            )));
+        }
+        BvGraph::list(graph, properties, one_file(name, ".offsets")?).map(Some)
+    }
+
+    fn list(graph_set: FileSet, properties_set: FileSet, offsets_set: Option<FileSet>) -> Result<BvGraph> {
+        let graph = open(&graph_set)?;
+        let properties = Properties::read(&open(&properties_set)?)?;
+        let offsets_set = offsets_set.filter(|_| properties.lead_lists.is_some());
+        let marks = match &offsets_set {
+            Some(offsets) => marks::from_offsets(&open(offsets)?, &graph, &properties)?,
+            None => marks::by_scanning(&graph, &properties)?,
+        };
+        let sets = [graph_set, properties_set].into_iter().chain(offsets_set).collect();
+        Ok(BvGraph { sets, properties, marks })
+    }
+
+    pub(crate) fn open_graph_file(&self) -> Result<InputFile> {
+        open(&self.sets[0])
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.sets[0].files[0].bytes
+    }
+
+    /// As the properties declare.
+    pub(crate) fn edges(&self) -> u64 {
+        self.properties.arcs
+    }
+
+    pub(crate) fn check_edge_count(&self, found: u64) -> Result<()> {
+        self.properties.check_arcs(found, &self.sets[0].url)
+    }
+}
+
+fn one_file(name: &str, suffix: &str) -> Result<Option<FileSet>> {
+    FileSet::of_file(&format!("{name}{suffix}"))
+}
+
+fn open(set: &FileSet) -> Result<InputFile> {
+    Ok(InputFile { store: find::open(&set.root)?, object: set.files[0].clone(), url: set.url.clone() })
+}
+
+/// Edge lists are named `.graph` too.
+fn holds_another_format(file: &InputFile) -> Result<bool> {
+    let mut first_bytes = Vec::new();
+    file.read(0..GLANCE_BYTES, &mut first_bytes)?;
+    let is_text = str::from_utf8(&first_bytes).err().is_none_or(|error| error.error_len().is_none());
+    Ok(is_text || Encoding::from_first_bytes(&first_bytes) != Encoding::Plain)
+}
+
+fn damaged(url: &str, detail: impl std::fmt::Display) -> Error {
+    Error::BadInput(format!(
+        "{url} is truncated or damaged, or the graph's files do not belong together ({detail}); copy them again"
+    ))
+}
