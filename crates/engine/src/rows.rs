@@ -149,9 +149,15 @@ fn fold_plain<P: Program>(
     slots: &[u16],
     totals: &mut [P::Message],
 ) {
-    let term =
-        move |edge: usize, sender: u16| along(program, &messages[usize::from(sender)], &block.weights, edge);
-    fold::<_, P::Combiner>(block, rows, slots, totals, term);
+    let sent_by = move |sender: u16| messages[usize::from(sender)].clone();
+    // Two loops, so that a program which declares its weights at run time is not asked at every edge. The
+    // constant spares the others from compiling both.
+    if const { !matches!(P::WEIGHTS, Weights::Ignored) } && uses_weights(program) {
+        let term = move |edge: usize, sender| program.along_edge(sent_by(sender), block.weights[edge]);
+        fold::<_, P::Combiner>(block, rows, slots, totals, term);
+    } else {
+        fold::<_, P::Combiner>(block, rows, slots, totals, move |_, sender| sent_by(sender));
+    }
 }
 
 fn fold_counted<P: Program>(
@@ -163,18 +169,23 @@ fn fold_counted<P: Program>(
     totals: &mut [(P::Message, u64)],
 ) {
     let mask = &mask[..messages.len()];
-    let term = move |edge: usize, sender: u16| {
-        let (message, was_sent) = (&messages[usize::from(sender)], mask[usize::from(sender)]);
+    let sent_by = move |sender: u16| (&messages[usize::from(sender)], mask[usize::from(sender)]);
+    if const { !matches!(P::WEIGHTS, Weights::Ignored) || needs_drop::<P::Message>() }
+        && (needs_drop::<P::Message>() || uses_weights(program))
+    {
+        let term = move |edge, sender| match sent_by(sender) {
+            (message, true) => (along(program, message, &block.weights, edge), 1),
+            (_, false) => Counting::<P>::identity(),
+        };
+        fold::<_, Counting<P>>(block, rows, slots, totals, term);
+    } else {
         // Who sent has no pattern, so a copy that is free and harmless is better made than branched on.
-        if !uses_weights(program) && !needs_drop::<P::Message>() {
+        let term = move |_, sender| {
+            let (message, was_sent) = sent_by(sender);
             (select_unpredictable(was_sent, message.clone(), P::Combiner::empty()), was_sent.into())
-        } else if was_sent {
-            (along(program, message, &block.weights, edge), 1)
-        } else {
-            Counting::<P>::identity()
-        }
-    };
-    fold::<_, Counting<P>>(block, rows, slots, totals, term);
+        };
+        fold::<_, Counting<P>>(block, rows, slots, totals, term);
+    }
 }
 
 /// What a message to all neighbours is on one edge.

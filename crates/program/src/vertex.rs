@@ -129,18 +129,19 @@ pub struct Messages<'a, P: Program> {
 impl<P: Program> Messages<'_, P> {
     /// All of them merged by the program's combiner; its identity if there are none.
     #[inline]
-    pub fn combined(mut self) -> P::Message {
-        self.take_combined().unwrap_or_else(P::Combiner::empty)
+    pub fn combined(self) -> P::Message {
+        const { assert!(<P::Combiner as Combiner<P::Message>>::COMBINES, "this program has no combiner") };
+        match self.rest {
+            None => self.first.unwrap_or_else(P::Combiner::empty),
+            Some(rest) => combine_stream::<P>(self.first, rest),
+        }
     }
 
     /// As [`Self::combined`], but `None` if there are none.
     #[inline]
     pub fn take_combined(&mut self) -> Option<P::Message> {
-        const { assert!(<P::Combiner as Combiner<P::Message>>::COMBINES, "this program has no combiner") };
-        match self.rest.take() {
-            None => self.first.take(),
-            Some(rest) => combine_stream::<P>(self.first.take(), rest),
-        }
+        let first = self.next()?;
+        Some(Messages::<P> { first: Some(first), rest: self.rest.take() }.combined())
     }
 }
 
@@ -149,9 +150,8 @@ impl<P: Program> Messages<'_, P> {
 fn combine_stream<P: Program>(
     first: Option<P::Message>,
     rest: &mut dyn Iterator<Item = P::Message>,
-) -> Option<P::Message> {
-    let first = first.or_else(|| rest.next())?;
-    Some(combine_all::<_, P::Combiner>(std::iter::once(first).chain(rest)))
+) -> P::Message {
+    combine_all::<_, P::Combiner>(first.into_iter().chain(rest))
 }
 
 impl<P: Program> Iterator for Messages<'_, P> {
