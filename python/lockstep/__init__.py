@@ -1,1 +1,35 @@
-"""Lockstep runs one small per-vertex function on graphs too large for one machine."""
+"""Lockstep runs one small per-vertex function on graphs too large for one machine.
+
+    ranks = lockstep.pagerank("links/*.parquet").to_pandas()
+
+Jobs run on a cluster of local processes, or on a real one after `lockstep.connect(store)`.
+"""
+
+from . import client as _client
+from .client import Client, Connection, connect, local
+from .errors import Error, JobError, UnavailableError, UsageError
+from .job import Options
+from .result import PreparedGraph, Result
+
+pagerank = _client.default.pagerank
+prepare = _client.default.prepare
+sssp = _client.default.sssp
+wcc = _client.default.wcc
+
+__all__ = [
+    "Client",
+    "Connection",
+    "Error",
+    "JobError",
+    "Options",
+    "PreparedGraph",
+    "Result",
+    "UnavailableError",
+    "UsageError",
+    "connect",
+    "local",
+    "pagerank",
+    "prepare",
+    "sssp",
+    "wcc",
+]

@@ -1,11 +1,36 @@
 """Leads the tests, and the processes that they start, to this checkout's package and its dev build."""
 
 import os
+import subprocess
 import sys
+import tempfile
 from pathlib import Path
+
+import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "debug"
 
 os.environ["PATH"] = os.pathsep.join([str(BUILD), str(Path(sys.executable).parent), os.environ["PATH"]])
 os.environ["PYTHONPATH"] = str(ROOT / "python")
+
+
+@pytest.fixture
+def temporary(tmp_path, monkeypatch):
+    """Where this process and its children keep temporary files. The working folder is a new one too."""
+    folder = tmp_path / "temporary"
+    folder.mkdir()
+    monkeypatch.setenv("TMPDIR", str(folder))
+    monkeypatch.setattr(tempfile, "tempdir", str(folder))
+    monkeypatch.chdir(tmp_path)
+    return folder
+
+
+@pytest.fixture(scope="session")
+def store(tmp_path_factory):
+    """The URL of a running cluster's store: a folder, unless the Rust tests have lent their S3 server."""
+    url = os.environ.get("LOCKSTEP_TEST_STORE") or str(tmp_path_factory.mktemp("store"))
+    words = f"setpriv --pdeathsig KILL lockstep cluster --workers 2 --threads 1 --store {url}".split()
+    with subprocess.Popen(words) as cluster:
+        yield url
+        cluster.terminate()

@@ -6,6 +6,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use super::{note, state_and_reason, state_name, superstep};
+use crate::driver;
 
 const PLAIN_LINE_INTERVAL: Duration = Duration::from_secs(5);
 const BAR_STEPS: u64 = 1000;
@@ -27,6 +28,9 @@ impl Progress {
         }
         let (text, fraction) = describe(status);
         let line = format!("[{:6.1} s] {text}", status.seconds.total);
+        if driver::is_present() {
+            return note(serde_json::json!({ "progress": { "line": line, "fraction": fraction } }));
+        }
         let same_phase_since = self.last_line.and_then(|(state, attempt, at)| {
             ((state, attempt) == (status.state, status.attempt)).then_some(at)
         });

@@ -1,0 +1,129 @@
+"""The calls that users make. `lockstep.pagerank` and the like are the methods of one default `Client`."""
+
+from collections.abc import Iterable
+from typing import Any, Self, Unpack
+
+from . import job
+from .cluster import Cluster, LocalCluster, RunningCluster
+from .command import flag_words, option_words
+from .job import Data, LoadOptions, Options
+from .result import PreparedGraph, Result
+from .storage import Location, absolute_url
+
+Id = int
+
+
+class Client:
+    """Runs jobs on one cluster. Each call waits for its job, and cancels it on Ctrl-C.
+
+    `edges` is a file, folder, glob or URL as the command's `--input` is, or else a table: Arrow, pandas,
+    Polars, any other Arrow stream, a dictionary of columns, or a list of tuples. `Options` has the rest.
+    """
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+
+    def pagerank(
+        self,
+        edges: Data,
+        *,
+        iterations: int | None = None,
+        damping: float = 0.85,
+        tolerance: float | None = None,
+        **options: Unpack[Options],
+    ) -> Result:
+        """Gives each vertex's PageRank. The ranks sum to 1.
+
+        It makes 20 updates, or `iterations`. With `tolerance` it stops once an update's absolute changes
+        sum to less than that, after 1000 at most by default. `damping` is the chance of following a link.
+        """
+        parameters = option_words({"iterations": iterations, "damping": damping, "tolerance": tolerance})
+        return self._run(["pagerank", *parameters], edges, options)
+
+    def sssp(
+        self,
+        edges: Data,
+        source: Id | Iterable[Id],
+        *,
+        predecessors: bool = False,
+        **options: Unpack[Options],
+    ) -> Result:
+        """Gives each vertex's distance from `source`, or the nearest of several; `inf` without a path.
+
+        A missing weight is 1. With `predecessors`, a column has the vertex before it on a shortest path.
+        """
+        parameters = option_words({"source": source}) + flag_words(predecessors=predecessors)
+        return self._run(["sssp", *parameters], edges, options)
+
+    def wcc(self, edges: Data, **options: Unpack[Options]) -> Result:
+        """Gives the smallest id in each vertex's component, with the direction of edges ignored."""
+        return self._run(["wcc"], edges, options)
+
+    def prepare(
+        self, edges: Data, output: Location, *, program: str = "sssp", **options: Unpack[LoadOptions]
+    ) -> PreparedGraph:
+        """Loads a graph once and saves it in the folder `output`, so that many jobs pay for one load.
+
+        It is laid out for `program`. The default suits PageRank too, and any program gets the right answer.
+        """
+        url = absolute_url(output)
+        words = ["prepare", f"--for={program}"]
+        return PreparedGraph(url, job.run(self._cluster, words, edges, {**options, "output": url}))
+
+    def _run(self, program_words: list[str], edges: Data, options: Options) -> Result:
+        cluster, scratch = self._cluster, None
+        if options.get("output") is None:
+            scratch = cluster.scratch()
+            options = {**options, "output": f"{scratch.url}/result"}
+        try:
+            report = job.run(cluster, ["run", *program_words], edges, options)
+        except BaseException:
+            # The traceback may keep `scratch` alive for long.
+            if scratch:
+                scratch.remove()
+            raise
+        return Result(absolute_url(options["output"]), report, scratch)
+
+
+class Connection(Client):
+    """A client of a running cluster. See `connect`."""
+
+    _cluster: RunningCluster
+
+    def status(self) -> dict[str, Any]:
+        """Gives the cluster's `workers` and `jobs`, as `lockstep status --json` does."""
+        return self._cluster.status()
+
+    def close(self) -> None:
+        """If `lockstep.pagerank` and the like use this cluster, they go back to a local one."""
+        if default._cluster is self._cluster:
+            default._cluster = LocalCluster()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+default = Client(LocalCluster())
+
+
+def connect(store: Location) -> Connection:
+    """Finds the running cluster of a store: a shared folder, or s3://, gs:// or az://.
+
+    The connection's methods use that cluster. So do `lockstep.pagerank` and the like, until it is closed.
+    Tables go to the workers, and results without `output=` come back, by way of the store's `clients` folder.
+    """
+    connection = Connection(RunningCluster(absolute_url(store)))
+    connection.status()
+    default._cluster = connection._cluster
+    return connection
+
+
+def local(*, threads: int | None = None, memory: str | int | None = None) -> Client:
+    """Gives a client that starts a cluster on this machine for each job, as the default one does.
+
+    `threads` and `memory`, such as "512MiB", are each worker's. By default they are its share of the machine.
+    """
+    return Client(LocalCluster(threads=threads, memory=memory))

@@ -1,0 +1,67 @@
+"""A running cluster. The Rust tests run this file again, with its store in a bucket."""
+
+import subprocess
+import sys
+
+import polars
+import pytest
+from pyarrow import fs
+from support import endless_job, interrupt, wait_until
+
+import lockstep
+from lockstep.storage import locate
+
+EDGES = polars.DataFrame({"src": [1, 2, 5], "dst": [2, 3, 4]})
+COMPONENTS = {1: 1, 2: 1, 3: 1, 4: 4, 5: 4}
+
+
+def files_of_clients(store):
+    files, path = locate(f"{store}/clients")
+    found = files.get_file_info(fs.FileSelector(path, recursive=True, allow_not_found=True))
+    return [file.base_name for file in found if file.is_file]
+
+
+def state_of(job, cluster):
+    return next((it["state"] for it in cluster.status()["jobs"] if it["job"] == job), None)
+
+
+def test_a_frame_goes_through_the_store_and_nothing_stays_there(store):
+    with lockstep.connect(store) as cluster, cluster.wcc(EDGES) as components:
+        assert "_SUCCESS" in files_of_clients(store) and "edges.parquet" not in files_of_clients(store)
+        assert components.to_dict() == dict(polars.DataFrame(components).rows()) == COMPONENTS
+    assert files_of_clients(store) == []
+
+
+def test_the_plain_functions_use_a_connection_until_it_is_closed(store):
+    with lockstep.connect(store) as cluster:
+        lockstep.wcc(EDGES, job_id="there")
+    lockstep.wcc(EDGES, job_id="here", workers=1)
+    assert (state_of("there", cluster), state_of("here", cluster)) == ("done", None)
+
+
+def test_a_graph_is_prepared_and_queried(store):
+    with lockstep.connect(store):
+        graph = lockstep.prepare(EDGES, f"{store}/prepared", undirected=True)
+        assert graph.report["vertices"] == 5
+        assert lockstep.sssp(graph, 3).to_dict()[1] == 2.0
+
+
+def test_a_failed_job_raises_its_reason_and_report(store):
+    with lockstep.connect(store), pytest.raises(lockstep.JobError, match="99") as failure:
+        lockstep.sssp(EDGES, 99)
+    assert failure.value.report["state"] == "failed"
+    assert files_of_clients(store) == []
+
+
+def test_a_result_is_removed_when_python_exits(store):
+    script = f"import lockstep; kept = lockstep.connect({store!r}).wcc([(1, 2)])"
+    assert subprocess.run([sys.executable, "-c", script], check=True, stderr=subprocess.PIPE).stderr == b""
+    assert files_of_clients(store) == []
+
+
+def test_ctrl_c_cancels_the_job(store, temporary):
+    with lockstep.connect(store) as cluster, endless_job(f"lockstep.connect({store!r})") as python:
+        wait_until(lambda: state_of("endless", cluster) == "running")
+        interrupt(python, temporary)
+        assert state_of("endless", cluster) == "cancelled"
+    assert files_of_clients(store) == []
