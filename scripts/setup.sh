@@ -51,16 +51,21 @@ need_test_commands() {
     have ss || install_system_packages iproute2
 }
 
-# What crates/testkit and python/tests need from PyPI, unless LOCKSTEP_TEST_VENV already has them.
+# Sets $python to one that can make virtual environments.
+need_python() {
+    python=${PYTHON:-python3}
+    "$python" -c 'import ensurepip' 2>/dev/null || install_system_packages python3 python3-venv
+    "$python" -c 'import sys; sys.exit(sys.version_info < (3, 11))' ||
+        fail "the tests need Python 3.11 or later; set PYTHON to one"
+}
+
+# What crates/testkit, python/tests and scripts/lint need from PyPI, unless LOCKSTEP_TEST_VENV already has them.
 need_test_venv() {
     [ -z "${LOCKSTEP_TEST_VENV:-}" ] || return 0
     requirements=crates/testkit/requirements.txt
     # The copy is made last, so an installation that was interrupted or is out of date is done again.
     if cmp -s "$requirements" target/venv/requirements.txt; then return 0; fi
-    python=${PYTHON:-python3}
-    "$python" -c 'import ensurepip' 2>/dev/null || install_system_packages python3 python3-venv
-    "$python" -c 'import sys; sys.exit(sys.version_info < (3, 11))' ||
-        fail "the tests need Python 3.11 or later; set PYTHON to one"
+    need_python
     echo "Installing $requirements into target/venv" >&2
     "$python" -m venv --clear target/venv
     target/venv/bin/python -m pip install --quiet --disable-pip-version-check --no-compile -r "$requirements"

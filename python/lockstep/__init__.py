@@ -11,6 +11,9 @@ from .errors import Error, JobError, UnavailableError, UsageError
 from .job import Options
 from .result import PreparedGraph, Result
 
+bfs = _client.default.bfs
+cdlp = _client.default.cdlp
+lcc = _client.default.lcc
 pagerank = _client.default.pagerank
 prepare = _client.default.prepare
 sssp = _client.default.sssp
@@ -26,7 +29,10 @@ __all__ = [
     "Result",
     "UnavailableError",
     "UsageError",
+    "bfs",
+    "cdlp",
     "connect",
+    "lcc",
     "local",
     "pagerank",
     "prepare",

@@ -30,15 +30,21 @@ class Client:
         iterations: int | None = None,
         damping: float = 0.85,
         tolerance: float | None = None,
+        weighted: bool = False,
+        personalise: Id | Iterable[Id] | None = None,
         **options: Unpack[Options],
     ) -> Result:
         """Gives each vertex's PageRank. The ranks sum to 1.
 
         It makes 20 updates, or `iterations`. With `tolerance` it stops once an update's absolute changes
         sum to less than that, after 1000 at most by default. `damping` is the chance of following a link.
+        With `weighted`, links are followed in proportion to their weights. With `personalise`, every jump
+        lands on one of those vertices.
         """
-        parameters = option_words({"iterations": iterations, "damping": damping, "tolerance": tolerance})
-        return self._run(["pagerank", *parameters], edges, options)
+        parameters = option_words(
+            {"iterations": iterations, "damping": damping, "tolerance": tolerance, "personalise": personalise}
+        )
+        return self._run(["pagerank", *parameters, *flag_words(weighted=weighted)], edges, options)
 
     def sssp(
         self,
@@ -58,6 +64,18 @@ class Client:
     def wcc(self, edges: Data, **options: Unpack[Options]) -> Result:
         """Gives the smallest id in each vertex's component, with the direction of edges ignored."""
         return self._run(["wcc"], edges, options)
+
+    def bfs(self, edges: Data, source: Id | Iterable[Id], **options: Unpack[Options]) -> Result:
+        """Gives each vertex's hops from `source`, or the nearest of several; 2^63 - 1 without a path."""
+        return self._run(["bfs", *option_words({"source": source})], edges, options)
+
+    def cdlp(self, edges: Data, *, iterations: int = 10, **options: Unpack[Options]) -> Result:
+        """Finds communities by label propagation, and gives each vertex's label, a vertex's id."""
+        return self._run(["cdlp", f"--iterations={iterations}"], edges, options)
+
+    def lcc(self, edges: Data, **options: Unpack[Options]) -> Result:
+        """Gives each vertex's local clustering coefficient: the share of pairs of neighbours with a link."""
+        return self._run(["lcc"], edges, options)
 
     def prepare(
         self, edges: Data, output: Location, *, program: str = "sssp", **options: Unpack[LoadOptions]

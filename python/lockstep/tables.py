@@ -31,8 +31,9 @@ def write(table: Table, columns: Sequence[str] | None, url: str) -> None:
     """Holds one row group at a time beyond what `table` does. With `columns`, it writes no others."""
     try:
         reader = _read(table, columns)
+        _check_names(columns, reader.schema.names)
         schema = pa.schema(map(reader.schema.field, columns)) if columns else reader.schema
-    except (pa.ArrowException, KeyError, OverflowError, TypeError, ValueError) as error:
+    except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
         raise UsageError(f"cannot read a {type(table).__name__} as a table: {error}") from error
     files, path = locate(url)
     try:
@@ -49,6 +50,7 @@ def write(table: Table, columns: Sequence[str] | None, url: str) -> None:
 def _read(table: Any, columns: Sequence[str] | None) -> pa.RecordBatchReader:
     pandas, numpy = sys.modules.get("pandas"), sys.modules.get("numpy")
     if pandas and isinstance(table, pandas.DataFrame):
+        _check_names(columns, list(map(str, table.columns)))
         # Its own stream would add the index, where it could pass for weights.
         table = pa.Table.from_pandas(table.rename(columns=str), columns=columns, preserve_index=False)
     elif numpy and isinstance(table, numpy.ndarray):
@@ -65,6 +67,12 @@ def _read(table: Any, columns: Sequence[str] | None) -> pa.RecordBatchReader:
     elif not hasattr(table, "columns") and hasattr(table, "dtype"):
         table = _numbered([pa.chunked_array(table)])
     return pa.RecordBatchReader.from_stream(table)
+
+
+def _check_names(wanted: Sequence[str] | None, present: list[str]) -> None:
+    for name in wanted or ():
+        if present.count(name) != 1:
+            raise ValueError(f"it must have one column {name!r}; choose `columns` from {present}")
 
 
 def _numbered(columns: list[Any]) -> pa.Table:

@@ -60,7 +60,7 @@ def test_ids_take_all_64_bits():
 
 
 @pytest.mark.parametrize(
-    "ids, complaint", [([1, -2], "negative"), ([1, None], "null"), ([1.0, 2.5], "does not hold integers")]
+    "ids, complaint", [([1, -2], "0 or more"), ([1, None], "null"), ([1.0, 2.5], "does not hold integers")]
 )
 def test_a_bad_id_fails_the_job_and_names_its_column(ids, complaint, temporary):
     with pytest.raises(lockstep.JobError, match=f'the table of edges.*"to".*{complaint}') as failure:

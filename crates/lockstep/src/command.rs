@@ -15,6 +15,7 @@ use crate::{builtin, display, local, logging};
 pub fn command() -> ExitCode {
     let command = Command::parse();
     logging::start(&command);
+    crate::driver::watch(&command);
     let outcome = match command {
         Command::Demo => demo::demo(),
         Command::Run(args) => run::run(args),

@@ -12,6 +12,7 @@ mod command;
 mod commands;
 mod compiled;
 mod display;
+mod driver;
 mod local;
 mod logging;
 mod submission;

@@ -21,6 +21,7 @@ mod partitions;
 mod paths;
 mod prepared;
 mod programs;
+mod python_client;
 mod readme;
 mod regions;
 mod relays;

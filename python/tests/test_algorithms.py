@@ -1,0 +1,26 @@
+"""Each function reaches its program with its parameters. The Rust tests check the programs themselves."""
+
+import pytest
+
+import lockstep
+
+TRIANGLE_WITH_TAIL = [(1, 2), (2, 3), (3, 1), (3, 4)]
+
+
+def test_pagerank_takes_its_damping_weights_and_landing_places():
+    edges = [(1, 2, 3.0), (1, 3, 1.0), (2, 1, 1.0), (3, 1, 1.0)]
+    ranks = lockstep.pagerank(edges, damping=0.5, tolerance=1e-13, weighted=True, personalise=[1], workers=1)
+    assert ranks.to_dict() == pytest.approx({1: 2 / 3, 2: 1 / 4, 3: 1 / 12})
+
+
+def test_bfs_counts_hops():
+    assert lockstep.bfs(TRIANGLE_WITH_TAIL, 2, workers=1).to_dict() == {1: 2, 2: 0, 3: 1, 4: 2}
+
+
+def test_cdlp_takes_its_iterations():
+    assert lockstep.cdlp(TRIANGLE_WITH_TAIL, iterations=1, workers=1).to_dict() == {1: 2, 2: 1, 3: 1, 4: 3}
+
+
+def test_lcc_counts_linked_neighbours():
+    shares = lockstep.lcc(TRIANGLE_WITH_TAIL, undirected=True, workers=1).to_dict()
+    assert shares == pytest.approx({1: 1, 2: 1, 3: 1 / 3, 4: 0})
