@@ -7,9 +7,14 @@ Jobs run on a cluster of local processes, or on a real one after `lockstep.conne
 
 from . import client as _client
 from .client import Client, Connection, connect, local
+from .definition import Program, program
 from .errors import Error, JobError, UnavailableError, UsageError
+from .folds import Fold, Max, Min, Sum
 from .job import Options
+from .layout import VertexId
 from .result import PreparedGraph, Result
+from .source import CompileError
+from .vertex import Edge, Messages, Vertex
 
 bfs = _client.default.bfs
 cdlp = _client.default.cdlp
@@ -21,14 +26,24 @@ wcc = _client.default.wcc
 
 __all__ = [
     "Client",
+    "CompileError",
     "Connection",
+    "Edge",
     "Error",
+    "Fold",
     "JobError",
+    "Max",
+    "Messages",
+    "Min",
     "Options",
     "PreparedGraph",
+    "Program",
     "Result",
+    "Sum",
     "UnavailableError",
     "UsageError",
+    "Vertex",
+    "VertexId",
     "bfs",
     "cdlp",
     "connect",
@@ -36,6 +51,7 @@ __all__ = [
     "local",
     "pagerank",
     "prepare",
+    "program",
     "sssp",
     "wcc",
 ]

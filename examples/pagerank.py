@@ -1,0 +1,20 @@
+from lockstep import Messages, Sum, Vertex, program
+
+dangling, change = Sum(float), Sum(float)
+
+
+@program(combiner=sum)
+def pagerank(v: Vertex[float, float], messages: Messages[float], iterations=-1, damping=0.85, tolerance=0.0):
+    """Takes 20 iterations unless told otherwise, or at most 1000 to get within a tolerance."""
+    if v.superstep > 1 and v.aggregated(change) < tolerance:
+        return v.vote_to_halt()
+    rank = even = 1 / v.vertex_count
+    if v.superstep > 0:
+        rank = (1 - damping) * even + damping * (sum(messages) + v.aggregated(dangling) * even)
+    v.aggregate(dangling, 0.0 if v.out_degree else rank)
+    v.aggregate(change, abs(rank - v.value))
+    v.value = rank
+    if v.superstep == (iterations if iterations >= 0 else 1000 if tolerance else 20):
+        v.vote_to_halt()
+    elif v.out_degree:
+        v.send_to_neighbours(rank / v.out_degree)

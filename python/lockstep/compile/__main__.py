@@ -1,0 +1,50 @@
+"""`python -m lockstep.compile FILE.py OUT.so` compiles the one program in a file, or exits with 2."""
+
+import argparse
+import runpy
+import sys
+import traceback
+from pathlib import Path
+
+from ..definition import Program
+from ..errors import Error, UsageError
+from ..source import CompileError, Place
+
+
+def load(file: Path) -> Program:
+    """Runs the file as Python would, but not as `__main__`, so that it may hold a trial of its own."""
+    if not file.is_file():
+        raise UsageError(f"{file}: no such file")
+    sys.path.insert(0, str(file.parent))
+    try:
+        names = runpy.run_path(str(file), run_name=file.stem)
+    except CompileError:
+        raise
+    except SyntaxError as error:
+        raise CompileError(Place(error.filename or str(file), error.lineno or 1), error.msg) from None
+    except Exception as error:
+        lines = [
+            frame.lineno for frame in traceback.extract_tb(error.__traceback__) if frame.filename == str(file)
+        ]
+        place = Place(str(file), lines and lines[-1] or 1)
+        raise CompileError(place, f"{type(error).__name__}: {error}") from None
+    programs = {name: found for name, found in names.items() if isinstance(found, Program)}
+    if len(programs) != 1:
+        found = ", ".join(programs) or "none"
+        raise UsageError(f"{file} must have one function under @lockstep.program(), and has {found}")
+    return programs.popitem()[1]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m lockstep.compile", description=__doc__)
+    parser.add_argument("file", type=Path)
+    parser.add_argument("library", type=Path)
+    arguments = parser.parse_args()
+    try:
+        load(arguments.file).compile(arguments.library)
+    except Error as error:
+        parser.exit(2, f"{error}\n")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,209 @@
+"""Operators, with Python's results and Python's exceptions.
+
+Where Python would go on to an integer of more than 127 bits or to a complex number, the job fails.
+Nothing wraps or turns into a float unseen.
+"""
+
+from typing import Any
+
+from llvmlite import ir
+from numba.core import cgutils, types
+
+from .emitter import BOOL, F64, FLOAT, I1, I128, INT, NONE, Emitter, Refusal, Value, describe
+
+TOO_LARGE = "OverflowError: compiled integers have 127 bits; take `% 2**64` of a product that may wrap"
+INFINITY = F64(float("inf"))
+
+
+def as_int(emitter: Emitter, value: Value) -> Any:
+    value = emitter.present(value)
+    if value.type not in (INT, BOOL):
+        raise Refusal(f"expected int, found {describe(value.type)}")
+    return emitter.cast(value, INT).ir
+
+
+def as_float(emitter: Emitter, value: Value) -> Any:
+    value = emitter.present(value)
+    if value.type not in (INT, BOOL, FLOAT):
+        raise Refusal(f"expected a number, found {describe(value.type)}")
+    return value.ir if value.type == FLOAT else emitter.round_to_float(as_int(emitter, value))
+
+
+def truncate(emitter: Emitter, number: Any) -> Value:
+    """`int` of a float."""
+    builder = emitter.builder
+    emitter.fail_if(builder.fcmp_unordered("uno", number, number), "ValueError: NaN is no integer")
+    too_large = builder.fcmp_ordered(">=", magnitude(emitter, number), F64(2.0**127))
+    emitter.fail_if(too_large, "OverflowError: this float is too large for an integer")
+    return Value(INT, builder.fptosi(number, I128))
+
+
+def magnitude(emitter: Emitter, number: Any) -> Any:
+    return emitter.call("llvm.fabs.f64", F64, number)
+
+
+def call_math(name: str, emitter: Emitter, *numbers: Any) -> Value:
+    """A function of the C library's, which gives NaN or infinity where Python's raises."""
+    builder, result = emitter.builder, emitter.call(name, F64, *numbers)
+    known, finite = I1(True), I1(True)
+    for number in numbers:
+        known = builder.and_(known, builder.fcmp_ordered("ord", number, number))
+        finite = builder.and_(finite, builder.fcmp_ordered("<", magnitude(emitter, number), INFINITY))
+    undefined = builder.and_(known, builder.fcmp_unordered("uno", result, result))
+    infinite = builder.and_(finite, builder.fcmp_ordered("==", magnitude(emitter, result), INFINITY))
+    emitter.fail_if(undefined, "ValueError: math domain error")
+    has_pole = name.startswith(("log", "atanh"))
+    emitter.fail_if(
+        infinite, "ValueError: math domain error" if has_pole else "OverflowError: math range error"
+    )
+    return Value(FLOAT, result)
+
+
+def truth(emitter: Emitter, value: Value) -> Value:
+    builder = emitter.builder
+    if isinstance(value.type, types.Optional):
+        inner = Value(value.type.type, emitter.context.make_helper(builder, value.type, value.ir).data)
+        return Value(BOOL, builder.select(emitter.is_none(value), I1(False), truth(emitter, inner).ir))
+    if isinstance(value.type, types.BaseTuple) or value.type == NONE:
+        return emitter.constant(value.type != NONE and len(value.type) > 0)
+    if value.type == FLOAT:
+        return Value(BOOL, builder.fcmp_unordered("!=", value.ir, F64(0)))
+    if value.type in (INT, BOOL):
+        return Value(BOOL, builder.icmp_signed("!=", value.ir, value.ir.type(0)))
+    raise Refusal(f"{describe(value.type)} is neither true nor false; loop over it, or count it")
+
+
+def unary(symbol: str, emitter: Emitter, operand: Value) -> Value:
+    if symbol == "not":
+        return Value(BOOL, emitter.builder.not_(truth(emitter, operand).ir))
+    if symbol == "~":
+        return Value(INT, emitter.builder.not_(as_int(emitter, operand)))
+    return binary("*", emitter, emitter.constant(-1 if symbol == "-" else 1), operand)
+
+
+def binary(symbol: str, emitter: Emitter, left: Value, right: Value, *, may_wrap: bool = False) -> Value:
+    """`may_wrap` says that only the low bits of an integer result will be used."""
+    builder, left, right = emitter.builder, emitter.present(left), emitter.present(right)
+    if bitwise := {"&": builder.and_, "|": builder.or_, "^": builder.xor}.get(symbol):
+        if left.type == right.type == BOOL:
+            return Value(BOOL, bitwise(left.ir, right.ir))
+        return Value(INT, bitwise(as_int(emitter, left), as_int(emitter, right)))
+    if symbol in ("<<", ">>"):
+        return Value(INT, shift(symbol, emitter, as_int(emitter, left), as_int(emitter, right), may_wrap))
+    if symbol == "/" or not {left.type, right.type} <= {INT, BOOL}:
+        return Value(FLOAT, of_floats(symbol, emitter, as_float(emitter, left), as_float(emitter, right)))
+    return Value(INT, of_integers(symbol, emitter, as_int(emitter, left), as_int(emitter, right), may_wrap))
+
+
+def of_integers(symbol: str, emitter: Emitter, left: Any, right: Any, may_wrap: bool = False) -> Any:
+    builder = emitter.builder
+    if symbol == "**":
+        return power(emitter, left, right)
+    if name := {"+": "add", "-": "sub", "*": "mul"}.get(symbol):
+        result, overflowed = cgutils.unpack_tuple(
+            builder, getattr(builder, f"s{name}_with_overflow")(left, right)
+        )
+        if not may_wrap:
+            emitter.fail_if(overflowed, TOO_LARGE)
+        return result
+    emitter.fail_if(builder.icmp_signed("==", right, I128(0)), "ZeroDivisionError: division by zero")
+    remainder = builder.srem(left, right)
+    signs_differ = builder.icmp_signed("<", builder.xor(remainder, right), I128(0))
+    rounded_up = builder.and_(signs_differ, builder.icmp_signed("!=", remainder, I128(0)))
+    if symbol == "%":
+        return builder.select(rounded_up, builder.add(remainder, right), remainder)
+    return builder.sub(builder.sdiv(left, right), builder.zext(rounded_up, I128))
+
+
+def power(emitter: Emitter, base: Any, exponent: Any) -> Any:
+    builder = emitter.builder
+    negative = builder.icmp_signed("<", exponent, I128(0))
+    emitter.fail_if(negative, "ValueError: a negative power of an int is a float, so make the base a float")
+    # Only 0, 1 and -1 have higher powers that fit, and for those only the exponent's parity matters.
+    capped = builder.add(I128(128), builder.and_(exponent, I128(1)))
+    product = cgutils.alloca_once_value(builder, I128(1))
+    with cgutils.for_range(
+        builder, builder.select(builder.icmp_signed("<", exponent, capped), exponent, capped)
+    ):
+        builder.store(of_integers("*", emitter, builder.load(product), base), product)
+    return builder.load(product)
+
+
+def shift(symbol: str, emitter: Emitter, number: Any, count: Any, may_wrap: bool) -> Any:
+    builder = emitter.builder
+    emitter.fail_if(builder.icmp_signed("<", count, I128(0)), "ValueError: negative shift count")
+    count = builder.select(builder.icmp_signed("<", count, I128(127)), count, I128(127))
+    if symbol == ">>":
+        return builder.ashr(number, count)
+    shifted = builder.shl(number, count)
+    if not may_wrap:
+        emitter.fail_if(builder.icmp_signed("!=", builder.ashr(shifted, count), number), TOO_LARGE)
+    return shifted
+
+
+def of_floats(symbol: str, emitter: Emitter, left: Any, right: Any) -> Any:
+    builder, zero = emitter.builder, F64(0)
+    if plain := {"+": builder.fadd, "-": builder.fsub, "*": builder.fmul}.get(symbol):
+        return plain(left, right)
+    if symbol == "**":
+        pole = builder.and_(builder.fcmp_ordered("==", left, zero), builder.fcmp_ordered("<", right, zero))
+        pole = builder.and_(pole, builder.fcmp_ordered("<", magnitude(emitter, right), INFINITY))
+        emitter.fail_if(pole, "ZeroDivisionError: zero to a negative power")
+        return call_math("pow", emitter, left, right).ir
+    emitter.fail_if(builder.fcmp_ordered("==", right, zero), "ZeroDivisionError: division by zero")
+    if symbol == "/":
+        return builder.fdiv(left, right)
+    remainder = builder.frem(left, right)
+    signs_differ = builder.xor(
+        builder.fcmp_ordered("<", remainder, zero), builder.fcmp_ordered("<", right, zero)
+    )
+    rounded_up = builder.and_(signs_differ, builder.fcmp_unordered("!=", remainder, zero))
+    if symbol == "%":
+        remainder = builder.select(rounded_up, builder.fadd(remainder, right), remainder)
+        return emitter.call("llvm.copysign.f64", F64, remainder, right)
+    quotient = builder.fsub(
+        builder.fdiv(builder.fsub(left, remainder), right), builder.uitofp(rounded_up, F64)
+    )
+    return emitter.call("rint", F64, quotient)
+
+
+def compare(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
+    builder = emitter.builder
+    if symbol == "!=":
+        return unary("not", emitter, compare("==", emitter, left, right))
+    if symbol == "==" and any(
+        isinstance(side.type, types.Optional | types.NoneType) for side in (left, right)
+    ):
+        return Value(BOOL, equal_or_both_none(emitter, left, right))
+    left, right = emitter.present(left), emitter.present(right)
+    if isinstance(left.type, types.BaseTuple):
+        lefts, rights = emitter.unpack(left), emitter.unpack(right)
+        result = builder.icmp_signed(symbol, I128(len(lefts)), I128(len(rights)))
+        for fields in reversed(list(zip(lefts, rights, strict=False))):
+            tied = compare("==", emitter, *fields).ir
+            result = builder.select(tied, result, compare(symbol, emitter, *fields).ir)
+        return Value(BOOL, result)
+    if {left.type, right.type} <= {INT, BOOL}:
+        return Value(BOOL, builder.icmp_signed(symbol, as_int(emitter, left), as_int(emitter, right)))
+    floats = as_float(emitter, left), as_float(emitter, right)
+    result = builder.fcmp_ordered(symbol, *floats)
+    if left.type != right.type:
+        # The integer may have been rounded to the very float that it is compared with.
+        whole = (side.ir if side.type == INT else saturate(emitter, side) for side in (left, right))
+        result = builder.select(
+            builder.fcmp_ordered("==", *floats), builder.icmp_signed(symbol, *whole), result
+        )
+    return Value(BOOL, result)
+
+
+def saturate(emitter: Emitter, number: Value) -> Any:
+    return emitter.call("llvm.fptosi.sat.i128.f64", I128, as_float(emitter, number))
+
+
+def equal_or_both_none(emitter: Emitter, left: Value, right: Value) -> ir.Value:
+    builder, nones = emitter.builder, (emitter.is_none(left), emitter.is_none(right))
+    result = cgutils.alloca_once_value(builder, builder.and_(*nones))
+    if NONE not in (left.type, right.type):
+        with builder.if_then(builder.not_(builder.or_(*nones))):
+            builder.store(compare("==", emitter, emitter.present(left), emitter.present(right)).ir, result)
+    return builder.load(result)

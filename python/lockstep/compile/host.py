@@ -1,0 +1,189 @@
+"""The vertex and its messages in compiled code: the executor's C interface, as `crates/native` defines it."""
+
+from collections.abc import Callable
+from enum import IntEnum
+from typing import Any
+
+from llvmlite import ir
+from numba.core import cgutils
+
+from .. import layout
+from ..definition import Program
+from ..folds import Fold
+from ..layout import Layout, Word
+from ..vertex import Edge
+from .arithmetic import as_float, as_int
+from .emitter import (
+    BOOL,
+    F64,
+    FLOAT,
+    I64,
+    I128,
+    INT,
+    WORDS,
+    Emitter,
+    Handle,
+    Operation,
+    Refusal,
+    Value,
+    describe,
+)
+
+VERSION = 1
+Call = IntEnum(
+    "Call",
+    "SUPERSTEP VERTEX_COUNT OUT_DEGREE PARAMETERS AGGREGATED AGGREGATE VALUE MESSAGE OUTGOING "
+    "HAS_MESSAGE SENT HALTED CALLBACKS",
+    start=0,
+)
+Callback = IntEnum("Callback", "ID NEXT_MESSAGE FLUSH SEND EDGE", start=0)
+VOID = ir.VoidType()
+
+
+def word_at(emitter: Emitter, words: Any, nth: int) -> Any:
+    return emitter.builder.gep(words, [I64(int(nth))])
+
+
+def decode(emitter: Emitter, word: Word, bits: Any) -> Value:
+    builder = emitter.builder
+    if word is layout.FLOAT:
+        return Value(FLOAT, builder.bitcast(bits, F64))
+    if word is layout.BOOL:
+        return Value(BOOL, builder.icmp_unsigned("!=", bits, I64(0)))
+    return Value(INT, (builder.sext if word is layout.INT else builder.zext)(bits, I128))
+
+
+def encode(emitter: Emitter, word: Word, value: Value) -> Any:
+    builder, value = emitter.builder, emitter.present(value)
+    if word is layout.FLOAT:
+        return builder.bitcast(as_float(emitter, value), I64)
+    if value.type != BOOL and (word is layout.BOOL or value.type != INT):
+        raise Refusal(f"expected {word.name}, found {describe(value.type)}")
+    number = as_int(emitter, value)
+    beyond = builder.icmp_unsigned(">=", builder.sub(number, I128(int(word.least))), I128(2**64))
+    emitter.fail_if(beyond, f"OverflowError: this number {word.out_of_range}")
+    return builder.trunc(number, I64)
+
+
+def load(emitter: Emitter, of: Layout, words: Any) -> Value:
+    bits = (emitter.builder.load(word_at(emitter, words, nth)) for nth in range(len(of.words)))
+    fields = [decode(emitter, word, field) for word, field in zip(of.words, bits, strict=True)]
+    return emitter.pack(fields, of.record) if of.record else fields[0]
+
+
+def store(emitter: Emitter, of: Layout, value: Value, words: Any) -> None:
+    value = emitter.present(value)
+    if of.record and getattr(value.type, "instance_class", None) is not of.record:
+        raise Refusal(f"expected {of.record.__name__}, found {describe(value.type)}")
+    for nth, field in enumerate(emitter.unpack(value) if of.record else [value]):
+        emitter.builder.store(encode(emitter, of.words[nth], field), word_at(emitter, words, nth))
+
+
+def room_for(emitter: Emitter, of: Layout) -> Any:
+    room = cgutils.alloca_once(emitter.builder, ir.ArrayType(I64, len(of.words)), zfill=True)
+    return emitter.builder.bitcast(room, WORDS)
+
+
+class Host:
+    """One program's operations on its vertex. It notes which are used, and so what the program declares."""
+
+    def __init__(self, program: Program, operation_for: Callable[[Any], Operation]) -> None:
+        self.program, self.operation_for = program, operation_for
+        self.used: set[Callback] = set()
+        self.aggregators: dict[Fold[Any], int] = {}
+        """The first word of each."""
+
+    def aggregator(self, fold: Fold[Any]) -> Value:
+        self.aggregators.setdefault(fold, sum(len(known.layout.words) for known in self.aggregators))
+        return Value(Handle("aggregator", fold), WORDS(None))
+
+    def merge(self, emitter: Emitter, fold: Fold[Any], into: Any, item: Any) -> None:
+        earlier, later = load(emitter, fold.layout, into), load(emitter, fold.layout, item)
+        store(emitter, fold.layout, self.operation_for(fold.function)(emitter, earlier, later), into)
+
+    def attribute(self, emitter: Emitter, call: Any, name: str) -> Value:
+        if name in ("superstep", "vertex_count", "out_degree"):
+            return decode(emitter, layout.INT, read(emitter, call, Call[name.upper()]))
+        if name == "id":
+            return decode(emitter, layout.ID, self.call_back(emitter, call, Callback.ID, I64))
+        if name == "value":
+            return load(emitter, self.program.value, pointer(emitter, call, Call.VALUE))
+        if name == "edges":
+            return Value(Handle("edges", self), call)
+        raise Refusal(f"a vertex has no attribute {name}")
+
+    def set_value(self, emitter: Emitter, call: Any, value: Value) -> None:
+        store(emitter, self.program.value, value, pointer(emitter, call, Call.VALUE))
+
+    def next_message(self, emitter: Emitter, call: Any) -> tuple[Any, Value]:
+        """Whether there is one, and if so the message."""
+        if self.program.combiner:
+            found, words = read(emitter, call, Call.HAS_MESSAGE), pointer(emitter, call, Call.MESSAGE)
+            write(emitter, call, Call.HAS_MESSAGE, 0)
+        else:
+            words = room_for(emitter, self.program.message)
+            found = self.call_back(emitter, call, Callback.NEXT_MESSAGE, I64, words)
+        return emitter.builder.icmp_unsigned("!=", found, I64(0)), load(emitter, self.program.message, words)
+
+    def edge(self, emitter: Emitter, call: Any, nth: Any, exists: Any) -> Value:
+        if self.program.undirected or self.program.priority:
+            raise Refusal("a program that is undirected or has a priority cannot read its edges one by one")
+        words = room_for(emitter, Layout(Edge))
+        with emitter.builder.if_then(exists):
+            self.call_back(emitter, call, Callback.EDGE, VOID, emitter.builder.trunc(nth, I64), words)
+        return load(emitter, Layout(Edge), words)
+
+    # The methods of `Vertex`, under their names there.
+
+    def send_to_neighbours(self, emitter: Emitter, call: Any, message: Value) -> None:
+        builder = emitter.builder
+        with builder.if_then(
+            builder.icmp_unsigned("!=", read(emitter, call, Call.SENT), I64(0)), likely=False
+        ):
+            self.call_back(emitter, call, Callback.FLUSH, VOID)
+        store(emitter, self.program.message, message, pointer(emitter, call, Call.OUTGOING))
+        write(emitter, call, Call.SENT, 1)
+
+    def send(self, emitter: Emitter, call: Any, to: Value, message: Value) -> None:
+        if self.program.priority:
+            raise Refusal("a program with a priority sends only to all neighbours")
+        words = room_for(emitter, self.program.message)
+        store(emitter, self.program.message, message, words)
+        self.call_back(emitter, call, Callback.SEND, VOID, encode(emitter, layout.ID, to), words)
+
+    def aggregate(self, emitter: Emitter, call: Any, aggregator: Value, item: Value) -> None:
+        fold, into = self.find(emitter, pointer(emitter, call, Call.AGGREGATE), aggregator)
+        words = room_for(emitter, fold.layout)
+        store(emitter, fold.layout, item, words)
+        self.merge(emitter, fold, into, words)
+
+    def aggregated(self, emitter: Emitter, call: Any, aggregator: Value) -> Value:
+        fold, words = self.find(emitter, pointer(emitter, call, Call.AGGREGATED), aggregator)
+        return load(emitter, fold.layout, words)
+
+    def vote_to_halt(self, emitter: Emitter, call: Any) -> None:
+        write(emitter, call, Call.HALTED, 1)
+
+    def find(self, emitter: Emitter, words: Any, aggregator: Value) -> tuple[Fold[Any], Any]:
+        fold = getattr(aggregator.type, "meaning", None)
+        if not isinstance(fold, Fold):
+            raise Refusal(f"expected an aggregator such as Sum(float), found {describe(aggregator.type)}")
+        return fold, word_at(emitter, words, self.aggregators[fold])
+
+    def call_back(self, emitter: Emitter, call: Any, which: Callback, returns: ir.Type, *more: Any) -> Any:
+        self.used.add(which)
+        signature = ir.FunctionType(returns, [argument.type for argument in (call, *more)])
+        address = read(emitter, pointer(emitter, call, Call.CALLBACKS), which)
+        return emitter.builder.call(emitter.builder.inttoptr(address, signature.as_pointer()), (call, *more))
+
+
+def read(emitter: Emitter, words: Any, nth: int) -> Any:
+    return emitter.builder.load(word_at(emitter, words, nth))
+
+
+def write(emitter: Emitter, words: Any, nth: int, number: int) -> None:
+    emitter.builder.store(I64(number), word_at(emitter, words, nth))
+
+
+def pointer(emitter: Emitter, words: Any, nth: int) -> Any:
+    return emitter.builder.load(emitter.builder.bitcast(word_at(emitter, words, nth), WORDS.as_pointer()))

@@ -1,0 +1,350 @@
+"""Rewrites a function so that numba sees only variables, branches, `while` loops and calls to our operations.
+
+Syntax that has no method here is refused, so nothing is compiled with a meaning other than Python's.
+"""
+
+import ast
+import inspect
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from typing import Any, NoReturn, Protocol
+
+from ..folds import Fold
+from ..source import CompileError, Place
+from . import arithmetic, containers, syntax
+from .emitter import BOOL, Emitter, Operation, Refusal, Site, Value
+from .functions import raise_exception
+
+SYMBOLS: dict[type, str] = {
+    **{
+        ast.Add: "+",
+        ast.Sub: "-",
+        ast.Mult: "*",
+        ast.Div: "/",
+        ast.FloorDiv: "//",
+        ast.Mod: "%",
+        ast.Pow: "**",
+    },
+    **{ast.LShift: "<<", ast.RShift: ">>", ast.BitAnd: "&", ast.BitOr: "|", ast.BitXor: "^"},
+    **{ast.UAdd: "+", ast.USub: "-", ast.Invert: "~", ast.Not: "not"},
+    **{ast.Eq: "==", ast.NotEq: "!=", ast.Lt: "<", ast.LtE: "<=", ast.Gt: ">", ast.GtE: ">="},
+}
+VARIES = object()
+"""In place of an expression's value, if that is not known when compiling."""
+
+
+class Compiler(Protocol):
+    """What a translation needs from the rest of the program."""
+
+    context: Any
+
+    def aggregator(self, fold: Fold[Any]) -> Value: ...
+    def operation_for(self, function: Any) -> Operation: ...
+    def operation_from(self, translation: "Translation") -> Operation: ...
+
+
+def load(name: str) -> ast.expr:
+    return ast.Name(name, ast.Load())
+
+
+def assign(name: str, value: ast.expr) -> ast.stmt:
+    return ast.Assign([ast.Name(name, ast.Store())], value)
+
+
+def field(of: ast.expr, nth: int) -> ast.expr:
+    return ast.Subscript(of, ast.Constant(nth), ast.Load())
+
+
+class Translation:
+    def __init__(
+        self, compiler: Compiler, source: ast.FunctionDef, file: str, outside: Mapping[str, Any]
+    ) -> None:
+        self.compiler, self.file, self.outside = compiler, file, outside
+        self.place = Place(file, source.lineno)
+        self.sites: list[Site] = []
+        self.temporaries = 0
+        if source.args.vararg or source.args.kwarg:
+            self.refuse(source, "a compiled function cannot take *arguments or **keywords")
+        parameters = [
+            each.arg for each in (*source.args.posonlyargs, *source.args.args, *source.args.kwonlyargs)
+        ]
+        self.variables = list(dict.fromkeys(parameters + syntax.variables_of(source)))
+        self.assigned = set(parameters)
+        """The variables that surely have a value here. Reading any other checks a flag first."""
+        flags = [assign(f"has.{name}", ast.Constant(False)) for name in self.variables[len(parameters) :]]
+        body = [*flags, *self.block(source.body)]
+        definition = syntax.define(syntax.parameters_named(parameters), body, source, source.name)
+        scope = {f"site.{nth}": site.function for nth, site in enumerate(self.sites)}
+        exec(compile(ast.Module([definition], []), file, "exec"), scope)
+        self.function = scope[source.name]
+
+    def refuse(self, node: Any, reason: str) -> NoReturn:
+        raise CompileError(Place(self.file, node.lineno), reason)
+
+    def apply(self, node: Any, operation: Operation, *operands: ast.expr) -> ast.expr:
+        self.sites.append(Site(self.compiler.context, Place(self.file, node.lineno), operation))
+        return ast.Call(load(f"site.{len(self.sites) - 1}"), [ast.Tuple(list(operands), ast.Load())], [])
+
+    def temporary(self) -> str:
+        self.temporaries += 1
+        return f"temporary{self.temporaries}_"
+
+    def method_for(self, node: Any) -> Callable[[Any], Any]:
+        method: Callable[[Any], Any] | None = getattr(self, f"on_{type(node).__name__}", None)
+        if method is None and isinstance(node, ast.stmt):
+            self.refuse(node, f"`{ast.unparse(node).split()[0].rstrip(':')}` is not for a compiled function")
+        if method is None:
+            self.refuse(
+                node, f"a compiled program has numbers, tuples and records, but not {ast.unparse(node)}"
+            )
+        return method
+
+    def known(self, node: ast.expr) -> Any:
+        """The value of a constant, of a name from outside the function, or of plain arithmetic on those."""
+        plain = (
+            ast.Constant,
+            ast.Name,
+            ast.Attribute,
+            ast.BinOp,
+            ast.UnaryOp,
+            ast.operator,
+            ast.unaryop,
+            ast.Load,
+        )
+        for part in ast.walk(node):
+            if not isinstance(part, plain) or (isinstance(part, ast.Name) and part.id in self.variables):
+                return VARIES
+        try:
+            return eval(compile(ast.Expression(node), self.file, "eval"), {}, self.outside)
+        except ArithmeticError:
+            return VARIES
+        except (NameError, AttributeError, TypeError) as error:
+            self.refuse(node, str(error))
+
+    # Statements. Each gives a list of statements.
+
+    def block(self, statements: Sequence[ast.stmt]) -> list[ast.stmt]:
+        before = set(self.assigned)
+        body = [ast.copy_location(new, old) for old in statements for new in self.method_for(old)(old)]
+        self.assigned = before
+        return body
+
+    def bind(self, target: ast.expr, value: ast.expr) -> list[ast.stmt]:
+        match target:
+            case ast.Name(name):
+                self.assigned.add(name)
+                return [assign(name, value), assign(f"has.{name}", ast.Constant(True))]
+            case ast.Attribute(owner, name):
+                setter = partial(containers.set_attribute, name)
+                return [ast.Expr(self.apply(target, setter, self.value(owner), value))]
+            case ast.Tuple(parts):
+                whole = self.temporary()
+                unpack = assign(
+                    whole, self.apply(target, partial(containers.expect_length, len(parts)), value)
+                )
+                bound = (self.bind(part, field(load(whole), nth)) for nth, part in enumerate(parts))
+                return [unpack, *(statement for statements in bound for statement in statements)]
+        self.refuse(target, f"a compiled function cannot assign to {ast.unparse(target)}")
+
+    def on_Assign(self, node: ast.Assign) -> list[ast.stmt]:
+        value = self.temporary()
+        first = assign(value, self.value(node.value))
+        return [
+            first,
+            *(statement for target in node.targets for statement in self.bind(target, load(value))),
+        ]
+
+    def on_AnnAssign(self, node: ast.AnnAssign) -> list[ast.stmt]:
+        return self.bind(node.target, self.value(node.value)) if node.value else [ast.Pass()]
+
+    def on_AugAssign(self, node: ast.AugAssign) -> list[ast.stmt]:
+        return self.bind(
+            node.target, self.value(ast.copy_location(ast.BinOp(node.target, node.op, node.value), node))
+        )
+
+    def on_Expr(self, node: ast.Expr) -> list[ast.stmt]:
+        return [ast.Pass() if isinstance(node.value, ast.Constant) else ast.Expr(self.value(node.value))]
+
+    def on_Return(self, node: ast.Return) -> list[ast.stmt]:
+        return [ast.Return(node.value and self.value(node.value))]
+
+    def on_If(self, node: ast.If) -> list[ast.stmt]:
+        return [ast.If(self.condition(node.test), self.block(node.body), self.block(node.orelse))]
+
+    def on_While(self, node: ast.While) -> list[ast.stmt]:
+        endless = isinstance(node.test, ast.Constant) and node.test.value is True
+        test = node.test if endless else self.condition(node.test)
+        return [ast.While(test, self.block(node.body), self.block(node.orelse))]
+
+    def on_For(self, node: ast.For) -> list[ast.stmt]:
+        items, position, turn, before = (
+            self.temporary(),
+            self.temporary(),
+            self.temporary(),
+            set(self.assigned),
+        )
+        begin = [assign(items, self.value(node.iter)), assign(position, self.constant(node, 0))]
+        advance = assign(turn, self.apply(node, containers.next_item, load(items), load(position)))
+        leave = ast.If(field(load(turn), 0), [assign(position, field(load(turn), 2))], [ast.Break()])
+        body = [advance, leave, *self.bind(node.target, field(load(turn), 1)), *self.block(node.body)]
+        self.assigned = before
+        unless_broken = (
+            [ast.If(field(load(turn), 0), [ast.Pass()], self.block(node.orelse))] if node.orelse else []
+        )
+        return [*begin, ast.While(ast.Constant(True), body, []), *unless_broken]
+
+    def on_Pass(self, node: ast.stmt) -> list[ast.stmt]:
+        return [node]
+
+    on_Break = on_Continue = on_Pass
+
+    def on_Assert(self, node: ast.Assert) -> list[ast.stmt]:
+        message = node.msg or ast.Constant(ast.unparse(node.test))
+        return [ast.If(self.condition(node.test), [ast.Pass()], self.fail(node, AssertionError, [message]))]
+
+    def on_Raise(self, node: ast.Raise) -> list[ast.stmt]:
+        name, arguments = (node.exc.func, node.exc.args) if isinstance(node.exc, ast.Call) else (node.exc, [])
+        kind = name and self.known(name)
+        if not (isinstance(kind, type) and issubclass(kind, BaseException)) or len(arguments) > 1:
+            self.refuse(node, 'a compiled function raises as in `raise ValueError(f"why {number}")`')
+        return self.fail(node, kind, arguments)
+
+    def fail(self, node: ast.stmt, kind: type, message: list[ast.expr]) -> list[ast.stmt]:
+        pieces: list[str | None] = [kind.__name__ + ": " * len(message)]
+        values = []
+        for part in message[0].values if message and isinstance(message[0], ast.JoinedStr) else message:
+            part = part.value if isinstance(part, ast.FormattedValue) else part
+            known = VARIES if not isinstance(part, ast.Constant) else part.value
+            pieces.append(None if known is VARIES else str(known))
+            values += [self.value(part)] if known is VARIES else []
+        # The `raise` is never reached. It tells numba that the function does not return from here.
+        return [ast.Expr(self.apply(node, partial(raise_exception, pieces), *values)), ast.Raise()]
+
+    # Expressions. Each gives an expression.
+
+    def value(self, node: ast.expr) -> Any:
+        if (known := self.known(node)) is not VARIES:
+            return self.constant(node, known)
+        return self.method_for(node)(node)
+
+    def constant(self, node: Any, known: Any) -> ast.expr:
+        if isinstance(known, Fold):
+            aggregator = self.compiler.aggregator(known)
+            return self.apply(node, lambda _: aggregator)
+        return self.apply(node, lambda emitter: emitter.constant(known))
+
+    def condition(self, node: ast.expr) -> ast.expr:
+        if isinstance(node, ast.BoolOp):
+            return ast.BoolOp(node.op, [self.condition(operand) for operand in node.values])
+        return self.apply(node, arithmetic.truth, self.value(node))
+
+    def on_Name(self, node: ast.Name) -> ast.expr:
+        if node.id in self.assigned:
+            return load(node.id)
+
+        def check(emitter: Emitter, is_assigned: Value, value: Value) -> Value:
+            emitter.fail_if(
+                emitter.builder.not_(is_assigned.ir), f"UnboundLocalError: {node.id} has no value"
+            )
+            return value
+
+        return self.apply(node, check, load(f"has.{node.id}"), load(node.id))
+
+    def on_Attribute(self, node: ast.Attribute) -> ast.expr:
+        return self.apply(node, partial(containers.get_attribute, node.attr), self.value(node.value))
+
+    def on_Subscript(self, node: ast.Subscript) -> ast.expr:
+        if isinstance(index := self.known(node.slice), int):
+            return self.apply(node, partial(containers.get_fixed_item, index), self.value(node.value))
+        return self.apply(node, containers.get_item, self.value(node.value), self.value(node.slice))
+
+    def on_Tuple(self, node: ast.Tuple) -> ast.expr:
+        return self.apply(node, lambda emitter, *items: emitter.pack(items), *map(self.value, node.elts))
+
+    def on_IfExp(self, node: ast.IfExp) -> ast.expr:
+        return ast.IfExp(self.condition(node.test), self.value(node.body), self.value(node.orelse))
+
+    def on_BoolOp(self, node: ast.BoolOp) -> ast.expr:
+        return ast.BoolOp(node.op, [self.value(operand) for operand in node.values])
+
+    def on_UnaryOp(self, node: ast.UnaryOp) -> ast.expr:
+        return self.apply(node, partial(arithmetic.unary, SYMBOLS[type(node.op)]), self.value(node.operand))
+
+    def on_BinOp(self, node: ast.BinOp, only_low_bits: bool = False) -> ast.expr:
+        """A hash multiplies and keeps the low bits, which are right even if the product has too many."""
+        symbol = SYMBOLS.get(type(node.op)) or self.refuse(node, "a compiled program has no matrices")
+        may_wrap = only_low_bits and symbol in ("+", "-", "*", "<<", "^", "|")
+        bound = self.known(node.right)
+        masks = isinstance(bound, int) and (
+            symbol == "&" and bound >= 0 or symbol == "%" and bound > 0 and bound.bit_count() == 1
+        )
+
+        def operand(side: ast.expr, only_low_bits: bool) -> ast.expr:
+            if only_low_bits and isinstance(side, ast.BinOp) and self.known(side) is VARIES:
+                return self.on_BinOp(side, only_low_bits)
+            return self.value(side)
+
+        operands = operand(node.left, may_wrap or masks), operand(node.right, may_wrap and symbol != "<<")
+        return self.apply(node, partial(arithmetic.binary, symbol, may_wrap=may_wrap), *operands)
+
+    def on_Compare(self, node: ast.Compare) -> ast.expr:
+        if any(isinstance(part, ast.Call) for middle in node.comparators[:-1] for part in ast.walk(middle)):
+            self.refuse(
+                node, "a call cannot be the middle of a chain of comparisons; assign its result first"
+            )
+        links = []
+        for left, operator, right in zip(
+            [node.left, *node.comparators], node.ops, node.comparators, strict=False
+        ):
+            if isinstance(operator, ast.Is | ast.IsNot):
+                if self.known(right) is not None:
+                    self.refuse(node, "in a compiled function `is` is only for None; use ==")
+                test: Operation = lambda emitter, value, _: Value(BOOL, emitter.is_none(value))  # noqa: E731
+            elif isinstance(operator, ast.In | ast.NotIn):
+                test = containers.contains
+            else:
+                test = partial(arithmetic.compare, SYMBOLS[type(operator)])
+            link = self.apply(node, test, self.value(left), self.value(right))
+            links.append(
+                ast.UnaryOp(ast.Not(), link) if isinstance(operator, ast.IsNot | ast.NotIn) else link
+            )
+        return links[0] if len(links) == 1 else ast.BoolOp(ast.And(), links)
+
+    def on_Call(self, node: ast.Call) -> ast.expr:
+        function, arguments = self.known(node.func), list(node.args)
+        names = [
+            keyword.arg or self.refuse(node, "**keywords cannot be compiled") for keyword in node.keywords
+        ]
+        if len(arguments) == 1 and inspect.isbuiltin(function) and (function, *names) in syntax.REDUCTIONS:
+            return self.reduce(node, syntax.REDUCTIONS[function, *names])
+        if function is not VARIES:
+            try:
+                operation = self.compiler.operation_for(function)
+            except Refusal as refusal:
+                self.refuse(node, str(refusal))
+        elif isinstance(node.func, ast.Attribute):
+            operation = partial(containers.call_method, node.func.attr)
+            arguments.insert(0, node.func.value)
+        else:
+            self.refuse(node, "only a function that is defined outside this one can be called")
+
+        def call(emitter: Emitter, *values: Value) -> Value:
+            keywords = dict(zip(names, values[len(arguments) :], strict=True))
+            return operation(emitter, *values[: len(arguments)], **keywords)
+
+        return self.apply(node, call, *map(self.value, [*arguments, *(each.value for each in node.keywords)]))
+
+    def reduce(self, node: ast.Call, steps: tuple[str, str, str]) -> ast.expr:
+        """The loop becomes a function of its own, which is handed the variables that it reads."""
+        over, captured = node.args[0], []
+        body = syntax.spell_out(steps, over, node)
+        if isinstance(over, ast.GeneratorExp | ast.ListComp):
+            own = [name for clause in over.generators for name in syntax.variables_of(clause)]
+            read = dict.fromkeys(part.id for part in ast.walk(over) if isinstance(part, ast.Name))
+            captured = [name for name in read if name in self.variables and name not in own]
+            over = over.generators[0].iter
+        operands = {"_items_": over} | ({"_given_": node.keywords[0].value} if node.keywords else {})
+        operands |= {name: ast.copy_location(load(name), node) for name in captured}
+        source = syntax.define(syntax.parameters_named(list(operands)), body, node)
+        loop = self.compiler.operation_from(Translation(self.compiler, source, self.file, self.outside))
+        return self.apply(node, loop, *map(self.value, operands.values()))

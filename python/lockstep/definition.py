@@ -1,0 +1,142 @@
+"""The decorator that makes a function a vertex program, and what it reads from the function's signature."""
+
+import inspect
+import os
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any, get_args, get_origin, get_type_hints
+
+from . import uncompiled
+from .folds import Fold, Max, Min, Sum
+from .layout import WORDS, Layout, VertexId, Word
+from .source import CompileError, Place
+from .vertex import Vertex
+
+Function = Callable[..., Any]
+COMBINERS: dict[Any, Callable[[Any], Fold[Any]]] = {sum: Sum, min: Min, max: Max}
+
+
+@dataclass(frozen=True)
+class Parameter:
+    name: str
+    word: Word
+    is_set: bool
+    default: Any
+    """`inspect.Parameter.empty` if it is required."""
+
+    @staticmethod
+    def read(parameter: inspect.Parameter, hint: Any) -> "Parameter":
+        name, default = parameter.name, parameter.default
+        if hint in (set[VertexId], frozenset[VertexId]) and default is parameter.empty:
+            return Parameter(name, WORDS[VertexId], True, default)
+        if default is None:
+            optional = {int | None: int, float | None: float}
+            if hint in optional:
+                return Parameter(name, WORDS[optional[hint]], False, None)
+        elif word := WORDS.get(hint or type(default)):
+            return Parameter(
+                name, word, False, default if default is parameter.empty else word.convert(default)
+            )
+        raise TypeError(
+            f"parameter {name} needs a type or a default that is float, int, bool or VertexId. It may "
+            "also be `float | None = None`, `int | None = None`, or `set[VertexId]` without a default"
+        )
+
+    def convert(self, given: Any) -> Any:
+        if self.is_set:
+            return frozenset(map(self.word.convert, given if isinstance(given, Iterable) else [given]))
+        return None if given is None and self.default is None else self.word.convert(given)
+
+
+@dataclass(kw_only=True)
+class Program:
+    """A function that `program` has decorated."""
+
+    function: Function
+    value: Layout
+    message: Layout
+    parameters: list[Parameter]
+    combiner: Fold[Any] | None
+    undirected: bool
+    along_edge: Function | None
+    non_negative_weights: bool
+    priority: Function | None
+
+    @property
+    def name(self) -> str:
+        return self.function.__name__
+
+    def compile(self, library: str | os.PathLike[str]) -> None:
+        """Writes the shared library that workers load, or raises `CompileError`."""
+        from .compile.library import write_library  # Importing numba takes a third of a second.
+
+        write_library(self, library)
+
+    def run_uncompiled(
+        self, edges: Iterable[Sequence[Any]], /, vertices: Iterable[int] = (), **parameters: Any
+    ) -> dict[int, Any]:
+        """Runs the function as plain Python in this process, and gives each vertex's value by its id.
+
+        An edge is `(source, target)` or `(source, target, weight)`. `vertices` adds those without edges.
+        """
+        return uncompiled.Job(self, edges, vertices).run(parameters)
+
+
+def program(
+    *,
+    combiner: Fold[Any] | Function | None = None,
+    undirected: bool = False,
+    along_edge: Callable[[Any, float], Any] | None = None,
+    non_negative_weights: bool = False,
+    priority: Callable[[Any], float] | None = None,
+) -> Callable[[Function], Program]:
+    """Makes a vertex program of `def name(vertex: Vertex[Value, Message], messages, parameter=default)`.
+
+    After a failure some supersteps run again, so it should depend on nothing but its arguments.
+
+    Args:
+        combiner: `sum`, `min`, `max` or a `Fold`, by which messages to one vertex may be merged on their way.
+        undirected: Whether every edge leads both ways.
+        along_edge: What a message to all neighbours becomes on an edge, given the message and the weight.
+        non_negative_weights: Whether a negative weight fails the job, naming its file and line.
+        priority: Declares that the result is the same in whatever order messages come. The engine then calls
+            a vertex many times within a superstep, first for the messages to which this gives a low number.
+    """
+
+    def decorate(function: Function) -> Program:
+        try:
+            value, message, parameters = read_signature(function)
+            if not (combiner is None or isinstance(combiner, Fold) or combiner in COMBINERS):
+                raise TypeError("a combiner is sum, min, max or Fold(type, function, identity)")
+            fold = (
+                combiner if combiner is None or isinstance(combiner, Fold) else COMBINERS[combiner](message)
+            )
+            if fold and vars(fold.layout) != vars(Layout(message)):
+                raise TypeError("the combiner is for another type than the messages have")
+            if priority and not fold:
+                raise TypeError("a program with a priority needs a combiner")
+            return Program(
+                function=function,
+                value=Layout(value),
+                message=Layout(message),
+                parameters=parameters,
+                combiner=fold,
+                undirected=undirected,
+                along_edge=along_edge,
+                non_negative_weights=non_negative_weights,
+                priority=priority,
+            )
+        except (TypeError, NameError, OverflowError) as error:
+            raise CompileError(Place.of(function), str(error)) from None
+
+    return decorate
+
+
+def read_signature(function: Function) -> tuple[Any, Any, list[Parameter]]:
+    """The types of the value and the messages, and the parameters."""
+    arguments = list(inspect.signature(function).parameters.values())
+    hints = get_type_hints(function, include_extras=True)
+    if len(arguments) < 2 or get_origin(hints.get(arguments[0].name)) is not Vertex:
+        raise TypeError("a program begins `def name(vertex: Vertex[ValueType, MessageType], messages`")
+    value, message = get_args(hints[arguments[0].name])
+    return value, message, [Parameter.read(argument, hints.get(argument.name)) for argument in arguments[2:]]

@@ -1,0 +1,48 @@
+"""Aggregators and combiners: ways to merge many data into one."""
+
+import operator
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+from .layout import Layout
+
+T = TypeVar("T")
+
+
+class Fold(Generic[T]):
+    """Merges data of type `of` by `function`, which is associative and commutative and has this identity.
+
+    It holds no data itself. As an aggregator it is a name for `Vertex.aggregate` and `Vertex.aggregated`.
+    """
+
+    def __init__(self, of: type[T], function: Callable[[T, T], T], identity: T) -> None:
+        self.layout = Layout(of)
+        self.function = function
+        self.identity: T = self.layout.convert(identity)
+
+    def merge(self, earlier: T, later: T) -> T:
+        merged: T = self.layout.convert(self.function(earlier, self.layout.convert(later)))
+        return merged
+
+
+class Sum(Fold[T]):
+    def __init__(self, of: type[T]) -> None:
+        if of is bool or Layout(of).record:
+            raise TypeError("a sum is of float or int; for others write a Fold")
+        super().__init__(of, operator.add, Layout(of).zero())
+
+
+class Min(Fold[T]):
+    """Records are ordered as tuples are. With nothing to merge it gives the greatest datum there is."""
+
+    def __init__(self, of: type[T]) -> None:
+        layout = Layout(of)
+        super().__init__(of, min, layout.build(word.most for word in layout.words))  # type: ignore[arg-type]
+
+
+class Max(Fold[T]):
+    """Records are ordered as tuples are. With nothing to merge it gives the least datum there is."""
+
+    def __init__(self, of: type[T]) -> None:
+        layout = Layout(of)
+        super().__init__(of, max, layout.build(word.least for word in layout.words))  # type: ignore[arg-type]

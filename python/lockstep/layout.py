@@ -1,0 +1,80 @@
+"""The types of values, messages and aggregators: a number, or a `NamedTuple` of numbers.
+
+Each number is kept in a word of 8 bytes. An integer that does not fit its word is an error, and never wraps.
+"""
+
+import math
+import struct
+from collections.abc import Iterable
+from dataclasses import dataclass
+from numbers import Integral, Real
+from typing import Annotated, Any, TypeAlias, get_type_hints
+
+VertexId: TypeAlias = Annotated[int, "vertex id"]
+"""An `int` from 0 to 2**64 - 1. A plain `int` is kept from -2**63 to 2**63 - 1."""
+
+MAX_WORDS = 8
+
+
+@dataclass(frozen=True)
+class Word:
+    name: str
+    python: type
+    native: str
+    least: float
+    most: float
+
+    def convert(self, number: Any) -> Any:
+        accepted: Any = {float: Real, int: Integral, bool: bool}[self.python]
+        if not isinstance(number, accepted):
+            raise TypeError(f"expected {self.name}, found {type(number).__name__}")
+        if self.python is int and not self.least <= number <= self.most:
+            raise OverflowError(f"{number} {self.out_of_range}")
+        return self.python(number)
+
+    @property
+    def out_of_range(self) -> str:
+        return f"does not fit in {self.name}, which is kept from {self.least} to {self.most}"
+
+    def bits(self, number: Any) -> int:
+        return int.from_bytes(struct.pack(">d", number)) if self.python is float else int(number) % 2**64
+
+
+FLOAT = Word("float", float, "f64", -math.inf, math.inf)
+INT = Word("int", int, "i64", -(2**63), 2**63 - 1)
+ID = Word("VertexId", int, "u64", 0, 2**64 - 1)
+BOOL = Word("bool", bool, "u64", False, True)
+WORDS: dict[Any, Word] = {float: FLOAT, int: INT, VertexId: ID, bool: BOOL}
+
+
+class Layout:
+    """The words of one type."""
+
+    def __init__(self, hint: Any) -> None:
+        self.record: Any = hint if hasattr(hint, "_fields") else None
+        hints = get_type_hints(hint, include_extras=True) if self.record else {"value": hint}
+        if not hints or not all(field in WORDS for field in hints.values()):
+            raise TypeError(f"{hint!r} is not float, int, VertexId, bool or a NamedTuple of those")
+        if len(hints) > MAX_WORDS:
+            raise TypeError(f"{hint.__name__} has {len(hints)} fields, and a record has at most {MAX_WORDS}")
+        self.names = list(hints)
+        self.words = [WORDS[field] for field in hints.values()]
+
+    def build(self, numbers: Iterable[Any]) -> Any:
+        fields = [word.convert(number) for word, number in zip(self.words, numbers, strict=True)]
+        return self.record(*fields) if self.record else fields[0]
+
+    def fields(self, datum: Any) -> tuple[Any, ...]:
+        if self.record and not isinstance(datum, self.record):
+            raise TypeError(f"expected {self.record.__name__}, found {type(datum).__name__}")
+        return tuple(datum) if self.record else (datum,)
+
+    def convert(self, datum: Any) -> Any:
+        """What `datum` becomes when it is kept as this type."""
+        return self.build(self.fields(datum))
+
+    def zero(self) -> Any:
+        return self.build(word.python() for word in self.words)
+
+    def bits(self, datum: Any) -> list[int]:
+        return [word.bits(number) for word, number in zip(self.words, self.fields(datum), strict=True)]
