@@ -29,6 +29,7 @@ pub struct Traits {
     /// Messages or requests.
     pub sends_by_id: bool,
     pub requests: bool,
+    pub id_columns: &'static [&'static str],
     pub required_vertices: Vec<VertexId>,
     pub supersteps: Option<u64>,
     /// Without what they own on the heap.
@@ -51,6 +52,7 @@ impl Traits {
             any_order: delivery == Delivery::AnyOrder,
             sends_by_id: sends_by_id || requests,
             requests,
+            id_columns: P::ID_COLUMNS,
             required_vertices: Vec::new(),
             supersteps: None,
             value_bytes: size_of::<P::Value>() as u64,

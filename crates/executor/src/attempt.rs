@@ -7,7 +7,7 @@ use lockstep_engine::{
     AnyProgram, Computation, Error, Plan, Position, Result, Settings, Snapshot, Spill, Traits, settling_pays,
 };
 use lockstep_program::Edges;
-use lockstep_protocol::{Activity, CheckpointId, JobSetup, Phase, Rank, Resources, Totals};
+use lockstep_protocol::{Activity, CheckpointId, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources, Totals};
 use lockstep_store::Store;
 
 use crate::assignment::Assignment;
@@ -15,10 +15,13 @@ use crate::load::Loader;
 use crate::memory::{self, Budget, Room};
 use crate::save::{self, Saver};
 use crate::stopwatch::Stopwatch;
+use crate::strings::{self, Spellings};
 use crate::{Cadence, failure, output};
 
 /// How long writing waits for the final checkpoint, however little is at stake.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+
+pub type BuildProgram<'a> = &'a dyn Fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>>;
 
 /// What lasts from one attempt to the next.
 pub struct Executor {
@@ -26,6 +29,8 @@ pub struct Executor {
     store: Store,
     staging: Store,
     program: Arc<dyn AnyProgram>,
+    /// What the program was built from. Until string ids are numbered, those in it have stand-ins.
+    options: ProgramSpec,
     traits: Traits,
     combine: bool,
     budget: Budget,
@@ -37,7 +42,9 @@ pub struct Executor {
 }
 
 impl Executor {
-    pub fn new(job: Arc<JobSetup>, resources: Resources, program: Arc<dyn AnyProgram>) -> Result<Executor> {
+    pub fn new(job: Arc<JobSetup>, resources: Resources, build: BuildProgram) -> Result<Executor> {
+        let options = job.spec.program.with(job.spec.input.ids.with_stand_ins(&job.spec.program.parameters));
+        let program = build(&options)?;
         let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
         let staging = Store::open(&job.staging_url).map_err(failure::of_store)?;
         let traits = program.traits();
@@ -55,20 +62,21 @@ impl Executor {
             store,
             staging,
             program,
+            options,
             traits,
             combine,
             budget,
         })
     }
 
-    pub fn run(&mut self, assignment: &Arc<Assignment>) -> Result<()> {
+    pub fn run(&mut self, assignment: &Arc<Assignment>, build: BuildProgram) -> Result<()> {
         memory::free_eagerly();
         assignment.link()?;
         if let Some(note) = self.note.take().filter(|_| assignment.mesh.rank() == Rank(0)) {
             tracing::warn!("{note}");
         }
         assignment.begin(Activity::ReadSaved);
-        let plan = self.plan(assignment)?;
+        let plan = self.plan(assignment, build)?;
         let room = self.budget.admit_planned(assignment, &plan)?;
         assignment.begin(Activity::Restore);
         memory::keep_freed_memory();
@@ -87,12 +95,16 @@ impl Executor {
 
         assignment.begin(Activity::StageParts);
         assignment.announce(|progress| progress.phase = Phase::Writing);
+        let spellings = self.has_string_ids().then(|| {
+            Spellings::fetch(assignment, &self.budget, &plan, &*computation, self.traits.id_columns)
+        });
         let parts = output::write(
             assignment,
             &self.staging,
             self.job.spec.output_format,
             &plan,
             &*computation,
+            spellings.transpose()?.as_ref(),
             &room,
         )?;
         assignment.turn_to(None);
@@ -100,7 +112,7 @@ impl Executor {
         Ok(())
     }
 
-    fn plan(&mut self, assignment: &Assignment) -> Result<Arc<Plan>> {
+    fn plan(&mut self, assignment: &Assignment, build: BuildProgram) -> Result<Arc<Plan>> {
         let (survey, partitions) = self.loader.acquire(assignment)?;
         assignment.begin(Activity::Plan);
         self.budget.settles = self.traits.may_settle(&self.job.spec)
@@ -110,6 +122,13 @@ impl Executor {
         let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
         let by_slot = self.combine && !self.budget.settles;
         let plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, by_slot, working_bytes)?;
+        if self.has_string_ids() {
+            let options = strings::number_parameters(&assignment.mesh, &plan, &self.job.spec.program)?;
+            if options != self.options {
+                self.program = build(&options)?;
+                (self.traits, self.options) = (self.program.traits(), options);
+            }
+        }
         if let Some(id) = plan.first_unknown(&assignment.mesh, &self.traits.required_vertices)? {
             let program = &self.job.spec.program.name;
             return Err(Error::fatal(format!(
@@ -123,6 +142,10 @@ impl Executor {
             progress.loaded_fraction = 1.0;
         });
         Ok(Arc::new(plan))
+    }
+
+    fn has_string_ids(&self) -> bool {
+        self.job.spec.input.ids == Ids::String
     }
 
     /// The reversed copies that a program asks for are not edges of the user's graph.

@@ -20,6 +20,7 @@ mod probe;
 mod regions;
 mod save;
 mod stopwatch;
+mod strings;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -76,17 +77,20 @@ pub fn serve(
             preparer.as_mut().map_err(|error| error.clone())?.run(assignment)
         });
     }
-    let start = |assignment: &Assignment| {
-        let spec = &job.spec.program;
+    let build_program = |assignment: &Assignment, spec: &ProgramSpec| {
         let fetch = |code| CodeFile::fetch(assignment, &resources.store_url, code);
         let library = spec.code.filter(|code| code.kind == CodeKind::Library).map(fetch).transpose()?;
-        let program = find_program(spec, library.as_ref().map(CodeFile::path).as_deref());
-        Executor::new(job.clone(), resources.clone(), program.map_err(Error::fatal)?)
+        find_program(spec, library.as_ref().map(CodeFile::path).as_deref()).map_err(Error::fatal)
     };
     let mut executor = None;
-    run_attempts(&line, &job, |assignment| match &mut executor {
-        Some(executor) => Executor::run(executor, assignment),
-        None => executor.insert(start(assignment)?).run(assignment),
+    run_attempts(&line, &job, |assignment| {
+        let build = &|spec: &ProgramSpec| build_program(assignment, spec);
+        match &mut executor {
+            Some(executor) => Executor::run(executor, assignment, build),
+            None => {
+                executor.insert(Executor::new(job.clone(), resources.clone(), build)?).run(assignment, build)
+            }
+        }
     })
 }
 

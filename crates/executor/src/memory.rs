@@ -145,6 +145,16 @@ impl Budget {
         Err(Footprint { fixed_bytes, partition_bytes })
     }
 
+    /// As [`Self::room_for`], for work that the job cannot do without.
+    pub fn admit_more(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
+        self.room_for(assignment, bytes).map_err(|need| Error::Trouble(Trouble::OutOfMemory(need)))
+    }
+
+    /// As [`Self::admit_more`], when every thread may be about to take as much.
+    pub fn admit_on_each_thread(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
+        self.admit_more(assignment, bytes * self.threads)
+    }
+
     /// Rows and slots are not known yet, and are taken to be as few as in a web crawl.
     fn estimate(&self, assignment: &Assignment, cuts: &Cuts) -> Sizes {
         let (edges, vertices) = (own_sum(assignment, cuts.edges()), own_sum(assignment, cuts.vertices()));
@@ -320,7 +330,8 @@ impl Sizes {
         let mut sizes = Sizes { hubs: cuts.hubs().ids().len() as u64, ..Sizes::default() };
         for partition in partitions {
             sizes.partitions += 1;
-            sizes.partition_bytes += partition.heap_bytes() as u64;
+            // The strings for the output are fetched while the runs are still held.
+            sizes.partition_bytes += (partition.heap_bytes() + partition.strings.heap_bytes()) as u64;
             sizes.edges += partition.edges();
             sizes.rows += partition.rows();
             sizes.hub_rows += partition.hub_rows();

@@ -12,6 +12,7 @@ use lockstep_store::{Store, Writer};
 use crate::assignment::{Assignment, Need};
 use crate::failure;
 use crate::memory::{self, Room};
+use crate::strings::Spellings;
 
 /// Keeps a part far below the 5 GiB that a bucket copies in one request.
 const PART_VERTICES: u64 = 1 << 23;
@@ -24,6 +25,7 @@ pub fn write(
     format: OutputFormat,
     plan: &Plan,
     computation: &dyn Computation,
+    spellings: Option<&Spellings>,
     room: &Room,
 ) -> Result<Vec<String>> {
     let mut threads = rayon::current_num_threads();
@@ -45,7 +47,7 @@ pub fn write(
             let name = format!("{attempt}-{tries}/part-{first:05}.{}", format.extension());
             let mut sink =
                 Sink { writer: staging.writer(&name).map_err(failure::of_store)?, assignment, failure: None };
-            let encoded = encode(format, plan, computation, group.clone(), &mut sink);
+            let encoded = encode(format, plan, computation, spellings, group.clone(), &mut sink);
             encoded.map_err(|error| {
                 sink.failure.take().unwrap_or_else(|| Error::fatal(format!("cannot encode {name}: {error}")))
             })?;
@@ -59,21 +61,29 @@ fn encode(
     format: OutputFormat,
     plan: &Plan,
     computation: &dyn Computation,
+    spellings: Option<&Spellings>,
     shards: Range<usize>,
     sink: &mut Sink,
 ) -> io::Result<()> {
-    let no_rows = computation.results(shards.start, 0..0);
+    let rows = |shard: usize, vertices: Range<usize>| {
+        let mut ids = ("id", Column::U64(plan.shards[shard].names().slice(vertices.clone()).collect()));
+        let mut results = computation.results(shard, vertices);
+        if let Some(spellings) = spellings {
+            results
+                .iter_mut()
+                .chain([&mut ids])
+                .for_each(|(name, column)| spellings.spell(shard, name, column));
+        }
+        (ids, results)
+    };
+    let (no_ids, no_rows) = rows(shards.start, 0..0);
     let heads: Vec<_> = no_rows.iter().map(|column| (column.0, view(column).kind())).collect();
-    let mut writer = PartWriter::new(format, &heads, sink)?;
+    let mut writer = PartWriter::new(format, view(&no_ids).kind(), &heads, sink)?;
     for shard in shards {
-        let ids = plan.shards[shard].names();
-        for first in (0..ids.len()).step_by(BATCH_VERTICES) {
-            let vertices = first..ids.len().min(first + BATCH_VERTICES);
-            let results = computation.results(shard, vertices.clone());
-            writer.write(
-                &ids.slice(vertices).collect::<Vec<_>>(),
-                &results.iter().map(view).collect::<Vec<_>>(),
-            )?;
+        let vertices = plan.shards[shard].ids.len();
+        for first in (0..vertices).step_by(BATCH_VERTICES) {
+            let (ids, results) = rows(shard, first..vertices.min(first + BATCH_VERTICES));
+            writer.write(view(&ids), &results.iter().map(view).collect::<Vec<_>>())?;
         }
     }
     writer.finish().map(drop)

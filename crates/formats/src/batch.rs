@@ -40,6 +40,9 @@ pub enum Batch<'a> {
 
 pub(crate) type Sink<'s> = dyn FnMut(Batch<'_>) -> ControlFlow<()> + 's;
 
+/// Gives the number that stands for a string id in a batch.
+pub type NumberOf<'a> = &'a dyn Fn(&str) -> u64;
+
 /// What the rows of a file are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Content {

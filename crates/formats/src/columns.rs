@@ -32,6 +32,11 @@ impl Columns {
     }
 }
 
+pub(crate) fn has_well_known_ends(present: &[&str]) -> bool {
+    let has = |name: &str| present.iter().any(|column| column.eq_ignore_ascii_case(name));
+    WELL_KNOWN_ENDS.iter().any(|(source, target)| has(source) && has(target))
+}
+
 impl Request {
     /// The columns of a file that does not name them.
     pub(crate) fn by_position(&self) -> Columns {

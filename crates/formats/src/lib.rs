@@ -29,9 +29,11 @@ pub mod prepared;
 mod reader;
 mod text;
 
-pub use batch::{Batch, Weights};
+pub use batch::{Batch, NumberOf, Weights};
 pub use error::{Error, Result};
 pub use export::{ExportError, Files, Share, export};
 pub use listing::{Listing, Split};
-pub use output::{Column, ColumnKind, EdgeWriter, Part, PartWriter, Values, read_part};
+pub use output::{
+    Column, ColumnKind, EdgeWriter, Part, PartWriter, Values, read_part, read_part_with_strings,
+};
 pub use reader::Reader;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
-use lockstep_protocol::{InputSpec, PreparedGraph};
+use lockstep_protocol::{Ids, InputSpec, PreparedGraph};
 use lockstep_store::Object;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,6 +13,7 @@ use crate::bvgraph::BvGraph;
 use crate::encoding::Encoding;
 use crate::file::damaged;
 use crate::find::FileSet;
+use crate::text::dimacs;
 use crate::{Error, Result, prepared};
 
 /// Two ids of seven digits, a separator and a newline.
@@ -77,6 +78,12 @@ impl Listing {
         if let (Edges::BvGraph(graph), Some(_)) = (&edges, &recipe) {
             let url = &graph.sets[0].url;
             return Err(Error::BadInput(format!("{url} is in WebGraph's format; a base must be edge files")));
+        }
+        let may_hold_strings = recipe.is_none()
+            && matches!(&edges, Edges::Files(set) if !set.files.iter().any(|file| dimacs::is_named(&file.path)));
+        if input.ids == Ids::String && !may_hold_strings {
+            let url = &input.edges;
+            return Err(Error::BadInput(format!("the ids of {url} are numbers; leave out --ids string")));
         }
         let vertices = input.vertices.as_deref().map(|url| existing(FileSet::find(url)?)).transpose()?;
         Ok(Listing { edges, vertices, lift: recipe.and_then(|recipe| recipe.lift()) })

@@ -7,7 +7,7 @@ use lockstep_generate::{Graph, Lift};
 use lockstep_protocol::InputSpec;
 use lockstep_store::Store;
 
-use crate::batch::{Batch, Content, Sink, Weights};
+use crate::batch::{Batch, Content, NumberOf, Sink, Weights};
 use crate::bvgraph::BvGraph;
 use crate::columns::Request;
 use crate::encoding::Encoding;
@@ -87,12 +87,23 @@ impl Reader {
     /// After an error, discard what the split gave: a checksum may come after the rows that it covers.
     pub fn read(&self, split: &Split, sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>) -> Result<()> {
         match self.lift {
-            Some(lift) => generated::lifted(lift, split.copy, sink, |sink| self.read_base(split, sink)),
-            None => self.read_base(split, sink),
+            Some(lift) => generated::lifted(lift, split.copy, sink, |sink| self.read_base(split, None, sink)),
+            None => self.read_base(split, None, sink),
         }
     }
 
-    fn read_base(&self, split: &Split, sink: &mut Sink<'_>) -> Result<()> {
+    /// As [`Self::read`], for an input whose ids are strings. The calls of `number_of`, and their order,
+    /// depend only on the split.
+    pub fn read_strings(
+        &self,
+        split: &Split,
+        number_of: NumberOf<'_>,
+        sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>,
+    ) -> Result<()> {
+        self.read_base(split, Some(number_of), sink)
+    }
+
+    fn read_base(&self, split: &Split, strings: Option<NumberOf<'_>>, sink: &mut Sink<'_>) -> Result<()> {
         let Source { store, set, request, recent } = match (split.content, &self.edges) {
             (Content::Edges, EdgeSource::Generated(graph, weights)) => {
                 generated::read(graph, *weights, split, sink);
@@ -113,7 +124,7 @@ impl Reader {
             _ => recent.open(split.file, &file)?,
         };
         let (encoding, first_bytes) = match &*opened {
-            Opened::Parquet(footer) => return parquet::read(file, footer, split, request, sink),
+            Opened::Parquet(footer) => return parquet::read(file, footer, split, request, strings, sink),
             Opened::Text { encoding, first_bytes } => (*encoding, first_bytes.clone()),
         };
         let is_dimacs = split.content == Content::Edges && dimacs::is_named(&file.object.path);
@@ -122,12 +133,14 @@ impl Reader {
             (Encoding::Plain, Encoding::Plain) if is_dimacs => {
                 dimacs::read_plain(&file, first_bytes, range, request.weights, sink)
             }
-            (Encoding::Plain, Encoding::Plain) => text::read_plain(&file, first_bytes, range, request, sink),
+            (Encoding::Plain, Encoding::Plain) => {
+                text::read_plain(&file, first_bytes, range, request, strings, sink)
+            }
             (Encoding::Plain, named) => Err(damaged(&file.url, named, "it starts as none does")),
             // If its name hid the compression, the file was cut into pieces; the first then takes it all.
             _ if split.piece > 0 => Ok(()),
             _ if is_dimacs => dimacs::read_compressed(&file, encoding, first_bytes, request.weights, sink),
-            _ => text::read_compressed(&file, encoding, first_bytes, request, sink),
+            _ => text::read_compressed(&file, encoding, first_bytes, request, strings, sink),
         }
     }
 }

@@ -50,7 +50,16 @@ impl Builder {
         }
         let hub_blocks = self.blocks(&hub_degrees);
         let hub_degrees = Packed::new(&hub_degrees.into_iter().map(u64::from).collect::<Vec<_>>());
-        Ok(Partition { senders, degrees, blocks, hub_degrees, hub_blocks, listed, names: None })
+        Ok(Partition {
+            senders,
+            degrees,
+            blocks,
+            hub_degrees,
+            hub_blocks,
+            listed,
+            names: None,
+            strings: Default::default(),
+        })
     }
 
     fn read(&mut self, pages: Vec<Vec<u8>>) -> Result<(), BuildError> {

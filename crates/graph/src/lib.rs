@@ -19,6 +19,7 @@ mod packed;
 mod partition;
 mod router;
 mod sample;
+mod strings;
 mod weights;
 
 pub use alone::Alone;
@@ -35,6 +36,7 @@ pub use packed::Packed;
 pub use partition::Partition;
 pub use router::{Bin, Router};
 pub use sample::{Sample, Sampler};
+pub use strings::{StringCursor, Strings};
 
 #[cfg(test)]
 mod tests;

@@ -84,6 +84,12 @@ impl Shape {
     }
 }
 
+impl Default for Packed {
+    fn default() -> Packed {
+        Packed::new(&[])
+    }
+}
+
 impl Packed {
     pub fn new(ids: &[u64]) -> Packed {
         let (shape, mut low_bytes) = (Shape::of(ids), Vec::new());

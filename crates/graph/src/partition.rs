@@ -6,7 +6,7 @@
 
 use crate::by_sender::{OutEdges, Side};
 use crate::bytes::{put_array, put_count, take_array, take_count};
-use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering, weights};
+use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering, Strings, weights};
 
 #[derive(Debug, PartialEq)]
 pub struct Partition {
@@ -24,6 +24,9 @@ pub struct Partition {
     pub listed: Packed,
     /// If the graph is renumbered.
     pub names: Option<Names>,
+    /// If the user's ids are strings, a run of them in byte order: the nth partition keeps the nth run,
+    /// whichever vertices it has.
+    pub strings: Strings,
 }
 
 impl Partition {
@@ -59,7 +62,7 @@ impl Partition {
             [&self.senders, &self.listed, &self.hub_degrees].map(Packed::heap_bytes).iter().sum::<usize>();
         let blocks = self.blocks.iter().chain(&self.hub_blocks).map(Block::heap_bytes).sum::<usize>();
         let names = self.names.as_ref().map_or(0, |names| names.by_vertex.heap_bytes());
-        ids + names + blocks + size_of_val(&*self.degrees)
+        ids + names + self.strings.heap_bytes() + blocks + size_of_val(&*self.degrees)
     }
 
     /// The target and weight of one of a sender's edges. It indexes the sender's block.
@@ -103,10 +106,12 @@ impl Partition {
     pub fn put(&self, out: &mut Vec<u8>) {
         self.put_unweighted(out);
         self.put_weights(out);
+        self.strings.put(out);
     }
 
     pub fn take(input: &mut &[u8]) -> Option<Partition> {
-        Partition::take_unweighted(input)?.take_weights(input)
+        let partition = Partition::take_unweighted(input)?.take_weights(input)?;
+        Some(Partition { strings: Strings::take(input)?, ..partition })
     }
 
     /// Apart from the rest, so that a program that ignores them need not read them.
@@ -130,6 +135,7 @@ impl Partition {
         Some(self)
     }
 
+    /// Without the strings too, which no prepared graph has.
     pub fn put_unweighted(&self, out: &mut Vec<u8>) {
         [&self.senders, &self.hub_degrees, &self.listed].iter().for_each(|list| list.put(out));
         Names::put(self.names.as_ref(), out);
@@ -148,6 +154,7 @@ impl Partition {
             hub_degrees: Packed::take(input)?,
             listed: Packed::take(input)?,
             names: Names::take(input)?,
+            strings: Strings::default(),
             degrees: take_array(input)?,
             blocks: take_blocks(input)?,
             hub_blocks: take_blocks(input)?,

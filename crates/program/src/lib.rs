@@ -79,6 +79,8 @@ pub trait Program: Sized + Send + Sync + 'static {
     const SENDS_BY_ID: bool = false;
     /// Whether it calls [`Vertex::request`], which takes memory for each vertex and also rules out renumbering.
     const REQUESTS: bool = false;
+    /// The columns of its output whose values are ids of vertices. With `--ids string` they are written as strings.
+    const ID_COLUMNS: &'static [&'static str] = &[];
 
     /// Builds the program from the job's options. An option that is not taken is a usage error.
     fn new(parameters: &mut Parameters) -> Result<Self, String>;

@@ -20,6 +20,7 @@ impl Program for Communities {
     type Aggregator = ();
 
     const EDGES: Edges = Edges::Both;
+    const ID_COLUMNS: &'static [&'static str] = &["value"];
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         Ok(Communities { iterations: parameters.optional("iterations")?.unwrap_or(10) })

@@ -30,6 +30,7 @@ impl Program for ShortestPathTree {
 
     const WEIGHTS: Weights = Weights::NonNegative;
     const DELIVERY: Delivery = Delivery::AnyOrder;
+    const ID_COLUMNS: &'static [&'static str] = &["predecessor"];
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         Ok(ShortestPathTree { sources: parameters.required_list::<VertexId, _>("source")? })

@@ -52,6 +52,7 @@ impl Program for Components {
     const EDGES: Edges = Edges::Both;
     const SENDS_BY_ID: bool = true;
     const REQUESTS: bool = true;
+    const ID_COLUMNS: &'static [&'static str] = &["value"];
 
     fn new(_: &mut Parameters) -> Result<Self, String> {
         Ok(Components)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckupSpec, Layout};
+use crate::{CheckupSpec, Ids, Layout};
 
 /// Two submissions are the same job when their specs are equal. URLs are absolute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +50,13 @@ pub struct ProgramSpec {
     pub code: Option<Code>,
 }
 
+impl ProgramSpec {
+    /// The same program with other `parameters`.
+    pub fn with(&self, parameters: BTreeMap<String, String>) -> ProgramSpec {
+        ProgramSpec { parameters, ..self.clone() }
+    }
+}
+
 /// A user's compiled program, which the client puts in the store before it submits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Code {
@@ -78,6 +85,7 @@ pub struct InputSpec {
     pub columns: Vec<String>,
     /// Whether text files start with a header; `None` decides for each file by its first line.
     pub header: Option<bool>,
+    pub ids: Ids,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

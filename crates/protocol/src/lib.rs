@@ -12,6 +12,7 @@ mod job;
 mod layout;
 pub mod runs;
 mod status;
+mod string_ids;
 mod timing;
 
 pub use checkup::*;
@@ -21,4 +22,5 @@ pub use ids::*;
 pub use job::*;
 pub use layout::*;
 pub use status::*;
+pub use string_ids::*;
 pub use timing::*;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::Error;
+use crate::dictionary::Dictionary;
 use crate::vertices::{IdSet, Vertices};
 
 const SPLITS_PER_THREAD: usize = 8;
@@ -29,15 +30,31 @@ pub(crate) struct Graph {
     pub edges: u64,
     pub is_weighted: bool,
     undirected: bool,
-    reader: Reader,
+    reader: NumberReader,
     splits: Vec<Split>,
+}
+
+/// Gives numbers, whatever the input's ids are.
+struct NumberReader(Reader, Option<Dictionary>);
+
+impl NumberReader {
+    fn read(
+        &self,
+        split: &Split,
+        sink: &mut dyn FnMut(Batch) -> ControlFlow<()>,
+    ) -> lockstep_formats::Result<()> {
+        match &self.1 {
+            None => self.0.read(split, sink),
+            Some(dictionary) => self.0.read_strings(split, &|id| dictionary.number_of(id), sink),
+        }
+    }
 }
 
 impl Graph {
     /// Takes one pass, to find the vertices.
     pub fn read(input: &InputSpec, weights: Weights) -> Result<Graph, Error> {
         let listing = Listing::list(input)?;
-        let reader = Reader::new(&listing, input, weights)?;
+        let reader = NumberReader(Reader::new(&listing, input, weights)?, Dictionary::read(input)?);
         let splits = listing.splits(SPLITS_PER_THREAD * rayon::current_num_threads());
         let undirected = input.undirected || listing.prepared_graph().is_some_and(|it| it.is_undirected);
         let ids = Mutex::new(IdSet::default());
@@ -86,7 +103,7 @@ impl Graph {
 }
 
 /// Adds the ids of a split to `all`, and counts its edges.
-fn find_ids(reader: &Reader, split: &Split, all: &Mutex<IdSet>) -> Result<u64, Error> {
+fn find_ids(reader: &NumberReader, split: &Split, all: &Mutex<IdSet>) -> Result<u64, Error> {
     let (mut own, mut edges) = (IdSet::default(), 0);
     reader.read(split, &mut |batch| {
         match batch {

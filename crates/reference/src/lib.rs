@@ -14,6 +14,8 @@
 //! | `wcc` | 8 bytes a vertex |
 //! | `checksum` | 16 bytes a vertex of a `generated:` input; of files, 4 an edge and 24 a vertex |
 //!
+//! String ids are all held too, and a vertex is then known by its string's place among them.
+//!
 //! Shortest paths can also be checked [without an answer](verify_by_conditions), and so without holding edges.
 
 mod adjacency;
@@ -22,6 +24,7 @@ mod answer;
 mod cache;
 mod compare;
 mod conditions;
+mod dictionary;
 mod graph;
 mod marks;
 mod neighbourhoods;
@@ -37,6 +40,7 @@ use lockstep_protocol::{InputSpec, ProgramSpec};
 use crate::answer::Answer;
 use crate::compare::Expected;
 use crate::conditions::Effort;
+use crate::dictionary::Dictionary;
 use crate::output::Parts;
 pub use crate::output::{Output, Values, read_output};
 use crate::program::{Bias, Program};
@@ -83,8 +87,7 @@ pub fn verify(
     output_url: &str,
     cache_url: Option<&str>,
 ) -> Result<Verified, Error> {
-    let program = Program::parse(program)?;
-    let parts = Parts::list(output_url)?;
+    let (program, parts) = open(program, input, output_url)?;
 
     // The plain ranks of a lift follow from those of its base.
     let recipe = Recipe::from_url(&input.edges).map_err(lockstep_formats::Error::from)?;
@@ -115,5 +118,16 @@ pub fn verify_by_conditions(
     input: &InputSpec,
     output_url: &str,
 ) -> Result<Verified, Error> {
-    conditions::check(&Program::parse(program)?, input, &Parts::list(output_url)?, Effort::USUAL)
+    let (program, parts) = open(program, input, output_url)?;
+    conditions::check(&program, input, &parts, Effort::USUAL)
+}
+
+/// Both have numbers for any string ids.
+fn open(program: &ProgramSpec, input: &InputSpec, output_url: &str) -> Result<(Program, Parts), Error> {
+    let Some(dictionary) = Dictionary::read(input)? else {
+        return Ok((Program::parse(program)?, Parts::list(output_url)?));
+    };
+    let program = Program::parse(&dictionary.number_parameters(program)?)?;
+    let parts = Parts::list(output_url)?.with_strings(dictionary, program.id_columns());
+    Ok((program, parts))
 }

@@ -5,6 +5,7 @@ use lockstep_store::Store;
 use rayon::prelude::*;
 
 use crate::Error;
+use crate::dictionary::Dictionary;
 use crate::program::Program;
 
 /// Even on one core, so that waiting for a bucket overlaps with checking.
@@ -73,6 +74,8 @@ pub fn read_output(output_url: &str) -> Result<Output, Error> {
 pub(crate) struct Parts {
     folder: Store,
     paths: Vec<String>,
+    /// If ids are strings: all of them, and which columns hold some.
+    strings: Option<(Dictionary, &'static [usize])>,
 }
 
 impl Parts {
@@ -88,8 +91,12 @@ impl Parts {
         let paths: Vec<String> = parts.into_iter().map(|part| part.path).collect();
         match paths.iter().find(|path| !path.starts_with("part-") || path.contains('/')) {
             Some(path) => Err(Error::Wrong(format!("{path} does not belong in an output folder"))),
-            None => Ok(Parts { folder, paths }),
+            None => Ok(Parts { folder, paths, strings: None }),
         }
+    }
+
+    pub fn with_strings(self, dictionary: Dictionary, id_columns: &'static [usize]) -> Parts {
+        Parts { strings: Some((dictionary, id_columns)), ..self }
     }
 
     /// Hands each part to `take`, holding only a few at a time.
@@ -97,14 +104,20 @@ impl Parts {
         let readers =
             rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().max(LEAST_READERS));
         readers.build().expect("threads can be started").install(|| {
-            self.paths.par_iter().with_max_len(1).map(|path| take(read_part(&self.folder, path)?)).collect()
+            self.paths.par_iter().with_max_len(1).map(|path| take(read_part(self, path)?)).collect()
         })
     }
 }
 
-fn read_part(folder: &Store, path: &str) -> Result<Output, Error> {
-    let part =
-        formats::read_part(path, folder.get(path)?).map_err(|error| Error::Wrong(error.to_string()))?;
+fn read_part(parts: &Parts, path: &str) -> Result<Output, Error> {
+    let bytes = parts.folder.get(path)?;
+    let part = match &parts.strings {
+        None => formats::read_part(path, bytes),
+        Some((dictionary, id_columns)) => {
+            formats::read_part_with_strings(path, bytes, &|id| dictionary.number_of(id), id_columns)
+        }
+    };
+    let part = part.map_err(|error| Error::Wrong(error.to_string()))?;
     let foreign = || Error::Wrong(format!("{path} has values that no built-in program gives"));
     let mut columns = part.columns.into_iter();
     let values = match columns.next() {

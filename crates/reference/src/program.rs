@@ -59,6 +59,15 @@ impl Program {
         matches!(self, Program::Sssp { predecessors: true, .. })
     }
 
+    /// Among those after `id`.
+    pub fn id_columns(&self) -> &'static [usize] {
+        match self {
+            Program::Wcc | Program::Cdlp { .. } => &[0],
+            Program::Sssp { .. } => &[1],
+            _ => &[],
+        }
+    }
+
     pub fn weights(&self) -> Weights {
         match self {
             Program::Sssp { .. } | Program::PageRank { bias: Bias { is_weighted: true, .. }, .. } => {

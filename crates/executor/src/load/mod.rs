@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use lockstep_engine::{Error, Result, parallel_map_on};
-use lockstep_graph::{BuildError, Builder, Names, Partition};
+use lockstep_graph::{BuildError, Builder, Names, Partition, Strings};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
 use lockstep_store::Store;
@@ -98,7 +98,7 @@ impl Loader {
         budget: Budget,
     ) -> Loader {
         let layout = Layout { both_ways: layout.both_ways || job.is_undirected(), ..layout };
-        let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways);
+        let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways, budget);
         Loader {
             job,
             store,
@@ -140,7 +140,7 @@ impl Loader {
         let spooled: Vec<&[usize]> = spooled.iter().map(Vec::as_slice).collect();
         let splits =
             deal::splits_for(assignment.mesh.rank(), &self.spools.split_costs(assignment)?, &spooled);
-        self.spools.fill(assignment, &self.budget, &splits)?;
+        self.spools.fill(assignment, &splits)?;
         let weights = assignment.mesh.all_reduce(self.spools.input_weights(&splits), Ord::max)?;
         if weights == InputWeights::Absent {
             self.spools.ignore_weights();
@@ -184,8 +184,9 @@ impl Loader {
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
         let splits =
             deal::splits_for(assignment.mesh.rank(), &self.spools.split_costs(assignment)?, &spooled);
-        self.spools.fill(assignment, &self.budget, &splits)?;
+        self.spools.fill(assignment, &splits)?;
         assignment.begin(Activity::Survey);
+        let runs = self.spools.number_strings(assignment, &splits)?;
 
         let (spools, budget, layout) = (&self.spools, &self.budget, self.layout);
         let surveyor = Surveyor { assignment, job: &self.job, budget, spools, splits: &splits, layout };
@@ -206,7 +207,8 @@ impl Loader {
         let share = Share { replay: &replay, ..share };
         let pages = shuffle::run(assignment, budget, share, &survey.cuts, &wanted, &missing)?;
         drop(replay);
-        self.build(assignment, &survey, builders, missing.into_iter().zip(pages).collect(), names)
+        self.spools.forget_string_numbers();
+        self.build(assignment, &survey, builders, missing.into_iter().zip(pages).collect(), names, runs)
     }
 
     /// Takes the survey that most members have, or makes one. With a renumbered one come this member's
@@ -245,19 +247,20 @@ impl Loader {
         builders: usize,
         pages: Vec<(PartitionId, [Pages; 2])>,
         mut names: BTreeMap<PartitionId, Names>,
+        mut runs: BTreeMap<PartitionId, Strings>,
     ) -> Result<()> {
         assignment.begin(Activity::Build);
         // Building is not interrupted: the edges are here now, and the next attempt will want them too.
         let (stage, held) = (Stage::new(assignment, BUILDING, pages.len()), Mutex::new(&mut self.held));
-        let parts = pages.into_iter().map(|(id, pages)| (id, pages, names.remove(&id)));
-        parallel_map_on(builders, parts, |builder: &mut Builder, (id, pages, names)| {
+        let parts = pages.into_iter().map(|(id, pages)| (id, pages, names.remove(&id), runs.remove(&id)));
+        parallel_map_on(builders, parts, |builder: &mut Builder, (id, pages, names, run)| {
             let mut partition = builder.build(&survey.cuts, pages).map_err(|error| match error {
                 BuildError::Malformed => Error::malformed_frame(),
                 BuildError::TooManyEdges => {
                     Error::fatal(format!("partition {id} has 2^32 edges or more; use more workers"))
                 }
             })?;
-            partition.names = names;
+            (partition.names, partition.strings) = (names, run.unwrap_or_default());
             held.lock().insert(id, Held::new(partition, false));
             stage.step();
             Ok(())

@@ -3,7 +3,10 @@
 //! A spool lets the cuts be chosen before any edge is sent, without parsing twice or holding the edges
 //! twice. After a loss it also lets a survivor send its edges again without going back to the input.
 //! It is only a cache: if scratch is full or spoilt, the split is read from the input again.
+//!
+//! String ids are spooled as numbers that hold for one split only, and are replayed as the job's.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
@@ -12,9 +15,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lockstep_engine::{Error, Extent, Result, Scratch, parallel_map};
 use lockstep_formats::{Batch, Listing, Reader, Split};
-use lockstep_graph::{Chunk, Sample, Sampler};
+use lockstep_graph::{Chunk, Packed, Sample, Sampler, Strings};
 use lockstep_program::Weights;
-use lockstep_protocol::{InputWeights, JobSetup};
+use lockstep_protocol::{Ids, InputWeights, JobSetup, PartitionId};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
@@ -22,6 +25,7 @@ use super::survey::Counts;
 use super::{READING, Stage};
 use crate::assignment::{Assignment, Need};
 use crate::memory::Budget;
+use crate::strings::{self, Sorted, Table};
 use crate::{failure, overlap};
 
 /// The most that a member samples before the size of the input is known.
@@ -34,9 +38,12 @@ pub struct Spools {
     scratch: PathBuf,
     weights: Weights,
     both_ways: bool,
+    budget: Budget,
     /// Opened when first needed, which a member that finds its partitions saved never does.
     input: Option<Input>,
     by_split: Mutex<BTreeMap<usize, Arc<Spool>>>,
+    /// While string ids are numbered: by split, what each number in its spool stands for.
+    string_numbers: BTreeMap<usize, Packed>,
 }
 
 struct Input {
@@ -58,6 +65,9 @@ struct Spool {
     /// The first chunks of the split: all of them, unless scratch ran out.
     extents: Vec<Extent>,
     chunks: usize,
+    /// The split's [`Sorted`] string ids, unless scratch ran out.
+    strings: Option<Extent>,
+    string_count: u64,
 }
 
 impl Spools {
@@ -67,8 +77,19 @@ impl Spools {
         scratch: PathBuf,
         weights: Weights,
         both_ways: bool,
+        budget: Budget,
     ) -> Spools {
-        Spools { job, store, scratch, weights, both_ways, input: None, by_split: Mutex::default() }
+        Spools {
+            job,
+            store,
+            scratch,
+            weights,
+            both_ways,
+            budget,
+            input: None,
+            by_split: Mutex::default(),
+            string_numbers: BTreeMap::new(),
+        }
     }
 
     pub fn splits(&self) -> Vec<usize> {
@@ -115,7 +136,7 @@ impl Spools {
 
     /// Reads those of `splits` that are not spooled yet. A split once begun is finished even if the
     /// attempt is not, so that a loss elsewhere makes this member read nothing twice.
-    pub fn fill(&self, assignment: &Assignment, budget: &Budget, splits: &[usize]) -> Result<()> {
+    pub fn fill(&self, assignment: &Assignment, splits: &[usize]) -> Result<()> {
         let unread: Vec<usize> =
             splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
         if !self.input().reader.is_remote() {
@@ -125,7 +146,9 @@ impl Spools {
         let stride = unread.len().div_ceil(BUCKET_FILES_AT_ONCE);
         let by_turns =
             (0..stride).flat_map(|first| unread[first..].iter().step_by(stride)).copied().collect();
-        overlap::on_threads(budget.bucket_readers().min(unread.len()), || self.read_all(assignment, by_turns))
+        overlap::on_threads(self.budget.bucket_readers().min(unread.len()), || {
+            self.read_all(assignment, by_turns)
+        })
     }
 
     fn read_all(&self, assignment: &Assignment, unread: Vec<usize>) -> Result<()> {
@@ -136,9 +159,9 @@ impl Spools {
             if scratch.is_none() {
                 *scratch = Scratch::create(&self.scratch).ok();
             }
-            let mut sampler = Some(Sampler::new(self.input().guessed_stride, split));
+            let mut sampler = (!self.has_strings()).then(|| Sampler::new(self.input().guessed_stride, split));
             let mut spool = Spool::default();
-            self.read_input(assignment, split, 0, &mut |chunk| {
+            let table = self.read_input(assignment, split, 0, &mut |chunk| {
                 sampler.take_if(|sampler| {
                     sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
                 });
@@ -155,6 +178,13 @@ impl Spools {
                 spool.chunks += 1;
                 Ok(())
             })?;
+            if self.has_strings() {
+                let sorted = table.into_sorted();
+                let mut bytes = Vec::new();
+                sorted.put(&mut bytes);
+                spool.strings = scratch.as_mut().and_then(|scratch| scratch.append(&bytes).ok());
+                spool.string_count = sorted.places.len() as u64;
+            }
             if spool.extents.len() < spool.chunks {
                 tracing::warn!("no room in {}, so some input will be read twice", self.scratch.display());
             }
@@ -164,6 +194,43 @@ impl Spools {
             Ok(())
         })?;
         Ok(())
+    }
+
+    fn has_strings(&self) -> bool {
+        self.job.spec.input.ids == Ids::String
+    }
+
+    /// If ids are strings, numbers them, without which no split can be replayed, and gives the runs of this
+    /// member's partitions. All members call this together, with the spooled `splits` that they answer for.
+    pub fn number_strings(
+        &mut self,
+        assignment: &Assignment,
+        splits: &[usize],
+    ) -> Result<BTreeMap<PartitionId, Strings>> {
+        if !self.has_strings() {
+            return Ok(BTreeMap::new());
+        }
+        self.forget_string_numbers();
+        let count = splits.iter().map(|split| self.by_split.lock()[split].string_count).sum();
+        let numbered =
+            strings::sort(assignment, &self.budget, splits, count, &|split| self.strings(assignment, split))?;
+        self.string_numbers = numbered.by_split;
+        Ok(numbered.runs)
+    }
+
+    pub fn forget_string_numbers(&mut self) {
+        self.string_numbers.clear();
+    }
+
+    fn strings(&self, assignment: &Assignment, split: usize) -> Result<Sorted> {
+        let (spool, mut bytes) = (self.by_split.lock()[&split].clone(), Vec::new());
+        let is_read = spool.strings.as_ref().is_some_and(|extent| extent.read(&mut bytes).is_ok());
+        match is_read.then(|| Sorted::take(&mut &bytes[..])).flatten() {
+            Some(sorted) => Ok(sorted),
+            None => {
+                self.read_input(assignment, split, 0, &mut |_| assignment.check()).map(Table::into_sorted)
+            }
+        }
     }
 
     /// Of some spooled `splits` together.
@@ -235,6 +302,12 @@ impl Spools {
             if self.keep_weights() {
                 chunk.weights.resize(chunk.sources.len(), 1.0);
             }
+            if self.has_strings() {
+                let numbers = &self.string_numbers[&split];
+                for ids in [&mut chunk.sources, &mut chunk.targets, &mut chunk.vertices] {
+                    ids.iter_mut().for_each(|id| *id = numbers.get(*id as usize));
+                }
+            }
             take(chunk)
         })
     }
@@ -270,33 +343,44 @@ impl Spools {
             take(&mut chunk)?;
             replayed += 1;
         }
-        if replayed < spool.chunks { self.read_input(assignment, split, replayed, take) } else { Ok(()) }
+        if replayed < spool.chunks {
+            self.read_input(assignment, split, replayed, take).map(drop)
+        } else {
+            Ok(())
+        }
     }
 
     /// Hands each chunk of a split from number `first` on to `take`, once, even through outages.
+    /// Gives its string ids, if it has such.
     fn read_input(
         &self,
         assignment: &Assignment,
         split: usize,
         mut first: usize,
         take: &mut dyn FnMut(&mut Chunk) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Table> {
         let (Input { reader, splits, .. }, mut chunk) = (self.input(), Chunk::default());
-        assignment.retry(Need::Essential, || {
-            let (mut seen, mut taken) = (0, Ok(()));
-            let read = reader.read(&splits[split], &mut |batch| {
+        let table = assignment.retry(Need::Essential, || {
+            let (mut seen, mut taken, table) = (0, Ok(()), RefCell::new(Table::default()));
+            let admit = |bytes| self.budget.admit_on_each_thread(assignment, bytes);
+            let sink = &mut |batch: Batch| {
                 seen += 1;
                 if seen > first {
                     first = seen;
                     self.convert(batch, &mut chunk);
-                    taken = take(&mut chunk);
+                    taken = table.borrow_mut().admit_growth(admit).and_then(|()| take(&mut chunk));
                 }
                 if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            });
-            taken.and(read.map_err(failure::of_input))
+            };
+            let number_of = |id: &str| table.borrow_mut().number_of(id.as_bytes()).into();
+            let read = match self.has_strings() {
+                true => reader.read_strings(&splits[split], &number_of, sink),
+                false => reader.read(&splits[split], sink),
+            };
+            taken.and(read.map_err(failure::of_input)).map(|()| table.into_inner())
         })?;
         assignment.record(|progress| progress.own.input_bytes_read += splits[split].bytes());
-        Ok(())
+        Ok(table)
     }
 
     fn convert(&self, batch: Batch, chunk: &mut Chunk) {

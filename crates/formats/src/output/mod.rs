@@ -12,7 +12,7 @@ use std::ops::Range;
 use lockstep_protocol::OutputFormat;
 
 use self::delimited::DelimitedWriter;
-pub use self::read_back::{Part, Values, read_part};
+pub use self::read_back::{Part, Values, read_part, read_part_with_strings};
 use self::row_groups::{Field, ParquetWriter};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -60,15 +60,20 @@ pub struct PartWriter<W: Write + Send>(Table<W>);
 
 impl<W: Write + Send> PartWriter<W> {
     /// `heads` has the name and kind of each column after `id`.
-    pub fn new(format: OutputFormat, heads: &[(&'static str, ColumnKind)], sink: W) -> io::Result<Self> {
-        let mut fields = vec![Field { as_deltas: true, ..Field::new("id", ColumnKind::U64) }];
+    pub fn new(
+        format: OutputFormat,
+        ids: ColumnKind,
+        heads: &[(&'static str, ColumnKind)],
+        sink: W,
+    ) -> io::Result<Self> {
+        let mut fields = vec![Field { as_deltas: true, ..Field::new("id", ids) }];
         fields.extend(heads.iter().map(|&(name, kind)| Field::new(name, kind)));
         Table::new(format, &fields, sink).map(PartWriter)
     }
 
     /// Ids should ascend: the file is then smaller. Panics unless each id has an entry under each head.
-    pub fn write(&mut self, ids: &[u64], columns: &[Column<'_>]) -> io::Result<()> {
-        self.0.write(&[&[Column::U64(ids)], columns].concat())
+    pub fn write(&mut self, ids: Column<'_>, columns: &[Column<'_>]) -> io::Result<()> {
+        self.0.write(&[&[ids], columns].concat())
     }
 
     /// Completes the file, which is valid even without rows.

@@ -10,7 +10,7 @@ use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
-use crate::batch::BATCH_ROWS;
+use crate::batch::{BATCH_ROWS, NumberOf};
 use crate::encoding::Encoding;
 use crate::file::damaged;
 use crate::parquet::{Number, guarded};
@@ -36,22 +36,47 @@ pub enum Values {
 /// Text does not record the kind of its values, so a column is the first of `U64`, `I64`, `F64` and `Text`
 /// that fits them all. An empty text part has one column, of `U64`.
 pub fn read_part(name: &str, bytes: impl Into<Bytes>) -> Result<Part> {
-    let bytes = bytes.into();
+    read(name, bytes.into(), None)
+}
+
+/// As [`read_part`] where ids are strings. They are given as numbers, also in the `id_columns` of
+/// [`Part::columns`].
+pub fn read_part_with_strings(
+    name: &str,
+    bytes: impl Into<Bytes>,
+    number_of: NumberOf<'_>,
+    id_columns: &[usize],
+) -> Result<Part> {
+    read(name, bytes.into(), Some(StringIds { number_of, id_columns }))
+}
+
+#[derive(Clone, Copy)]
+struct StringIds<'a> {
+    number_of: NumberOf<'a>,
+    id_columns: &'a [usize],
+}
+
+impl StringIds<'_> {
+    fn numbers(self, strings: &[impl AsRef<str>]) -> Vec<u64> {
+        strings.iter().map(|string| (self.number_of)(string.as_ref())).collect()
+    }
+}
+
+fn read(name: &str, bytes: Bytes, strings: Option<StringIds>) -> Result<Part> {
     match name.rsplit_once('.') {
-        Some((_, "parquet")) => {
-            guarded(|| read_parquet(bytes)).map_err(|detail| damaged(name, Encoding::Parquet, detail))
-        }
-        Some((_, "tsv")) => read_delimited(name, &bytes, b'\t'),
-        Some((_, "csv")) => read_delimited(name, &bytes, b','),
+        Some((_, "parquet")) => guarded(|| read_parquet(bytes, strings))
+            .map_err(|detail| damaged(name, Encoding::Parquet, detail)),
+        Some((_, "tsv")) => read_delimited(name, &bytes, b'\t', strings),
+        Some((_, "csv")) => read_delimited(name, &bytes, b',', strings),
         _ => Err(Error::BadInput(format!("{name} is not a part; parts end in .parquet, .tsv or .csv"))),
     }
 }
 
-fn read_parquet(bytes: Bytes) -> Result<Part, ParquetError> {
+fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, ParquetError> {
     let file = SerializedFileReader::new(bytes)?;
     let not_a_part = || ParquetError::General("its columns are not an id and values".to_owned());
     let heads = file.metadata().file_metadata().schema_descr().columns();
-    if heads.len() < 2 || heads[0].physical_type() != Type::INT64 {
+    if heads.len() < 2 {
         return Err(not_a_part());
     }
     let unsigned = |index| {
@@ -68,7 +93,17 @@ fn read_parquet(bytes: Bytes) -> Result<Part, ParquetError> {
         }
         _ => Err(not_a_part()),
     };
-    Ok(Part { ids: unsigned(0)?, columns: (1..heads.len()).map(values).collect::<Result<_, _>>()? })
+    let ids = |index| match (strings, values(index)?) {
+        (None, Values::U64(ids)) => Ok(ids),
+        (None, Values::I64(ids)) => Ok(bytemuck::cast_vec(ids)),
+        (Some(strings), Values::Text(ids)) => Ok(strings.numbers(&ids)),
+        _ => Err(not_a_part()),
+    };
+    let column = |index: usize| match strings.is_some_and(|it| it.id_columns.contains(&(index - 1))) {
+        true => ids(index).map(Values::U64),
+        false => values(index),
+    };
+    Ok(Part { ids: ids(0)?, columns: (1..heads.len()).map(column).collect::<Result<_, _>>()? })
 }
 
 fn read_column<T: DataType>(file: &impl FileReader, index: usize) -> Result<Vec<T::T>, ParquetError> {
@@ -85,11 +120,12 @@ fn read_column<T: DataType>(file: &impl FileReader, index: usize) -> Result<Vec<
     Ok(values)
 }
 
-fn read_delimited(name: &str, bytes: &[u8], delimiter: u8) -> Result<Part> {
+fn read_delimited(name: &str, bytes: &[u8], delimiter: u8, strings: Option<StringIds>) -> Result<Part> {
     let mut rest = str::from_utf8(bytes).map_err(|error| damaged(name, Encoding::Plain, error))?;
     let (mut ids, mut columns, mut row) = (Vec::new(), vec![Vec::new()], Vec::new());
     while !rest.is_empty() {
-        let id = take_row(&mut rest, delimiter, &mut row);
+        let id = take_row(&mut rest, delimiter, &mut row)
+            .and_then(|id| strings.map_or_else(|| id.parse().ok(), |it| Some((it.number_of)(&id))));
         if ids.is_empty() {
             columns.resize(row.len(), Vec::new());
         }
@@ -99,13 +135,15 @@ fn read_delimited(name: &str, bytes: &[u8], delimiter: u8) -> Result<Part> {
         })?);
         columns.iter_mut().zip(row.drain(..)).for_each(|(column, field)| column.push(field));
     }
-    Ok(Part { ids, columns: columns.into_iter().map(parse_column).collect() })
+    let column = |(index, fields): (usize, Vec<Cow<str>>)| match strings {
+        Some(strings) if strings.id_columns.contains(&index) => Values::U64(strings.numbers(&fields)),
+        _ => parse_column(fields),
+    };
+    Ok(Part { ids, columns: columns.into_iter().enumerate().map(column).collect() })
 }
 
 /// Returns the id, and adds the other fields to `row`.
-fn take_row<'a>(rest: &mut &'a str, delimiter: u8, row: &mut Vec<Cow<'a, str>>) -> Option<u64> {
-    let id;
-    (id, *rest) = rest.split_once(char::from(delimiter))?;
+fn take_row<'a>(rest: &mut &'a str, delimiter: u8, row: &mut Vec<Cow<'a, str>>) -> Option<Cow<'a, str>> {
     loop {
         let mut quoted = false;
         let end = rest.bytes().position(|byte| {
@@ -119,7 +157,7 @@ fn take_row<'a>(rest: &mut &'a str, delimiter: u8, row: &mut Vec<Cow<'a, str>>) 
             None => Cow::Borrowed(field),
         });
         if is_last {
-            return id.parse().ok();
+            return (row.len() > 1).then(|| row.remove(0));
         }
     }
 }

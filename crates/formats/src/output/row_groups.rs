@@ -65,8 +65,10 @@ impl<W: Write + Send> ParquetWriter<W> {
             .set_dictionary_enabled(false)
             .set_statistics_enabled(EnabledStatistics::None);
         for field in fields.iter().filter(|field| field.as_deltas) {
+            let is_text = field.kind == ColumnKind::Text;
+            let encoding = if is_text { Encoding::DELTA_BYTE_ARRAY } else { Encoding::DELTA_BINARY_PACKED };
             properties = properties
-                .set_column_encoding(field.name.into(), Encoding::DELTA_BINARY_PACKED)
+                .set_column_encoding(field.name.into(), encoding)
                 .set_column_statistics_enabled(field.name.into(), EnabledStatistics::Chunk);
         }
         Ok(ParquetWriter {

@@ -96,8 +96,7 @@ impl NumberColumn {
     pub(super) fn next_ids(&mut self, rows: usize) -> Result<&[u64], Fault> {
         guarded(|| self.decode(rows)).map_err(Fault::Damaged)?;
         if self.integers.len() < rows {
-            let index = self.levels.iter().take_while(|&&level| level != 0).count();
-            return Err(Fault::Value { index, problem: "the id is null; filter such rows out".to_owned() });
+            return Err(null_id(&self.levels));
         }
         // One pass without a branch tells whether any sign bit is set.
         if self.number == Number::Signed && self.integers.iter().fold(0, |bits, id| bits | id) < 0 {
@@ -155,7 +154,12 @@ impl NumberColumn {
     }
 }
 
-fn read_rows<T: DataType>(
+pub(super) fn null_id(levels: &[i16]) -> Fault {
+    let index = levels.iter().take_while(|&&level| level != 0).count();
+    Fault::Value { index, problem: "the id is null; filter such rows out".to_owned() }
+}
+
+pub(super) fn read_rows<T: DataType>(
     reader: &mut ColumnReaderImpl<T>,
     rows: usize,
     levels: &mut Vec<i16>,
@@ -167,7 +171,7 @@ fn read_rows<T: DataType>(
     expect_rows(read, rows)
 }
 
-fn expect_rows(found: usize, expected: usize) -> Result<(), ParquetError> {
+pub(super) fn expect_rows(found: usize, expected: usize) -> Result<(), ParquetError> {
     if found == expected { Ok(()) } else { Err(ParquetError::EOF("a column has too few rows".to_owned())) }
 }
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use parquet::file::metadata::RowGroupMetaData;
 
-use super::column::{Fault, NumberColumn};
-use super::schema::{Chosen, Leaf};
+use super::column::{Fault, Number, NumberColumn};
+use super::schema::{Chosen, IdKind, Leaf};
+use super::strings::StringColumn;
 use super::window::Window;
 use crate::batch::{BATCH_ROWS, Batch, Sink, Weights};
 use crate::{Error, Result};
@@ -18,30 +19,52 @@ pub(super) struct Group<'a> {
     pub(super) first_row: u64,
 }
 
+enum IdColumn<'a> {
+    Integers(Box<NumberColumn>),
+    Strings(Box<StringColumn<'a>>),
+}
+
+impl IdColumn<'_> {
+    fn next_ids(&mut self, rows: usize) -> Result<&[u64], Fault> {
+        match self {
+            IdColumn::Integers(column) => column.next_ids(rows),
+            IdColumn::Strings(column) => column.next_ids(rows),
+        }
+    }
+}
+
 impl Group<'_> {
-    pub(super) fn read(
+    pub(super) fn read<'a>(
         &self,
-        chosen: &Chosen<'_>,
+        chosen: &Chosen<'a>,
         rows: Range<u64>,
         allowed: Weights,
         sink: &mut Sink<'_>,
     ) -> Result<ControlFlow<()>> {
         self.window.guarded(|| self.window.prefetch(chosen.bytes_in(self.metadata)))?;
-        let open = |leaf| self.open(leaf, rows.start).map(|column| (leaf, column));
-        let mut source_column = self.open(&chosen.source, rows.start)?;
-        let mut target_column = chosen.target.as_ref().map(open).transpose()?;
-        let mut weight_column = chosen.weight.as_ref().map(open).transpose()?;
+        let skipped_rows = (rows.start - self.first_row) as usize;
+        let open_ids =
+            |leaf: &Leaf<'a, IdKind<'a>>| self.open_ids(leaf, skipped_rows).map(|it| (leaf.name, it));
+        let open_weights = |leaf: &Leaf<'_, Number>| {
+            self.open(leaf, |file| {
+                NumberColumn::open(file, self.metadata, leaf.index, leaf.kind, skipped_rows)
+            })
+        };
+        let (source, mut source_column) = open_ids(&chosen.source)?;
+        let mut target_column = chosen.target.as_ref().map(open_ids).transpose()?;
+        let mut weight_column =
+            chosen.weight.as_ref().map(|leaf| open_weights(leaf).map(|it| (leaf.name, it))).transpose()?;
         for row in rows.clone().step_by(BATCH_ROWS) {
             let count = (rows.end - row).min(BATCH_ROWS as u64) as usize;
-            let explain = |leaf| move |fault| self.explain(fault, leaf, row);
-            let sources = source_column.next_ids(count).map_err(explain(&chosen.source))?;
+            let explain = |name| move |fault| self.explain(fault, name, row);
+            let sources = source_column.next_ids(count).map_err(explain(source))?;
             let weights = match &mut weight_column {
-                Some((leaf, column)) => column.next_weights(count, allowed).map_err(explain(leaf))?,
+                Some((name, column)) => column.next_weights(count, allowed).map_err(explain(name))?,
                 None => &[],
             };
             let batch = match &mut target_column {
-                Some((leaf, column)) => {
-                    let targets = column.next_ids(count).map_err(explain(leaf))?;
+                Some((name, column)) => {
+                    let targets = column.next_ids(count).map_err(explain(name))?;
                     Batch::Edges { sources, targets, weights }
                 }
                 None => Batch::Vertices(sources),
@@ -53,22 +76,36 @@ impl Group<'_> {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// The column's values from `row` on.
-    fn open(&self, leaf: &Leaf<'_>, row: u64) -> Result<NumberColumn> {
-        let skipped_rows = (row - self.first_row) as usize;
-        self.window.guarded(|| {
-            let window = Arc::new(self.window.ending_at(leaf.bytes_in(self.metadata).end));
-            NumberColumn::open(window, self.metadata, leaf.index, leaf.number, skipped_rows)
+    fn open_ids<'a>(&self, leaf: &Leaf<'_, IdKind<'a>>, skipped_rows: usize) -> Result<IdColumn<'a>> {
+        let (group, index) = (self.metadata, leaf.index);
+        self.open(leaf, |file| {
+            Ok(match leaf.kind {
+                IdKind::Integer(number) => {
+                    IdColumn::Integers(NumberColumn::open(file, group, index, number, skipped_rows)?.into())
+                }
+                IdKind::String(number_of) => {
+                    IdColumn::Strings(StringColumn::open(file, group, index, number_of, skipped_rows)?.into())
+                }
+            })
         })
     }
 
+    /// Gives `open` the file up to the column's end.
+    fn open<Kind, Column>(
+        &self,
+        leaf: &Leaf<'_, Kind>,
+        open: impl FnOnce(Arc<Window>) -> parquet::errors::Result<Column>,
+    ) -> Result<Column> {
+        self.window.guarded(|| open(Arc::new(self.window.ending_at(leaf.bytes_in(self.metadata).end))))
+    }
+
     /// `fault` lies in the batch that starts at `batch_row`.
-    fn explain(&self, fault: Fault, leaf: &Leaf<'_>, batch_row: u64) -> Error {
+    fn explain(&self, fault: Fault, name: &str, batch_row: u64) -> Error {
         match fault {
             Fault::Damaged(detail) => self.window.blame(detail),
             Fault::Value { index, problem } => {
                 let (url, row) = (self.window.url(), batch_row + index as u64 + 1);
-                Error::BadInput(format!("{url}, row {row}, column {:?}: {problem}", leaf.name))
+                Error::BadInput(format!("{url}, row {row}, column {name:?}: {problem}"))
             }
         }
     }

@@ -7,6 +7,7 @@ mod column;
 mod group;
 mod guard;
 mod schema;
+mod strings;
 mod window;
 
 use std::ops::Range;
@@ -19,7 +20,7 @@ use self::group::Group;
 pub(crate) use self::guard::guarded;
 use self::schema::choose_columns;
 use self::window::Window;
-use crate::batch::Sink;
+use crate::batch::{NumberOf, Sink};
 use crate::columns::Request;
 use crate::file::InputFile;
 use crate::{Error, Result, Split};
@@ -55,11 +56,12 @@ pub(crate) fn read(
     Footer { metadata, first_bytes }: &Footer,
     split: &Split,
     request: &Request,
+    strings: Option<NumberOf<'_>>,
     sink: &mut Sink<'_>,
 ) -> Result<()> {
     let least_snap_rows = if file.store.is_local() { 0 } else { BUCKET_SNAP_ROWS };
     let window = Window::new(file, first_bytes.clone());
-    let chosen = choose_columns(metadata.file_metadata().schema_descr(), request)
+    let chosen = choose_columns(metadata.file_metadata().schema_descr(), request, strings)
         .map_err(|problem| Error::BadInput(format!("{}: {problem}", window.url())))?;
     let bounds = group_bounds(metadata.row_groups())
         .filter(|bounds| bounds.last().copied() == metadata.file_metadata().num_rows().try_into().ok())

@@ -3,25 +3,33 @@
 use std::ops::Range;
 
 use parquet::file::metadata::RowGroupMetaData;
-use parquet::schema::types::SchemaDescriptor;
+use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::Number;
+use super::strings::holds_strings;
+use crate::batch::NumberOf;
 use crate::columns::Request;
 
 /// A column that will be read.
-pub(super) struct Leaf<'a> {
+pub(super) struct Leaf<'a, Kind> {
     pub(super) index: usize,
     pub(super) name: &'a str,
-    pub(super) number: Number,
+    pub(super) kind: Kind,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum IdKind<'a> {
+    Integer(Number),
+    String(NumberOf<'a>),
 }
 
 pub(super) struct Chosen<'a> {
-    pub(super) source: Leaf<'a>,
-    pub(super) target: Option<Leaf<'a>>,
-    pub(super) weight: Option<Leaf<'a>>,
+    pub(super) source: Leaf<'a, IdKind<'a>>,
+    pub(super) target: Option<Leaf<'a, IdKind<'a>>>,
+    pub(super) weight: Option<Leaf<'a, Number>>,
 }
 
-impl Leaf<'_> {
+impl<Kind> Leaf<'_, Kind> {
     pub(super) fn bytes_in(&self, group: &RowGroupMetaData) -> Range<u64> {
         let (start, bytes) = group.column(self.index).byte_range();
         start..start.saturating_add(bytes)
@@ -31,7 +39,8 @@ impl Leaf<'_> {
 impl Chosen<'_> {
     /// The least range of the file that holds these columns of `group`.
     pub(super) fn bytes_in(&self, group: &RowGroupMetaData) -> Range<u64> {
-        let others = self.target.iter().chain(&self.weight).map(|leaf| leaf.bytes_in(group));
+        let others = self.target.iter().map(|leaf| leaf.bytes_in(group));
+        let others = others.chain(self.weight.iter().map(|leaf| leaf.bytes_in(group)));
         others.fold(self.source.bytes_in(group), |all, one| all.start.min(one.start)..all.end.max(one.end))
     }
 }
@@ -39,24 +48,47 @@ impl Chosen<'_> {
 pub(super) fn choose_columns<'a>(
     schema: &'a SchemaDescriptor,
     request: &Request,
+    strings: Option<NumberOf<'a>>,
 ) -> Result<Chosen<'a>, String> {
     let names: Vec<&str> = schema.root_schema().get_fields().iter().map(|field| field.name()).collect();
     let columns = request.by_name(&names)?;
-    let leaf = |field: usize, what: &str, suits: fn(Number) -> bool| {
-        let name = names[field];
-        (0..schema.num_columns())
-            .find(|&index| schema.get_column_root_idx(index) == field)
-            .and_then(|index| Some(Leaf { index, name, number: Number::of(&schema.column(index))? }))
-            .filter(|leaf| suits(leaf.number))
-            .ok_or_else(|| {
-                format!("column {name:?} does not hold {what}; cast it, or choose --columns from {names:?}")
-            })
+    let refusal = |field: usize, what: &str, remedy: &str| {
+        format!(
+            "column {:?} does not hold {what}; {remedy}, or choose --columns from {names:?}",
+            names[field]
+        )
     };
-    let id = |field| leaf(field, "integers, as vertex ids must", Number::is_integer);
-    let weight = |field| leaf(field, "integers or floats, as weights must", |_| true);
+    let id = |field| match strings {
+        None => leaf(schema, field, |it| Number::of(it).filter(|it| it.is_integer()).map(IdKind::Integer))
+            .ok_or_else(|| {
+                let is_text = leaf(schema, field, |it| holds_strings(it).then_some(())).is_some();
+                refusal(
+                    field,
+                    "integers, as vertex ids must",
+                    if is_text { "pass --ids string" } else { "cast it" },
+                )
+            }),
+        Some(number_of) => leaf(schema, field, |it| holds_strings(it).then_some(IdKind::String(number_of)))
+            .ok_or_else(|| refusal(field, "strings, as it must with --ids string", "cast it")),
+    };
+    let weight = |field| {
+        leaf(schema, field, Number::of)
+            .ok_or_else(|| refusal(field, "integers or floats, as weights must", "cast it"))
+    };
     Ok(Chosen {
         source: id(columns.source)?,
         target: columns.target.map(id).transpose()?,
         weight: columns.weight.map(weight).transpose()?,
     })
+}
+
+/// `None` unless the column of a top-level `field` is of some kind.
+fn leaf<Kind>(
+    schema: &SchemaDescriptor,
+    field: usize,
+    kind_of: impl Fn(&ColumnDescriptor) -> Option<Kind>,
+) -> Option<Leaf<'_, Kind>> {
+    let index = (0..schema.num_columns()).find(|&index| schema.get_column_root_idx(index) == field)?;
+    let name = schema.root_schema().get_fields()[field].name();
+    Some(Leaf { index, name, kind: kind_of(&schema.column(index))? })
 }

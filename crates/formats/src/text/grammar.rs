@@ -12,7 +12,7 @@ pub(super) enum Problem {
     #[error(
         "{0:?} is not a vertex id; ids are whole numbers separated by tabs, commas or spaces. \
          If this line is a header, pass --header; if it is a comment, start it with #; \
-         if the file is DIMACS, end its name in .gr"
+         if the file is DIMACS, end its name in .gr; if the ids are strings, pass --ids string"
     )]
     NotAnId(String),
     #[error("the id {0} is out of range; ids run from 0 to 2^64 - 1, so renumber the vertices")]
@@ -37,6 +37,15 @@ pub(super) enum Problem {
     CarriageReturn,
     #[error("this is not text; the input must be Parquet, or UTF-8 text that is plain, gzip or zstd")]
     NotText,
+    #[error("{0:?} has an empty id; correct or remove the line")]
+    EmptyId(String),
+    #[error("{0:?} has a stray quote; double the quotes inside a quoted id, and keep each row on one line")]
+    StrayQuote(String),
+    #[error(
+        "{0:?} has more columns than expected; separate ids that hold commas or spaces by tabs, or quote \
+         them in CSV. If the file has other columns, name them in a header and pass --header"
+    )]
+    TooManyColumns(String),
     #[error("expected p sp VERTICES ARCS, not {0:?}; if this is no DIMACS file, do not end its name in .gr")]
     NoSizes(String),
     #[error("{vertices} vertices are too many for {arcs} arcs; correct this line")]

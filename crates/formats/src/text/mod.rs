@@ -14,13 +14,15 @@ mod grammar;
 mod lines;
 mod portable;
 mod stream;
+mod strings;
 
 use std::ops::{ControlFlow, Range};
 
 use self::grammar::{BadLine, Grammar, Problem, significant};
 use self::lines::{Lines, Stop};
 use self::stream::Stream;
-use crate::batch::{Content, Rows, Sink};
+use self::strings::StringGrammar;
+use crate::batch::{Content, NumberOf, Rows, Sink};
 use crate::columns::Request;
 use crate::encoding::Encoding;
 use crate::file::InputFile;
@@ -34,6 +36,7 @@ pub(crate) fn read_plain(
     first_bytes: Vec<u8>,
     range: Range<u64>,
     request: &Request,
+    strings: Option<NumberOf<'_>>,
     sink: &mut Sink<'_>,
 ) -> Result<()> {
     if range.is_empty() {
@@ -41,9 +44,8 @@ pub(crate) fn read_plain(
     }
     let read = || {
         let mut lines = Lines::new(Stream::plain(file, first_bytes.len() as u64..range.end), 0, first_bytes);
-        let Some(grammar) = read_top(&mut lines, range.end, request)? else { return Ok(()) };
+        let Some(parse) = parser(&mut lines, range.end, file, request, strings)? else { return Ok(()) };
         skip_to(&mut lines, file, &range)?;
-        let parse = |text: &[u8], rows: &mut Rows| fastest::parse_some_lines(text, &grammar, rows);
         read_rows(&mut lines, range.end, request.content, parse, sink).map(drop)
     };
     read().map_err(|stop| explain(stop, file, Encoding::Plain))
@@ -54,22 +56,44 @@ pub(crate) fn read_compressed(
     encoding: Encoding,
     first_bytes: Vec<u8>,
     request: &Request,
+    strings: Option<NumberOf<'_>>,
     sink: &mut Sink<'_>,
 ) -> Result<()> {
     let read = || {
         let mut lines = Lines::new(Stream::whole(file, encoding, first_bytes)?, 0, Vec::new());
-        let Some(grammar) = read_top(&mut lines, u64::MAX, request)? else { return Ok(()) };
-        let parse = |text: &[u8], rows: &mut Rows| fastest::parse_some_lines(text, &grammar, rows);
+        let Some(parse) = parser(&mut lines, u64::MAX, file, request, strings)? else { return Ok(()) };
         read_rows(&mut lines, u64::MAX, request.content, parse, sink).map(drop)
     };
     read().map_err(|stop| explain(stop, file, encoding))
 }
 
+/// As [`read_rows`] takes it. It is called once for thousands of lines.
+type Parser<'a> = Box<dyn Fn(&[u8], &mut Rows) -> Result<usize, BadLine> + 'a>;
+
 /// Passes over what comes before the first row. `None` means that no row starts before `end`.
-fn read_top(lines: &mut Lines<'_>, end: u64, request: &Request) -> Result<Option<Grammar>, Stop> {
+fn parser<'a>(
+    lines: &mut Lines<'_>,
+    end: u64,
+    file: &InputFile,
+    request: &Request,
+    strings: Option<NumberOf<'a>>,
+) -> Result<Option<Parser<'a>>, Stop> {
     if lines.peek_line()?.starts_with(BYTE_ORDER_MARK) {
         lines.consume(BYTE_ORDER_MARK.len());
     }
+    Ok(match strings {
+        None => read_top(lines, end, request)?.map(|grammar| -> Parser {
+            Box::new(move |text, rows| fastest::parse_some_lines(text, &grammar, rows))
+        }),
+        Some(number_of) => {
+            StringGrammar::read_top(lines, end, &file.url, request)?.map(|grammar| -> Parser {
+                Box::new(move |text, rows| grammar.parse_lines(text, number_of, rows))
+            })
+        }
+    })
+}
+
+fn read_top(lines: &mut Lines<'_>, end: u64, request: &Request) -> Result<Option<Grammar>, Stop> {
     loop {
         let offset = lines.offset();
         let stop = |problem| Stop::Line { offset, problem };

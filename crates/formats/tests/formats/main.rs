@@ -8,5 +8,6 @@ mod listing;
 mod output;
 mod parquet;
 mod splits;
+mod strings;
 mod support;
 mod text;

@@ -21,9 +21,11 @@ fn encode(format: OutputFormat, part: &Part, rows_per_call: usize) -> Vec<u8> {
         slices.collect()
     };
     let heads: Vec<_> = NAMES.into_iter().zip(columns(0..0).into_iter().map(Column::kind)).collect();
-    let mut writer = PartWriter::new(format, &heads, Vec::new()).unwrap();
+    let mut writer = PartWriter::new(format, ColumnKind::U64, &heads, Vec::new()).unwrap();
     for (call, ids) in part.ids.chunks(rows_per_call).enumerate() {
-        writer.write(ids, &columns(call * rows_per_call..call * rows_per_call + ids.len())).unwrap();
+        writer
+            .write(Column::U64(ids), &columns(call * rows_per_call..call * rows_per_call + ids.len()))
+            .unwrap();
     }
     writer.finish().unwrap()
 }
@@ -147,13 +149,14 @@ impl Write for FullDisk {
 fn rows_reach_the_sink_before_the_end_and_its_errors_come_back_unchanged() {
     let ids: Vec<u64> = (0..300_000).collect();
     for format in FORMATS {
-        let writer = || PartWriter::new(format, &[("value", ColumnKind::U64)], FullDisk).unwrap();
+        let writer =
+            || PartWriter::new(format, ColumnKind::U64, &[("value", ColumnKind::U64)], FullDisk).unwrap();
         assert_eq!(
-            writer().write(&ids, &[Column::U64(&ids)]).unwrap_err().kind(),
+            writer().write(Column::U64(&ids), &[Column::U64(&ids)]).unwrap_err().kind(),
             io::ErrorKind::StorageFull
         );
         let mut small = writer();
-        small.write(&[1], &[Column::U64(&[1])]).unwrap();
+        small.write(Column::U64(&[1]), &[Column::U64(&[1])]).unwrap();
         assert_eq!(small.finish().err().unwrap().kind(), io::ErrorKind::StorageFull, "{format:?}");
     }
 }

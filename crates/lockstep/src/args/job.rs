@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use clap::Args;
-use lockstep_protocol::{Exchange, InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
+use lockstep_protocol::{Exchange, Ids, InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
 
 use super::{PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
 use crate::submission::{ChosenProgram, Submission};
@@ -112,6 +112,10 @@ pub struct InputArgs {
     /// 'generated:web?scale=24&copies=17'
     #[arg(long = "input", value_name = "URL", value_parser = values::input_url)]
     edges: String,
+    /// What the ids are, in the input and the output: whole numbers, or strings such as URLs. Strings are not
+    /// split at commas, so repeat --source or --personalise for each
+    #[arg(long, value_name = "KIND", value_parser = values::ids(), default_value = "number")]
+    ids: Ids,
     /// Files of ids that are vertices even if they are in no edge
     #[arg(long, value_name = "URL", value_parser = values::url)]
     vertices: Option<String>,
@@ -164,7 +168,7 @@ pub struct ProgramArgs {
 impl JobArgs {
     pub fn to_submission(&self) -> Result<Submission, UsageError> {
         check_worker_counts(self.workers, self.min_workers)?;
-        let ChosenProgram { spec: program, code } = self.program.choose()?;
+        let ChosenProgram { spec: program, code } = self.program.choose(self.input.ids)?;
         let spec = JobSpec {
             program,
             input: self.input.to_spec(),
@@ -191,32 +195,37 @@ impl InputArgs {
             undirected: self.undirected,
             columns: self.columns.clone().unwrap_or_default(),
             header: (self.header || self.no_header).then_some(self.header),
+            ids: self.ids,
         }
     }
 }
 
 impl ProgramArgs {
-    fn choose(&self) -> Result<ChosenProgram, UsageError> {
+    fn choose(&self, ids: Ids) -> Result<ChosenProgram, UsageError> {
         if compiled::is_file(&self.program) {
-            return compiled::choose(self.program.as_ref(), self.parameters()).map_err(UsageError);
+            let parameters = self.parameters(ids);
+            let mut chosen = compiled::choose(self.program.as_ref(), ids.with_stand_ins(&parameters))
+                .map_err(UsageError)?;
+            chosen.spec.parameters = parameters;
+            return Ok(chosen);
         }
-        Ok(ChosenProgram { spec: self.to_spec()?, code: None })
+        Ok(ChosenProgram { spec: self.to_spec(ids)?, code: None })
     }
 
-    pub fn to_spec(&self) -> Result<ProgramSpec, UsageError> {
-        let spec = ProgramSpec { name: self.program.clone(), parameters: self.parameters(), code: None };
-        builtin::check(&spec).map_err(UsageError)?;
+    pub fn to_spec(&self, ids: Ids) -> Result<ProgramSpec, UsageError> {
+        let spec = ProgramSpec { name: self.program.clone(), parameters: self.parameters(ids), code: None };
+        builtin::check(&spec.with(ids.with_stand_ins(&spec.parameters))).map_err(UsageError)?;
         Ok(spec)
     }
 
-    fn parameters(&self) -> BTreeMap<String, String> {
+    fn parameters(&self, ids: Ids) -> BTreeMap<String, String> {
         let options = [
             ("iterations", &self.iterations),
             ("damping", &self.damping),
             ("tolerance", &self.tolerance),
             ("weighted", &self.weighted.then(|| "true".into())),
-            ("personalise", &(!self.personalise.is_empty()).then(|| self.personalise.join(","))),
-            ("source", &(!self.source.is_empty()).then(|| self.source.join(","))),
+            ("personalise", &(!self.personalise.is_empty()).then(|| self.personalise.join(ids.separator()))),
+            ("source", &(!self.source.is_empty()).then(|| self.source.join(ids.separator()))),
             ("predecessors", &self.predecessors.then(|| "true".into())),
         ];
         options.into_iter().filter_map(|(name, value)| Some((name.into(), value.clone()?))).collect()

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use lockstep_protocol::{JobId, JobSpec, OutputFormat, ProgramSpec};
+use lockstep_protocol::{Ids, JobId, JobSpec, OutputFormat, ProgramSpec};
 
 use super::job::{check_worker_counts, job_id};
 use super::{InputArgs, PolicyArgs, ResourceArgs, UsageError, values};
@@ -60,6 +60,11 @@ impl PrepareArgs {
             checkup: None,
             prepare: None,
         };
+        if spec.input.ids == Ids::String {
+            return Err(UsageError(
+                "a prepared graph cannot hold string ids; run jobs on the edge files".into(),
+            ));
+        }
         let layout = builtin::traits(&self.program).map_err(UsageError)?.layout(&spec);
         Ok(JobSpec { prepare: Some(layout), ..spec })
     }

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lockstep_formats::Share;
 use lockstep_generate::{Base, Recipe};
-use lockstep_protocol::{Exchange, OutputFormat};
+use lockstep_protocol::{Exchange, Ids, OutputFormat};
 
 /// Makes a relative path absolute, since the processes that use it have other working directories.
 pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
@@ -45,6 +45,10 @@ pub fn duration(text: &str) -> Result<Duration, &'static str> {
 
 pub fn file_format() -> impl TypedValueParser<Value = OutputFormat> {
     one_of([OutputFormat::Parquet, OutputFormat::Tsv, OutputFormat::Csv].map(|it| (it.extension(), it)))
+}
+
+pub fn ids() -> impl TypedValueParser<Value = Ids> {
+    one_of([("number", Ids::Number), ("string", Ids::String)])
 }
 
 pub fn exchange() -> impl TypedValueParser<Value = Exchange> {

@@ -14,7 +14,7 @@ pub fn zstd(text: &str) -> Vec<u8> {
     zstd::encode_all(text.as_bytes(), 1).unwrap()
 }
 
-fn python(site: &Site, script: &str) {
+pub fn python(site: &Site, script: &str) {
     let mut command = site.program(lockstep_testkit::python());
     command.args(["-c", script]);
     Process::spawn(command).finish().succeeded();

@@ -30,6 +30,7 @@ mod settling;
 mod skew;
 mod sleepers;
 mod storage;
+mod string_ids;
 mod support;
 mod timings;
 mod usage;

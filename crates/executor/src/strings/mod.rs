@@ -1,0 +1,75 @@
+//! Vertices that the user calls by strings.
+//!
+//! A string's number is its place among the input's distinct strings, in byte order. So no two share one,
+//! strings that sort together stay together, and every attempt finds the same numbers with any members.
+//! Between reading and writing, the job is one on those numbers.
+//!
+//! Each split is read with numbers of its own (`table.rs`). Its strings are then sorted across the members
+//! (`sort.rs`), into one *run* for each partition, which keeps it and is saved with it. To write its results,
+//! a member asks the runs for the strings that it needs (`spell.rs`). No member ever has them all.
+
+mod exchange;
+mod sort;
+mod spell;
+mod table;
+
+use std::collections::BTreeMap;
+
+use lockstep_engine::{Error, Plan, Result};
+use lockstep_graph::Strings;
+use lockstep_net::Mesh;
+use lockstep_protocol::{PartitionId, ProgramSpec, string_ids, with_numbers};
+
+pub use self::sort::sort;
+pub use self::spell::Spellings;
+pub use self::table::{Sorted, Table};
+
+/// By partition, the number of its run's first string; and last, how many strings there are.
+struct Bounds(Vec<u64>);
+
+impl Bounds {
+    /// All members call this together, each with its `own` runs.
+    fn agree<'a>(mesh: &Mesh, own: impl Iterator<Item = (PartitionId, &'a Strings)>) -> Result<Bounds> {
+        let own: Vec<_> = own.map(|(partition, run)| (partition, run.len() as u64)).collect();
+        let mut lengths = mesh.all_reduce(own, |a, b| [a, b].concat())?;
+        lengths.sort_unstable();
+        let ends = lengths.into_iter().scan(0, |end, (_, length)| {
+            *end += length;
+            Some(*end)
+        });
+        Ok(Bounds(std::iter::once(0).chain(ends).collect()))
+    }
+
+    fn first_of(&self, partition: PartitionId) -> u64 {
+        self.0[partition.index()]
+    }
+
+    /// `None` if no string has this number.
+    fn run_of(&self, number: u64) -> Option<PartitionId> {
+        let after = self.0.partition_point(|&first| first <= number);
+        (after < self.0.len()).then(|| PartitionId(after as u32 - 1))
+    }
+}
+
+fn runs(plan: &Plan) -> impl Iterator<Item = (PartitionId, &Strings)> {
+    plan.shards.iter().map(|shard| (shard.id, &shard.partition.strings))
+}
+
+/// The `program` with numbers for the strings that its parameters name. All members call this together.
+pub fn number_parameters(mesh: &Mesh, plan: &Plan, program: &ProgramSpec) -> Result<ProgramSpec> {
+    let bounds = Bounds::agree(mesh, runs(plan))?;
+    let find = |string: &str| {
+        let (id, place) = runs(plan).find_map(|(id, run)| Some((id, run.search(string.as_bytes()).ok()?)))?;
+        Some((string.to_owned(), bounds.first_of(id) + place as u64))
+    };
+    let own: BTreeMap<String, u64> = string_ids(&program.parameters).filter_map(find).collect();
+    let found = mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?;
+    match string_ids(&program.parameters).find(|&string| !found.contains_key(string)) {
+        None => Ok(program.with(with_numbers(&program.parameters, |string| found[string]))),
+        Some(string) => Err(Error::fatal(format!(
+            "{} was given {string:?}, which is not a vertex; choose an id that occurs in an edge or in \
+             --vertices, and repeat the option for each",
+            program.name
+        ))),
+    }
+}

@@ -1,0 +1,130 @@
+//! A sample sort of the distinct strings of all splits, which gives each its number.
+//!
+//! Invariant: the runs depend on the splits alone, not on who has which. So a run that is found again after
+//! a loss fits between those that survived.
+//!
+//! A split sends each of its strings once, so the commonest string costs its run one entry for each split.
+
+use std::collections::BTreeMap;
+
+use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_graph::{Packed, Strings};
+use lockstep_protocol::{PartitionId, Rank};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::exchange::{Letter, exchange};
+use super::{Bounds, Sorted, Table};
+use crate::assignment::Assignment;
+use crate::memory::Budget;
+
+/// Runs then differ by about a fifth, and members, who have several, by less.
+const SAMPLES_A_RUN: u64 = 24;
+
+pub struct Numbered {
+    /// Of this member's partitions.
+    pub runs: BTreeMap<PartitionId, Strings>,
+    /// For each of this member's splits, the number of each string, by the number that it was read with.
+    pub by_split: BTreeMap<usize, Packed>,
+}
+
+type StringsOf<'a> = &'a (dyn Fn(usize) -> Result<Sorted> + Sync);
+
+/// All members call this together, each with the `splits` that it answers for and their `count` of strings.
+pub fn sort(
+    assignment: &Assignment,
+    budget: &Budget,
+    splits: &[usize],
+    count: u64,
+    strings_of: StringsOf,
+) -> Result<Numbered> {
+    let splitters = splitters(assignment, splits, count, strings_of)?;
+    let mut asked = exchange(assignment, budget, splits.to_vec(), |split, send| {
+        let (strings, mut start) = (strings_of(split)?.strings, 0);
+        let ends = splitters.iter().map(|splitter| strings.search(splitter).unwrap_or_else(|place| place));
+        for (run, end) in ends.chain([strings.len()]).enumerate() {
+            for strings in strings.pieces(std::mem::replace(&mut start, end)..end) {
+                send(
+                    assignment.plan.owners[run],
+                    run,
+                    Letter { reply_to: split, strings, ..Letter::default() },
+                )?;
+            }
+        }
+        Ok(())
+    })?;
+
+    let asked: Vec<_> = assignment.partitions().map(|id| (id, asked.remove(&id.index()))).collect();
+    let merged = parallel_map(asked, |(), (id, letters)| {
+        let (run, answers) = merge(assignment, budget, letters.unwrap_or_default())?;
+        Ok(((id, run), (id, answers)))
+    })?;
+    let (runs, answers): (BTreeMap<_, _>, Vec<_>) = merged.into_iter().unzip();
+    let bounds = Bounds::agree(&assignment.mesh, runs.iter().map(|(&id, run)| (id, run)))?;
+    let mut answered = exchange(assignment, budget, answers, |(id, answers), send| {
+        answers.into_iter().try_for_each(|Answer { member, split, places }| {
+            let numbers: Vec<u64> = places.iter().map(|&it| bounds.first_of(id) + u64::from(it)).collect();
+            send(member, split, Letter { numbers: Packed::new(&numbers), ..Letter::default() })
+        })
+    })?;
+
+    let answered: Vec<_> = splits.iter().map(|&split| (split, answered.remove(&split))).collect();
+    let by_split = parallel_map(answered, |(), (split, letters)| {
+        // Numbers ascend with their strings, so the answers need not say which piece they are for.
+        let mut letters = letters.unwrap_or_default();
+        letters.sort_unstable_by_key(|(_, letter)| letter.numbers.get(0));
+        let places = strings_of(split)?.places;
+        budget.admit_on_each_thread(assignment, places.len() as u64 * 24)?;
+        let by_place: Vec<u64> = letters.iter().flat_map(|(_, letter)| letter.numbers.iter()).collect();
+        if by_place.len() != places.len() {
+            return Err(Error::malformed_frame());
+        }
+        Ok((split, Packed::new(&places.iter().map(|&place| by_place[place as usize]).collect::<Vec<_>>())))
+    })?;
+    Ok(Numbered { runs, by_split: by_split.into_iter().collect() })
+}
+
+/// The least string that each run but the first may hold. There are none if there are no strings.
+fn splitters(
+    assignment: &Assignment,
+    splits: &[usize],
+    count: u64,
+    strings_of: StringsOf,
+) -> Result<Vec<Vec<u8>>> {
+    let (mesh, runs) = (&assignment.mesh, assignment.plan.owners.len());
+    let stride = mesh.all_reduce(count, |a, b| a + b)?.div_ceil(runs as u64 * SAMPLES_A_RUN).max(1);
+    let own = parallel_map(splits, |(), &split| {
+        let strings = strings_of(split)?.strings;
+        // Splits of a shuffled input are alike, and from one offset would all give the same few samples.
+        let (first, mut cursor) = (xxh3_64(&split.to_le_bytes()) % stride, strings.cursor());
+        let places = (first as usize..strings.len()).step_by(stride as usize);
+        Ok(places.map(|place| cursor.get(place).to_vec()).collect::<Vec<_>>())
+    })?;
+    let mut samples: Vec<Vec<u8>> = mesh.all_gather(own.concat())?.into_iter().flatten().collect();
+    samples.sort_unstable();
+    Ok((1..runs).filter_map(|run| samples.get(run * samples.len() / runs).cloned()).collect())
+}
+
+/// For one piece of a split's strings, the place of each in its run.
+struct Answer {
+    member: Rank,
+    split: usize,
+    places: Vec<u32>,
+}
+
+fn merge(
+    assignment: &Assignment,
+    budget: &Budget,
+    letters: Vec<(Rank, Letter)>,
+) -> Result<(Strings, Vec<Answer>)> {
+    let (mut table, mut answers) = (Table::default(), Vec::new());
+    for (member, Letter { reply_to: split, strings, .. }) in letters {
+        assignment.check()?;
+        let mut cursor = strings.cursor();
+        let places = (0..strings.len()).map(|place| table.number_of(cursor.get(place))).collect();
+        answers.push(Answer { member, split, places });
+        table.admit_growth(|bytes| budget.admit_on_each_thread(assignment, bytes))?;
+    }
+    let Sorted { strings, places } = table.into_sorted();
+    answers.iter_mut().flat_map(|answer| &mut answer.places).for_each(|it| *it = places[*it as usize]);
+    Ok((strings, answers))
+}

@@ -1,0 +1,100 @@
+//! Fetches the strings for the ids in this member's results: its vertices' own, and those that are values.
+//!
+//! A shard asks for each id once, so a label that half of the graph shares costs one string for each shard.
+
+use lockstep_engine::{Computation, Error, Plan, Result};
+use lockstep_graph::Packed;
+use lockstep_program::Column;
+
+use super::exchange::{Letter, exchange};
+use super::{Bounds, runs};
+use crate::assignment::Assignment;
+use crate::memory::Budget;
+
+const IDS_A_LETTER: usize = 1 << 14;
+
+pub struct Spellings {
+    id_columns: &'static [&'static str],
+    /// Each with ids and their strings, ascending.
+    by_shard: Vec<Vec<Letter>>,
+}
+
+impl Spellings {
+    /// All members call this together.
+    pub fn fetch(
+        assignment: &Assignment,
+        budget: &Budget,
+        plan: &Plan,
+        computation: &dyn Computation,
+        id_columns: &'static [&'static str],
+    ) -> Result<Spellings> {
+        let bounds = Bounds::agree(&assignment.mesh, runs(plan))?;
+        let asked = exchange(assignment, budget, (0..plan.shards.len()).collect(), |shard, send| {
+            let ids = ids_in_results(plan, computation, shard, id_columns);
+            let mut rest = &ids[..];
+            while let Some(&first) = rest.first() {
+                let run = bounds.run_of(first).ok_or_else(|| {
+                    Error::fatal(format!(
+                        "the program declares that {id_columns:?} hold ids, but {first} is no vertex"
+                    ))
+                })?;
+                let count = rest.partition_point(|&id| id < bounds.0[run.index() + 1]).min(IDS_A_LETTER);
+                let numbers = Packed::new(rest.split_off(..count).expect("a part of the rest"));
+                let letter = Letter { reply_to: shard, numbers, ..Letter::default() };
+                send(assignment.plan.owners[run.index()], run.index(), letter)?;
+            }
+            Ok(())
+        })?;
+        let mut answered = exchange(assignment, budget, runs(plan).collect(), |(id, run), send| {
+            for (member, Letter { reply_to: shard, numbers, .. }) in
+                asked.get(&id.index()).into_iter().flatten()
+            {
+                let mut unanswered = numbers.iter();
+                for strings in run.pieces(numbers.iter().map(|it| (it - bounds.first_of(id)) as usize)) {
+                    let numbers = Packed::new(&unanswered.by_ref().take(strings.len()).collect::<Vec<_>>());
+                    send(*member, *shard, Letter { numbers, strings, ..Letter::default() })?;
+                }
+            }
+            Ok(())
+        })?;
+        let by_shard = (0..plan.shards.len()).map(|shard| {
+            let mut letters: Vec<Letter> =
+                answered.remove(&shard).into_iter().flatten().map(|it| it.1).collect();
+            letters.sort_unstable_by_key(|letter| letter.numbers.get(0));
+            letters
+        });
+        Ok(Spellings { id_columns, by_shard: by_shard.collect() })
+    }
+
+    /// Turns a column of a shard's output to strings, if it holds ids.
+    pub fn spell(&self, shard: usize, name: &str, column: &mut Column) {
+        let Column::U64(ids) = column else { return };
+        if name != "id" && !self.id_columns.contains(&name) {
+            return;
+        }
+        let letters = &self.by_shard[shard];
+        let mut cursors: Vec<_> = letters.iter().map(|letter| letter.strings.cursor()).collect();
+        let string_of = |&id: &u64| {
+            let nth = letters.partition_point(|letter| letter.numbers.get(0) <= id) - 1;
+            let place = letters[nth].numbers.find(0, id).expect("every id in the results was asked for");
+            String::from_utf8(cursors[nth].get(place).to_vec()).expect("it was read as UTF-8")
+        };
+        *column = Column::Text(ids.iter().map(string_of).collect());
+    }
+}
+
+/// Ascending, and each once.
+fn ids_in_results(plan: &Plan, computation: &dyn Computation, shard: usize, id_columns: &[&str]) -> Vec<u64> {
+    let mut ids: Vec<u64> = plan.shards[shard].names().iter().collect();
+    if !id_columns.is_empty() {
+        for (name, column) in computation.results(shard, 0..ids.len()) {
+            match column {
+                Column::U64(values) if id_columns.contains(&name) => ids.extend(values),
+                _ => {}
+            }
+        }
+    }
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}

@@ -1,0 +1,147 @@
+//! A graph whose ids are strings has the answers of the same graph with numbers, whatever is lost on the way.
+
+use lockstep_protocol::{JobState, JobStatus};
+
+use crate::formats::python;
+use crate::rig::Storage::Folder;
+use crate::rig::{FAILURE_TIMEOUT, Rig, Target};
+use crate::support::graphs::{self, Graph};
+use crate::support::{Cluster, Site, side_by_side};
+
+/// Python numbers the strings for itself, and writes the graph both ways.
+const WRITE_INPUTS: &str = r##"
+import csv, json, random, duckdb, polars, pyarrow, pyarrow.parquet
+random.seed(1)
+odd = ["a", "A", " a", "a ", '"a"', 'a""b', "#a", "% a", "a,b", "7", "07", "1e3", "é", "e\u0301", "日本", "🦀", "a\0"]
+pages = [f"https://example.org/{'deep/' * (n % 90)}page?q=a,b c#{n}" for n in range(3000)]
+pool = odd + pages + ["x" * 60_000 + tail for tail in "ab"]
+edges = [("a", "a,b", 0.5)] + [(id, random.choice(pool), 1.0) for id in odd]
+edges += [(random.choice(pool), random.choice(pool), random.randrange(30) / 10) for _ in range(2500)]
+edges += [(random.choice(pages[:500]), "hub", 2.0) for _ in range(10_000)] + [("hub", id, 0.1) for id in pages[:1500]]
+listed = ["alone, quite", "hub", "\U0010ffff"]
+ids = sorted({id for edge in edges for id in edge[:2]} | set(listed), key=str.encode)
+number = {id: place for place, id in enumerate(ids)}
+json.dump(ids, open("ids.json", "w"))
+open("sources", "w").write(f"{number['a,b']},{number['日本']}")
+open("numbers.tsv", "w").writelines(f"{number[a]}\t{number[b]}\t{w}\n" for a, b, w in edges)
+open("numbers.txt", "w").writelines(f"{number[id]}\n" for id in listed)
+open("listed.txt", "w", encoding="utf-8").writelines(f"{id}\n" for id in listed)
+open("edges.tsv", "w", encoding="utf-8").writelines(["# a crawl\n"] + [f"{a}\t{b}\t{w}\n" for a, b, w in edges])
+frame = polars.DataFrame(edges, schema=["source", "target", "weight"], orient="row")
+frame.write_csv("edges.csv", line_terminator="\r\n")
+frame.cast({"target": polars.Categorical}).write_parquet("polars.parquet")
+pyarrow.parquet.write_table(frame.to_arrow(), "plain.parquet", use_dictionary=False, row_group_size=5000)
+polars.DataFrame({"id": listed}).write_parquet("listed.parquet")
+"##;
+
+const COMPARE_OUTPUTS: &str = r#"
+import csv, json, pathlib, duckdb, polars, pyarrow.parquet
+ids = json.load(open("ids.json"))
+for case, id_column in enumerate([None, 2, 1, 1]):
+    numeric = polars.read_parquet(f"numbers-{case}").rows()
+    expected = sorted([ids[it] if column in (0, id_column) else it for column, it in enumerate(row)] for row in numeric)
+    parts, found = list(pathlib.Path(f"strings-{case}").glob("part-*")), []
+    for part in parts:
+        if part.suffix == ".parquet":
+            rows = polars.read_parquet(part).rows()
+            assert rows == duckdb.sql(f"from '{part}'").fetchall()
+            assert rows == list(zip(*pyarrow.parquet.read_table(part).to_pydict().values()))
+        else:
+            rows = polars.read_csv(part, has_header=False, infer_schema=False, separator=",\t"[part.suffix == ".tsv"]).rows()
+        found += [[type(like)(it) for like, it in zip(expected[0], row, strict=True)] for row in rows]
+    assert len(expected) == len(ids) and sorted(found) == expected, case
+"#;
+
+#[test]
+fn strings_in_every_format_give_the_answers_of_their_numbers() {
+    let site = Site::new();
+    python(&site, WRITE_INPUTS);
+    let sources = std::fs::read_to_string(site.path("sources")).unwrap();
+    let by_number = format!("sssp --predecessors --source {sources}");
+    let by_string = "sssp --predecessors --source a,b --source 日本";
+    let cluster = Cluster::start(&site, 3);
+    let cases = [
+        ("checksum", "checksum", "edges.tsv --vertices listed.txt", "--output-format csv"),
+        (&by_number, by_string, "edges.csv --vertices listed.txt", "--output-format tsv --exchange relayed"),
+        ("wcc", "wcc", "polars.parquet --vertices listed.parquet", ""),
+        ("cdlp --undirected", "cdlp --undirected", "plain.parquet --vertices listed.txt", "--workers 1"),
+    ];
+    for (case, (numeric, program, input, how)) in cases.into_iter().enumerate() {
+        let job = format!("{numeric} --input numbers.tsv --vertices numbers.txt --output numbers-{case}");
+        cluster.await_done(&cluster.submit(&job));
+        cluster.check_into(
+            &format!("strings-{case}"),
+            &format!("{program} --ids string --input {input}"),
+            how,
+        );
+    }
+    python(&site, COMPARE_OUTPUTS);
+    let other_graph = "verify checksum --ids string --input edges.tsv --output strings-0";
+    site.lockstep(other_graph).exited_with(1, &["is not a vertex"]);
+}
+
+#[test]
+fn what_does_not_go_with_string_ids_is_refused_with_advice() {
+    let site = Site::new();
+    site.write("words.tsv", "a\tb\nb\tc\n");
+    site.write("empty.tsv", "# no edges\n");
+    let cluster = Cluster::start(&site, 2);
+    for (case, (question, advice)) in [
+        ("wcc --input words.tsv", "pass --ids string"),
+        ("sssp --source a,b --ids string --input words.tsv", "\"a,b\", which is not a vertex"),
+        ("wcc --ids string --input empty.tsv", "has no edges"),
+        ("wcc --ids string --input generated:web?scale=10", "leave out --ids string"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let job = cluster.submit(&format!("{question} --output out-{case}"));
+        cluster.lockstep(&format!("wait {job}")).exited_with(1, &[advice]);
+    }
+    site.lockstep("prepare --ids string --input words.tsv --output out").exited_with(2, &["string ids"]);
+}
+
+fn start(graph: Graph, workers: usize) -> Rig {
+    let rig = Rig::with_timeout(Folder, workers, FAILURE_TIMEOUT);
+    let url = |id: u64| format!("https://example.org/é,{:x}", crate::regions::scramble(id));
+    let line =
+        |&(source, target): &(u64, u64)| format!("{}\t{}\t0.{}\n", url(source), url(target), source % 9);
+    rig.place.site.write("edges/edges.tsv", graph.0.iter().map(line).collect::<String>());
+    rig
+}
+
+/// The order of the strings says nothing of this graph, so it is renumbered by regions as well.
+const PATHS: (&str, &str) = ("sssp --predecessors --ids string --source https://example.org/é,0", "");
+
+#[test]
+fn a_worker_may_be_lost_while_strings_are_sorted_or_fetched() {
+    type Moment = (&'static str, fn(&JobStatus) -> bool);
+    let moments: [Moment; 3] = [
+        ("sorting", |status| status.phases.survey > 0.0),
+        ("shuffling", |status| status.phases.shuffle > 0.0),
+        ("fetching", |status| status.state == JobState::Writing),
+    ];
+    side_by_side(moments.into_iter().zip([3, 4, 3]), |((name, has_come), machines)| {
+        let mut rig = start(graphs::random(20_000, 20_000), machines);
+        let mut job = rig.submit("job", ("checksum --iterations 2 --ids string", ""), [2, 3], "");
+        let before = job.creep_until(|_| 1024, has_come);
+        assert!(name == "fetching" || before.state == JobState::Loading);
+        rig.kill(&before.workers[1].name, Target::Both);
+        assert!(job.finish().attempt > before.attempt);
+    });
+}
+
+#[test]
+fn strings_come_back_from_the_saved_graph_or_are_sorted_again_to_fit_a_checkpoint() {
+    side_by_side([false, true], |loses_graph| {
+        let mut rig = start(graphs::grid(2, 15_000), 3);
+        let mut job = rig.submit("job", PATHS, [2, 3], "--checkpoint-every 10");
+        let before = job.advance_past_checkpoint(10);
+        let store = rig.place.site.store("store");
+        let lost_files = store.list("jobs/job/graph").unwrap().into_iter().filter(|_| loses_graph);
+        lost_files.for_each(|file| store.delete(&file.path).unwrap());
+        rig.kill("w1", Target::Both);
+        assert!(before.phases.regions > 0.0 && job.await_recovery(&before).superstep >= 10);
+        assert_eq!(job.finish().phases.survey > before.phases.survey, loses_graph);
+    });
+}
