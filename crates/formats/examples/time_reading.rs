@@ -18,7 +18,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         lockstep_store::absolute_url(&arguments.next().ok_or("usage: time_reading URL [--weights]")?)?;
     let weights = if arguments.any(|flag| flag == "--weights") { Weights::Any } else { Weights::Ignore };
     let input = InputSpec { edges, ..InputSpec::default() };
+    let start = Instant::now();
     let listing = Listing::list(&input)?;
+    println!("listed in {:.3} s", start.elapsed().as_secs_f64());
     let reader = Reader::new(&listing, &input, weights)?;
     for _ in 0..TRIALS {
         let (start, mut edges, mut sum) = (Instant::now(), 0, 0u64);

@@ -37,7 +37,7 @@ impl BvGraph {
     pub(crate) fn among(found: &FileSet) -> Result<Option<BvGraph>> {
         let urls = found.files.iter().map(|file| found.url_of(file));
         let mut names: Vec<String> =
-            urls.filter_map(|url| Some(url.strip_suffix(GRAPH_SUFFIX)?.into())).collect();
+            urls.clone().filter_map(|url| Some(url.strip_suffix(GRAPH_SUFFIX)?.into())).collect();
         if found.files.is_empty() {
             names.push(found.url.clone());
         }
@@ -54,7 +54,8 @@ impl BvGraph {
             };
         };
         let is_stranger = |url: &String| !url.strip_prefix(name).is_some_and(|rest| rest.starts_with('.'));
-        if let Some(other) = found.files.iter().map(|file| found.url_of(file)).find(is_stranger) {
+        let second_graph = names.get(1).map(|name| format!("{name}{GRAPH_SUFFIX}"));
+        if let Some(other) = second_graph.or_else(|| urls.clone().find(is_stranger)) {
             return Err(Error::BadInput(format!(
                 "{} holds {other} as well as a graph in WebGraph's format, which must be the whole input; \
                  to read that graph, give {}",

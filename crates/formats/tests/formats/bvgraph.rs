@@ -125,6 +125,8 @@ fn a_graph_is_found_by_its_name_its_folder_or_a_glob_if_it_is_alone() {
     }
     crawl.folder.write("g/more.tsv", "1 2\n");
     assert_bad_input(Listing::list(&crawl.folder.input("g")), &["more.tsv", "give", "g/crawl.graph"]);
+    crawl.put("t.graph", crawl.bytes("graph"));
+    assert_bad_input(Listing::list(&crawl.folder.input("g/*.graph")), &["crawl.t.graph as well as"]);
     crawl.remove("properties");
     assert_bad_input(crawl.read(1), &["without", "g/crawl.properties"]);
     assert_eq!(edges(&crawl.folder.write("text.graph", "1 2\n")), [(1, 2, 1.0)]);
