@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::settle::Settling;
 use crate::strict::Strict;
-use crate::{Plan, ReadPieces, Result, Snapshot, Spill};
+use crate::{InitialValues, Plan, ReadPieces, Result, Snapshot, Spill};
 
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
@@ -88,6 +88,8 @@ pub struct Settings {
     /// Whether there is memory to index edges by sender, and if not, what that would take.
     pub index: Result<(), Footprint>,
     pub spill: Arc<Spill>,
+    /// Freed after superstep 0.
+    pub initial: InitialValues,
 }
 
 /// One member's part in running a program. All members make the same calls with a mesh, in the same
@@ -143,7 +145,7 @@ impl<P: Program> AnyProgram for P {
 
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Box<dyn Computation> {
         match P::DELIVERY {
-            Delivery::AnyOrder if settings.settle => Box::new(Settling::new(self, plan)),
+            Delivery::AnyOrder if settings.settle => Box::new(Settling::new(self, plan, settings.initial)),
             _ => Box::new(Strict::new(self, plan, settings)),
         }
     }

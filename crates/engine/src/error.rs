@@ -1,6 +1,7 @@
 use std::any::Any;
 use std::fmt::Display;
 
+use lockstep_program::host::Failure;
 use lockstep_protocol::Trouble;
 
 /// Sorted by what the caller does next.
@@ -26,8 +27,13 @@ impl Error {
     }
 
     pub(crate) fn panicked(vertex: u64, superstep: u64, panic: &(dyn Any + Send)) -> Error {
-        let why = panic_message(panic);
-        Error::fatal(format!("the program panicked at vertex {vertex} in superstep {superstep}: {why}"))
+        let (stopped, why) = how_stopped(panic);
+        Error::fatal(format!("the program {stopped} at vertex {vertex} in superstep {superstep}: {why}"))
+    }
+
+    pub(crate) fn master_panicked(superstep: u64, panic: &(dyn Any + Send)) -> Error {
+        let (stopped, why) = how_stopped(panic);
+        Error::fatal(format!("the program's master step {stopped} after superstep {superstep}: {why}"))
     }
 
     /// `what` is a part of a checkpoint.
@@ -47,6 +53,14 @@ impl From<lockstep_net::Error> for Error {
             lockstep_net::Error::Unreachable(peer) => Error::Trouble(Trouble::Unreachable(peer)),
             lockstep_net::Error::Mismatch(..) => Error::broken(error),
         }
+    }
+}
+
+/// A verb, and the reason.
+fn how_stopped(payload: &(dyn Any + Send)) -> (&'static str, &str) {
+    match payload.downcast_ref() {
+        Some(Failure(why)) => ("failed", why),
+        None => ("panicked", panic_message(payload)),
     }
 }
 

@@ -13,6 +13,7 @@ mod computation;
 mod error;
 mod frames;
 mod inflow;
+mod initial;
 mod note;
 mod parallel;
 mod plan;
@@ -29,6 +30,7 @@ mod tally;
 
 pub use computation::{AnyProgram, Computation, Position, Settings, Step, Traits, erase};
 pub use error::{Error, Result, panic_message};
+pub use initial::InitialValues;
 pub use parallel::{parallel_map, parallel_map_on};
 pub use plan::Plan;
 pub use scratch::{Extent, Scratch};

@@ -13,7 +13,7 @@ use lockstep_program::{Aggregate, Datum, Fold, Program};
 use lockstep_protocol::Totals;
 
 use crate::note::{Late, Note};
-use crate::{Error, Plan, Position, Result, panic_message};
+use crate::{Error, Plan, Position, Result};
 
 pub(crate) struct Tally<P: Program> {
     pub position: Position,
@@ -48,10 +48,7 @@ impl<P: Program> Tally<P> {
         self.reconcile(all.late)?;
         let ended = self.superstep();
         let ends_job = catch_unwind(AssertUnwindSafe(|| ended.run_master(program, &mut aggregated)))
-            .map_err(|panic| {
-                let (number, why) = (ended.number, panic_message(&*panic));
-                Error::fatal(format!("the program's master step panicked after superstep {number}: {why}"))
-            })?;
+            .map_err(|panic| Error::master_panicked(ended.number, &*panic))?;
         (self.aggregated, self.untold_network_bytes) = (aggregated, cost.sent_bytes);
         self.position.totals.messages_sent += all.sent;
         self.position.totals.spilled_bytes += all.spilled_bytes;

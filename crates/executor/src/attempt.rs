@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{
-    AnyProgram, Computation, Error, Plan, Position, Result, Settings, Snapshot, Spill, Traits, settling_pays,
+    AnyProgram, Computation, Error, InitialValues, Plan, Position, Result, Settings, Snapshot, Spill, Traits,
+    settling_pays,
 };
 use lockstep_program::Edges;
 use lockstep_protocol::{Activity, CheckpointId, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources, Totals};
@@ -16,7 +17,7 @@ use crate::memory::{self, Budget, Room};
 use crate::save::{self, Saver};
 use crate::stopwatch::Stopwatch;
 use crate::strings::{self, Spellings};
-use crate::{Cadence, failure, output};
+use crate::{Cadence, failure, initial, output};
 
 /// How long writing waits for the final checkpoint, however little is at stake.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
@@ -79,7 +80,6 @@ impl Executor {
         let plan = self.plan(assignment, build)?;
         let room = self.budget.admit_planned(assignment, &plan)?;
         assignment.begin(Activity::Restore);
-        memory::keep_freed_memory();
         let mut computation = self.restore(assignment, &plan, &room)?;
         assignment.begin(Activity::Supersteps);
 
@@ -161,12 +161,18 @@ impl Executor {
     ) -> Result<Box<dyn Computation>> {
         let checkpoint = assignment.plan.restore.as_ref();
         let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id));
+        let initial = match checkpoint {
+            None => initial::read(assignment, &self.job, &self.store, &self.budget, plan)?,
+            Some(_) => InitialValues::default(),
+        };
+        memory::keep_freed_memory();
         self.spill.allow(room.message_bytes);
         let settings = Settings {
             settle: self.budget.settles,
             combine: self.combine,
             index: room.for_index,
             spill: self.spill.clone(),
+            initial,
         };
         let mut computation =
             memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings));

@@ -10,6 +10,7 @@ mod cadence;
 mod checkup;
 mod code;
 mod failure;
+mod initial;
 mod line;
 mod load;
 mod memory;

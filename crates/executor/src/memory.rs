@@ -3,7 +3,7 @@
 //! The graph and its state must fit. What they leave over goes first to an index of edges by sender,
 //! without which quiet supersteps are slower, and then to addressed messages, which can go to disk.
 
-use lockstep_engine::{Error, Plan, Result, Traits};
+use lockstep_engine::{Error, InitialValues, Plan, Result, Traits};
 use lockstep_graph::{Cuts, Partition, Router};
 use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
@@ -50,6 +50,8 @@ pub struct Budget {
     reads_edges: bool,
     requests: bool,
     snapshots: bool,
+    /// For each vertex, until superstep 0 is over.
+    initial_bytes: u64,
     /// Whether snapshots or results go to a bucket.
     uploads: bool,
     value_bytes: u64,
@@ -100,6 +102,7 @@ impl Budget {
             reads_edges: traits.edges == Edges::Own,
             requests: traits.requests,
             snapshots: spec.checkpoint_every != Some(0),
+            initial_bytes: if spec.input.initial.is_some() { InitialValues::VERTEX_BYTES } else { 0 },
             uploads,
             value_bytes: traits.value_bytes,
             message_bytes: traits.message_bytes,
@@ -263,11 +266,11 @@ impl Budget {
     fn computing(&self, sizes: Sizes, indexed: bool) -> Footprint {
         // An id, an outlet, a message out and a value.
         let mut vertex_bytes = 16 + self.message_bytes + self.value_bytes;
-        if self.snapshots {
-            // Two snapshots, and the open inbox that one is made from or the values of a last one.
-            let inbox_bytes = if self.combine { self.message_bytes } else { 0 };
-            vertex_bytes += 2 * (self.value_bytes + inbox_bytes) + inbox_bytes.max(self.value_bytes);
-        }
+        // Two snapshots, and the open inbox that one is made from or the values of a last one.
+        let inbox_bytes = if self.combine { self.message_bytes } else { 0 };
+        let snapshot_bytes = 2 * (self.value_bytes + inbox_bytes) + inbox_bytes.max(self.value_bytes);
+        // Initial values are gone before the first snapshot.
+        vertex_bytes += self.initial_bytes.max(snapshot_bytes * u64::from(self.snapshots));
         if self.requests {
             // A response with its asker and place: the last superstep's, whose memory the allocator may not
             // manage to reuse, this one's, and the snapshots'. And an id in a frame of requests.

@@ -10,6 +10,7 @@
 //!
 //! [`PartWriter`] writes a part of a job's output and [`read_part`] reads one back. [`EdgeWriter`]
 //! writes files that a `Reader` can read, and [`export`] writes a whole input as such files.
+//! An [`InitialReader`] reads an output as another job's initial values.
 
 mod batch;
 mod bvgraph;
@@ -20,6 +21,7 @@ mod export;
 mod file;
 mod find;
 mod generated;
+mod initial;
 mod listing;
 mod opened;
 mod output;
@@ -32,6 +34,7 @@ mod text;
 pub use batch::{Batch, NumberOf, Weights};
 pub use error::{Error, Result};
 pub use export::{ExportError, Files, Share, export};
+pub use initial::{InitialReader, Piece};
 pub use listing::{Listing, Split};
 pub use output::{
     Column, ColumnKind, EdgeWriter, Part, PartWriter, Values, read_part, read_part_with_strings,

@@ -14,7 +14,7 @@ use crate::encoding::Encoding;
 use crate::file::damaged;
 use crate::find::FileSet;
 use crate::text::dimacs;
-use crate::{Error, Result, prepared};
+use crate::{Error, Result, initial, prepared};
 
 /// Two ids of seven digits, a separator and a newline.
 const TYPICAL_LINE_BYTES: u64 = 16;
@@ -24,6 +24,7 @@ const TYPICAL_LINE_BYTES: u64 = 16;
 pub struct Listing {
     pub(crate) edges: Edges,
     pub(crate) vertices: Option<FileSet>,
+    pub(crate) initial: Option<FileSet>,
     /// If there is one, the edges and vertices are those of its base.
     pub(crate) lift: Option<Lift>,
 }
@@ -54,7 +55,7 @@ pub struct Split {
 }
 
 impl Listing {
-    /// Fails if the edges are missing or have no bytes, or if the vertices are missing.
+    /// Fails if the edges are missing or have no bytes, or if the vertices or initial values are missing.
     /// Of a graph in WebGraph's format, this reads all of the offsets, or else all of the graph.
     pub fn list(input: &InputSpec) -> Result<Listing> {
         let recipe = Recipe::from_url(&input.edges)?;
@@ -86,7 +87,9 @@ impl Listing {
             return Err(Error::BadInput(format!("the ids of {url} are numbers; leave out --ids string")));
         }
         let vertices = input.vertices.as_deref().map(|url| existing(FileSet::find(url)?)).transpose()?;
-        Ok(Listing { edges, vertices, lift: recipe.and_then(|recipe| recipe.lift()) })
+        let initial = input.initial.as_deref().map(|url| existing(FileSet::find(url)?)).transpose()?;
+        initial.iter().try_for_each(initial::check_complete)?;
+        Ok(Listing { edges, vertices, initial, lift: recipe.and_then(|recipe| recipe.lift()) })
     }
 
     /// If the input is one.
@@ -148,7 +151,9 @@ impl Listing {
     /// Fails if a listed file now has another version. One that is gone matters only if it is read again.
     pub fn check_unchanged(&self) -> Result<()> {
         let sets = self.sets().map(|(_, set)| set).chain(self.prepared_folder().map(|folder| &folder.set));
-        for listed in sets.chain(self.bv_graph().into_iter().flat_map(|graph| &graph.sets)) {
+        for listed in
+            sets.chain(&self.initial).chain(self.bv_graph().into_iter().flat_map(|graph| &graph.sets))
+        {
             for now in FileSet::find(&listed.url)?.files {
                 if let Ok(index) = listed.files.binary_search_by(|file| file.path.cmp(&now.path))
                     && listed.files[index] != now

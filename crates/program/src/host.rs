@@ -1,6 +1,7 @@
 //! The other side of the trait: what an engine, or a test harness, provides to run a program.
 
-use crate::{Aggregate, Edge, Fold, Master, Messages, Program, Vertex, VertexId};
+pub use crate::failure::Failure;
+use crate::{Aggregate, Edge, Fold, Master, Messages, Number, Program, Vertex, VertexId};
 
 /// What all vertices see in one superstep.
 pub struct Superstep<P: Program> {
@@ -41,6 +42,7 @@ fn unknown_id(deed: &str, id: VertexId, superstep: u64) -> String {
 /// The less usual things that a vertex asks for. `vertex` is the host's own index.
 pub trait Host<P: Program> {
     fn id(&self, vertex: usize) -> VertexId;
+    fn initial(&self, vertex: usize) -> Option<Number>;
     fn send(&mut self, to: VertexId, message: P::Message);
     /// For all but the last such message of a call, which is in its [`Outcome`].
     fn send_to_neighbours(&mut self, vertex: usize, message: P::Message);

@@ -38,19 +38,23 @@
 
 mod datum;
 mod declarations;
+mod failure;
 mod fold;
 mod harness;
 pub mod host;
 mod master;
+mod number;
 mod output;
 mod parameters;
 mod vertex;
 
 pub use datum::Datum;
 pub use declarations::Declarations;
+pub use failure::fail;
 pub use fold::{Broadcast, Combiner, Fold, Max, Min, NoCombiner, Sum, combine_all};
 pub use harness::{Harness, Report};
 pub use master::Master;
+pub use number::Number;
 pub use output::{Column, NamedColumn, Output};
 pub use parameters::Parameters;
 pub use vertex::{Edge, Messages, Vertex};

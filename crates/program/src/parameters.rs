@@ -28,6 +28,12 @@ impl Parameters {
         }
     }
 
+    /// Whether the job has `--initial`, for [`Vertex::initial`](crate::Vertex::initial). A program that does not
+    /// ask refuses that option.
+    pub fn has_initial_values(&mut self) -> bool {
+        self.0.remove("initial").is_some()
+    }
+
     pub fn optional<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<Option<T>, String> {
         let parse = |text: String| text.parse().map_err(|error| format!("--{name} {text}: {error}"));
         self.0.remove(name).map(parse).transpose()

@@ -1,7 +1,9 @@
 //! What the per-vertex function sees: its vertex and its messages.
 
+use std::fmt::Display;
+
 use crate::host::{Host, Outcome, Superstep};
-use crate::{Aggregate, Combiner, Edges, Fold, Program, VertexId, combine_all};
+use crate::{Aggregate, Combiner, Edges, Fold, Number, Program, VertexId, combine_all, fail};
 
 pub struct Vertex<'a, P: Program> {
     pub value: &'a mut P::Value,
@@ -37,6 +39,21 @@ impl<'a, P: Program> Vertex<'a, P> {
     #[inline]
     pub fn vertex_count(&self) -> u64 {
         self.superstep.vertex_count
+    }
+
+    /// The number that the job's `--initial` files give this vertex, as an `f64`, `u64` or `i64`. `None` for a
+    /// vertex that they do not name. The program must ask [`Parameters::has_initial_values`](crate::Parameters).
+    /// The job fails if an integer is wanted and the number is no such integer.
+    ///
+    /// # Panics
+    /// After superstep 0.
+    #[inline]
+    pub fn initial<T: TryFrom<Number, Error: Display>>(&self) -> Option<T> {
+        assert!(self.superstep() == 0, "initial values can be read only in superstep 0");
+        Some(
+            T::try_from(self.host.initial(self.index)?)
+                .unwrap_or_else(|why| fail(format!("its initial value {why}"))),
+        )
     }
 
     /// How many messages [`Self::send_to_neighbours`] sends. Duplicate edges and self-loops count.

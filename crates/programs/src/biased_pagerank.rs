@@ -5,6 +5,7 @@
 //! Ranks start at `p`. Each update gives a vertex
 //! `(1 - d) * p + d * (sum of rank * weight/out-weight over its in-edges + dangling * p)`, where `dangling` is
 //! the rank of all vertices whose out-edges weigh nothing. So a vertex that no seed leads to has rank 0.
+//! Initial values take the place of `p` at the start, as they do that of `1/N` in [`PageRank`].
 
 use std::collections::BTreeSet;
 
@@ -113,12 +114,13 @@ impl Walk {
             seeds if self.seeds.contains(&vertex.id()) => 1.0 / seeds as f64,
             _ => 0.0,
         };
+        let scale = self.plain.scale(vertex.superstep(), change);
         let rank = match vertex.superstep() {
-            0 => preference,
-            _ => (1.0 - d) * preference + d * (messages.combined() + dangling * preference),
+            0 => self.plain.first_rank(vertex, preference),
+            _ => (1.0 - d) * preference + d * scale * (messages.combined() + dangling * preference),
         };
         let (dangling, share) = if out_weight == 0.0 { (rank, 0.0) } else { (0.0, rank / out_weight) };
-        vertex.aggregate((dangling, (rank - before).abs()));
+        vertex.aggregate((dangling, (rank - scale * before).abs()));
         if vertex.superstep() < iterations {
             // Even nothing, as a superstep in which all send is the cheapest.
             vertex.send_to_neighbours(share);

@@ -1,14 +1,47 @@
-use lockstep_program::{Messages, Parameters, Program, Sum, Vertex};
+use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, fail};
 
 /// Ranks start at `1/N`. Each update gives a vertex
 /// `(1 - d)/N + d * (sum of rank/out-degree over its in-edges + dangling/N)`, where `dangling` is the
 /// rank of all vertices without out-edges. Ranks are never renormalised.
 ///
 /// With a tolerance, it stops after the first update whose absolute changes sum to less than that.
+///
+/// With initial values, ranks start at those, and at `1/N` for vertices that have none, all divided by their sum.
+/// So they sum to 1 whichever vertices have come or gone. The first update does the dividing, as only then is the
+/// sum known, and no superstep is added.
 pub struct PageRank {
     pub(crate) iterations: u64,
     pub(crate) damping: f64,
     pub(crate) tolerance: f64,
+    starts_warm: bool,
+}
+
+impl PageRank {
+    /// Before it is [scaled](Self::scale).
+    #[inline(always)]
+    pub(crate) fn first_rank<P: Program>(&self, vertex: &Vertex<P>, otherwise: f64) -> f64 {
+        if !self.starts_warm {
+            return otherwise;
+        }
+        let rank = vertex.initial().unwrap_or(otherwise);
+        if !(rank >= 0.0 && rank.is_finite()) {
+            fail(format!("its initial value {rank} is no rank, which is finite and 0 or more"));
+        }
+        rank
+    }
+
+    /// What makes the ranks of the superstep before sum to 1. Values start at 0, so the `change` of superstep 0 is
+    /// the sum of its ranks.
+    #[inline(always)]
+    pub(crate) fn scale(&self, superstep: u64, change: f64) -> f64 {
+        if !self.starts_warm || superstep != 1 {
+            return 1.0;
+        }
+        if !change.is_normal() {
+            fail(format!("the initial ranks sum to {change}, which cannot be scaled to 1"));
+        }
+        1.0 / change
+    }
 }
 
 impl Program for PageRank {
@@ -26,25 +59,30 @@ impl Program for PageRank {
         if !(0.0..=1.0).contains(&damping) {
             return Err(format!("--damping {damping}: must be from 0 to 1"));
         }
+        let starts_warm = parameters.has_initial_values();
+        if starts_warm && iterations == 0 {
+            return Err("--initial needs at least one iteration".into());
+        }
         match tolerance.unwrap_or(0.0) {
-            tolerance @ 0.0.. => Ok(PageRank { iterations, damping, tolerance }),
+            tolerance @ 0.0.. => Ok(PageRank { iterations, damping, tolerance, starts_warm }),
             tolerance => Err(format!("--tolerance {tolerance}: must be 0 or more")),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         let (dangling, change) = *vertex.aggregated();
         if vertex.superstep() > 1 && change < self.tolerance {
             return vertex.vote_to_halt();
         }
         let (d, even_share) = (self.damping, 1.0 / vertex.vertex_count() as f64);
+        let scale = self.scale(vertex.superstep(), change);
         let rank = match vertex.superstep() {
-            0 => even_share,
-            _ => (1.0 - d) * even_share + d * (messages.combined() + dangling * even_share),
+            0 => self.first_rank(vertex, even_share),
+            _ => (1.0 - d) * even_share + d * scale * (messages.combined() + dangling * even_share),
         };
         let dangling = if vertex.out_degree() == 0 { rank } else { 0.0 };
-        vertex.aggregate((dangling, (rank - *vertex.value).abs()));
+        vertex.aggregate((dangling, (rank - scale * *vertex.value).abs()));
         *vertex.value = rank;
         if vertex.superstep() < self.iterations {
             vertex.send_to_neighbours(rank / vertex.out_degree() as f64);

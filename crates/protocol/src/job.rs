@@ -79,6 +79,8 @@ pub struct InputSpec {
     pub edges: String,
     /// A file, folder or glob of ids that are vertices even if no edge names them.
     pub vertices: Option<String>,
+    /// A file, folder or glob of ids with their initial values. It repeats the program's parameter `initial`.
+    pub initial: Option<String>,
     /// Each edge also counts in the other direction.
     pub undirected: bool,
     /// Names of the source, target and optionally weight columns; empty for the first two or three.

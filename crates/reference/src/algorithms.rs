@@ -27,12 +27,14 @@ pub(crate) fn compensated_sum(terms: impl Iterator<Item = f64>) -> f64 {
 /// Power iteration from the preferences `p`, which are even over the ascending `seeds` or else over all vertices:
 /// `(1 - d) * p + d * (sum of rank * weight / out-weight over in-edges + dangling rank * p)`, never renormalised.
 /// It ends early after the first update whose changes sum to less than `tolerance`.
+/// Any `initial` ranks take the place of `p` at the start, which is then scaled to sum to 1.
 pub(crate) fn pagerank(
     graph: &Graph,
     iterations: u64,
     damping: f64,
     tolerance: Option<f64>,
     seeds: Option<Vec<usize>>,
+    initial: Option<Vec<Option<f64>>>,
 ) -> Result<Vec<f64>, Error> {
     let vertices = graph.vertices.len();
     let sources = Adjacency::read(graph, Direction::In)?;
@@ -47,6 +49,11 @@ pub(crate) fn pagerank(
     };
 
     let mut ranks: Vec<f64> = (0..vertices).map(preference).collect();
+    if let Some(initial) = initial {
+        ranks.iter_mut().zip(initial).for_each(|(rank, given)| *rank = given.unwrap_or(*rank));
+        let sum = compensated_sum(ranks.iter().copied());
+        ranks.iter_mut().for_each(|rank| *rank /= sum);
+    }
     for _ in 0..iterations {
         let dangling_rank = compensated_sum(dangling.iter().map(|&vertex| ranks[vertex]));
         let share = |(rank, &weight): (&f64, &f64)| if weight > 0.0 { rank / weight } else { 0.0 };

@@ -5,7 +5,7 @@ use lockstep_protocol::InputSpec;
 use crate::graph::Graph;
 use crate::program::Program;
 use crate::vertices::Vertices;
-use crate::{Error, algorithms, neighbourhoods};
+use crate::{Error, algorithms, initial, neighbourhoods};
 
 pub(crate) struct Answer {
     pub vertices: Vertices,
@@ -21,7 +21,10 @@ impl Answer {
         let values = match *program {
             Program::PageRank { iterations, damping, tolerance, ref bias } => {
                 let seeds = bias.seeds.as_ref().map(|seeds| graph.indices_of_sources(seeds)).transpose()?;
-                bytemuck::cast_vec(algorithms::pagerank(&graph, iterations, damping, tolerance, seeds)?)
+                let initial = initial::read(input, &graph.vertices)?;
+                bytemuck::cast_vec(algorithms::pagerank(
+                    &graph, iterations, damping, tolerance, seeds, initial,
+                )?)
             }
             Program::Sssp { ref sources, .. } => {
                 bytemuck::cast_vec(algorithms::sssp(&graph, &graph.indices_of_sources(sources)?)?)

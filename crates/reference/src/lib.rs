@@ -26,6 +26,7 @@ mod compare;
 mod conditions;
 mod dictionary;
 mod graph;
+mod initial;
 mod marks;
 mod neighbourhoods;
 mod output;
@@ -92,7 +93,9 @@ pub fn verify(
     // The plain ranks of a lift follow from those of its base.
     let recipe = Recipe::from_url(&input.edges).map_err(lockstep_formats::Error::from)?;
     let (input, lift) = match (&recipe, &program) {
-        (Some(recipe), Program::PageRank { bias, .. }) if *bias == Bias::default() => {
+        (Some(recipe), Program::PageRank { bias, .. })
+            if *bias == Bias::default() && input.initial.is_none() =>
+        {
             (InputSpec { edges: recipe.base_url(), ..input.clone() }, recipe.lift())
         }
         _ => (input.clone(), None),

@@ -4,14 +4,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use lockstep_net::Round;
 use lockstep_program::host::{Call, Host, Superstep};
-use lockstep_program::{Aggregate, Datum, Fold, Program, VertexId};
+use lockstep_program::{Aggregate, Datum, Fold, Number, Program, VertexId};
 
 use super::adjacency::Adjacency;
 use super::limit::{self, Front};
 use super::mail::Mail;
 use super::queue::Key;
 use crate::cache::{prefetch_past, scattered};
-use crate::{Error, Plan, Result, bits};
+use crate::{Error, InitialValues, Plan, Result, bits};
 
 /// What a message costs that leaves the district, in edges within it.
 const EXIT_WORK: u64 = 8;
@@ -46,6 +46,7 @@ pub struct Scene<'a, P: Program> {
     pub program: &'a P,
     pub plan: &'a Plan,
     pub superstep: Superstep<P>,
+    pub initial: InitialValues,
     pub limit: Key,
     pub round: &'a Round<'a, Error>,
 }
@@ -138,7 +139,7 @@ impl<P: Program> District<P> {
         let edges = adjacency.edges_of(vertex);
         let hub = if edges.is_empty() { adjacency.hub_at(vertex) } else { None };
         let out_degree = hub.map_or(edges.len() as u64, |hub| hub.degree);
-        let mut host = Desk { plan: scene.plan, adjacency, earlier: Vec::new() };
+        let mut host = Desk { plan: scene.plan, initial: &scene.initial, adjacency, earlier: Vec::new() };
         let (value, aggregate) = (&mut values[vertex], &mut outcome.aggregate);
         let edge = &|_| unreachable!("a program that settles does not read its edges");
         let call =
@@ -214,6 +215,7 @@ impl<P: Program> District<P> {
 /// Answers one call's less usual requests.
 struct Desk<'a, M> {
     plan: &'a Plan,
+    initial: &'a InitialValues,
     adjacency: &'a Adjacency,
     earlier: Vec<M>,
 }
@@ -222,6 +224,11 @@ impl<P: Program> Host<P> for Desk<'_, P::Message> {
     fn id(&self, vertex: usize) -> VertexId {
         let (shard, vertex) = self.adjacency.home_of(vertex);
         self.plan.shards[shard].names().get(vertex)
+    }
+
+    fn initial(&self, vertex: usize) -> Option<Number> {
+        let (shard, vertex) = self.adjacency.home_of(vertex);
+        self.initial.get(shard, vertex)
     }
 
     fn send(&mut self, _: VertexId, _: P::Message) {

@@ -30,7 +30,8 @@ use crate::note::Note;
 use crate::rows::Piece;
 use crate::tally::Tally;
 use crate::{
-    Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, frames, parallel_map, snapshot,
+    Computation, Error, InitialValues, Plan, Position, ReadPieces, Result, Snapshot, Step, frames,
+    parallel_map, snapshot,
 };
 
 /// What a call or an edge costs here, in edges of a busy superstep.
@@ -40,6 +41,7 @@ pub(crate) struct Settling<P: Program> {
     program: Arc<P>,
     plan: Arc<Plan>,
     tally: Tally<P>,
+    initial: InitialValues,
     limit: Limit,
     districts: Vec<District<P>>,
     /// The last superstep's, for each district: frames with their senders and counts of messages.
@@ -65,8 +67,15 @@ impl<P: Program> Computation for Settling<P> {
             Ok(())
         };
         let round = mesh.round(&receive);
-        let scene =
-            Scene { program, plan, superstep: self.tally.superstep(), limit: self.limit.key, round: &round };
+        let initial = std::mem::take(&mut self.initial);
+        let scene = Scene {
+            program,
+            plan,
+            superstep: self.tally.superstep(),
+            initial,
+            limit: self.limit.key,
+            round: &round,
+        };
         let outcomes = parallel_map(&mut self.districts, |(), district| district.settle(&scene))?;
 
         let settled: u64 = outcomes.iter().map(|outcome| outcome.awake_work + outcome.front.work).sum();
@@ -121,13 +130,14 @@ impl<P: Program> Computation for Settling<P> {
 }
 
 impl<P: Program> Settling<P> {
-    pub fn new(program: Arc<P>, plan: Arc<Plan>) -> Self {
+    pub fn new(program: Arc<P>, plan: Arc<Plan>, initial: InitialValues) -> Self {
         let districts =
             parallel_map(group(&plan), |(), shards| Ok(District::new(Adjacency::new(&plan, shards))));
         Settling {
             program,
             tally: Tally::new(&plan),
             plan,
+            initial,
             limit: Limit::FIRST,
             districts: districts.expect("nothing here fails"),
             unopened: Vec::new(),

@@ -38,8 +38,8 @@ use crate::rows::Broadcast;
 use crate::stripe::Sending;
 use crate::tally::Tally;
 use crate::{
-    Computation, Error, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map,
-    snapshot,
+    Computation, Error, InitialValues, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step,
+    parallel_map, snapshot,
 };
 
 /// What a call of the program, a request and an addressed message cost in edges.
@@ -92,6 +92,7 @@ impl<P: Program> Computation for Strict<P> {
         let round = mesh.round(&receive);
 
         let mut shards = self.compute(mesh, &round)?;
+        self.settings.initial = InitialValues::default();
         self.send_to_neighbours(&mut shards, &round)?;
         self.send_by_slot(&shards, &round)?;
         let work = self.work(&shards);

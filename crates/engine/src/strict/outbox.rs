@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use lockstep_graph::{BLOCK_SENDERS, OutEdges};
 use lockstep_net::Round;
 use lockstep_program::host::Host;
-use lockstep_program::{Program, VertexId, combine_all};
+use lockstep_program::{Number, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
@@ -139,6 +139,10 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
     #[inline]
     fn id(&self, vertex: usize) -> VertexId {
         self.shard.names().get(vertex)
+    }
+
+    fn initial(&self, vertex: usize) -> Option<Number> {
+        self.settings.initial.get(self.plan.shard_index(self.shard.id)?, vertex)
     }
 
     #[inline]

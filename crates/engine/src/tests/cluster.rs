@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use lockstep_graph::{Alone, Chunk, Cuts, Names, Packed, Partition, Renumbering};
 use lockstep_net::Mesh;
-use lockstep_program::{Column, Edges, Program, Weights};
+use lockstep_program::{Column, Edges, Number, Program, Weights};
 use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
 
-use crate::{Plan, Result, Settings, Snapshot, Spill, erase};
+use crate::{InitialValues, Plan, Result, Settings, Shard, Snapshot, Spill, erase};
 
 const PARTITIONS: u32 = 12;
 
@@ -26,6 +26,7 @@ pub struct Cluster<'a> {
     pub index: Result<(), Footprint>,
     pub allowance_bytes: usize,
     pub stop_at: Option<u64>,
+    pub initial: fn(u64) -> Option<Number>,
     pub resume_from: &'a [Snapshot],
     /// For a partition that has one, a vertex's name is the complement of its id.
     pub renumbering: fn(PartitionId) -> Option<Renumbering>,
@@ -40,6 +41,7 @@ pub const THREE: Cluster = Cluster {
     index: Ok(()),
     allowance_bytes: 1 << 30,
     stop_at: None,
+    initial: |_| None,
     resume_from: &[],
     renumbering: |_| None,
 };
@@ -74,8 +76,11 @@ impl Cluster<'_> {
                 Arc::new(Plan::agree(mesh, cuts.clone(), owners.clone(), own, combine && !settle, 1 << 30)?);
             let spill = Arc::new(Spill::new(scratch.path().into()));
             spill.allow(self.allowance_bytes);
-            let mut computation =
-                program.clone().start(plan.clone(), Settings { settle, combine, index: self.index, spill });
+            let values_of = |shard: &Shard| shard.names().iter().map(self.initial).collect();
+            let initial = InitialValues { by_shard: plan.shards.iter().map(values_of).collect() };
+            let mut computation = program
+                .clone()
+                .start(plan.clone(), Settings { settle, combine, index: self.index, spill, initial });
             if let Some(any) = self.resume_from.first() {
                 let holder = |partition| {
                     self.resume_from.iter().find(|snapshot| snapshot.partitions().any(|id| id == partition))

@@ -1,5 +1,6 @@
 mod cluster;
 mod components;
+mod initial;
 mod large_counts;
 mod master;
 mod names;

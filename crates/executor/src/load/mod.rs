@@ -26,9 +26,10 @@ use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
+pub use self::deal::splits_for;
 use self::inventory::Inventory;
 use self::shuffle::Pages;
-pub use self::spool::Spools;
+pub use self::spool::{Spools, read_listing};
 pub use self::survey::Survey;
 use self::survey::Surveyor;
 use crate::assignment::Assignment;

@@ -47,7 +47,7 @@ pub struct Post<'a> {
     is_short: AtomicBool,
 }
 
-pub(super) struct Step<U, const K: usize> {
+pub struct Step<U, const K: usize> {
     /// For each item.
     pub results: Vec<U>,
     /// By home. What one item sent to one home is in the order of sending.
@@ -79,7 +79,7 @@ impl<'a> Post<'a> {
     }
 
     /// For use within a step, where every thread may be about to take as much.
-    pub(super) fn admit(&self, bytes: u64) -> Result<(), Stop> {
+    pub fn admit(&self, bytes: u64) -> Result<(), Stop> {
         if self.unasked_bytes.fetch_add(bytes, Relaxed) + bytes < ASKING_BYTES {
             return Ok(());
         }
@@ -94,7 +94,7 @@ impl<'a> Post<'a> {
     }
 
     /// A step in which nothing is sent.
-    pub(super) fn map<T: Send, U: Send>(
+    pub fn map<T: Send, U: Send>(
         &self,
         items: impl IntoIterator<Item = T, IntoIter: Send>,
         work: impl Fn(T) -> Result<U, Stop> + Sync,
@@ -104,7 +104,7 @@ impl<'a> Post<'a> {
 
     /// Works on `items` on all threads. All members take the same steps. The mail may be read only in
     /// the next step, which knows whether there was room for all of it.
-    pub(super) fn step<T: Send, U: Send, const K: usize>(
+    pub fn step<T: Send, U: Send, const K: usize>(
         &self,
         items: impl IntoIterator<Item = T, IntoIter: Send>,
         work: impl Fn(T, &mut Outbox<K>) -> Result<U, Stop> + Sync,
@@ -157,7 +157,7 @@ impl<'a> Post<'a> {
 }
 
 /// What one thread is sending.
-pub(super) struct Outbox<'a, const K: usize> {
+pub struct Outbox<'a, const K: usize> {
     post: &'a Post<'a>,
     round: &'a Round<'a, Error>,
     label: u64,

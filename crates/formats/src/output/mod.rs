@@ -14,6 +14,7 @@ use lockstep_protocol::OutputFormat;
 use self::delimited::DelimitedWriter;
 pub use self::read_back::{Part, Values, read_part, read_part_with_strings};
 use self::row_groups::{Field, ParquetWriter};
+pub(crate) use read_back::read_parquet_part;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Column<'a> {

@@ -72,6 +72,11 @@ fn read(name: &str, bytes: Bytes, strings: Option<StringIds>) -> Result<Part> {
     }
 }
 
+/// The error says what is wrong with it.
+pub(crate) fn read_parquet_part(bytes: Bytes) -> Result<Part, String> {
+    guarded(|| read_parquet(bytes, None))
+}
+
 fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, ParquetError> {
     let file = SerializedFileReader::new(bytes)?;
     let not_a_part = || ParquetError::General("its columns are not an id and values".to_owned());

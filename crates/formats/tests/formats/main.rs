@@ -4,6 +4,7 @@ mod bvgraph;
 mod compressed;
 mod dimacs;
 mod generated;
+mod initial;
 mod listing;
 mod output;
 mod parquet;

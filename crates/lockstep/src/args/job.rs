@@ -115,7 +115,7 @@ pub struct InputArgs {
     /// What the ids are, in the input and the output: whole numbers, or strings such as URLs. Strings are not
     /// split at commas, so repeat --source or --personalise for each
     #[arg(long, value_name = "KIND", value_parser = values::ids(), default_value = "number")]
-    ids: Ids,
+    pub ids: Ids,
     /// Files of ids that are vertices even if they are in no edge
     #[arg(long, value_name = "URL", value_parser = values::url)]
     vertices: Option<String>,
@@ -163,6 +163,10 @@ pub struct ProgramArgs {
     /// not reached, is its own
     #[arg(long)]
     predecessors: bool,
+    /// pagerank: start from these values, such as an earlier job's output: a file, folder or glob of ids and
+    /// numbers, as Parquet or text
+    #[arg(long, value_name = "URL", value_parser = values::url)]
+    initial: Option<String>,
 }
 
 impl JobArgs {
@@ -170,8 +174,8 @@ impl JobArgs {
         check_worker_counts(self.workers, self.min_workers)?;
         let ChosenProgram { spec: program, code } = self.program.choose(self.input.ids)?;
         let spec = JobSpec {
+            input: self.input.to_spec_for(&program)?,
             program,
-            input: self.input.to_spec(),
             output: self.output.clone(),
             output_format: self.output_format,
             workers: self.workers,
@@ -188,10 +192,22 @@ impl JobArgs {
 }
 
 impl InputArgs {
+    /// With the initial values that `program` is given.
+    pub fn to_spec_for(&self, program: &ProgramSpec) -> Result<InputSpec, UsageError> {
+        let initial = program.parameters.get("initial").cloned();
+        if initial.is_some() && self.ids == Ids::String {
+            return Err(UsageError(
+                "--initial takes numbers for ids, so it cannot go with --ids string".into(),
+            ));
+        }
+        Ok(InputSpec { initial, ..self.to_spec() })
+    }
+
     pub fn to_spec(&self) -> InputSpec {
         InputSpec {
             edges: self.edges.clone(),
             vertices: self.vertices.clone(),
+            initial: None,
             undirected: self.undirected,
             columns: self.columns.clone().unwrap_or_default(),
             header: (self.header || self.no_header).then_some(self.header),
@@ -223,6 +239,7 @@ impl ProgramArgs {
             ("iterations", &self.iterations),
             ("damping", &self.damping),
             ("tolerance", &self.tolerance),
+            ("initial", &self.initial),
             ("weighted", &self.weighted.then(|| "true".into())),
             ("personalise", &(!self.personalise.is_empty()).then(|| self.personalise.join(ids.separator()))),
             ("source", &(!self.source.is_empty()).then(|| self.source.join(ids.separator()))),

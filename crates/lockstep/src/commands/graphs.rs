@@ -20,8 +20,8 @@ pub fn generate(args: GenerateArgs) -> Result<()> {
 }
 
 pub fn verify(args: VerifyArgs) -> Result<()> {
-    let input = args.input.to_spec();
-    let program = args.program.to_spec(input.ids)?;
+    let program = args.program.to_spec(args.input.ids)?;
+    let input = args.input.to_spec_for(&program)?;
     if args.by_conditions && program.name != "sssp" {
         return Err(UsageError("--by-conditions is for sssp alone".into()).into());
     }

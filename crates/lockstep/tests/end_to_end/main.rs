@@ -15,6 +15,7 @@ mod doctor;
 mod formats;
 mod generated;
 mod guarantees;
+mod initial;
 mod jobs;
 mod local_cluster;
 mod partitions;

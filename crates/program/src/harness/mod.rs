@@ -5,10 +5,11 @@
 mod post;
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use self::post::{Post, Sent};
-use crate::host::{self, Call, Superstep};
-use crate::{Aggregate, Datum, Edge, Edges, Fold, Parameters, Program, VertexId, Weights};
+use crate::host::{self, Call, Failure, Superstep};
+use crate::{Aggregate, Datum, Edge, Edges, Fold, Number, Parameters, Program, VertexId, Weights};
 
 const DEFAULT_SUPERSTEP_LIMIT: u64 = 100_000;
 
@@ -58,6 +59,7 @@ pub struct Harness<P: Program> {
     program: P,
     edges: Vec<(VertexId, VertexId, f64)>,
     vertices: Vec<VertexId>,
+    initial: BTreeMap<VertexId, Number>,
     is_undirected: bool,
     superstep_limit: u64,
 }
@@ -86,6 +88,7 @@ impl<P: Program> Harness<P> {
             program,
             edges: Vec::new(),
             vertices: Vec::new(),
+            initial: BTreeMap::new(),
             is_undirected: false,
             superstep_limit: DEFAULT_SUPERSTEP_LIMIT,
         }
@@ -113,6 +116,13 @@ impl<P: Program> Harness<P> {
         self
     }
 
+    /// Adds values for [`Vertex::initial`](crate::Vertex::initial). To have the program told that there are any,
+    /// give [`Self::from_options`] an `("initial", "")`.
+    pub fn initial(mut self, values: impl IntoIterator<Item = (VertexId, impl Into<Number>)>) -> Self {
+        self.initial.extend(values.into_iter().map(|(id, value)| (id, value.into())));
+        self
+    }
+
     /// Counts each edge in the other direction too.
     pub fn undirected(self) -> Self {
         Harness { is_undirected: true, ..self }
@@ -123,8 +133,17 @@ impl<P: Program> Harness<P> {
         Harness { superstep_limit, ..self }
     }
 
-    /// The error is what would have failed the job.
+    /// The error is what would have failed the job. A panic in the program is passed on.
     pub fn run(&self) -> Result<Report<P>, String> {
+        catch_unwind(AssertUnwindSafe(|| self.run_supersteps())).unwrap_or_else(|panic| {
+            match panic.downcast::<Failure>() {
+                Ok(failure) => Err(failure.0),
+                Err(panic) => resume_unwind(panic),
+            }
+        })
+    }
+
+    fn run_supersteps(&self) -> Result<Report<P>, String> {
         let (program, mut vertices) = (&self.program, self.graph()?);
         let vertex_count = vertices.len() as u64;
         let mut superstep = Superstep { number: 0, vertex_count, aggregated: P::Aggregator::identity() };
@@ -197,7 +216,8 @@ impl<P: Program> Harness<P> {
         for (&id, State { value, halted, edges }) in vertices {
             let Some(mut inbox) = inboxes.remove(&id).or((!*halted).then(Vec::new)) else { continue };
             inbox.sort_by(Datum::order);
-            let mut post = Post { program, id, edges, response: responses.get(&id), sent: &mut sent };
+            let (initial, response) = (self.initial.get(&id).copied(), responses.get(&id));
+            let mut post = Post { program, id, initial, edges, response, sent: &mut sent };
             let call = Call {
                 superstep,
                 host: &mut post,

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use crate::host::Host;
-use crate::{Edge, Program, VertexId, Weights};
+use crate::{Edge, Number, Program, VertexId, Weights};
 
 pub(super) struct Post<'a, P: Program> {
     pub program: &'a P,
     pub id: VertexId,
+    pub initial: Option<Number>,
     pub edges: &'a [Edge],
     pub response: Option<&'a P::Value>,
     pub sent: &'a mut Sent<P::Message>,
@@ -25,6 +26,10 @@ pub(super) struct Sent<M> {
 impl<P: Program> Host<P> for Post<'_, P> {
     fn id(&self, _: usize) -> VertexId {
         self.id
+    }
+
+    fn initial(&self, _: usize) -> Option<Number> {
+        self.initial
     }
 
     fn send(&mut self, to: VertexId, message: P::Message) {

@@ -1,0 +1,117 @@
+//! Brings the job's initial values from their files to their vertices.
+//!
+//! A row and its vertex meet at the home of their id, since the owner of a renumbered vertex does not follow
+//! from its name. No member holds more than its share of either.
+//!
+//! Invariant: nothing of this is kept. Every attempt that starts at superstep 0 reads the same versions of the
+//! files again, and any other has a checkpoint that no longer needs them.
+
+use std::sync::OnceLock;
+
+use lockstep_engine::{Error, InitialValues, Plan, Result};
+use lockstep_formats::{InitialReader, Piece};
+use lockstep_program::Number;
+use lockstep_protocol::{JobSetup, Trouble};
+use lockstep_store::Store;
+
+use crate::assignment::{Assignment, Need};
+use crate::load::{read_listing, splits_for};
+use crate::memory::Budget;
+use crate::regions::{Post, Stop};
+use crate::{failure, memory};
+
+/// A piece's bytes, its columns and its rows, for each byte that it has in its file.
+const READING_BYTES: u64 = 6;
+
+/// All members call this together.
+pub fn read(
+    assignment: &Assignment,
+    job: &JobSetup,
+    store: &Store,
+    budget: &Budget,
+    plan: &Plan,
+) -> Result<InitialValues> {
+    let Some(url) = &job.spec.input.initial else { return Ok(InitialValues::default()) };
+    let open = || InitialReader::new(&read_listing(store, job)?).map_err(failure::of_input);
+    let reader = assignment.retry(Need::Essential, open)?.expect("the listing is of the job's input");
+    let pieces = reader.pieces();
+    let costs = Vec::from_iter(pieces.iter().map(Piece::bytes));
+    let own = splits_for(assignment.mesh.rank(), &costs, &vec![&[][..]; assignment.mesh.members()]);
+
+    let refused = OnceLock::new();
+    let has_room = |bytes| budget.room_for(assignment, bytes).map_err(|need| refused.set(need)).is_ok();
+    let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
+    let read_piece = |piece: usize| {
+        post.admit(costs[piece] * READING_BYTES)?;
+        Ok(assignment.retry(Need::Essential, || reader.read(&pieces[piece]).map_err(failure::of_input))?)
+    };
+    let joined = join(&post, plan, url, own, read_piece);
+    memory::free_eagerly();
+    joined.map_err(|stop| match stop {
+        Stop::Failed(error) => error,
+        // Those who had room wait for the next attempt.
+        Stop::NoRoom => {
+            refused.get().map_or(Error::Interrupted, |&need| Error::Trouble(Trouble::OutOfMemory(need)))
+        }
+    })
+}
+
+/// This member's homes are in the order of its shards.
+fn join(
+    post: &Post,
+    plan: &Plan,
+    url: &str,
+    pieces: Vec<usize>,
+    read_piece: impl Fn(usize) -> Result<Vec<(u64, Number)>, Stop> + Sync,
+) -> Result<InitialValues, Stop> {
+    let rows = post.step(pieces, |piece, outbox| {
+        Ok(read_piece(piece)?.into_iter().try_for_each(|(id, number)| outbox.send(to_record(id, number)))?)
+    })?;
+    let questions = post.step(&plan.shards, |shard, outbox| {
+        outbox.set_label(shard.id.0.into())?;
+        Ok(shard.names().iter().zip(0..).try_for_each(|(name, vertex)| outbox.send([name, vertex]))?)
+    })?;
+    let answers = post.step(rows.mail.into_iter().zip(questions.mail), |(rows, questions), outbox| {
+        post.admit(rows.records() * size_of::<Record>() as u64)?;
+        let rows = rows.sorted()?;
+        if let Some([[id, ..], _]) = rows.windows(2).find(|pair| pair[0][0] == pair[1][0]) {
+            return Err(Error::fatal(format!("{url} gives {id} two initial values; leave one out")).into());
+        }
+        Ok(questions.for_each(|asker, [name, vertex]| {
+            match rows.binary_search_by_key(&name, |row| row[0]) {
+                Ok(row) => outbox.send_to(asker as usize, [vertex, rows[row][1], rows[row][2]]),
+                Err(_) => Ok(()),
+            }
+        })?)
+    })?;
+    let by_shard = post.map(plan.shards.iter().zip(answers.mail), |(shard, answers)| {
+        post.admit(shard.ids.len() as u64 * InitialValues::VERTEX_BYTES)?;
+        let mut values = vec![None; shard.ids.len()];
+        answers.for_each(|_, [vertex, kind, bits]| {
+            let value = values.get_mut(vertex as usize).ok_or_else(Error::malformed_frame)?;
+            *value = Some(to_number(kind, bits));
+            Ok::<_, Error>(())
+        })?;
+        Ok(values)
+    })?;
+    Ok(InitialValues { by_shard })
+}
+
+/// An id, the kind of its number, and that number's bits.
+type Record = [u64; 3];
+
+fn to_record(id: u64, number: Number) -> Record {
+    match number {
+        Number::U64(number) => [id, 0, number],
+        Number::I64(number) => [id, 1, number.cast_unsigned()],
+        Number::F64(number) => [id, 2, number.to_bits()],
+    }
+}
+
+fn to_number(kind: u64, bits: u64) -> Number {
+    match kind {
+        0 => Number::U64(bits),
+        1 => Number::I64(bits.cast_signed()),
+        _ => Number::F64(f64::from_bits(bits)),
+    }
+}

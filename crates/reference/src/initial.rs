@@ -1,0 +1,21 @@
+//! A job's initial values, all in memory.
+
+use lockstep_formats::{InitialReader, Listing};
+use lockstep_protocol::InputSpec;
+
+use crate::Error;
+use crate::vertices::Vertices;
+
+/// By index, with `None` for a vertex that the files do not name. `None` if the job has no such files.
+pub(crate) fn read(input: &InputSpec, vertices: &Vertices) -> Result<Option<Vec<Option<f64>>>, Error> {
+    let Some(reader) = InitialReader::new(&Listing::list(input)?)? else { return Ok(None) };
+    let mut values = vec![None; vertices.len()];
+    for piece in reader.pieces() {
+        for (id, number) in reader.read(&piece)? {
+            if vertices.index_of(id).is_some_and(|vertex| values[vertex].replace(number.into()).is_some()) {
+                return Err(Error::BadProgram(format!("--initial gives {id} two values")));
+            }
+        }
+    }
+    Ok(Some(values))
+}
