@@ -39,7 +39,7 @@ use lockstep_store::Store;
 
 use crate::assignment::Assignment;
 use crate::attempt::Executor;
-use crate::code::CodeFile;
+use crate::code::{CodeFile, handover};
 use crate::line::Line;
 use crate::prepare::Preparer;
 
@@ -56,11 +56,21 @@ pub fn serve(
     find_program: impl Fn(&ProgramSpec, Option<&Path>) -> Result<Arc<dyn AnyProgram>, String>,
 ) -> io::Result<std::convert::Infallible> {
     let worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let (ToExecutor::Setup(job, resources), _) = channel::receive_with_socket(&worker)? else {
-        return Err(io::Error::other("the worker did not begin with the job's setup"));
-    };
     memory::decline_huge_pages();
-    let line = Line::open(worker, job.clone())?;
+    let (line, inheritance) = (Arc::new(Line::default()), handover::take()?);
+    let is_users_binary = inheritance.is_some();
+    let (job, resources) = match inheritance {
+        Some((handover, links)) => {
+            let setup = (handover.job.clone(), handover.resources.clone());
+            line.resume(handover, links);
+            setup
+        }
+        None => match channel::receive_with_socket(&worker)? {
+            (ToExecutor::Setup(job, resources), _) => (job, resources),
+            _ => return Err(io::Error::other("the worker did not begin with the job's setup")),
+        },
+    };
+    line.open(worker, job.clone())?;
     // A store that cannot be opened is reported below, with the first attempt.
     if let Ok(store) = Store::open(&resources.store_url) {
         probe::start(line.clone(), store, &job)?;
@@ -76,6 +86,17 @@ pub fn serve(
         let mut preparer = Preparer::new(job.clone(), resources, layout);
         run_attempts(&line, &job, |assignment| {
             preparer.as_mut().map_err(|error| error.clone())?.run(assignment)
+        });
+    }
+    if let Some(code) = job.spec.program.code.filter(|it| it.kind == CodeKind::Executable && !is_users_binary)
+    {
+        let mut fetched = None;
+        run_attempts(&line, &job, |assignment| {
+            let binary = match &fetched {
+                Some(binary) => binary,
+                None => fetched.insert(CodeFile::fetch(assignment, &resources.store_url, code)?),
+            };
+            match handover::give(binary, &line, assignment, &job, &resources)? {}
         });
     }
     let build_program = |assignment: &Assignment, spec: &ProgramSpec| {

@@ -12,9 +12,11 @@ use std::time::{Duration, Instant};
 
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
-    Activity, AttemptPlan, JobSetup, Orders, PeerHello, Progress, Rank, Share, ToExecutor, Trouble, channel,
+    Activity, AttemptPlan, Handover, JobSetup, Orders, PeerHello, Progress, Rank, Share, ToExecutor, Trouble,
+    channel,
 };
 use parking_lot::{Condvar, Mutex};
+use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::assignment::Assignment;
 use crate::memory;
@@ -28,6 +30,9 @@ pub struct Line {
     pub heard: Condvar,
     /// Signalled when `urgent` is set.
     pub to_tell: Condvar,
+    /// Held while a message is on its way down the channel, and up.
+    reading: Mutex<()>,
+    writing: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -59,14 +64,28 @@ impl State {
 }
 
 impl Line {
-    pub fn open(worker: UnixStream, job: Arc<JobSetup>) -> io::Result<Arc<Line>> {
-        let line = Arc::new(Line::default());
-        let (listener, reporter, down) = (line.clone(), line.clone(), worker.try_clone()?);
+    pub fn open(self: &Arc<Self>, worker: UnixStream, job: Arc<JobSetup>) -> io::Result<()> {
+        let (listener, reporter, down) = (self.clone(), self.clone(), worker.try_clone()?);
         thread::Builder::new()
             .name("orders".into())
             .spawn(move || exit_after(listener.listen(&down, &job)))?;
         thread::Builder::new().name("progress".into()).spawn(move || exit_after(reporter.report(&worker)))?;
-        Ok(line)
+        Ok(())
+    }
+
+    /// Begins the attempt that another executor was in, before any later word from the worker is heard.
+    pub fn resume(self: &Arc<Self>, handover: Handover, links: Vec<(Rank, TcpStream)>) {
+        let mut state = self.state.lock();
+        state.orders = handover.orders;
+        self.begin(&mut state, &handover.job, handover.plan, handover.rank, links);
+    }
+
+    /// Calls `successor` with the orders while the channel is between messages both ways, so that it can
+    /// leave the channel to another program.
+    pub fn between_messages<T>(&self, successor: impl FnOnce(Orders) -> T) -> T {
+        let _quiet = (self.reading.lock(), self.writing.lock());
+        let orders = self.state.lock().orders;
+        successor(orders)
     }
 
     /// Waits for an attempt that has not been run yet, passing over any that a newer has replaced.
@@ -79,11 +98,13 @@ impl Line {
 
     fn listen(self: &Arc<Self>, worker: &UnixStream, job: &JobSetup) -> io::Result<()> {
         loop {
+            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(worker, PollFlags::IN)], None))?;
+            let _reading = self.reading.lock();
             let (message, socket) = channel::receive_with_socket(worker)?;
             let mut state = self.state.lock();
             match (message, socket) {
                 (ToExecutor::Begin(plan, rank), _) if plan.attempt > state.progress.attempt => {
-                    self.begin(&mut state, job, plan, rank)
+                    self.begin(&mut state, job, plan, rank, Vec::new())
                 }
                 (ToExecutor::Orders(orders), _) if orders.attempt >= state.orders.attempt => {
                     state.orders = orders
@@ -106,7 +127,14 @@ impl Line {
         }
     }
 
-    fn begin(self: &Arc<Self>, state: &mut State, job: &JobSetup, plan: Arc<AttemptPlan>, rank: Rank) {
+    fn begin(
+        self: &Arc<Self>,
+        state: &mut State,
+        job: &JobSetup,
+        plan: Arc<AttemptPlan>,
+        rank: Rank,
+        links: Vec<(Rank, TcpStream)>,
+    ) {
         if let Some(older) = state.current.take() {
             older.mesh.abandon();
         }
@@ -124,7 +152,7 @@ impl Line {
             exchange: job.spec.exchange,
             failure_timeout: job.failure_timeout,
         };
-        match Mesh::start(options) {
+        match Mesh::with_links(options, links) {
             Ok(mesh) => state.current = Some(Arc::new(Assignment::new(plan, mesh, self.clone()))),
             Err(error) => {
                 state.progress.trouble = Some(Trouble::Unfit(format!("cannot make links: {error}")))
@@ -143,6 +171,7 @@ impl Line {
             let mut progress = state.progress.clone();
             drop(state);
             progress.own.peak_memory_bytes = memory::peak_resident_bytes();
+            let _writing = self.writing.lock();
             channel::send(worker, &progress)?;
         }
     }

@@ -5,16 +5,14 @@
 
 use std::process::ExitCode;
 
-use clap::Parser;
-
-use crate::args::{Command, UsageError};
+use crate::args::{self, Command, UsageError};
 use crate::commands::{demo, doctor, graphs, job, prepare, run, serve};
 use crate::{builtin, display, local, logging};
 
 /// The whole of the `lockstep` binary.
 pub fn command() -> ExitCode {
-    let command = Command::parse();
-    logging::start(&command);
+    let command = args::parse();
+    logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
     crate::driver::watch(&command);
     let outcome = match command {
         Command::Demo => demo::demo(),
@@ -33,6 +31,10 @@ pub fn command() -> ExitCode {
         Command::Execute => return builtin::execute(),
         Command::Sweep => local::sweep(),
     };
+    exit_code(outcome)
+}
+
+pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
     display::note(format_args!("error: {error:#}"));
     if error.is::<UsageError>() {

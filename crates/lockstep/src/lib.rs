@@ -15,9 +15,11 @@ mod display;
 mod driver;
 mod local;
 mod logging;
+mod own_binary;
 mod submission;
 
 #[doc(hidden)]
 pub use command::command;
 pub use lockstep_program::*;
 pub use lockstep_programs as programs;
+pub use own_binary::main;

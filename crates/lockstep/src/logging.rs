@@ -5,7 +5,6 @@ use std::io::{self, IsTerminal};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use crate::args::Command;
 use crate::display;
 
 pub const FILTER_VARIABLE: &str = "LOCKSTEP_LOG";
@@ -13,8 +12,7 @@ pub const FILTER_VARIABLE: &str = "LOCKSTEP_LOG";
 pub const QUIET: &str = "warn";
 const SERVING: &str = "warn,lockstep=info";
 
-pub fn start(command: &Command) {
-    let is_server = matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute);
+pub fn start(is_server: bool) {
     let chosen = std::env::var(FILTER_VARIABLE).ok().and_then(|text| {
         text.parse().inspect_err(|error| display::note(format!("ignoring {FILTER_VARIABLE}: {error}"))).ok()
     });

@@ -21,8 +21,7 @@ fn dials(from: Rank, to: Rank) -> bool {
 
 /// Returns when all of this member's calls are answered, or the attempt is over.
 pub(crate) fn dial_all(mesh: &Shared) {
-    let peers: Vec<Rank> =
-        mesh.in_turn().map(|it| it.rank).filter(|&peer| dials(mesh.options.rank, peer)).collect();
+    let peers: Vec<Rank> = mesh.unlinked().filter(|&peer| dials(mesh.options.rank, peer)).collect();
     let next = AtomicUsize::new(0);
     let dial_some = || {
         while let Some(&peer) = peers.get(next.fetch_add(1, Ordering::Relaxed)) {

@@ -74,6 +74,11 @@ impl Neighbour {
 impl Mesh {
     /// Starts to connect, in the background.
     pub fn start(options: MeshOptions) -> io::Result<Mesh> {
+        Mesh::with_links(options, Vec::new())
+    }
+
+    /// Takes over links that another mesh made with the same options, and lent before its first round.
+    pub fn with_links(options: MeshOptions, links: Vec<(Rank, TcpStream)>) -> io::Result<Mesh> {
         let routes = Routes::new(options.members, options.exchange);
         let neighbour = |rank| {
             let leg = routes.leg(options.rank, rank).expect("neighbours have a link");
@@ -90,6 +95,7 @@ impl Mesh {
             sent_bytes: AtomicU64::new(0),
             queued_bytes: Default::default(),
         });
+        links.into_iter().try_for_each(|(peer, socket)| shared.install(peer, socket))?;
         for (name, task) in [("dial", connect::dial_all as fn(&Shared)), ("ping", Shared::keep_alive)] {
             let shared = shared.clone();
             thread::Builder::new().name(name.into()).spawn(move || task(&shared))?;
@@ -117,6 +123,13 @@ impl Mesh {
             idle_ticks = if timed_out { idle_ticks + 1 } else { 0 };
         }
         Ok(())
+    }
+
+    /// Lends the sockets of a mesh that is linked. No ping is written meanwhile.
+    pub fn lend_links<T>(&self, borrower: impl FnOnce(Vec<(Rank, &TcpStream)>) -> T) -> T {
+        let neighbours = &self.0.neighbours;
+        let _quiet: Vec<_> = neighbours.iter().map(|it| it.link().outgoing.lock()).collect();
+        borrower(neighbours.iter().map(|it| (it.rank, &it.link().socket)).collect())
     }
 
     pub(crate) fn is_linked(&self) -> bool {
@@ -222,7 +235,7 @@ impl Shared {
         self.neighbours.binary_search_by_key(&rank, |it| it.rank).ok().map(|index| &self.neighbours[index])
     }
 
-    fn unlinked(&self) -> impl Iterator<Item = Rank> {
+    pub fn unlinked(&self) -> impl Iterator<Item = Rank> {
         self.in_turn().filter(|it| it.link.get().is_none()).map(|it| it.rank)
     }
 

@@ -22,6 +22,8 @@ pub struct Beacon {
     pub beat: u64,
     /// The workers that follow a leader, or that have none, and both reach and hear a standby.
     pub workers: u32,
+    /// Its [`crate::VERSION`].
+    pub version: u32,
 }
 
 impl Beacon {

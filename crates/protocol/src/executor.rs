@@ -2,6 +2,7 @@
 //! The worker passes these along in both directions.
 
 use std::collections::BTreeMap;
+use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,18 @@ pub enum ToExecutor {
     Orders(Orders),
     /// Comes with the socket of a peer that greeted the worker's port with this.
     Peer(PeerHello),
+}
+
+/// From a worker's own executor to the user's binary that it turns into, in the middle of an attempt.
+#[derive(Serialize, Deserialize)]
+pub struct Handover {
+    pub job: Arc<JobSetup>,
+    pub resources: Resources,
+    pub plan: Arc<AttemptPlan>,
+    pub rank: Rank,
+    pub orders: Orders,
+    /// The open socket to each neighbour, from which nothing has been read.
+    pub links: Vec<(Rank, RawFd)>,
 }
 
 /// What holds for all attempts of a job.

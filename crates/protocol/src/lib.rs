@@ -24,3 +24,6 @@ pub use layout::*;
 pub use status::*;
 pub use string_ids::*;
 pub use timing::*;
+
+/// A hash of this crate's source. Binaries that differ in it may not understand each other.
+pub const VERSION: u32 = include!(concat!(env!("OUT_DIR"), "/version.rs"));

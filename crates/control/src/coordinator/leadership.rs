@@ -70,6 +70,7 @@ impl OwnBeacon {
             term: self.term,
             beat: io.nonce(),
             workers: self.workers.get(),
+            version: lockstep_protocol::VERSION,
         };
         io.store(&self.config.store_url).put(&Beacon::path(self.id), beacon.encode()).await.map(drop)
     }

@@ -6,12 +6,12 @@ use std::path::PathBuf;
 use clap::Args;
 use lockstep_protocol::{Exchange, Ids, InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
 
-use super::{PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
+use super::{ParameterArgs, PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
 use crate::submission::{ChosenProgram, Submission};
 use crate::{builtin, compiled};
 
 #[derive(Args)]
-pub struct RunArgs {
+pub struct RunArgs<P: Choice> {
     /// Write the job's final status to this file as JSON, however it ends
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
@@ -20,7 +20,7 @@ pub struct RunArgs {
     #[arg(long, value_name = "URL", value_parser = values::url)]
     pub store: Option<String>,
     #[command(flatten)]
-    pub job: JobArgs,
+    pub job: JobArgs<P>,
     #[command(flatten)]
     pub resources: ResourceArgs,
     #[command(flatten)]
@@ -28,11 +28,11 @@ pub struct RunArgs {
 }
 
 #[derive(Args)]
-pub struct SubmitArgs {
+pub struct SubmitArgs<P: Choice> {
     #[command(flatten)]
     pub store: StoreArg,
     #[command(flatten)]
-    pub job: JobArgs,
+    pub job: JobArgs<P>,
 }
 
 #[derive(Args)]
@@ -70,7 +70,7 @@ pub struct CancelArgs {
 
 #[derive(Args)]
 #[command(next_help_heading = "Job")]
-pub struct JobArgs {
+pub struct JobArgs<P: Choice> {
     /// The folder for the answer; it must be new or empty
     #[arg(long, value_name = "URL", value_parser = values::url)]
     output: String,
@@ -101,7 +101,12 @@ pub struct JobArgs {
     #[command(flatten)]
     input: InputArgs,
     #[command(flatten)]
-    program: ProgramArgs,
+    program: P,
+}
+
+/// The options that say which program a job runs.
+pub trait Choice: Args {
+    fn choose(&self, ids: Ids) -> Result<ChosenProgram, UsageError>;
 }
 
 #[derive(Args)]
@@ -167,9 +172,11 @@ pub struct ProgramArgs {
     /// numbers, as Parquet or text
     #[arg(long, value_name = "URL", value_parser = values::url)]
     initial: Option<String>,
+    #[command(flatten)]
+    own: ParameterArgs,
 }
 
-impl JobArgs {
+impl<P: Choice> JobArgs<P> {
     pub fn to_submission(&self) -> Result<Submission, UsageError> {
         check_worker_counts(self.workers, self.min_workers)?;
         let ChosenProgram { spec: program, code } = self.program.choose(self.input.ids)?;
@@ -216,7 +223,7 @@ impl InputArgs {
     }
 }
 
-impl ProgramArgs {
+impl Choice for ProgramArgs {
     fn choose(&self, ids: Ids) -> Result<ChosenProgram, UsageError> {
         if compiled::is_file(&self.program) {
             let parameters = self.parameters(ids);
@@ -227,7 +234,9 @@ impl ProgramArgs {
         }
         Ok(ChosenProgram { spec: self.to_spec(ids)?, code: None })
     }
+}
 
+impl ProgramArgs {
     pub fn to_spec(&self, ids: Ids) -> Result<ProgramSpec, UsageError> {
         let spec = ProgramSpec { name: self.program.clone(), parameters: self.parameters(ids), code: None };
         builtin::check(&spec.with(ids.with_stand_ins(&spec.parameters))).map_err(UsageError)?;
@@ -245,7 +254,8 @@ impl ProgramArgs {
             ("source", &(!self.source.is_empty()).then(|| self.source.join(ids.separator()))),
             ("predecessors", &self.predecessors.then(|| "true".into())),
         ];
-        options.into_iter().filter_map(|(name, value)| Some((name.into(), value.clone()?))).collect()
+        let given = options.into_iter().filter_map(|(name, value)| Some((name.into(), value.clone()?)));
+        given.chain(self.own.to_map(ids)).collect()
     }
 }
 

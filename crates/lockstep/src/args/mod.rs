@@ -4,8 +4,9 @@ mod cluster;
 mod doctor;
 mod graphs;
 mod job;
+mod parameters;
 mod prepare;
-mod values;
+pub mod values;
 
 use std::fmt;
 
@@ -15,6 +16,7 @@ pub use cluster::*;
 pub use doctor::*;
 pub use graphs::*;
 pub use job::*;
+pub use parameters::*;
 pub use prepare::*;
 
 /// Runs PageRank, shortest paths and components on graphs too large for one machine.
@@ -25,7 +27,7 @@ pub enum Command {
     Demo,
     /// Run one job on a cluster of local processes that lasts for the job
     #[command(after_help = RUN_EXAMPLES)]
-    Run(RunArgs),
+    Run(RunArgs<ProgramArgs>),
     /// Load a graph once and save it, for later jobs to take as --input
     #[command(after_help = PREPARE_EXAMPLES)]
     Prepare(PrepareArgs),
@@ -40,7 +42,7 @@ pub enum Command {
     Worker(WorkerArgs),
     /// Give a cluster a job, and print the job's id
     #[command(after_help = CLUSTER_EXAMPLES)]
-    Submit(SubmitArgs),
+    Submit(SubmitArgs<ProgramArgs>),
     /// Show a cluster's workers and jobs, or one job
     #[command(after_help = CLUSTER_EXAMPLES)]
     Status(StatusArgs),

@@ -7,10 +7,10 @@ use anyhow::{Context, Result, bail};
 use lockstep_node::Client;
 use lockstep_protocol::{JobId, JobState, JobStatus};
 
-use crate::args::{CancelArgs, StatusArgs, SubmitArgs, WaitArgs};
+use crate::args::{CancelArgs, Choice, StatusArgs, SubmitArgs, WaitArgs};
 use crate::display::{self, Progress};
 
-pub fn submit(args: SubmitArgs) -> Result<()> {
+pub fn submit(args: SubmitArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
     display::result(submission.send(&mut Client::connect(&args.store.url)?)?)
 }

@@ -12,7 +12,7 @@ use anyhow::Result;
 use lockstep_node::Client;
 use lockstep_protocol::{JobId, JobState, JobStatus};
 
-use crate::args::{PolicyArgs, ResourceArgs, RunArgs};
+use crate::args::{Choice, PolicyArgs, ResourceArgs, RunArgs};
 use crate::commands::job;
 use crate::display::{self, Progress};
 use crate::local::{self, Alarm, ClusterPlan, LocalCluster};
@@ -21,7 +21,7 @@ use crate::submission::Submission;
 /// How long a job is given to acknowledge its cancellation before the cluster is stopped regardless.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
 
-pub fn run(args: RunArgs) -> Result<()> {
+pub fn run(args: RunArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
     let status = run_locally(submission, args.store, args.resources, &args.policy)?;
     job::conclude(&status, args.report.as_deref())

@@ -18,6 +18,7 @@ mod guarantees;
 mod initial;
 mod jobs;
 mod local_cluster;
+mod own_programs;
 mod partitions;
 mod paths;
 mod prepared;

@@ -10,8 +10,8 @@ use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{
-    Beacon, ClusterStatus, CoordinatorId, FromCoordinator, JobId, JobSpec, JobStatus, Reply, Request,
-    ToCoordinator, channel,
+    Beacon, ClusterStatus, CodeKind, CoordinatorId, FromCoordinator, JobId, JobSpec, JobStatus, Reply,
+    Request, ToCoordinator, VERSION, channel,
 };
 use lockstep_store::{Bytes, Store, code};
 
@@ -125,6 +125,7 @@ impl Client {
         let mut has_looked = false;
         loop {
             if let Some(leader) = self.finder.leader().cloned() {
+                check_version(&request, &leader)?;
                 let reply_patience =
                     (began.elapsed() / 2).clamp(FIRST_REPLY_PATIENCE, LONGEST_REPLY_PATIENCE);
                 match self.exchange(&leader, &request, reply_patience) {
@@ -185,6 +186,19 @@ impl Client {
         self.connection = Some((leader.coordinator, stream));
         Ok(*reply)
     }
+}
+
+/// A user's binary is built apart from its cluster, which could not even read the request of another version.
+fn check_version(request: &Request, leader: &Beacon) -> Result<(), Error> {
+    let Request::Submit(_, spec) = request else { return Ok(()) };
+    if leader.version != VERSION && spec.program.code.is_some_and(|code| code.kind == CodeKind::Executable) {
+        return Err(Error::Refused(format!(
+            "this program speaks protocol {VERSION}, and the cluster {}; build it with the cluster's version \
+             of Lockstep",
+            leader.version
+        )));
+    }
+    Ok(())
 }
 
 fn unexpected(reply: &Reply) -> Error {

@@ -2,13 +2,16 @@
 //!
 //! The file lives in memory and has no name, so it needs no tidying, and no folder that allows execution.
 
+pub mod handover;
+mod vet;
+
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 
 use lockstep_engine::{Error, Result};
-use lockstep_protocol::{Code, Trouble};
+use lockstep_protocol::{Code, CodeKind, Trouble};
 use lockstep_store::Store;
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -23,19 +26,25 @@ impl CodeFile {
         let store = Store::open(store_url).map_err(failure::of_store)?;
         let get = || lockstep_store::code::fetch(&store, code.hash).map_err(failure::of_code);
         let bytes = assignment.retry(Need::Essential, get)?;
-        CodeFile::holding(&bytes).map_err(|error| {
-            Error::Trouble(Trouble::Unfit(format!("cannot hold the program's code: {error}")))
-        })
-    }
-
-    fn holding(bytes: &[u8]) -> io::Result<CodeFile> {
-        let mut file = File::from(memfd_create("lockstep-program", MemfdFlags::CLOEXEC)?);
-        file.write_all(bytes)?;
-        Ok(CodeFile(file))
+        vet::machine(&bytes).map_err(Error::fatal)?;
+        let unfit =
+            |error| Error::Trouble(Trouble::Unfit(format!("cannot hold the program's code: {error}")));
+        let file = CodeFile(in_memory(&bytes).map_err(unfit)?);
+        if code.kind == CodeKind::Executable {
+            vet::version(&file.path()).map_err(Error::fatal)?;
+        }
+        Ok(file)
     }
 
     /// Valid in this process, for as long as `self` is.
     pub fn path(&self) -> PathBuf {
         format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
     }
+}
+
+fn in_memory(bytes: &[u8]) -> io::Result<File> {
+    let mut file = File::from(memfd_create("lockstep-program", MemfdFlags::CLOEXEC)?);
+    file.write_all(bytes)?;
+    file.rewind()?;
+    Ok(file)
 }

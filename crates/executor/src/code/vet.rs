@@ -1,0 +1,62 @@
+//! Whether code that was built elsewhere can run on this worker. Each error says why not.
+
+use std::env::consts::ARCH;
+use std::fs::File;
+use std::io::{self, Read};
+use std::ops::Range;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use lockstep_protocol::VERSION;
+
+/// Where an ELF header has its magic number, word size and byte order; and its instruction set.
+const ELF_IDENTITY: Range<usize> = 0..6;
+const ELF_MACHINE: Range<usize> = 18..20;
+
+/// A minute, counted in polls so that a pause of this machine adds nothing.
+const ANSWER_POLLS: u32 = 12_000;
+const POLL_GAP: Duration = Duration::from_millis(5);
+
+pub fn machine(code: &[u8]) -> Result<(), String> {
+    let mut own = [0; ELF_MACHINE.end];
+    let is_known = File::open("/proc/self/exe").and_then(|mut file| file.read_exact(&mut own)).is_ok();
+    if is_known && [ELF_IDENTITY, ELF_MACHINE].into_iter().any(|at| code.get(at.clone()) != own.get(at)) {
+        return Err(format!(
+            "the program was built for another kind of machine; build it for the workers' own: Linux on {ARCH}"
+        ));
+    }
+    Ok(())
+}
+
+/// Asks the binary itself, which also shows whether this machine has the libraries that it needs.
+pub fn version(binary: &Path) -> Result<(), String> {
+    let answer = ask(binary).map_err(|error| format!("the program cannot start on a worker: {error}"))?;
+    match String::from_utf8_lossy(&answer.stdout).lines().last().and_then(|line| line.parse().ok()) {
+        Some(VERSION) => Ok(()),
+        Some(other) => Err(format!(
+            "the program speaks protocol {other}, and a worker {VERSION}; build it with the workers' version \
+             of Lockstep"
+        )),
+        None => Err(format!(
+            "the program does not start on a worker as `lockstep::main` would ({}): {}",
+            answer.status,
+            String::from_utf8_lossy(&answer.stderr).trim()
+        )),
+    }
+}
+
+fn ask(binary: &Path) -> io::Result<Output> {
+    let mut command = Command::new(binary);
+    command.arg("protocol").stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn()?;
+    for _ in 0..ANSWER_POLLS {
+        if child.try_wait()?.is_some() {
+            break;
+        }
+        thread::sleep(POLL_GAP);
+    }
+    child.kill()?;
+    child.wait_with_output()
+}

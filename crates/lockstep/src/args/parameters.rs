@@ -1,0 +1,82 @@
+//! A program's own options, which only the program knows.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+
+use clap::{Args, Parser};
+use lockstep_protocol::Ids;
+
+#[derive(Args)]
+#[command(next_help_heading = "Program")]
+pub struct ParameterArgs {
+    /// An option of the program's own. --NAME VALUE does the same, unless Lockstep has an option of that name
+    #[arg(long = "param", value_name = "NAME=VALUE", value_parser = name_and_value)]
+    given: Vec<(String, String)>,
+}
+
+impl ParameterArgs {
+    /// The values of a name that is repeated make a list.
+    pub fn to_map(&self, ids: Ids) -> BTreeMap<String, String> {
+        let mut lists: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
+        self.given.iter().for_each(|(name, value)| lists.entry(name).or_default().push(value));
+        lists.into_iter().map(|(name, list)| (name.into(), list.join(ids.separator()))).collect()
+    }
+}
+
+fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("expected a name and a value, such as alpha=0.5")?;
+    Ok((name.into(), value.into()))
+}
+
+/// Parses the command line, taking the options that its command does not know for the program's.
+pub fn parse<C: Parser>() -> C {
+    C::parse_from(spell_out(&C::command(), std::env::args_os().collect()))
+}
+
+/// Turns each unknown `--name value` into `--param=name=value`. One without a value is `true`.
+fn spell_out(commands: &clap::Command, words: Vec<OsString>) -> Vec<OsString> {
+    let command = words.get(1).and_then(|name| commands.find_subcommand(name));
+    let knows =
+        |name: &str| command.is_some_and(|it| it.get_arguments().any(|it| it.get_long() == Some(name)));
+    if !knows("param") {
+        return words;
+    }
+    let is_unknown = |option: &&str| {
+        let name = option.split('=').next().unwrap_or(option);
+        !matches!(name, "" | "help") && !knows(name)
+    };
+    let (mut words, mut spelt) = (words.into_iter().peekable(), Vec::new());
+    while let Some(word) = words.next() {
+        let Some(option) = word.to_str().and_then(|word| word.strip_prefix("--")).filter(is_unknown) else {
+            spelt.push(word);
+            continue;
+        };
+        let parameter = spelt.push_mut(OsString::from(format!("--param={option}")));
+        if !option.contains('=') {
+            let value = words.next_if(|next| !next.as_encoded_bytes().starts_with(b"--"));
+            parameter.extend(["=".into(), value.unwrap_or_else(|| "true".into())]);
+        }
+    }
+    spelt
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+    use crate::args::Command;
+
+    #[test]
+    fn only_unknown_options_of_a_command_with_a_program_become_parameters() {
+        let spelt = |line: &str| {
+            let words = spell_out(&Command::command(), line.split(' ').map(Into::into).collect());
+            words.join(" ".as_ref()).into_string().unwrap()
+        };
+        assert_eq!(
+            spelt("lockstep run it --shift -1 --strict --fast --input=in --key=a=b --last"),
+            "lockstep run it --param=shift=-1 --strict --param=fast=true --input=in --param=key=a=b --param=last=true"
+        );
+        assert_eq!(spelt("lockstep worker --shift 1"), "lockstep worker --shift 1");
+    }
+}

@@ -1,0 +1,137 @@
+//! The commands of a user's binary, which has one program and is its own code.
+//!
+//! It names no built-in program, so none is linked into it.
+
+use std::marker::PhantomData;
+use std::process::ExitCode;
+use std::{env, fs};
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser};
+use lockstep_program::{Parameters, Program};
+use lockstep_protocol::{Code, CodeKind, Ids, ProgramSpec};
+
+use crate::args::{
+    self, CancelArgs, Choice, CoordinatorArgs, ParameterArgs, RunArgs, StatusArgs, SubmitArgs, UsageError,
+    WaitArgs, WorkerArgs,
+};
+use crate::commands::{job, run, serve};
+use crate::submission::ChosenProgram;
+use crate::{command, display, local, logging};
+
+/// The whole `main` of a binary that runs program `P`.
+///
+/// The binary gets the commands `run`, `submit`, `status`, `wait` and `cancel`. They take the options of
+/// `lockstep`'s own, but no program's name, and any other option goes to [`Program::new`]. `submit` puts the
+/// binary itself in the cluster's store, and each worker runs it for the length of the job.
+///
+/// ```no_run
+/// use lockstep::{Messages, Parameters, Program, Sum, Vertex};
+///
+/// /// Counts each vertex's in-edges.
+/// struct InDegree;
+///
+/// impl Program for InDegree {
+///     type Value = u64;
+///     type Message = u64;
+///     type Combiner = Sum<u64>;
+///     type Aggregator = ();
+///
+///     fn new(_: &mut Parameters) -> Result<Self, String> {
+///         Ok(InDegree)
+///     }
+///
+///     #[inline]
+///     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+///         match vertex.superstep() {
+///             0 => vertex.send_to_neighbours(1),
+///             _ => *vertex.value = messages.combined(),
+///         }
+///         vertex.vote_to_halt();
+///     }
+/// }
+///
+/// fn main() -> std::process::ExitCode {
+///     lockstep::main::<InDegree>()
+/// }
+/// ```
+pub fn main<P: Program>() -> ExitCode {
+    let command: Command<P> = args::parse();
+    logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
+    command::exit_code(match command {
+        Command::Run(args) => run::run(args),
+        Command::Submit(args) => job::submit(args),
+        Command::Status(args) => job::status(args),
+        Command::Wait(args) => job::wait(args),
+        Command::Cancel(args) => job::cancel(args),
+        Command::Coordinator(args) => serve::coordinator(args),
+        Command::Worker(args) => serve::worker(args),
+        Command::Execute => execute::<P>(),
+        Command::Sweep => local::sweep(),
+        Command::Protocol => display::result(lockstep_protocol::VERSION),
+    })
+}
+
+/// Runs one vertex program with Lockstep. Options that are not listed go to the program.
+#[derive(Parser)]
+enum Command<P: Program> {
+    /// Run one job on a cluster of local processes that lasts for the job
+    Run(RunArgs<Itself<P>>),
+    /// Give a cluster this program and a job, and print the job's id
+    Submit(SubmitArgs<Itself<P>>),
+    /// Show a cluster's workers and jobs, or one job
+    Status(StatusArgs),
+    /// Follow a job to its end; exit 0 only if it is done
+    Wait(WaitArgs),
+    /// Stop a job and free its output folder
+    Cancel(CancelArgs),
+    // `run` makes its cluster of these four.
+    #[command(hide = true)]
+    Coordinator(CoordinatorArgs),
+    #[command(hide = true)]
+    Worker(WorkerArgs),
+    #[command(hide = true)]
+    Execute,
+    #[command(hide = true)]
+    Sweep,
+    /// Print the protocol's version, for a worker that is about to run this binary
+    #[command(hide = true)]
+    Protocol,
+}
+
+#[derive(Args)]
+struct Itself<P: Program> {
+    #[command(flatten)]
+    parameters: ParameterArgs,
+    /// For a program that starts from given values: a file, folder or glob of ids and numbers, as Parquet or text
+    #[arg(long, value_name = "URL", value_parser = args::values::url)]
+    initial: Option<String>,
+    #[arg(skip)]
+    program: PhantomData<P>,
+}
+
+impl<P: Program> Choice for Itself<P> {
+    fn choose(&self, ids: Ids) -> Result<ChosenProgram, UsageError> {
+        let unreadable = |error| UsageError(format!("this binary cannot read itself: {error}"));
+        let path = env::current_exe().map_err(unreadable)?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let mut parameters = self.parameters.to_map(ids);
+        parameters.extend(self.initial.clone().map(|url| ("initial".into(), url)));
+        let mut spec = ProgramSpec { name, parameters, code: None };
+        Parameters::build::<P>(ids.with_stand_ins(&spec.parameters))
+            .map_err(|why| UsageError(format!("{}: {why}", spec.name)))?;
+        // Not by its path, where a new build may be by now.
+        let bytes = fs::read("/proc/self/exe").map_err(unreadable)?;
+        spec.code = Some(Code { kind: CodeKind::Executable, hash: lockstep_store::code::hash(&bytes) });
+        Ok(ChosenProgram { spec, code: Some(bytes.into()) })
+    }
+}
+
+fn execute<P: Program>() -> Result<()> {
+    // A job that has an executable gets this far only in that executable.
+    let Err(error) = lockstep_executor::serve(|spec, _| match spec.code {
+        Some(Code { kind: CodeKind::Executable, .. }) => lockstep_executor::build::<P>(spec),
+        _ => Err(format!("this worker does not have {}; start it with `lockstep worker`", spec.name)),
+    });
+    Err(error).context("`execute` is for a worker to start")
+}
