@@ -55,11 +55,14 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
 
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, mut messages: Messages<Self>) {
-        let first = if self.declarations.combines { messages.take_combined() } else { messages.next() };
+        let (first, rest) = match self.declarations.combines {
+            true => (messages.combined_if_any(), None),
+            false => (messages.next(), Some(messages)),
+        };
         let message = first.map_or(self.no_message, |message| self.shape.unpack(message));
         let mut outgoing = Words::default();
         let Call { superstep, host, vertex: index, out_degree, edge, value, aggregate } = Call::of(vertex);
-        let mut context = Context { shape: &self.shape, host, index, edge, first, rest: messages };
+        let mut context = Context { shape: &self.shape, host, index, edge, first, rest };
         let mut call = abi::Call {
             superstep: superstep.number,
             vertex_count: superstep.vertex_count,
@@ -136,7 +139,7 @@ struct Context<'a, 'm, S: Shape<M>, const V: usize, const M: usize> {
     edge: &'a dyn Fn(u64) -> Edge,
     /// Taken off the messages to see whether there are any.
     first: Option<S::Message>,
-    rest: Messages<'m, Native<S, V, M>>,
+    rest: Option<Messages<'m, Native<S, V, M>>>,
 }
 
 /// The library passes each callback the call that it was given, and pointers to records of its own sizes.
@@ -168,7 +171,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
     unsafe extern "C" fn next_message(call: *mut abi::Call, out: *mut Word) -> u64 {
         // SAFETY: the library's promise above.
         let context = unsafe { Self::of(call) };
-        let Some(message) = context.first.take().or_else(|| context.rest.next()) else { return 0 };
+        let Some(message) = context.first.take().or_else(|| context.rest.as_mut()?.next()) else { return 0 };
         // SAFETY: likewise.
         unsafe { out.copy_from_nonoverlapping(context.shape.unpack(message).0.as_ptr(), message_words()) };
         1

@@ -155,10 +155,11 @@ impl<P: Program> Messages<'_, P> {
     }
 
     /// As [`Self::combined`], but `None` if there are none.
-    #[inline]
-    pub fn take_combined(&mut self) -> Option<P::Message> {
-        let first = self.next()?;
-        Some(Messages::<P> { first: Some(first), rest: self.rest.take() }.combined())
+    #[inline(always)]
+    pub fn combined_if_any(self) -> Option<P::Message> {
+        let Some(rest) = self.rest else { return self.first };
+        let first = self.first.or_else(|| rest.next())?;
+        Some(Messages::<P> { first: Some(first), rest: Some(rest) }.combined())
     }
 }
 
