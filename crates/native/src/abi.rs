@@ -49,6 +49,14 @@ pub type IsSuperseded = unsafe extern "C" fn(
     value: *const Word,
     out: *mut u64,
 ) -> Raised;
+/// The master step. It may change the aggregate, and sets `end_job` to end the job.
+pub type Master = unsafe extern "C" fn(
+    parameters: *const Word,
+    superstep: u64,
+    vertex_count: u64,
+    aggregated: *mut Word,
+    end_job: *mut u64,
+) -> Raised;
 /// Raises to refuse a job's options.
 pub type Check = unsafe extern "C" fn(parameters: *const Word) -> Raised;
 
@@ -86,4 +94,7 @@ pub struct Callbacks {
     pub send: unsafe extern "C" fn(*mut Call, to: u64, message: *const Word),
     /// Writes the target and the weight of an edge, whose number is below the out-degree.
     pub edge: unsafe extern "C" fn(*mut Call, nth: u64, out: *mut [Word; 2]),
+    pub request: unsafe extern "C" fn(*mut Call, of: u64),
+    /// A value that lasts for the call, or null.
+    pub response: unsafe extern "C" fn(*mut Call) -> *const Word,
 }

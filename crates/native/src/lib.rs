@@ -7,6 +7,7 @@
 //! gets the first that fits.
 
 mod abi;
+mod callbacks;
 mod library;
 mod manifest;
 mod parameters;

@@ -25,6 +25,7 @@ pub struct Library {
     pub(crate) along_edge: Option<abi::AlongEdge>,
     pub(crate) priority: Option<abi::Priority>,
     pub(crate) is_superseded: Option<abi::IsSuperseded>,
+    pub(crate) master: Option<abi::Master>,
     check: Option<abi::Check>,
     /// The functions above last as long as this.
     _handle: loader::Library,
@@ -74,17 +75,18 @@ impl Library {
         unsafe {
             let handle =
                 loader::Library::open(Some(path), RTLD_NOW | RTLD_LOCAL).map_err(|it| it.to_string())?;
-            let json = required::<*const c_char>(&handle, "manifest")?;
+            let json = symbol::<*const c_char>(&handle, "manifest")?;
             let manifest = Manifest::parse(CStr::from_ptr(json).to_bytes())?;
             let aggregates = !manifest.aggregate_identity.is_empty();
             Ok(Library {
-                compute: required(&handle, "compute")?,
-                combine: manifest.combiner.map(|_| required(&handle, "combine")).transpose()?,
-                fold_aggregates: aggregates.then(|| required(&handle, "fold_aggregates")).transpose()?,
-                along_edge: required(&handle, "along_edge").ok(),
-                priority: required(&handle, "priority").ok(),
-                is_superseded: required(&handle, "is_superseded").ok(),
-                check: required(&handle, "check").ok(),
+                compute: symbol(&handle, "compute")?,
+                combine: manifest.combiner.map(|_| symbol(&handle, "combine")).transpose()?,
+                fold_aggregates: aggregates.then(|| symbol(&handle, "fold_aggregates")).transpose()?,
+                along_edge: symbol(&handle, "along_edge").ok(),
+                priority: symbol(&handle, "priority").ok(),
+                is_superseded: symbol(&handle, "is_superseded").ok(),
+                master: symbol(&handle, "master").ok(),
+                check: symbol(&handle, "check").ok(),
                 manifest,
                 _handle: handle,
             })
@@ -95,7 +97,7 @@ impl Library {
 /// # Safety
 ///
 /// `T` is a pointer to what the symbol is, and is used no longer than `handle`.
-unsafe fn required<T: Copy>(handle: &loader::Library, name: &str) -> Result<T, String> {
+unsafe fn symbol<T: Copy>(handle: &loader::Library, name: &str) -> Result<T, String> {
     let name = format!("lockstep_{name}");
     // SAFETY: the caller's promise.
     unsafe { handle.get::<T>(name.as_bytes()) }.map(|symbol| *symbol).map_err(|_| format!("it has no {name}"))

@@ -20,6 +20,9 @@ pub struct Manifest {
     /// A word for each field of each aggregator.
     #[serde(default)]
     pub aggregate_identity: Vec<Word>,
+    /// Which of those words keep their value from one superstep to the next, for the master step to change.
+    #[serde(default)]
+    pub lasting: Vec<usize>,
     #[serde(default)]
     pub parameters: Vec<Parameter>,
     #[serde(default = "out", with = "EdgesName")]
@@ -30,6 +33,10 @@ pub struct Manifest {
     delivery: Delivery,
     #[serde(default)]
     sends_by_id: bool,
+    #[serde(default)]
+    requests: bool,
+    #[serde(default)]
+    pub drops_unknown_ids: bool,
 }
 
 #[derive(Deserialize)]
@@ -82,7 +89,7 @@ impl Manifest {
             delivery: self.delivery,
             combines: self.combiner.is_some(),
             sends_by_id: self.sends_by_id,
-            requests: false,
+            requests: self.requests,
         }
     }
 
@@ -95,6 +102,9 @@ impl Manifest {
         }
         if self.combiner.is_some() && self.message_identity.len() != messages {
             return Err("its combiner's identity is not a message".into());
+        }
+        if self.lasting.iter().any(|&word| word >= self.aggregate_identity.len()) {
+            return Err("a word that lasts is no aggregator's".into());
         }
         if !self.declarations().agree() {
             return Err("to take messages in any order, a program has a combiner, and sends only to all \

@@ -3,13 +3,14 @@
 //! Invariant, on which every call into the library rests: its values fit `V` words and its messages `M`
 //! (`shapes.rs` sees to that), and the parameters are the words of those that it declared.
 
-use lockstep_program::host::{Call, Host};
+use lockstep_program::host::Call;
 use lockstep_program::{
-    Declarations, Delivery, Edge, Messages, Parameters, Program, Vertex, VertexId, Weights,
+    Declarations, Delivery, Master, Messages, Parameters, Program, Vertex, VertexId, Weights,
 };
 
 use crate::Library;
-use crate::abi::{self, Callbacks, Word};
+use crate::abi::{self, Word};
+use crate::callbacks::Context;
 use crate::parameters::Arguments;
 use crate::shapes::Shape;
 use crate::words::{Aggregators, Words};
@@ -89,6 +90,21 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
         }
     }
 
+    fn master(&self, master: &mut Master<Self>) {
+        let Some(step) = self.library.master else { return };
+        let (superstep, vertex_count, mut ends) = (master.superstep(), master.vertex_count(), 0);
+        let aggregated = master.aggregated.0.as_mut_ptr();
+        // SAFETY: the module's invariant.
+        unsafe { step(self.parameters(), superstep, vertex_count, aggregated, &mut ends) }.unwind();
+        if ends != 0 {
+            master.end_job();
+        }
+    }
+
+    fn drops_unknown_ids(&self) -> bool {
+        self.library.manifest.drops_unknown_ids
+    }
+
     #[inline]
     fn along_edge(&self, message: S::Message, weight: f64) -> S::Message {
         let Some(along_edge) = self.library.along_edge else { return message };
@@ -129,81 +145,4 @@ impl<S, const V: usize, const M: usize> Native<S, V, M> {
     fn parameters(&self) -> *const Word {
         self.arguments.words.as_ptr()
     }
-}
-
-/// What the callbacks of one call work on.
-struct Context<'a, 'm, S: Shape<M>, const V: usize, const M: usize> {
-    shape: &'a S,
-    host: &'a mut dyn Host<Native<S, V, M>>,
-    index: usize,
-    edge: &'a dyn Fn(u64) -> Edge,
-    /// Taken off the messages to see whether there are any.
-    first: Option<S::Message>,
-    rest: Option<Messages<'m, Native<S, V, M>>>,
-}
-
-/// The library passes each callback the call that it was given, and pointers to records of its own sizes.
-impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
-    const CALLBACKS: Callbacks = Callbacks {
-        id: Self::id,
-        next_message: Self::next_message,
-        flush: Self::flush,
-        send: Self::send,
-        edge: Self::edge,
-    };
-
-    unsafe fn of<'c>(call: *mut abi::Call) -> &'c mut Self {
-        // SAFETY: `compute` put one there, with these callbacks, and waits for the library to return.
-        unsafe { &mut *(*call).host.cast() }
-    }
-
-    unsafe fn read(&self, message: *const Word) -> S::Message {
-        // SAFETY: the caller points to a message.
-        self.shape.pack(Words::padded(unsafe { std::slice::from_raw_parts(message, message_words()) }))
-    }
-
-    unsafe extern "C" fn id(call: *mut abi::Call) -> u64 {
-        // SAFETY: the library's promise above.
-        let context = unsafe { Self::of(call) };
-        context.host.id(context.index)
-    }
-
-    unsafe extern "C" fn next_message(call: *mut abi::Call, out: *mut Word) -> u64 {
-        // SAFETY: the library's promise above.
-        let context = unsafe { Self::of(call) };
-        let Some(message) = context.first.take().or_else(|| context.rest.as_mut()?.next()) else { return 0 };
-        // SAFETY: likewise.
-        unsafe { out.copy_from_nonoverlapping(context.shape.unpack(message).0.as_ptr(), message_words()) };
-        1
-    }
-
-    unsafe extern "C" fn flush(call: *mut abi::Call) {
-        // SAFETY: the library's promise above.
-        unsafe {
-            let context = Self::of(call);
-            context.host.send_to_neighbours(context.index, context.read((*call).outgoing));
-            (*call).sent = 0;
-        }
-    }
-
-    unsafe extern "C" fn send(call: *mut abi::Call, to: u64, message: *const Word) {
-        // SAFETY: the library's promise above.
-        unsafe {
-            let context = Self::of(call);
-            context.host.send(to, context.read(message));
-        }
-    }
-
-    unsafe extern "C" fn edge(call: *mut abi::Call, nth: u64, out: *mut [Word; 2]) {
-        // SAFETY: the library's promise above.
-        unsafe {
-            let context = Self::of(call);
-            let edge = (context.edge)(nth);
-            out.write([edge.target, edge.weight.to_bits()]);
-        }
-    }
-}
-
-fn message_words() -> usize {
-    Library::running().manifest.message.len()
 }

@@ -98,4 +98,8 @@ impl Fold for Aggregators {
             unsafe { fold(into.0.as_mut_ptr(), item.0.as_ptr()) }.unwind();
         }
     }
+
+    fn carry(earlier: &Self::Item, into: &mut Self::Item) {
+        Library::running().manifest.lasting.iter().for_each(|&word| into.0[word] = earlier.0[word]);
+    }
 }

@@ -23,6 +23,7 @@ mod partitions;
 mod paths;
 mod prepared;
 mod programs;
+mod python;
 mod python_client;
 mod readme;
 mod regions;

@@ -200,6 +200,8 @@ impl Job {
         let report = site.path(&format!("{id}.json")).exists().then(|| site.report(&format!("{id}.json")));
         // A prepared graph is judged by the answers of the jobs that take it.
         let answer = (!self.order.prepares()).then(|| self.place.url(output));
+        // A compiled program is held to the reference of the built-in one whose name it has.
+        let question = question.replacen(".so ", " ", 1);
         let verified = answer.as_ref().map(|url| site.lockstep(&format!("verify {question} --output {url}")));
         self.statuses.until(|status| status.state.has_ended());
         Record {

@@ -1,0 +1,162 @@
+//! Programs written in Python, on clusters whose workers have no Python of ours.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use lockstep_protocol::{Attempt, ClusterStatus, JobState};
+
+use crate::crashes::names;
+use crate::rig::Storage::{Bucket, Folder};
+use crate::rig::{Rig, Target};
+use crate::support::{Cluster, ENDLESS, Outcome, Process, Site, graphs, side_by_side};
+
+fn in_repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+#[track_caller]
+fn with_package(mut command: Command) -> Outcome {
+    command.env("LOCKSTEP_PYTHON", lockstep_testkit::python()).env("PYTHONPATH", in_repository("python"));
+    Process::spawn(command).finish()
+}
+
+/// Makes `NAME.so` in the site.
+fn compile(site: &Site, source: &Path, name: &str) {
+    let mut command = site.program(lockstep_testkit::python());
+    command.args(["-m", "lockstep.compile"]).arg(source).arg(format!("{name}.so"));
+    with_package(command).succeeded();
+}
+
+fn compile_example(site: &Site, name: &str) {
+    compile(site, &in_repository(&format!("examples/{name}.py")), name);
+}
+
+#[test]
+fn a_python_program_reaches_a_running_cluster_and_survives_a_killed_worker() {
+    let cases = [
+        (Bucket, "pagerank", ("pagerank.so --iterations 300 --damping 0.99", "")),
+        (Folder, "sssp", ("sssp.so --source 0", "--strict")),
+    ];
+    side_by_side(cases, |(storage, example, program)| {
+        let mut rig = Rig::start(storage, 3);
+        compile_example(&rig.place.site, example);
+        let mut job = rig.submit("job", program, [2, 3], "--checkpoint-every 10");
+        let before = job.advance_past_checkpoint(10);
+        rig.kill("w1", Target::Both);
+        let report = job.finish();
+        assert!(before.superstep < report.superstep, "the kill came too late");
+        assert_eq!(names(&report), ["w0", "w2"]);
+        assert_eq!(report.input_bytes_read, before.input_bytes_read);
+    });
+}
+
+/// Its records take the engine's general loops, and a weight changes its messages.
+const TREE: &str = "
+from math import inf
+from typing import NamedTuple
+
+from lockstep import Vertex, VertexId, program
+
+
+class Path(NamedTuple):
+    value: float
+    hops: int
+
+
+@program(
+    combiner=min,
+    along_edge=lambda path, weight: Path(path.value + weight, path.hops + 1),
+    priority=lambda path: path.value,
+)
+def tree(vertex: Vertex[Path, Path], messages, source: VertexId):
+    path = min(messages, default=Path(inf, -1))
+    if vertex.superstep == 0:
+        vertex.value = path
+        if vertex.id == source:
+            path = Path(0.0, 0)
+    if path.value < vertex.value.value:
+        vertex.value = path
+        vertex.send_to_neighbours(path)
+    vertex.vote_to_halt()
+";
+
+#[test]
+fn a_python_program_gives_the_reference_answer_however_its_messages_travel() {
+    let site = Site::new();
+    // The star's centre is a hub, whose edges are spread over the workers.
+    site.write("edges.tsv", graphs::random(3_000, 9_000).and(graphs::star(40_000)).tsv());
+    site.write("tree.py", TREE);
+    side_by_side(["pagerank", "sssp", "wcc"], |name| compile_example(&site, name));
+    compile(&site, &site.path("tree.py"), "tree");
+    let cluster = Cluster::start(&site, 3);
+    let cases = [
+        ("pagerank", "pagerank", "--tolerance 1e-6"),
+        ("sssp", "sssp", "--source 20000,7"),
+        ("wcc", "wcc", ""),
+        ("tree", "sssp", "--source 20000"),
+    ];
+    for (name, reference, options) in cases {
+        for how in ["", "--strict", "--no-combiner"] {
+            let job = format!("{options} --input edges.tsv --output {name}{how}");
+            cluster.await_done(&cluster.submit(&format!("{name}.so {job} {how} --output-format tsv")));
+            site.lockstep(&format!("verify {reference} {job}")).succeeded();
+        }
+    }
+}
+
+const RAISES: &str = "
+from lockstep import Vertex, program
+
+
+@program()
+def picky(vertex: Vertex[int, int], messages, limit=0):
+    if vertex.id == 77 and vertex.superstep == limit:
+        raise ValueError('not this one')
+";
+
+#[test]
+fn an_exception_fails_its_own_job_at_once_and_says_where() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::chain(500).tsv());
+    site.write("picky.py", RAISES);
+    let cluster = Cluster::start(&site, 3);
+    let other = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output other --workers 1"));
+    cluster.await_status(&other, |status| status.superstep > 0);
+
+    let line =
+        "submit picky.py --limit 3 --input edges.tsv --output out --workers 2 --job-id picky --store store";
+    with_package(site.command(line)).succeeded();
+    let said = ["ValueError: not this one", "picky.py", "line 8", "vertex 77", "superstep 3"];
+    cluster.lockstep("wait picky").exited_with(1, &said);
+    let failed = cluster.status("picky");
+    assert_eq!((failed.state, failed.attempt), (JobState::Failed, Attempt(1)));
+
+    let since = cluster.status(&other).superstep;
+    assert_eq!(cluster.await_status(&other, |status| status.superstep > since).attempt, Attempt(1));
+    assert_eq!(cluster.lockstep("status --json").json::<ClusterStatus>().workers.len(), 3);
+}
+
+#[test]
+fn a_program_that_cannot_run_is_refused_before_any_store_is_touched() {
+    let site = Site::new();
+    site.write("wrong.py", RAISES.replace("raise ValueError('not this one')", "open('notes').read()"));
+    site.write("text.so", "no library");
+    compile_example(&site, "sssp");
+    let submit =
+        |program: &str| site.command(&format!("submit {program} --input in --output out --store store"));
+    let cases: [(&str, &[&str]); 6] = [
+        ("wrong.py", &["wrong.py", "line 8"]),
+        ("absent.py", &["absent.py cannot be read"]),
+        ("text.so", &["text.so is no program"]),
+        ("sssp.so", &["needs --source"]),
+        ("sssp.so --source 1,x", &["--source 1,x", "invalid digit"]),
+        ("sssp.so --source 1 --damping 0.5", &["does not take --damping"]),
+    ];
+    for (program, said) in cases {
+        with_package(submit(program)).exited_with(2, said);
+    }
+    let mut without_package = submit("wrong.py");
+    without_package.env("LOCKSTEP_PYTHON", lockstep_testkit::python()).env_remove("PYTHONPATH");
+    Process::spawn(without_package).finish().exited_with(2, &["no lockstep package", "LOCKSTEP_PYTHON"]);
+    assert!(!site.path("store").exists());
+}

@@ -1,0 +1,101 @@
+//! What a library may ask of the engine during a call of `compute`.
+
+use lockstep_program::host::Host;
+use lockstep_program::{Edge, Messages};
+
+use crate::Library;
+use crate::abi::{self, Callbacks, Word};
+use crate::program::Native;
+use crate::shapes::Shape;
+use crate::words::Words;
+
+/// What the callbacks of one call work on.
+pub struct Context<'a, 'm, S: Shape<M>, const V: usize, const M: usize> {
+    pub shape: &'a S,
+    pub host: &'a mut dyn Host<Native<S, V, M>>,
+    pub index: usize,
+    pub edge: &'a dyn Fn(u64) -> Edge,
+    /// Taken off the messages to see whether there are any.
+    pub first: Option<S::Message>,
+    pub rest: Option<Messages<'m, Native<S, V, M>>>,
+}
+
+/// The library passes each callback the call that it was given, and pointers to records of its own sizes.
+impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
+    pub const CALLBACKS: Callbacks = Callbacks {
+        id: Self::id,
+        next_message: Self::next_message,
+        flush: Self::flush,
+        send: Self::send,
+        edge: Self::edge,
+        request: Self::request,
+        response: Self::response,
+    };
+
+    unsafe fn of<'c>(call: *mut abi::Call) -> &'c mut Self {
+        // SAFETY: `compute` put one there, with these callbacks, and waits for the library to return.
+        unsafe { &mut *(*call).host.cast() }
+    }
+
+    unsafe fn read(&self, message: *const Word) -> S::Message {
+        // SAFETY: the caller points to a message.
+        self.shape.pack(Words::padded(unsafe { std::slice::from_raw_parts(message, message_words()) }))
+    }
+
+    unsafe extern "C" fn id(call: *mut abi::Call) -> u64 {
+        // SAFETY: the library's promise above.
+        let context = unsafe { Self::of(call) };
+        context.host.id(context.index)
+    }
+
+    unsafe extern "C" fn next_message(call: *mut abi::Call, out: *mut Word) -> u64 {
+        // SAFETY: the library's promise above.
+        let context = unsafe { Self::of(call) };
+        let Some(message) = context.first.take().or_else(|| context.rest.as_mut()?.next()) else { return 0 };
+        // SAFETY: likewise.
+        unsafe { out.copy_from_nonoverlapping(context.shape.unpack(message).0.as_ptr(), message_words()) };
+        1
+    }
+
+    unsafe extern "C" fn flush(call: *mut abi::Call) {
+        // SAFETY: the library's promise above.
+        unsafe {
+            let context = Self::of(call);
+            context.host.send_to_neighbours(context.index, context.read((*call).outgoing));
+            (*call).sent = 0;
+        }
+    }
+
+    unsafe extern "C" fn send(call: *mut abi::Call, to: u64, message: *const Word) {
+        // SAFETY: the library's promise above.
+        unsafe {
+            let context = Self::of(call);
+            context.host.send(to, context.read(message));
+        }
+    }
+
+    unsafe extern "C" fn edge(call: *mut abi::Call, nth: u64, out: *mut [Word; 2]) {
+        // SAFETY: the library's promise above.
+        unsafe {
+            let context = Self::of(call);
+            let edge = (context.edge)(nth);
+            out.write([edge.target, edge.weight.to_bits()]);
+        }
+    }
+
+    unsafe extern "C" fn request(call: *mut abi::Call, of: u64) {
+        // SAFETY: the library's promise above.
+        let context = unsafe { Self::of(call) };
+        context.host.request(context.index, of);
+    }
+
+    unsafe extern "C" fn response(call: *mut abi::Call) -> *const Word {
+        // SAFETY: the library's promise above.
+        let context = unsafe { Self::of(call) };
+        context.host.response(context.index).map_or(std::ptr::null(), |value| value.0.as_ptr())
+    }
+}
+
+fn message_words() -> usize {
+    Library::running().manifest.message.len()
+}
