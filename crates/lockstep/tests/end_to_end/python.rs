@@ -1,5 +1,6 @@
 //! Programs written in Python, on clusters whose workers have no Python of ours.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -50,57 +51,85 @@ fn a_python_program_reaches_a_running_cluster_and_survives_a_killed_worker() {
     });
 }
 
-/// Its records take the engine's general loops, and a weight changes its messages.
-const TREE: &str = "
+const WAYS: [&str; 3] = ["", "--strict", "--no-combiner"];
+
+/// The star's centre, 20000, is a hub, whose edges are spread over the workers.
+fn start_with_a_hub(site: &Site) -> Cluster<'_> {
+    site.write("edges.tsv", graphs::random(3_000, 9_000).and(graphs::star(40_000)).tsv());
+    Cluster::start(site, 3)
+}
+
+#[test]
+fn the_examples_give_the_reference_answers_however_their_messages_travel() {
+    let site = Site::new();
+    let cases = [("pagerank", "--tolerance 1e-6"), ("sssp", "--source 20000,7"), ("wcc", "")];
+    side_by_side(cases, |(name, _)| compile_example(&site, name));
+    let cluster = start_with_a_hub(&site);
+    for ((name, options), how) in cases.into_iter().flat_map(|case| WAYS.map(|how| (case, how))) {
+        let job = format!("{options} --input edges.tsv --output {name}{how}");
+        cluster.await_done(&cluster.submit(&format!("{name}.so {job} {how}")));
+        site.lockstep(&format!("verify {name} {job}")).succeeded();
+    }
+}
+
+/// Shortest paths in records, whose fields beyond the distance each count hops in steps of their own.
+fn paths_with_counters(counters: usize) -> String {
+    let each = |part: &dyn Fn(usize) -> String| (1..=counters).map(part).collect::<String>();
+    let fields = each(&|nth| format!("    hops{nth}: int\n"));
+    let (zeros, stepped) = (", 0".repeat(counters), each(&|nth| format!(", path.hops{nth} - {nth}")));
+    format!(
+        "
 from math import inf
 from typing import NamedTuple
 
 from lockstep import Vertex, VertexId, program
 
-
 class Path(NamedTuple):
     value: float
-    hops: int
-
-
+{fields}
 @program(
     combiner=min,
-    along_edge=lambda path, weight: Path(path.value + weight, path.hops + 1),
+    along_edge=lambda path, weight: Path(path.value + weight{stepped}),
     priority=lambda path: path.value,
 )
-def tree(vertex: Vertex[Path, Path], messages, source: VertexId):
-    path = min(messages, default=Path(inf, -1))
+def paths(vertex: Vertex[Path, Path], messages, source: VertexId):
+    path = min(messages, default=Path(inf{zeros}))
     if vertex.superstep == 0:
         vertex.value = path
         if vertex.id == source:
-            path = Path(0.0, 0)
+            path = Path(0.0{zeros})
     if path.value < vertex.value.value:
         vertex.value = path
         vertex.send_to_neighbours(path)
     vertex.vote_to_halt()
-";
+"
+    )
+}
 
 #[test]
-fn a_python_program_gives_the_reference_answer_however_its_messages_travel() {
+fn records_narrow_and_wide_travel_whole_and_are_written_as_columns() {
     let site = Site::new();
-    // The star's centre is a hub, whose edges are spread over the workers.
-    site.write("edges.tsv", graphs::random(3_000, 9_000).and(graphs::star(40_000)).tsv());
-    site.write("tree.py", TREE);
-    side_by_side(["pagerank", "sssp", "wcc"], |name| compile_example(&site, name));
-    compile(&site, &site.path("tree.py"), "tree");
-    let cluster = Cluster::start(&site, 3);
-    let cases = [
-        ("pagerank", "pagerank", "--tolerance 1e-6"),
-        ("sssp", "sssp", "--source 20000,7"),
-        ("wcc", "wcc", ""),
-        ("tree", "sssp", "--source 20000"),
-    ];
-    for (name, reference, options) in cases {
-        for how in ["", "--strict", "--no-combiner"] {
-            let job = format!("{options} --input edges.tsv --output {name}{how}");
-            cluster.await_done(&cluster.submit(&format!("{name}.so {job} {how} --output-format tsv")));
-            site.lockstep(&format!("verify {reference} {job}")).succeeded();
+    side_by_side([1, 7], |counters| {
+        site.write(&format!("paths{counters}.py"), paths_with_counters(counters));
+        compile(&site, &site.path(&format!("paths{counters}.py")), &format!("paths{counters}"));
+    });
+    let cluster = start_with_a_hub(&site);
+    for (counters, how) in [1, 7].into_iter().flat_map(|counters| WAYS.map(|how| (counters, how))) {
+        let (question, output) = ("--source 20000 --input edges.tsv", format!("out{counters}{how}"));
+        let job = format!("paths{counters}.so {question} {how} --output {output} --output-format tsv");
+        cluster.await_done(&cluster.submit(&job));
+        for part in site.names_in(&output).iter().filter(|name| name.starts_with("part")) {
+            let (path, mut distances) = (format!("{output}/{part}"), String::new());
+            for line in fs::read_to_string(site.path(&path)).unwrap().lines() {
+                let row = Vec::from_iter(line.split('\t'));
+                let steps = Vec::from_iter(row[2..].iter().map(|field| field.parse::<i64>().unwrap()));
+                assert_eq!(steps, Vec::from_iter((1..=counters).map(|nth| steps[0] * nth)), "{line}");
+                assert_eq!(steps[0] < 0, row[0] != "20000", "{line}");
+                distances += &format!("{}\t{}\n", row[0], row[1]);
+            }
+            site.write(&path, distances);
         }
+        site.lockstep(&format!("verify sssp {question} --output {output}")).succeeded();
     }
 }
 
@@ -109,8 +138,8 @@ from lockstep import Vertex, program
 
 
 @program()
-def picky(vertex: Vertex[int, int], messages, limit=0):
-    if vertex.id == 77 and vertex.superstep == limit:
+def picky(vertex: Vertex[int, int], messages, iterations=0):
+    if vertex.id == 77 and vertex.superstep == iterations:
         raise ValueError('not this one')
 ";
 
@@ -123,8 +152,7 @@ fn an_exception_fails_its_own_job_at_once_and_says_where() {
     let other = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output other --workers 1"));
     cluster.await_status(&other, |status| status.superstep > 0);
 
-    let line =
-        "submit picky.py --limit 3 --input edges.tsv --output out --workers 2 --job-id picky --store store";
+    let line = "submit picky.py --iterations 3 --input edges.tsv --output out --workers 2 --job-id picky --store store";
     with_package(site.command(line)).succeeded();
     let said = ["ValueError: not this one", "picky.py", "line 8", "vertex 77", "superstep 3"];
     cluster.lockstep("wait picky").exited_with(1, &said);
