@@ -22,11 +22,11 @@ impl Raised {
         if self.0.is_null() { Ok(()) } else { Err(self.text()) }
     }
 
-    /// Makes an exception a panic, which the engine reports with its vertex and superstep.
+    /// An exception fails the job. The engine adds the vertex and the superstep.
     #[inline]
     pub fn unwind(self) {
         if !self.0.is_null() {
-            std::panic::resume_unwind(Box::new(self.text()));
+            lockstep_program::fail(self.text());
         }
     }
 
@@ -97,4 +97,7 @@ pub struct Callbacks {
     pub request: unsafe extern "C" fn(*mut Call, of: u64),
     /// A value that lasts for the call, or null.
     pub response: unsafe extern "C" fn(*mut Call) -> *const Word,
+    /// Writes the vertex's initial value, in the type of the value's first field. Gives 0 if it has none, and
+    /// after superstep 0.
+    pub initial: unsafe extern "C" fn(*mut Call, out: *mut Word) -> u64,
 }

@@ -18,6 +18,7 @@ pub struct Context<'a, 'm, S: Shape<M>, const V: usize, const M: usize> {
     /// Taken off the messages to see whether there are any.
     pub first: Option<S::Message>,
     pub rest: Option<Messages<'m, Native<S, V, M>>>,
+    pub initial: Option<Word>,
 }
 
 /// The library passes each callback the call that it was given, and pointers to records of its own sizes.
@@ -30,6 +31,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
         edge: Self::edge,
         request: Self::request,
         response: Self::response,
+        initial: Self::initial,
     };
 
     unsafe fn of<'c>(call: *mut abi::Call) -> &'c mut Self {
@@ -93,6 +95,11 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
         // SAFETY: the library's promise above.
         let context = unsafe { Self::of(call) };
         context.host.response(context.index).map_or(std::ptr::null(), |value| value.0.as_ptr())
+    }
+
+    unsafe extern "C" fn initial(call: *mut abi::Call, out: *mut Word) -> u64 {
+        // SAFETY: the library's promise above.
+        unsafe { Self::of(call).initial.map(|word| out.write(word)).is_some().into() }
     }
 }
 

@@ -62,7 +62,8 @@ impl Library {
     }
 
     pub(crate) fn arguments(&self, options: &mut Parameters) -> Result<Arguments, String> {
-        let arguments = Arguments::take(&self.manifest.parameters, options)?;
+        let mut arguments = Arguments::take(&self.manifest.parameters, options)?;
+        arguments.has_initial_values = self.manifest.initial && options.has_initial_values();
         if let Some(check) = self.check {
             // SAFETY: these are the words of the parameters that the library declared.
             unsafe { check(arguments.words.as_ptr()) }.into_result()?;

@@ -37,6 +37,9 @@ pub struct Manifest {
     requests: bool,
     #[serde(default)]
     pub drops_unknown_ids: bool,
+    /// Whether it reads initial values.
+    #[serde(default)]
+    pub initial: bool,
 }
 
 #[derive(Deserialize)]

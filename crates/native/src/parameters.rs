@@ -33,6 +33,7 @@ enum Kind {
 #[derive(Default)]
 pub struct Arguments {
     pub words: Vec<Word>,
+    pub has_initial_values: bool,
     /// The ids that each option names. Some of the words point into these, so they never change.
     vertices: Vec<Vec<VertexId>>,
 }

@@ -11,6 +11,7 @@ use lockstep_program::{
 use crate::Library;
 use crate::abi::{self, Word};
 use crate::callbacks::Context;
+use crate::manifest::Number;
 use crate::parameters::Arguments;
 use crate::shapes::Shape;
 use crate::words::{Aggregators, Words};
@@ -61,9 +62,11 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
             false => (messages.next(), Some(messages)),
         };
         let message = first.map_or(self.no_message, |message| self.shape.unpack(message));
+        let reads_initial = self.arguments.has_initial_values && vertex.superstep() == 0;
+        let initial = if reads_initial { self.initial(vertex) } else { None };
         let mut outgoing = Words::default();
         let Call { superstep, host, vertex: index, out_degree, edge, value, aggregate } = Call::of(vertex);
-        let mut context = Context { shape: &self.shape, host, index, edge, first, rest };
+        let mut context = Context { shape: &self.shape, host, index, edge, first, rest, initial };
         let mut call = abi::Call {
             superstep: superstep.number,
             vertex_count: superstep.vertex_count,
@@ -140,7 +143,17 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
     }
 }
 
-impl<S, const V: usize, const M: usize> Native<S, V, M> {
+impl<S: Shape<M>, const V: usize, const M: usize> Native<S, V, M> {
+    /// Read ahead of the call, because a number of the wrong kind fails the job, which a callback cannot do.
+    #[inline(always)]
+    fn initial(&self, vertex: &Vertex<Self>) -> Option<Word> {
+        match self.library.manifest.value[0].number {
+            Number::F64 => vertex.initial().map(f64::to_bits),
+            Number::I64 => vertex.initial().map(i64::cast_unsigned),
+            Number::U64 => vertex.initial(),
+        }
+    }
+
     #[inline]
     fn parameters(&self) -> *const Word {
         self.arguments.words.as_ptr()

@@ -138,8 +138,8 @@ from lockstep import Vertex, program
 
 
 @program()
-def picky(vertex: Vertex[int, int], messages, iterations=0):
-    if vertex.id == 77 and vertex.superstep == iterations:
+def picky(vertex: Vertex[int, int], messages, limit=0):
+    if vertex.id == 77 and vertex.superstep == limit:
         raise ValueError('not this one')
 ";
 
@@ -152,7 +152,8 @@ fn an_exception_fails_its_own_job_at_once_and_says_where() {
     let other = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output other --workers 1"));
     cluster.await_status(&other, |status| status.superstep > 0);
 
-    let line = "submit picky.py --iterations 3 --input edges.tsv --output out --workers 2 --job-id picky --store store";
+    let line =
+        "submit picky.py --limit 3 --input edges.tsv --output out --workers 2 --job-id picky --store store";
     with_package(site.command(line)).succeeded();
     let said = ["ValueError: not this one", "picky.py", "line 8", "vertex 77", "superstep 3"];
     cluster.lockstep("wait picky").exited_with(1, &said);
