@@ -1,5 +1,7 @@
 //! How values appear in the output, in the columns that follow `id`.
 
+use std::fmt::Display;
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Column {
     F64(Vec<f64>),
@@ -28,3 +30,11 @@ macro_rules! outputs {
 }
 
 outputs!(f32 => F64, f64 => F64, bool => U64, u32 => U64, u64 => U64, i32 => I64, i64 => I64, String => Text);
+
+/// Written as text, with spaces between the items.
+impl<T: Display> Output for Vec<T> {
+    fn columns(values: &[Self]) -> Vec<NamedColumn> {
+        let text = |items: &Vec<T>| Vec::from_iter(items.iter().map(T::to_string)).join(" ");
+        vec![("value", Column::Text(values.iter().map(text).collect()))]
+    }
+}

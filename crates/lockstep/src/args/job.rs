@@ -168,10 +168,6 @@ pub struct ProgramArgs {
     /// not reached, is its own
     #[arg(long)]
     predecessors: bool,
-    /// pagerank: start from these values, such as an earlier job's output: a file, folder or glob of ids and
-    /// numbers, as Parquet or text
-    #[arg(long, value_name = "URL", value_parser = values::url)]
-    initial: Option<String>,
     #[command(flatten)]
     own: ParameterArgs,
 }
@@ -248,7 +244,6 @@ impl ProgramArgs {
             ("iterations", &self.iterations),
             ("damping", &self.damping),
             ("tolerance", &self.tolerance),
-            ("initial", &self.initial),
             ("weighted", &self.weighted.then(|| "true".into())),
             ("personalise", &(!self.personalise.is_empty()).then(|| self.personalise.join(ids.separator()))),
             ("source", &(!self.source.is_empty()).then(|| self.source.join(ids.separator()))),

@@ -6,9 +6,15 @@ use std::ffi::OsString;
 use clap::{Args, Parser};
 use lockstep_protocol::Ids;
 
+use super::values;
+
 #[derive(Args)]
 #[command(next_help_heading = "Program")]
 pub struct ParameterArgs {
+    /// Start from these values, such as an earlier job's output, if the program takes any, as pagerank does: a
+    /// file, folder or glob of ids and numbers, in Parquet or text
+    #[arg(long, value_name = "URL", value_parser = values::url)]
+    initial: Option<String>,
     /// An option of the program's own. --NAME VALUE does the same, unless Lockstep has an option of that name
     #[arg(long = "param", value_name = "NAME=VALUE", value_parser = name_and_value)]
     given: Vec<(String, String)>,
@@ -19,12 +25,16 @@ impl ParameterArgs {
     pub fn to_map(&self, ids: Ids) -> BTreeMap<String, String> {
         let mut lists: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
         self.given.iter().for_each(|(name, value)| lists.entry(name).or_default().push(value));
+        lists.extend(self.initial.as_deref().map(|url| ("initial", vec![url])));
         lists.into_iter().map(|(name, list)| (name.into(), list.join(ids.separator()))).collect()
     }
 }
 
 fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
     let (name, value) = text.split_once('=').ok_or("expected a name and a value, such as alpha=0.5")?;
+    if name == "initial" {
+        return Err("that name is kept for the files of --initial");
+    }
     Ok((name.into(), value.into()))
 }
 
