@@ -203,8 +203,12 @@ impl Executor {
         let mut stopwatch = Stopwatch::start();
         while !computation.position().finished {
             let (began, next) = (Instant::now(), computation.position().superstep + 1);
+            let spilled_bytes = computation.position().totals.spilled_bytes;
             let step =
                 computation.step(&assignment.mesh, &|| self.snapshots.vote(next, &assignment.orders()))?;
+            if computation.position().totals.spilled_bytes > spilled_bytes {
+                memory::free_eagerly();
+            }
             assignment.report(|progress| {
                 progress.own.busy += began.elapsed().saturating_sub(step.waited);
                 progress.own.work += step.work;

@@ -369,7 +369,8 @@ pub fn allowing_huge_pages<T>(make: impl FnOnce() -> T) -> T {
     made
 }
 
-/// For loading, which frees the raw edges bit by bit: they must leave the process as they go.
+/// For loading, which frees the raw edges bit by bit: they must leave the process as they go. And after a
+/// superstep that spilled, or each thread's arena would come to keep the most messages that it ever held.
 pub fn free_eagerly() {
     tune_allocator(512 << 10, 4 << 20);
 }
