@@ -29,7 +29,7 @@ impl Program for PersonalisedPageRank {
         Walk::new(parameters).map(PersonalisedPageRank)
     }
 
-    #[inline]
+    #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         *vertex.value = self.0.update(vertex, messages, *vertex.value, vertex.out_degree() as f64);
     }
@@ -59,7 +59,7 @@ impl Program for WeightedPageRank {
         Walk::new(parameters).map(WeightedPageRank)
     }
 
-    #[inline]
+    #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         if vertex.superstep() == 0 {
             let sum = combine_all::<_, Sum<f64>>(vertex.edges().map(|edge| edge.weight));
@@ -98,7 +98,7 @@ impl Walk {
     }
 
     /// Gives the vertex's next rank, and has passed it on.
-    #[inline]
+    #[inline(always)]
     fn update<P>(&self, vertex: &mut Vertex<P>, messages: Messages<P>, before: f64, out_weight: f64) -> f64
     where
         P: Program<Message = f64, Aggregator = DanglingAndChange>,
