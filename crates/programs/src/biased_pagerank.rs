@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use lockstep_program::{
     Column, Datum, Edges, Messages, NamedColumn, Output, Parameters, Program, Sum, Vertex, VertexId, Weights,
-    combine_all,
+    combine_all, fail,
 };
 
 use crate::PageRank;
@@ -63,7 +63,9 @@ impl Program for WeightedPageRank {
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         if vertex.superstep() == 0 {
             let sum = combine_all::<_, Sum<f64>>(vertex.edges().map(|edge| edge.weight));
-            assert!(sum == 0.0 || sum.is_normal(), "its out-edges weigh {sum:e} in all; rescale the weights");
+            if sum != 0.0 && !sum.is_normal() {
+                fail(format!("its out-edges weigh {sum:e} in all; rescale the weights"));
+            }
             vertex.value.out_weight = sum;
         }
         vertex.value.rank = self.0.update(vertex, messages, vertex.value.rank, vertex.value.out_weight);
