@@ -29,7 +29,7 @@ pub struct Traits {
     /// Messages or requests.
     pub sends_by_id: bool,
     pub requests: bool,
-    pub id_columns: &'static [&'static str],
+    pub id_columns: Vec<&'static str>,
     pub required_vertices: Vec<VertexId>,
     pub supersteps: Option<u64>,
     /// Without what they own on the heap.
@@ -52,7 +52,7 @@ impl Traits {
             any_order: delivery == Delivery::AnyOrder,
             sends_by_id: sends_by_id || requests,
             requests,
-            id_columns: P::ID_COLUMNS,
+            id_columns: Vec::new(),
             required_vertices: Vec::new(),
             supersteps: None,
             value_bytes: size_of::<P::Value>() as u64,
@@ -138,6 +138,7 @@ impl<P: Program> AnyProgram for P {
     fn traits(&self) -> Traits {
         Traits {
             required_vertices: self.required_vertices(),
+            id_columns: self.id_columns(),
             supersteps: self.supersteps(),
             ..Traits::declared::<P>(self.declarations())
         }

@@ -96,7 +96,7 @@ impl Executor {
         assignment.begin(Activity::StageParts);
         assignment.announce(|progress| progress.phase = Phase::Writing);
         let spellings = self.has_string_ids().then(|| {
-            Spellings::fetch(assignment, &self.budget, &plan, &*computation, self.traits.id_columns)
+            Spellings::fetch(assignment, &self.budget, &plan, &*computation, &self.traits.id_columns)
         });
         let parts = output::write(
             assignment,
@@ -123,10 +123,18 @@ impl Executor {
         let by_slot = self.combine && !self.budget.settles;
         let plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, by_slot, working_bytes)?;
         if self.has_string_ids() {
-            let options = strings::number_parameters(&assignment.mesh, &plan, &self.job.spec.program)?;
+            let (options, numbers) =
+                strings::number_parameters(&assignment.mesh, &plan, &self.job.spec.program)?;
             if options != self.options {
                 self.program = build(&options)?;
                 (self.traits, self.options) = (self.program.traits(), options);
+            }
+            if let Some(id) = self.traits.required_vertices.iter().find(|id| !numbers.contains(id)) {
+                return Err(Error::fatal(format!(
+                    "{} was given the vertex {id} by number; with --ids string, only parameters named \
+                     source or personalise can name vertices",
+                    self.options.name
+                )));
             }
         }
         if let Some(id) = plan.first_unknown(&assignment.mesh, &self.traits.required_vertices)? {

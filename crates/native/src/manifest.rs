@@ -47,6 +47,8 @@ pub struct Field {
     pub name: String,
     #[serde(rename = "type")]
     pub number: Number,
+    #[serde(default)]
+    pub is_vertex: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]

@@ -138,6 +138,11 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
         answer != 0
     }
 
+    fn id_columns(&self) -> Vec<&'static str> {
+        let fields = self.library.manifest.value.iter();
+        fields.filter(|field| field.is_vertex).map(|field| field.name.as_str()).collect()
+    }
+
     fn required_vertices(&self) -> Vec<VertexId> {
         self.arguments.vertices()
     }

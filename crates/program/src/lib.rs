@@ -83,8 +83,6 @@ pub trait Program: Sized + Send + Sync + 'static {
     const SENDS_BY_ID: bool = false;
     /// Whether it calls [`Vertex::request`], which takes memory for each vertex and also rules out renumbering.
     const REQUESTS: bool = false;
-    /// The columns of its output whose values are ids of vertices. With `--ids string` they are written as strings.
-    const ID_COLUMNS: &'static [&'static str] = &[];
 
     /// Builds the program from the job's options. An option that is not taken is a usage error.
     fn new(parameters: &mut Parameters) -> Result<Self, String>;
@@ -129,6 +127,11 @@ pub trait Program: Sized + Send + Sync + 'static {
 
     /// Ids that the options name. The job fails before its first superstep if one is no vertex.
     fn required_vertices(&self) -> Vec<VertexId> {
+        Vec::new()
+    }
+
+    /// The columns of its output whose values are ids of vertices. With `--ids string` they are written as strings.
+    fn id_columns(&self) -> Vec<&'static str> {
         Vec::new()
     }
 

@@ -20,7 +20,6 @@ impl Program for Communities {
     type Aggregator = ();
 
     const EDGES: Edges = Edges::Both;
-    const ID_COLUMNS: &'static [&'static str] = &["value"];
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         Ok(Communities { iterations: parameters.optional("iterations")?.unwrap_or(10) })
@@ -39,5 +38,9 @@ impl Program for Communities {
 
     fn supersteps(&self) -> Option<u64> {
         Some(self.iterations.saturating_add(1))
+    }
+
+    fn id_columns(&self) -> Vec<&'static str> {
+        vec!["value"]
     }
 }

@@ -30,7 +30,6 @@ impl Program for ShortestPathTree {
 
     const WEIGHTS: Weights = Weights::NonNegative;
     const DELIVERY: Delivery = Delivery::AnyOrder;
-    const ID_COLUMNS: &'static [&'static str] = &["predecessor"];
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         Ok(ShortestPathTree { sources: parameters.required_list::<VertexId, _>("source")? })
@@ -77,6 +76,10 @@ impl Program for ShortestPathTree {
 
     fn required_vertices(&self) -> Vec<VertexId> {
         self.sources.iter().copied().collect()
+    }
+
+    fn id_columns(&self) -> Vec<&'static str> {
+        vec!["predecessor"]
     }
 }
 

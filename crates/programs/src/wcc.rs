@@ -52,7 +52,6 @@ impl Program for Components {
     const EDGES: Edges = Edges::Both;
     const SENDS_BY_ID: bool = true;
     const REQUESTS: bool = true;
-    const ID_COLUMNS: &'static [&'static str] = &["value"];
 
     fn new(_: &mut Parameters) -> Result<Self, String> {
         Ok(Components)
@@ -104,6 +103,10 @@ impl Program for Components {
             (edges_won, smallest) = (vertex.out_degree(), smallest.min(vertex.id()));
         }
         vertex.aggregate((tells.into(), edges_won, (stage, pivot, smallest)));
+    }
+
+    fn id_columns(&self) -> Vec<&'static str> {
+        vec!["value"]
     }
 }
 

@@ -20,7 +20,7 @@ from .. import layout
 from ..definition import Parameter, Program
 from ..errors import UsageError
 from ..folds import Max, Min, Sum
-from ..layout import MAX_WORDS, Layout
+from ..layout import ID, MAX_WORDS, Layout
 from ..source import CompileError, Place
 from . import host
 from .compiler import Compiler
@@ -194,8 +194,9 @@ def read_parameter(emitter: Emitter, parameter: Parameter, words: Any) -> Value:
     return emitter.optional(emitter.builder.icmp_unsigned("!=", bits, absent), value)
 
 
-def describe_fields(of: Layout) -> list[dict[str, str]]:
-    return [{"name": name, "type": word.native} for name, word in zip(of.names, of.words, strict=True)]
+def describe_fields(of: Layout) -> list[dict[str, Any]]:
+    fields = zip(of.names, of.words, strict=True)
+    return [{"name": name, "type": word.native, "is_vertex": word is ID} for name, word in fields]
 
 
 def describe_combiner(program: Program) -> str | None:

@@ -13,7 +13,7 @@ mod sort;
 mod spell;
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_engine::{Error, Plan, Result};
 use lockstep_graph::Strings;
@@ -55,8 +55,13 @@ fn runs(plan: &Plan) -> impl Iterator<Item = (PartitionId, &Strings)> {
     plan.shards.iter().map(|shard| (shard.id, &shard.partition.strings))
 }
 
-/// The `program` with numbers for the strings that its parameters name. All members call this together.
-pub fn number_parameters(mesh: &Mesh, plan: &Plan, program: &ProgramSpec) -> Result<ProgramSpec> {
+/// The `program` with numbers for the strings that its parameters name, and those numbers.
+/// All members call this together.
+pub fn number_parameters(
+    mesh: &Mesh,
+    plan: &Plan,
+    program: &ProgramSpec,
+) -> Result<(ProgramSpec, BTreeSet<u64>)> {
     let bounds = Bounds::agree(mesh, runs(plan))?;
     let find = |string: &str| {
         let (id, place) = runs(plan).find_map(|(id, run)| Some((id, run.search(string.as_bytes()).ok()?)))?;
@@ -65,7 +70,10 @@ pub fn number_parameters(mesh: &Mesh, plan: &Plan, program: &ProgramSpec) -> Res
     let own: BTreeMap<String, u64> = string_ids(&program.parameters).filter_map(find).collect();
     let found = mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?;
     match string_ids(&program.parameters).find(|&string| !found.contains_key(string)) {
-        None => Ok(program.with(with_numbers(&program.parameters, |string| found[string]))),
+        None => {
+            let parameters = with_numbers(&program.parameters, |string| found[string]);
+            Ok((program.with(parameters), found.into_values().collect()))
+        }
         Some(string) => Err(Error::fatal(format!(
             "{} was given {string:?}, which is not a vertex; choose an id that occurs in an edge or in \
              --vertices, and repeat the option for each",

@@ -13,21 +13,21 @@ use crate::memory::Budget;
 
 const IDS_A_LETTER: usize = 1 << 14;
 
-pub struct Spellings {
-    id_columns: &'static [&'static str],
+pub struct Spellings<'a> {
+    id_columns: &'a [&'a str],
     /// Each with ids and their strings, ascending.
     by_shard: Vec<Vec<Letter>>,
 }
 
-impl Spellings {
+impl<'a> Spellings<'a> {
     /// All members call this together.
     pub fn fetch(
         assignment: &Assignment,
         budget: &Budget,
         plan: &Plan,
         computation: &dyn Computation,
-        id_columns: &'static [&'static str],
-    ) -> Result<Spellings> {
+        id_columns: &'a [&'a str],
+    ) -> Result<Self> {
         let bounds = Bounds::agree(&assignment.mesh, runs(plan))?;
         let asked = exchange(assignment, budget, (0..plan.shards.len()).collect(), |shard, send| {
             let ids = ids_in_results(plan, computation, shard, id_columns);
