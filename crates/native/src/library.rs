@@ -50,9 +50,10 @@ impl Library {
         Parameters::take_all(options, |options| self.arguments(options)).map(drop)
     }
 
-    /// Makes this the one library that the process runs.
+    /// Makes this the one library that the process runs. It may be opened again, for other options.
     pub fn into_program(self, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
-        assert!(RUNNING.set(self).is_ok(), "a process runs one library");
+        let name = self.manifest.name.clone();
+        assert_eq!(RUNNING.get_or_init(|| self).name(), name, "a process runs one library");
         shapes::build(&Library::running().manifest, options)
     }
 
