@@ -124,7 +124,8 @@ fn a_worker_may_be_lost_while_strings_are_sorted_or_fetched() {
     side_by_side(moments.into_iter().zip([3, 4, 3]), |((name, has_come), machines)| {
         let mut rig = start(graphs::random(20_000, 20_000), machines);
         let mut job = rig.submit("job", ("checksum --iterations 2 --ids string", ""), [2, 3], "");
-        let before = job.creep_until(|_| 1024, has_come);
+        // At the faster pace, all the strings could be fetched before a status shows that the fetching began.
+        let before = job.creep_until(|it| if it.loaded_fraction < 0.9 { 1024 } else { 128 }, has_come);
         assert!(name == "fetching" || before.state == JobState::Loading);
         rig.kill(&before.workers[1].name, Target::Both);
         assert!(job.finish().attempt > before.attempt);
