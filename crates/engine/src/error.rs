@@ -26,16 +26,6 @@ impl Error {
         Error::Trouble(Trouble::Broken(reason.to_string()))
     }
 
-    pub(crate) fn panicked(vertex: u64, superstep: u64, panic: &(dyn Any + Send)) -> Error {
-        let (stopped, why) = how_stopped(panic);
-        Error::fatal(format!("the program {stopped} at vertex {vertex} in superstep {superstep}: {why}"))
-    }
-
-    pub(crate) fn master_panicked(superstep: u64, panic: &(dyn Any + Send)) -> Error {
-        let (stopped, why) = how_stopped(panic);
-        Error::fatal(format!("the program's master step {stopped} after superstep {superstep}: {why}"))
-    }
-
     /// `what` is a part of a checkpoint.
     pub(crate) fn misfit(what: impl Display) -> Error {
         Error::Trouble(Trouble::CheckpointDamaged(format!("{what} does not fit this job's graph")))
@@ -57,7 +47,7 @@ impl From<lockstep_net::Error> for Error {
 }
 
 /// A verb, and the reason.
-fn how_stopped(payload: &(dyn Any + Send)) -> (&'static str, &str) {
+pub(crate) fn how_stopped(payload: &(dyn Any + Send)) -> (&'static str, &str) {
     match payload.downcast_ref() {
         Some(Failure(why)) => ("failed", why),
         None => ("panicked", panic_message(payload)),

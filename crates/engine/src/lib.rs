@@ -9,6 +9,7 @@
 
 mod bits;
 mod cache;
+mod calls;
 mod computation;
 mod error;
 mod frames;
@@ -28,6 +29,7 @@ mod strict;
 mod stripe;
 mod tally;
 
+pub use calls::{CallId, Caller};
 pub use computation::{AnyProgram, Computation, Position, Settings, Step, Traits, erase};
 pub use error::{Error, Result, panic_message};
 pub use initial::InitialValues;

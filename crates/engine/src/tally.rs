@@ -5,13 +5,12 @@
 //! and last counts meet at the next barrier, or before a snapshot, so no state that has lost or gained
 //! a message is ever saved or finished.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use lockstep_net::{Cost, Mesh};
 use lockstep_program::host::Superstep;
 use lockstep_program::{Aggregate, Datum, Fold, Program};
 use lockstep_protocol::Totals;
 
+use crate::calls::Stint;
 use crate::note::{Late, Note};
 use crate::{Error, Plan, Position, Result};
 
@@ -47,8 +46,8 @@ impl<P: Program> Tally<P> {
         let (all, mut aggregated) = Note::merge::<P>(rows)?;
         self.reconcile(all.late)?;
         let ended = self.superstep();
-        let ends_job = catch_unwind(AssertUnwindSafe(|| ended.run_master(program, &mut aggregated)))
-            .map_err(|panic| Error::master_panicked(ended.number, &*panic))?;
+        let ends_job =
+            Stint::Master { superstep: ended.number }.run(|_| ended.run_master(program, &mut aggregated))?;
         (self.aggregated, self.untold_network_bytes) = (aggregated, cost.sent_bytes);
         self.position.totals.messages_sent += all.sent;
         self.position.totals.spilled_bytes += all.spilled_bytes;

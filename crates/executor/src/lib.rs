@@ -10,6 +10,7 @@ mod cadence;
 mod checkup;
 mod code;
 mod failure;
+mod guard;
 mod initial;
 mod line;
 mod load;
@@ -99,6 +100,9 @@ pub fn serve(
             match handover::give(binary, &line, assignment, &job, &resources)? {}
         });
     }
+    if job.spec.program.code.is_some() {
+        guard::start(line.clone(), &job, &resources)?;
+    }
     let build_program = |assignment: &Assignment, spec: &ProgramSpec| {
         let fetch = |code| CodeFile::fetch(assignment, &resources.store_url, code);
         let library = spec.code.filter(|code| code.kind == CodeKind::Library).map(fetch).transpose()?;
@@ -125,8 +129,9 @@ fn run_attempts(
         let assignment = line.next_assignment();
         let _span =
             tracing::info_span!("executor", job = %job.id, attempt = %assignment.plan.attempt).entered();
-        let panicked =
-            |panic: Box<_>| Err(Error::fatal(format!("an executor panicked: {}", panic_message(&*panic))));
+        let panicked = |panic: Box<_>| {
+            Err(Error::fatal(format!("an executor panicked {}: {}", line.place(), panic_message(&*panic))))
+        };
         let outcome = catch_unwind(AssertUnwindSafe(|| run(&assignment))).unwrap_or_else(panicked);
         assignment.turn_to(None);
         let trouble = match outcome {

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
-    Activity, AttemptPlan, Handover, JobSetup, Orders, PeerHello, Progress, Rank, Share, ToExecutor, Trouble,
-    channel,
+    Activity, AttemptPlan, Handover, JobSetup, Orders, PeerHello, Phase, Progress, Rank, Share, ToExecutor,
+    Trouble, channel,
 };
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -45,6 +45,8 @@ pub struct State {
     pub storage_calls: usize,
     /// What the computation is doing, and up to when that is counted in the progress.
     pub activity: Option<(Activity, Instant)>,
+    /// Goes with the next report, whatever attempt that is of, and ends the process.
+    last_words: Option<Trouble>,
     current: Option<Arc<Assignment>>,
     /// Whether the computation has turned to `current`.
     taken: bool,
@@ -86,6 +88,23 @@ impl Line {
         let _quiet = (self.reading.lock(), self.writing.lock());
         let orders = self.state.lock().orders;
         successor(orders)
+    }
+
+    /// For when the computation cannot be got back.
+    pub fn say_last(&self, trouble: Trouble) {
+        let mut state = self.state.lock();
+        (state.last_words, state.urgent) = (Some(trouble), true);
+        self.to_tell.notify_one();
+    }
+
+    /// How far the job is, such as "in superstep 2".
+    pub fn place(&self) -> String {
+        let Progress { phase, superstep, .. } = self.state.lock().progress;
+        match phase {
+            Phase::Loading => "while the job was loading".into(),
+            Phase::Running => format!("in superstep {superstep}"),
+            _ => format!("after superstep {superstep}, its last"),
+        }
     }
 
     /// Waits for an attempt that has not been run yet, passing over any that a newer has replaced.
@@ -169,10 +188,15 @@ impl Line {
             state.urgent = false;
             state.count_activity();
             let mut progress = state.progress.clone();
+            let last_words = state.last_words.clone();
             drop(state);
+            progress.trouble = last_words.clone().or(progress.trouble);
             progress.own.peak_memory_bytes = memory::peak_resident_bytes();
             let _writing = self.writing.lock();
             channel::send(worker, &progress)?;
+            if last_words.is_some() {
+                return Ok(());
+            }
         }
     }
 }

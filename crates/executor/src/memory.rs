@@ -347,6 +347,11 @@ pub fn peak_resident_bytes() -> u64 {
     status_bytes("VmHWM:")
 }
 
+/// Without the pages of files, which the kernel can take back.
+pub fn private_resident_bytes() -> u64 {
+    status_bytes("RssAnon:")
+}
+
 fn status_bytes(label: &str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let kibibytes = status

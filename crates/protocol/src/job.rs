@@ -1,6 +1,7 @@
 //! A job as its user describes it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ pub struct JobSpec {
     pub strict: bool,
     /// `None` lets the engine choose by the number of workers.
     pub exchange: Option<Exchange>,
+    /// How long one call of a user's program may take. `None` leaves that to the executor.
+    pub vertex_timeout: Option<Duration>,
     /// Makes the job a checkup, which reads no input, runs no program, and has an empty output.
     pub checkup: Option<Box<CheckupSpec>>,
     /// Makes the job run no program, and write the graph itself, loaded in this layout, as its output.

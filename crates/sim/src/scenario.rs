@@ -228,6 +228,7 @@ fn plain_spec(input: usize, output: usize) -> JobSpec {
         combine: true,
         strict: false,
         exchange: None,
+        vertex_timeout: None,
         checkup: None,
         prepare: None,
     }

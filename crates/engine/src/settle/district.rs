@@ -1,6 +1,6 @@
 //! The vertices that one thread settles, and the loop that calls the program for them.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use lockstep_net::Round;
 use lockstep_program::host::{Call, Host, Superstep};
@@ -11,7 +11,8 @@ use super::limit::{self, Front};
 use super::mail::Mail;
 use super::queue::Key;
 use crate::cache::{prefetch_past, scattered};
-use crate::{Error, InitialValues, Plan, Result, bits};
+use crate::calls::Stint;
+use crate::{Caller, Error, InitialValues, Plan, Result, bits};
 
 /// What a message costs that leaves the district, in edges within it.
 const EXIT_WORK: u64 = 8;
@@ -44,7 +45,7 @@ pub struct Outcome<P: Program> {
 /// What all districts work from in one superstep.
 pub struct Scene<'a, P: Program> {
     pub program: &'a P,
-    pub plan: &'a Plan,
+    pub plan: &'a Arc<Plan>,
     pub superstep: Superstep<P>,
     pub initial: InitialValues,
     pub limit: Key,
@@ -75,13 +76,9 @@ impl<P: Program> District<P> {
             front: Front::NONE,
             has_more: false,
         };
-        let mut current = 0;
-        catch_unwind(AssertUnwindSafe(|| self.call_all(scene, &mut outcome, &mut current))).map_err(
-            |panic| {
-                let (shard, vertex) = self.adjacency.home_of(current);
-                Error::panicked(scene.plan.shards[shard].names().get(vertex), scene.superstep.number, &*panic)
-            },
-        )?;
+        let (superstep, first_shard) = (scene.superstep.number, self.adjacency.shards.start);
+        Stint::Vertices { superstep, plan: scene.plan.clone(), first_shard }
+            .run(|caller| self.call_all(scene, &mut outcome, caller))?;
         outcome.front.most_work = outcome.front.work + EXIT_WORK * self.mail.used_exits() as u64;
         let leaving = self.mail.send(scene.program, scene.plan, &self.adjacency, scene.round)?;
         let from_hubs = outcome.from_hubs.iter().map(|(_, message)| Key::of(scene.program.priority(message)));
@@ -96,18 +93,18 @@ impl<P: Program> District<P> {
         limit::allowance((self.adjacency.targets.len() + self.values.len()) as u64)
     }
 
-    fn call_all(&mut self, scene: &Scene<P>, outcome: &mut Outcome<P>, current: &mut usize) {
+    fn call_all(&mut self, scene: &Scene<P>, outcome: &mut Outcome<P>, caller: &Caller) {
         if scene.superstep.number == 0 {
             for vertex in 0..self.values.len() {
-                *current = vertex;
+                caller.turn_to(vertex);
                 self.call::<true>(scene, outcome, vertex, None);
             }
             return;
         }
         self.risers.retain(|&vertex| bits::remove(&mut self.awake, vertex as usize));
         for vertex in std::mem::take(&mut self.risers) {
-            *current = vertex as usize;
-            self.call::<false>(scene, outcome, *current, None);
+            caller.turn_to(vertex as usize);
+            self.call::<false>(scene, outcome, vertex as usize, None);
         }
         outcome.awake_work = std::mem::replace(&mut outcome.front, Front::NONE).work;
         let mut batch = Vec::new();
@@ -119,9 +116,10 @@ impl<P: Program> District<P> {
                 prefetch_past(&self.adjacency.weights[..], edge * 8);
             }
             for entry in &batch {
-                *current = entry.vertex as usize;
-                if let Some(message) = self.mail.take(*current) {
-                    self.call::<false>(scene, outcome, *current, Some(message));
+                let vertex = entry.vertex as usize;
+                caller.turn_to(vertex);
+                if let Some(message) = self.mail.take(vertex) {
+                    self.call::<false>(scene, outcome, vertex, Some(message));
                 }
             }
         }

@@ -70,7 +70,7 @@ impl<P: Program> Computation for Settling<P> {
         let initial = std::mem::take(&mut self.initial);
         let scene = Scene {
             program,
-            plan,
+            plan: &self.plan,
             superstep: self.tally.superstep(),
             initial,
             limit: self.limit.key,

@@ -33,6 +33,7 @@ use self::hubs::FromHubs;
 use self::inbox::{Arrivals, Received, Trays};
 use self::outbox::{Outbox, Sent};
 use self::state::{Computed, State};
+use crate::calls::Stint;
 use crate::note::Note;
 use crate::rows::Broadcast;
 use crate::stripe::Sending;
@@ -157,12 +158,14 @@ impl<P: Program> Strict<P> {
         let (program, plan) = (&*self.program, &*self.plan);
         let superstep = self.tally.superstep();
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
-        parallel_map(shards, |(), ((shard, state), broadcast)| {
+        parallel_map(shards.enumerate(), |(), (first_shard, ((shard, state), broadcast))| {
             mesh.interrupt().check()?;
             let received = state.inbox.open(program, shard, &self.from_hubs, &self.trays)?;
             let responses = std::mem::take(&mut state.responses);
             let mut outbox = Outbox::new(program, plan, shard, round, &self.settings).with(responses);
-            let computed = state.compute(program, &superstep, shard, broadcast, &mut outbox)?;
+            let stint = Stint::Vertices { superstep: superstep.number, plan: self.plan.clone(), first_shard };
+            let computed = stint
+                .run(|caller| state.compute(program, &superstep, shard, broadcast, &mut outbox, caller))??;
             state.inbox.close(&self.trays);
             let mut sent = outbox.finish()?;
             state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;

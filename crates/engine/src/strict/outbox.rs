@@ -11,7 +11,7 @@ use lockstep_protocol::Trouble;
 use super::requests::{Reader, Requests, Responses};
 use crate::rows::along;
 use crate::shard::{HUB, Hub, Shard};
-use crate::{Error, Plan, Result, Settings, frames};
+use crate::{Caller, Error, Plan, Result, Settings, frames};
 
 /// Addressed messages leave in batches of this size. It is a constant because messages are combined
 /// within a batch, so the batches' borders show in the rounding.
@@ -102,7 +102,7 @@ impl<'a, P: Program> Outbox<'a, P> {
 
     fn flush(&mut self) {
         if self.failure.is_none() {
-            self.failure = self.send_batch().err();
+            self.failure = Caller::waiting(|| self.send_batch()).err();
         }
         self.batch.clear();
         self.batch_bytes = 0;

@@ -1,8 +1,5 @@
 //! A shard's vertices from one superstep to the next, and the loop that calls the program for them.
 
-use std::cell::Cell;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use lockstep_program::host::{Call, Outcome, Superstep};
 use lockstep_program::{Aggregate, Combiner, Edge, Fold, Program};
 use multiversion::multiversion;
@@ -15,7 +12,7 @@ use crate::cache::prefetch_past;
 use crate::rows::Broadcast;
 use crate::shard::{HUB, Shard};
 use crate::sorter::Merge;
-use crate::{Error, Result, bits};
+use crate::{Caller, Result, bits};
 
 /// All that a checkpoint holds of a shard.
 pub(super) struct State<P: Program> {
@@ -55,8 +52,8 @@ impl<P: Program> State<P> {
         shard: &Shard,
         broadcast: &mut Broadcast<P::Message>,
         outbox: &mut Outbox<P>,
+        caller: &Caller,
     ) -> Result<Computed<P>> {
-        let current = Cell::new(0);
         broadcast.senders.clear();
         let vertices = Vertices {
             values: &mut self.values,
@@ -64,10 +61,9 @@ impl<P: Program> State<P> {
             awake: &mut self.awake,
             senders: &mut broadcast.senders,
             outgoing: &mut broadcast.messages,
-            current: &current,
+            caller,
         };
-        let waiting = &mut self.inbox.messages;
-        let outcome = catch_unwind(AssertUnwindSafe(|| match waiting {
+        match &mut self.inbox.messages {
             Waiting::Combined(combined) => {
                 let combined = &mut combined[..];
                 Ok(call_active(
@@ -94,9 +90,7 @@ impl<P: Program> State<P> {
                     });
                 merge.finish().map(|()| computed)
             }
-        }));
-        outcome
-            .map_err(|panic| Error::panicked(shard.names().get(current.get()), superstep.number, &*panic))?
+        }
     }
 }
 
@@ -108,8 +102,7 @@ struct Vertices<'a, P: Program> {
     awake: &'a mut Set,
     senders: &'a mut Set,
     outgoing: &'a mut [P::Message],
-    /// The vertex being computed, for the report of a panic.
-    current: &'a Cell<usize>,
+    caller: &'a Caller,
 }
 
 /// The per-vertex loop. `run` makes each call, told whether its vertex has mail. Flags gather in a
@@ -127,14 +120,14 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     outbox: &mut Outbox<P>,
     mut run: R,
 ) -> Computed<P> {
-    let Vertices { values, active, awake, senders, outgoing, current } = vertices;
+    let Vertices { values, active, awake, senders, outgoing, caller } = vertices;
     let outlets = &shard.outlets[..values.len()];
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
     for &(word, was_awake, mail) in active {
         let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
         for bit in bits::ones(mail | was_awake) {
             let vertex = word * 64 + bit;
-            current.set(vertex);
+            caller.turn_to(vertex);
             let outlet = outlets[vertex];
             let (out_degree, block_degree) = match outlet.degree {
                 HUB => (shard.hub_at(outlet).degree, 0),

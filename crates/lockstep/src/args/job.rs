@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::Args;
 use lockstep_protocol::{Exchange, Ids, InputSpec, JobId, JobSpec, OutputFormat, ProgramSpec};
@@ -95,6 +96,9 @@ pub struct JobArgs<P: Choice> {
     /// Link every pair of workers, or relay by row and column [default: by the number of workers]
     #[arg(long, value_name = "WAY", value_parser = values::exchange())]
     exchange: Option<Exchange>,
+    /// Fail the job if a program of your own computes or sleeps for longer than this in one call [default: 5m]
+    #[arg(long, value_name = "TIME", value_parser = values::duration)]
+    vertex_timeout: Option<Duration>,
     /// Name the job; submitting the same job under this name again gives that job, not a second
     #[arg(long = "job-id", value_name = "NAME", value_parser = job_id)]
     pub id: Option<JobId>,
@@ -187,6 +191,7 @@ impl<P: Choice> JobArgs<P> {
             combine: !self.no_combiner,
             strict: self.strict,
             exchange: self.exchange,
+            vertex_timeout: self.vertex_timeout,
             checkup: None,
             prepare: None,
         };

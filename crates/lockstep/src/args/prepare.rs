@@ -57,6 +57,7 @@ impl PrepareArgs {
             combine: true,
             strict: false,
             exchange: None,
+            vertex_timeout: None,
             checkup: None,
             prepare: None,
         };

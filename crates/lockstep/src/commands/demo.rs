@@ -36,6 +36,7 @@ pub fn demo() -> Result<()> {
         combine: true,
         strict: false,
         exchange: None,
+        vertex_timeout: None,
         checkup: None,
         prepare: None,
     };

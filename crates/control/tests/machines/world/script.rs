@@ -28,6 +28,7 @@ pub fn spec(output: &str, workers: u32) -> JobSpec {
         combine: true,
         strict: false,
         exchange: None,
+        vertex_timeout: None,
         checkup: None,
         prepare: None,
     }

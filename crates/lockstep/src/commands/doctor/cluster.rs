@@ -87,6 +87,7 @@ fn spec(args: &DoctorArgs, id: &JobId) -> JobSpec {
         combine: false,
         strict: false,
         exchange: args.exchange,
+        vertex_timeout: None,
         checkup: Some(Box::new(CheckupSpec {
             exchange_bytes: args.exchange_bytes.clone(),
             rounds: args.rounds,

@@ -1,5 +1,6 @@
 //! Users' own binaries, on clusters that have never heard of them.
 
+mod faults;
 mod model;
 mod shipping;
 

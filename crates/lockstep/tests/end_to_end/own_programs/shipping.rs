@@ -124,6 +124,7 @@ fn job_of(site: &Site, bytes: &[u8]) -> JobSpec {
         combine: true,
         strict: false,
         exchange: None,
+        vertex_timeout: None,
         checkup: None,
         prepare: None,
     }

@@ -1,0 +1,103 @@
+//! Fails the job of a user's program that crashes, never returns from a call, or takes all the memory.
+//!
+//! Another attempt would end the same way, so each is fatal. A thread looks at the others forty times a second,
+//! and when it finds one of these it says where, as the executor's last words.
+
+mod crash;
+mod stay;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use lockstep_engine::Caller;
+use lockstep_protocol::{JobSetup, Phase, Resources, Trouble};
+
+use self::stay::Stay;
+use crate::line::Line;
+use crate::memory;
+
+const TICK: Duration = Duration::from_millis(25);
+const DEFAULT_VERTEX_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The limit is often all that the machine has, and then the kernel would strike first. So a call that has
+/// itself taken this part of the limit is stopped that much sooner.
+const MARGINS_IN_LIMIT: u64 = 8;
+
+struct Guard {
+    line: Arc<Line>,
+    vertex_timeout: Duration,
+    limit_bytes: u64,
+    /// By thread.
+    stays: BTreeMap<i32, Stay>,
+}
+
+pub fn start(line: Arc<Line>, job: &JobSetup, resources: &Resources) -> io::Result<()> {
+    // If the machine runs out of memory all the same, let it be this process that goes.
+    let _not_allowed = fs::write("/proc/self/oom_score_adj", "1000");
+    let vertex_timeout = job.spec.vertex_timeout.unwrap_or(DEFAULT_VERTEX_TIMEOUT);
+    let mut guard =
+        Guard { line, vertex_timeout, limit_bytes: resources.memory_bytes, stays: BTreeMap::new() };
+    thread::Builder::new().name("guard".into()).spawn(move || {
+        loop {
+            thread::sleep(TICK);
+            if let Some(reason) = guard.look() {
+                return guard.line.say_last(Trouble::Fatal(reason));
+            }
+        }
+    })?;
+    // A crash that has wedged the other threads must end as a death, which is not retried for ever, before
+    // it is taken for a silence.
+    crash::intercept(job.failure_timeout / 2)
+}
+
+impl Guard {
+    fn look(&mut self) -> Option<String> {
+        if let Some(crash) = crash::first() {
+            return Some(self.tell(Some(crash.thread), crash.what));
+        }
+        let resident_bytes = memory::private_resident_bytes();
+        self.follow_calls(resident_bytes);
+        self.overdue_call().or_else(|| self.excess_memory(resident_bytes))
+    }
+
+    fn follow_calls(&mut self, resident_bytes: u64) {
+        for caller in Caller::all() {
+            match (caller.call(), self.stays.get_mut(&caller.thread)) {
+                (Some(call), Some(stay)) if stay.call == call => stay.extend(caller, TICK),
+                (Some(call), _) => drop(self.stays.insert(caller.thread, Stay::new(call, resident_bytes))),
+                (None, _) => drop(self.stays.remove(&caller.thread)),
+            }
+        }
+    }
+
+    fn overdue_call(&self) -> Option<String> {
+        let (&thread, _) = self.stays.iter().find(|(_, stay)| stay.length() > self.vertex_timeout)?;
+        let deed = format!("did not return within {:?}", self.vertex_timeout);
+        Some(self.tell(Some(thread), &deed) + "; if it needs longer, raise --vertex-timeout")
+    }
+
+    fn excess_memory(&self, resident_bytes: u64) -> Option<String> {
+        let margin_bytes = self.limit_bytes / MARGINS_IN_LIMIT;
+        let is_suspect =
+            |stay: &Stay| stay.has_computed() && stay.first_resident_bytes + margin_bytes < resident_bytes;
+        let suspects = self.stays.iter().filter(|(_, stay)| is_suspect(stay));
+        let culprit = suspects.max_by_key(|(_, stay)| stay.length()).map(|(&thread, _)| thread);
+        let allowed_bytes = self.limit_bytes - if culprit.is_some() { margin_bytes } else { 0 };
+        // Loading is the engine's own work, which keeps to a budget.
+        let is_excess =
+            resident_bytes > allowed_bytes && self.line.state.lock().progress.phase > Phase::Loading;
+        is_excess.then(|| {
+            let deed = format!("ran out of its worker's {} MiB of memory", self.limit_bytes >> 20);
+            self.tell(culprit, &deed) + "; if it needs more, raise --memory or --workers"
+        })
+    }
+
+    fn tell(&self, thread: Option<i32>, deed: &str) -> String {
+        let caller = Caller::all().into_iter().find(|caller| Some(caller.thread) == thread);
+        caller
+            .and_then(|it| it.tell(deed))
+            .unwrap_or_else(|| format!("the program {deed} {}", self.line.place()))
+    }
+}

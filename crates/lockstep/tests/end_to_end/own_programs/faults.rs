@@ -1,0 +1,87 @@
+//! A program that goes wrong fails its own job, once, and says where. Nothing else is taken for that.
+
+use std::thread;
+use std::time::Duration;
+
+use lockstep_protocol::{Attempt, JobState};
+
+use super::{binary, spawn};
+use crate::support::{Cluster, Signal, Site, eventually, graphs, side_by_side, signal};
+
+const ENGINES: [&str; 2] = ["--strict", ""];
+
+/// Its ids are not its indices, and the faulty vertex is in neither the first shard nor the first worker.
+fn site() -> Site {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::chain(3000).renamed(|id| id * 7).tsv());
+    site
+}
+
+fn submit(cluster: &Cluster, options: &str) -> String {
+    let line = format!("submit --store store --input edges.tsv --output out --at 19439 {options}");
+    spawn(cluster.site, &binary("faulty"), &line).finish().succeeded().stdout.trim().into()
+}
+
+fn await_lingering(site: &Site) {
+    eventually(|| std::fs::remove_file(site.path("lingering")).map_err(|error| error.to_string()));
+}
+
+#[test]
+fn a_program_that_goes_wrong_fails_its_own_job_with_the_vertex_and_the_superstep() {
+    let faults = [
+        ("panic", "panicked at vertex 19439 in superstep 1: as asked"),
+        ("segfault", "a segmentation fault or a stack overflow at vertex 19439 in superstep 1"),
+        ("overflow", "a segmentation fault or a stack overflow at vertex 19439 in superstep 1"),
+        ("abort", "aborted at vertex 19439 in superstep 1"),
+        ("exit", "called exit at vertex 19439 in superstep 1"),
+        ("spin --vertex-timeout 300ms", "did not return within 300ms at vertex 19439 in superstep 1"),
+        ("sleep --vertex-timeout 300ms", "did not return within 300ms at vertex 19439 in superstep 1"),
+        ("allocate", "ran out of its worker's 512 MiB of memory at vertex 19439 in superstep 1"),
+        ("abort-at-start", "aborted while the job was loading"),
+    ];
+    side_by_side(ENGINES, |engine| {
+        let site = site();
+        let cluster = Cluster::new(&site, "store").with_processes(2, "--threads 2 --memory 512MiB");
+        for (fault, phrase) in faults {
+            let job = submit(&cluster, &format!("--fault {fault} {engine}"));
+            let status = cluster.await_status(&job, |status| status.state == JobState::Failed);
+            assert!(status.reason.as_ref().unwrap().contains(phrase), "{fault}: {status:?}");
+            assert_eq!(status.attempt, Attempt(1), "{fault}");
+        }
+        assert_eq!(cluster.check("checksum --input edges.tsv", "").workers.len(), 2);
+    });
+}
+
+#[test]
+fn a_users_binary_that_is_killed_within_a_call_is_recovered() {
+    side_by_side([Signal::KILL, Signal::SEGV, Signal::ABORT], |kill| {
+        let site = site();
+        let cluster = Cluster::start(&site, 1);
+        let job = submit(&cluster, "--fault linger");
+        await_lingering(&site);
+        signal(site.processes_running("execute")[0].pid, kill);
+        await_lingering(&site);
+        site.write("go-on", "");
+        assert_eq!(cluster.await_done(&job).attempt, Attempt(2));
+    });
+}
+
+#[test]
+fn a_pause_within_a_call_does_not_count_towards_its_time_limit() {
+    let site = site();
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_coordinator("--failure-timeout 60s");
+    cluster.add_worker("w0", "--threads 1");
+    cluster.await_workers(1);
+    let job = submit(&cluster, "--fault linger --vertex-timeout 2s");
+    await_lingering(&site);
+    let executor = site.processes_running("execute")[0].pid;
+    // The guard looks at the call both before the pause and after it.
+    for (next, millis) in [(Signal::STOP, 100), (Signal::CONT, 2500)] {
+        thread::sleep(Duration::from_millis(millis));
+        signal(executor, next);
+    }
+    thread::sleep(Duration::from_millis(100));
+    site.write("go-on", "");
+    assert_eq!(cluster.await_done(&job).attempt, Attempt(1));
+}
