@@ -1,7 +1,6 @@
 """The two places where a job can run. In both, an exception such as Ctrl-C's cancels the job."""
 
 import json
-import os
 import secrets
 import tempfile
 import time
@@ -31,7 +30,7 @@ class LocalCluster:
         self._resources = option_words(resources)
 
     def scratch(self) -> Scratch:
-        return Scratch(os.path.join(tempfile.gettempdir(), f"lockstep-{secrets.token_hex(8)}"))
+        return Scratch(tempfile.mkdtemp(prefix="lockstep-"))
 
     def run(self, words: list[str], job: str | None, progress: Progress) -> dict[str, Any]:
         with Command(*words, *option_words({"job_id": job}), *self._resources, report=True) as command:

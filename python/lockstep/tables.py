@@ -4,7 +4,7 @@ Nothing here chooses columns or judges ids. The engine does, so tables and files
 """
 
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, Protocol
 
 import pyarrow as pa
@@ -24,13 +24,13 @@ class ArrowStream(Protocol):
     def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
 
 
-Table = ArrowStream | Mapping[str, Any] | Sequence[Any]
+Table = ArrowStream | dict[str, Any] | Iterable[Any]
 
 
 def write(table: Table, columns: Sequence[str] | None, url: str) -> None:
     """Holds one row group at a time beyond what `table` does. With `columns`, it writes no others."""
     try:
-        reader = _read(table, columns)
+        reader = pa.RecordBatchReader.from_stream(_as_stream(table, columns))
         _check_names(columns, reader.schema.names)
         schema = pa.schema(map(reader.schema.field, columns)) if columns else reader.schema
     except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
@@ -47,26 +47,36 @@ def write(table: Table, columns: Sequence[str] | None, url: str) -> None:
         raise UnavailableError(f"cannot write the table to {url}: {error}") from error
 
 
-def _read(table: Any, columns: Sequence[str] | None) -> pa.RecordBatchReader:
-    pandas, numpy = sys.modules.get("pandas"), sys.modules.get("numpy")
-    if pandas and isinstance(table, pandas.DataFrame):
+def _as_stream(table: Any, columns: Sequence[str] | None) -> ArrowStream:
+    if _is_a(table, "pandas", "DataFrame"):
         _check_names(columns, list(map(str, table.columns)))
         # Its own stream would add the index, where it could pass for weights.
-        table = pa.Table.from_pandas(table.rename(columns=str), columns=columns, preserve_index=False)
-    elif numpy and isinstance(table, numpy.ndarray):
-        table = _numbered(list(table.T) if table.ndim == 2 else [table])
-    elif isinstance(table, Mapping):
-        table = pa.table({name: _column(values) for name, values in table.items()})
-    elif isinstance(table, Sequence):
-        has_rows = len(table) > 0 and isinstance(table[0], tuple | list)
-        table = _numbered(list(zip(*table, strict=True)) if has_rows else [table])
-    elif not hasattr(table, "__arrow_c_stream__"):
-        raise TypeError(
-            "give a path, a URL, an Arrow table, a pandas or Polars DataFrame, or a list of tuples"
+        return pa.Table.from_pandas(table.rename(columns=str), columns=columns, preserve_index=False)
+    if (
+        _is_a(table, "pandas", "Series")
+        or _is_a(table, "polars", "Series")
+        or isinstance(table, pa.ChunkedArray)
+    ):
+        return _numbered([pa.chunked_array(table)])
+    if _is_a(table, "polars", "LazyFrame"):
+        return table.collect()
+    if _is_a(table, "numpy", "ndarray"):
+        return _numbered(list(table.T) if table.ndim == 2 else [table])
+    if hasattr(table, "__arrow_c_stream__"):
+        return table
+    if isinstance(table, dict):
+        return pa.table({name: _column(values) for name, values in table.items()})
+    if isinstance(table, Iterable):
+        rows = list(table)
+        return _numbered(
+            list(zip(*rows, strict=True)) if rows and isinstance(rows[0], tuple | list) else [rows]
         )
-    elif not hasattr(table, "columns") and hasattr(table, "dtype"):
-        table = _numbered([pa.chunked_array(table)])
-    return pa.RecordBatchReader.from_stream(table)
+    raise TypeError("give a path, a URL, an Arrow table, a pandas or Polars frame, or a list of tuples")
+
+
+def _is_a(table: Any, module: str, name: str) -> bool:
+    """Imports nothing, as the module need not be installed."""
+    return isinstance(table, getattr(sys.modules.get(module), name, ()))
 
 
 def _check_names(wanted: Sequence[str] | None, present: list[str]) -> None:
@@ -79,7 +89,9 @@ def _numbered(columns: list[Any]) -> pa.Table:
     return pa.table({str(number): _column(values) for number, values in enumerate(columns)})
 
 
-def _column(values: Any) -> pa.Array:
+def _column(values: Any) -> pa.Array | pa.ChunkedArray:
+    if isinstance(values, pa.ChunkedArray):
+        return values
     try:
         return pa.array(values)
     except OverflowError:

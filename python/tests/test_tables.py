@@ -26,9 +26,10 @@ DISTANCES = {1: 0.0, 2: 0.5, 3: 2.5, 4: math.inf}
         pytest.param(pandas.DataFrame, id="pandas"),
         pytest.param(lambda it: pandas.DataFrame(it).astype({"a": "category", "b": "Int8"}), id="narrow"),
         pytest.param(polars.DataFrame, id="polars"),
+        pytest.param(polars.LazyFrame, id="lazy"),
         pytest.param(lambda it: duckdb.from_arrow(pa.table(it)), id="duckdb"),
         pytest.param(dict, id="columns"),
-        pytest.param(lambda it: list(zip(*it.values(), strict=True)), id="tuples"),
+        pytest.param(lambda it: zip(*it.values(), strict=True), id="tuples"),
     ],
 )
 def test_any_kind_of_table_is_a_graph(make):
