@@ -21,6 +21,7 @@ cdlp = _client.default.cdlp
 lcc = _client.default.lcc
 pagerank = _client.default.pagerank
 prepare = _client.default.prepare
+run = _client.default.run
 sssp = _client.default.sssp
 wcc = _client.default.wcc
 
@@ -52,6 +53,7 @@ __all__ = [
     "pagerank",
     "prepare",
     "program",
+    "run",
     "sssp",
     "wcc",
 ]

@@ -1,16 +1,20 @@
 """The calls that users make. `lockstep.pagerank` and the like are the methods of one default `Client`."""
 
+import os
+import tempfile
 from collections.abc import Iterable
-from typing import Any, Self, Unpack
+from typing import Any, Self, Unpack, cast
 
 from . import job
 from .cluster import Cluster, LocalCluster, RunningCluster
-from .command import flag_words, option_words
+from .command import flag_words, option_words, parameter_words
+from .definition import Program
+from .errors import UsageError
 from .job import Data, LoadOptions, Options
 from .result import PreparedGraph, Result
 from .storage import Location, absolute_url
 
-Id = int
+Id = int | str
 
 
 class Client:
@@ -76,6 +80,24 @@ class Client:
     def lcc(self, edges: Data, **options: Unpack[Options]) -> Result:
         """Gives each vertex's local clustering coefficient: the share of pairs of neighbours with a link."""
         return self._run(["lcc"], edges, options)
+
+    def run(self, program: Program | Location, edges: Data, /, **parameters: Any) -> Result:
+        """Runs your own program: a function under `@lockstep.program()`, or a file that has one.
+
+        Takes the program's parameters by name, and `Options` too, unless the function has such a parameter.
+        A function that cannot be compiled raises `CompileError`, and no job is started.
+        """
+        if not isinstance(program, Program | str | os.PathLike):
+            raise UsageError(f"{program!r} is no program; put `@lockstep.program()` above the function")
+        declared = {it.name for it in program.parameters} if isinstance(program, Program) else set()
+        names = parameters.keys() & Options.__annotations__.keys() - declared
+        options = cast(Options, {name: parameters.pop(name) for name in names})
+        with tempfile.TemporaryDirectory(prefix="lockstep-") as folder:
+            if isinstance(program, Program):
+                program.compile(file := os.path.join(folder, "program.so"))
+            else:
+                file = os.fspath(program)
+            return self._run([file, *parameter_words(parameters)], edges, options)
 
     def prepare(
         self, edges: Data, output: Location, *, program: str = "sssp", **options: Unpack[LoadOptions]

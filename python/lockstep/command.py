@@ -8,6 +8,7 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 import sysconfig
 import tempfile
 from collections.abc import Iterable, Mapping
@@ -32,7 +33,7 @@ class Command:
                 stderr=subprocess.PIPE,
                 encoding="utf-8",
                 errors="replace",
-                env=os.environ | {"LOCKSTEP_DRIVEN": "1"},
+                env={"LOCKSTEP_PYTHON": sys.executable, **os.environ, "LOCKSTEP_DRIVEN": "1"},
                 start_new_session=True,
             )
 
@@ -107,16 +108,21 @@ def executable() -> str:
 
 
 def option_words(options: Mapping[str, object]) -> list[str]:
-    """Spells `min_workers=2` as `--min-workers=2`, and joins a list with commas. None is left out."""
+    """Spells `min_workers=2` as `--min-workers=2`. None is left out, and a list repeats its option."""
+    words = []
+    for name, given in options.items():
+        values = list(given) if isinstance(given, Iterable) and not isinstance(given, str) else [given]
+        if not values:
+            raise UsageError(f"`{name}` is empty")
+        for value in values:
+            if value is not None:
+                words.append(f"{_dashed(name)}={str(value).lower() if isinstance(value, bool) else value}")
+    return words
 
-    def text(value: object) -> str:
-        if isinstance(value, bool):
-            return str(value).lower()
-        if isinstance(value, Iterable) and not isinstance(value, str):
-            return ",".join(map(str, value))
-        return str(value)
 
-    return [f"{_dashed(name)}={text(value)}" for name, value in options.items() if value is not None]
+def parameter_words(parameters: Mapping[str, object]) -> list[str]:
+    """Spells the options of a user's program so that they cannot be taken for the command's."""
+    return ["--param=" + word.removeprefix("--") for word in option_words(parameters)]
 
 
 def flag_words(**flags: bool | None) -> list[str]:

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Sequence
 from contextlib import ExitStack
-from typing import Any, TypedDict
+from typing import Any, Literal, TypedDict
 
 from . import tables
 from .cluster import Cluster
@@ -24,6 +24,8 @@ class LoadOptions(TypedDict, total=False):
     """Count each edge in the other direction too."""
     columns: Sequence[str]
     """The names of the source, the target and perhaps the weight. By default, as for files."""
+    ids: Literal["number", "string"]
+    """What the ids are. By default, numbers, unless the edges are a table of strings."""
     header: bool
     """Whether text files begin with a header. By default, that is judged by the line."""
     workers: int
@@ -53,28 +55,29 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
         raise UsageError(
             f"there is no option {min(unknown)!r}; there are {', '.join(Options.__annotations__)}"
         )
-    columns = options.get("columns")
+    columns, header, ids = options.get("columns"), options.get("header"), options.get("ids")
     if columns is not None:
         columns = columns.split(",") if isinstance(columns, str) else list(map(str, columns))
-    table_names = {}
+    urls, table_names = {}, {}
 
     with ExitStack() as cleanup:
-
-        def url_of(data: Data, name: str, columns: Sequence[str] | None = None) -> str:
+        for name, data in ("edges", edges), ("vertices", options.get("vertices")):
             if isinstance(data, str | os.PathLike):
-                return os.path.expanduser(data)
-            scratch = cluster.scratch()
-            cleanup.callback(scratch.remove)
-            url = f"{scratch.url}/{name}.parquet"
-            tables.write(data, columns, url)
-            table_names[url] = f"the table of {name}"
-            return url
+                urls[name] = os.path.expanduser(data)
+            elif data is not None:
+                scratch = cluster.scratch()
+                cleanup.callback(scratch.remove)
+                urls[name] = f"{scratch.url}/{name}.parquet"
+                table_names[urls[name]] = f"the table of {name}"
+                schema = tables.write(data, columns if name == "edges" else None, urls[name])
+                if name == "edges" and tables.has_string_ids(schema):
+                    ids = ids or "string"
 
-        vertices, header = options.get("vertices"), options.get("header")
         values = {name: options.get(name) for name in ("workers", "min_workers", "checkpoint_every")} | {
-            "input": url_of(edges, "edges", columns),
-            "vertices": None if vertices is None else url_of(vertices, "vertices"),
-            "columns": columns,
+            "input": urls.get("edges"),
+            "vertices": urls.get("vertices"),
+            "columns": columns and ",".join(columns),
+            "ids": ids,
             "output": absolute_url(options["output"]),
         }
         flags = flag_words(

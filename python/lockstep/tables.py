@@ -27,7 +27,7 @@ class ArrowStream(Protocol):
 Table = ArrowStream | dict[str, Any] | Iterable[Any]
 
 
-def write(table: Table, columns: Sequence[str] | None, url: str) -> None:
+def write(table: Table, columns: Sequence[str] | None, url: str) -> pa.Schema:
     """Holds one row group at a time beyond what `table` does. With `columns`, it writes no others."""
     try:
         reader = pa.RecordBatchReader.from_stream(_as_stream(table, columns))
@@ -45,6 +45,15 @@ def write(table: Table, columns: Sequence[str] | None, url: str) -> None:
                 writer.write_table(rows.select(columns) if columns else rows, ROW_GROUP_ROWS)
     except OSError as error:
         raise UnavailableError(f"cannot write the table to {url}: {error}") from error
+    return schema
+
+
+def has_string_ids(edges: pa.Schema) -> bool:
+    """Goes by the column that looks like the source. A wrong guess fails the job; it changes no answer."""
+    named = (field for field in edges if field.name.lower() in ("src", "source", "from"))
+    kind = next(named, edges.field(0)).type
+    kind = kind.value_type if pa.types.is_dictionary(kind) else kind
+    return kind in (pa.string(), pa.large_string(), pa.string_view())
 
 
 def _as_stream(table: Any, columns: Sequence[str] | None) -> ArrowStream:
@@ -80,6 +89,8 @@ def _is_a(table: Any, module: str, name: str) -> bool:
 
 
 def _check_names(wanted: Sequence[str] | None, present: list[str]) -> None:
+    if not present:
+        raise ValueError("it has no columns")
     for name in wanted or ():
         if present.count(name) != 1:
             raise ValueError(f"it must have one column {name!r}; choose `columns` from {present}")

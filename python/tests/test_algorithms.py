@@ -1,5 +1,7 @@
 """Each function reaches its program with its parameters. The Rust tests check the programs themselves."""
 
+from pathlib import Path
+
 import pytest
 
 import lockstep
@@ -24,3 +26,18 @@ def test_cdlp_takes_its_iterations():
 def test_lcc_counts_linked_neighbours():
     shares = lockstep.lcc(TRIANGLE_WITH_TAIL, undirected=True, workers=1).to_dict()
     assert shares == pytest.approx({1: 1, 2: 1, 3: 1 / 3, 4: 0})
+
+
+def test_a_file_runs_like_a_function():
+    file = Path(__file__).parents[2] / "examples/sssp.py"
+    assert lockstep.run(file, TRIANGLE_WITH_TAIL, source=[1, 4], workers=1).to_dict() == {
+        1: 0,
+        2: 1,
+        3: 2,
+        4: 0,
+    }
+
+
+def test_a_function_without_the_decorator_is_refused():
+    with pytest.raises(lockstep.UsageError, match="@lockstep.program"):
+        lockstep.run(lambda vertex, messages: None, TRIANGLE_WITH_TAIL)

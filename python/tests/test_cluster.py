@@ -9,6 +9,7 @@ from pyarrow import fs
 from support import endless_job, interrupt, wait_until
 
 import lockstep
+from lockstep import Messages, Vertex, VertexId
 from lockstep.storage import locate
 
 EDGES = polars.DataFrame({"src": [1, 2, 5], "dst": [2, 3, 4]})
@@ -65,3 +66,22 @@ def test_ctrl_c_cancels_the_job(store, temporary):
         interrupt(python, temporary)
         assert state_of("endless", cluster) == "cancelled"
     assert files_of_clients(store) == []
+
+
+@lockstep.program(combiner=max)
+def mark(
+    vertex: Vertex[int, int], messages: Messages[int], source: set[VertexId], workers=1, is_negative=False
+):
+    if vertex.superstep == 0 and vertex.id in source:
+        vertex.send_to_neighbours(workers)
+    vertex.value = max(messages, default=0) * (-1 if is_negative else 1)
+    vertex.vote_to_halt()
+
+
+def test_a_function_runs_with_its_parameters_even_one_named_like_an_option(store):
+    edges = [("a,b", "c"), ("d", "e"), ("f", "g")]
+    with lockstep.connect(store):
+        marks = lockstep.run(mark, edges, source={"a,b", "d"}, workers=70, is_negative=True).to_dict()
+        assert {id: value for id, value in marks.items() if value} == {"c": -70, "e": -70}
+        with pytest.raises(lockstep.UsageError, match="colour"):
+            lockstep.run(mark, EDGES, source=1, colour=3)

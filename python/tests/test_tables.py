@@ -61,6 +61,27 @@ def test_ids_take_all_64_bits():
 
 
 @pytest.mark.parametrize(
+    "make",
+    [
+        pytest.param(pandas.DataFrame, id="pandas"),
+        pytest.param(polars.DataFrame, id="polars"),
+        pytest.param(
+            lambda it: polars.DataFrame(it).cast({polars.String: polars.Categorical}), id="category"
+        ),
+    ],
+)
+def test_a_table_of_strings_has_string_ids(make):
+    edges = make({"year": [1999, 2001], "From": ["a,b", "é"], "To": ["é", "c"]})
+    hops = lockstep.bfs(edges, ["a,b", "c"], vertices=["alone"], workers=2).to_dict()
+    assert hops == {"a,b": 0, "é": 1, "c": 0, "alone": 2**63 - 1}
+
+
+def test_a_file_has_string_ids_if_asked(tmp_path):
+    (tmp_path / "edges.tsv").write_text("7\t07\n")
+    assert lockstep.wcc("edges.tsv", ids="string", workers=1).to_dict() == {"7": "07", "07": "07"}
+
+
+@pytest.mark.parametrize(
     "ids, complaint", [([1, -2], "0 or more"), ([1, None], "null"), ([1.0, 2.5], "does not hold integers")]
 )
 def test_a_bad_id_fails_the_job_and_names_its_column(ids, complaint, temporary):
@@ -76,6 +97,7 @@ def test_a_bad_id_fails_the_job_and_names_its_column(ids, complaint, temporary):
         (ROADS, {"damping": 2}, "damping"),
         (ROADS, {"workers": -1}, "workers"),
         (ROADS, {"iteration": 3}, "no option 'iteration'"),
+        (ROADS, {"personalise": []}, "empty"),
         (object(), {}, "give a path"),
         ([(1, 2), (3,)], {}, "cannot read a list"),
     ],
