@@ -43,6 +43,8 @@ class Options(LoadOptions, total=False):
 
     output: Location
     """A new or empty folder in which to keep the result. By default, it lasts as long as the `Result`."""
+    initial: Data
+    """For PageRank and other programs that can start from given values: ids and numbers, or a `Result`."""
     checkpoint_every: int
     """Supersteps between checkpoints, or 0 for none. By default, by their measured cost."""
     strict: bool
@@ -58,17 +60,18 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
     columns, header, ids = options.get("columns"), options.get("header"), options.get("ids")
     if columns is not None:
         columns = columns.split(",") if isinstance(columns, str) else list(map(str, columns))
+    inputs = {"edges": edges, "vertices": options.get("vertices"), "initial": options.get("initial")}
     urls, table_names = {}, {}
 
     with ExitStack() as cleanup:
-        for name, data in ("edges", edges), ("vertices", options.get("vertices")):
+        for name, data in inputs.items():
             if isinstance(data, str | os.PathLike):
                 urls[name] = os.path.expanduser(data)
             elif data is not None:
                 scratch = cluster.scratch()
                 cleanup.callback(scratch.remove)
                 urls[name] = f"{scratch.url}/{name}.parquet"
-                table_names[urls[name]] = f"the table of {name}"
+                table_names[urls[name]] = f"the table `{name}`"
                 schema = tables.write(data, columns if name == "edges" else None, urls[name])
                 if name == "edges" and tables.has_string_ids(schema):
                     ids = ids or "string"
@@ -76,6 +79,7 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
         values = {name: options.get(name) for name in ("workers", "min_workers", "checkpoint_every")} | {
             "input": urls.get("edges"),
             "vertices": urls.get("vertices"),
+            "initial": urls.get("initial"),
             "columns": columns and ",".join(columns),
             "ids": ids,
             "output": absolute_url(options["output"]),

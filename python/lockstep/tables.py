@@ -32,7 +32,7 @@ def write(table: Table, columns: Sequence[str] | None, url: str) -> pa.Schema:
     try:
         reader = pa.RecordBatchReader.from_stream(_as_stream(table, columns))
         _check_names(columns, reader.schema.names)
-        schema = pa.schema(map(reader.schema.field, columns)) if columns else reader.schema
+        schema = pa.schema(map(_plain, map(reader.schema.field, columns) if columns else reader.schema))
     except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
         raise UsageError(f"cannot read a {type(table).__name__} as a table: {error}") from error
     files, path = locate(url)
@@ -42,7 +42,7 @@ def write(table: Table, columns: Sequence[str] | None, url: str) -> pa.Schema:
         # Ids are too varied for a dictionary to pay.
         with pq.ParquetWriter(path, schema, filesystem=files, use_dictionary=False) as writer:
             for rows in _row_groups(reader):
-                writer.write_table(rows.select(columns) if columns else rows, ROW_GROUP_ROWS)
+                writer.write_table((rows.select(columns) if columns else rows).cast(schema), ROW_GROUP_ROWS)
     except OSError as error:
         raise UnavailableError(f"cannot write the table to {url}: {error}") from error
     return schema
@@ -94,6 +94,13 @@ def _check_names(wanted: Sequence[str] | None, present: list[str]) -> None:
     for name in wanted or ():
         if present.count(name) != 1:
             raise ValueError(f"it must have one column {name!r}; choose `columns` from {present}")
+
+
+def _plain(field: pa.Field) -> pa.Field:
+    """Arrow cannot write a dictionary of string views, which is what Polars's categories are."""
+    if pa.types.is_dictionary(field.type) and field.type.value_type == pa.string_view():
+        return field.with_type(pa.dictionary(field.type.index_type, pa.large_string()))
+    return field
 
 
 def _numbered(columns: list[Any]) -> pa.Table:

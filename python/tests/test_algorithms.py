@@ -15,6 +15,13 @@ def test_pagerank_takes_its_damping_weights_and_landing_places():
     assert ranks.to_dict() == pytest.approx({1: 2 / 3, 2: 1 / 4, 3: 1 / 12})
 
 
+def test_pagerank_goes_on_from_an_earlier_result():
+    def rank(iterations, **options):
+        return lockstep.pagerank(TRIANGLE_WITH_TAIL, iterations=iterations, workers=1, **options)
+
+    assert rank(2, initial=rank(3)).to_dict() == pytest.approx(rank(5).to_dict(), rel=1e-12)
+
+
 def test_bfs_counts_hops():
     assert lockstep.bfs(TRIANGLE_WITH_TAIL, 2, workers=1).to_dict() == {1: 2, 2: 0, 3: 1, 4: 2}
 
