@@ -10,9 +10,13 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 
 
-@pytest.mark.parametrize("page", ["docs/python.md"])
+def blocks_of(page):
+    return re.findall(r"^```python\n(.*?)^```", (ROOT / page).read_text(), re.DOTALL | re.MULTILINE)
+
+
+@pytest.mark.parametrize("page", ["docs/python.md", *filter(blocks_of, ["README.md"])])
 def test_the_examples_of_a_page_run(page, store, temporary):
-    blocks = re.findall(r"^```python\n(.*?)^```", (ROOT / page).read_text(), re.DOTALL | re.MULTILINE)
+    blocks = blocks_of(page)
     assert blocks
     script = "\n".join(blocks).replace("s3://bucket/cluster", store).replace("s3://bucket", str(Path.cwd()))
     Path("page.py").write_text(script)
