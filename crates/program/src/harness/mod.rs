@@ -236,3 +236,45 @@ impl<P: Program> Harness<P> {
         (sent, aggregate)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Messages, NoCombiner, Vertex};
+
+    /// Keeps its out-degree, and halts in the third superstep.
+    struct Degree;
+
+    impl Program for Degree {
+        type Value = u64;
+        type Message = ();
+        type Combiner = NoCombiner;
+        type Aggregator = ();
+
+        fn new(_: &mut Parameters) -> Result<Self, String> {
+            Ok(Degree)
+        }
+
+        fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
+            *vertex.value = vertex.out_degree();
+            if vertex.superstep() == 2 {
+                vertex.vote_to_halt();
+            }
+        }
+    }
+
+    #[test]
+    fn a_graph_may_be_undirected_and_have_lone_vertices() {
+        let report =
+            Harness::new(Degree).edges([(1, 2), (1, 3)]).vertices([3, 9]).undirected().run().unwrap();
+        assert_eq!(report.values, [(1, 2), (2, 1), (3, 1), (9, 0)].into());
+    }
+
+    #[test]
+    fn a_run_that_needs_more_supersteps_than_its_limit_fails() {
+        let run =
+            |limit| Harness::new(Degree).vertices([1]).superstep_limit(limit).run().map(|it| it.supersteps);
+        assert_eq!(run(3), Ok(3));
+        assert_eq!(run(2), Err("the program has not halted after 2 supersteps".into()));
+    }
+}
