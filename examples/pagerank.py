@@ -1,10 +1,10 @@
-from lockstep import Messages, Sum, Vertex, program
+from lockstep import Sum, Vertex, program
 
 dangling, change = Sum(float), Sum(float)
 
 
-@program(combiner=sum)
-def pagerank(v: Vertex[float, float], messages: Messages[float], iterations=-1, damping=0.85, tolerance=0.0):
+@program(combiner=sum, check=lambda damping, tolerance: 0 <= damping <= 1 and tolerance >= 0)
+def pagerank(v: Vertex[float, float], messages, iterations: int | None = None, damping=0.85, tolerance=0.0):
     """Takes 20 iterations unless told otherwise, or at most 1000 to get within a tolerance."""
     if v.superstep > 1 and v.aggregated(change) < tolerance:
         return v.vote_to_halt()
@@ -14,7 +14,7 @@ def pagerank(v: Vertex[float, float], messages: Messages[float], iterations=-1, 
     v.aggregate(dangling, 0.0 if v.out_degree else rank)
     v.aggregate(change, abs(rank - v.value))
     v.value = rank
-    if v.superstep == (iterations if iterations >= 0 else 1000 if tolerance else 20):
+    if v.superstep >= (iterations if iterations is not None else 1000 if tolerance else 20):
         v.vote_to_halt()
     elif v.out_degree:
         v.send_to_neighbours(rank / v.out_degree)

@@ -10,6 +10,7 @@ from lockstep import Messages, Vertex, VertexId, program
     along_edge=lambda distance, weight: distance + weight,
     non_negative_weights=True,
     priority=lambda distance: distance,
+    is_superseded=lambda distance, known: distance >= known,
 )
 def sssp(vertex: Vertex[float, float], messages: Messages[float], source: set[VertexId]):
     distance = min(messages, default=inf)

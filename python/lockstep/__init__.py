@@ -9,12 +9,12 @@ from . import client as _client
 from .client import Client, Connection, connect, local
 from .definition import Program, program
 from .errors import Error, JobError, UnavailableError, UsageError
-from .folds import Fold, Max, Min, Sum
+from .folds import Broadcast, Fold, Max, Min, Sum
 from .job import Options
 from .layout import VertexId
 from .result import PreparedGraph, Result
 from .source import CompileError
-from .vertex import Edge, Messages, Vertex
+from .vertex import Edge, Master, Messages, Vertex
 
 bfs = _client.default.bfs
 cdlp = _client.default.cdlp
@@ -26,6 +26,7 @@ sssp = _client.default.sssp
 wcc = _client.default.wcc
 
 __all__ = [
+    "Broadcast",
     "Client",
     "CompileError",
     "Connection",
@@ -33,6 +34,7 @@ __all__ = [
     "Error",
     "Fold",
     "JobError",
+    "Master",
     "Max",
     "Messages",
     "Min",

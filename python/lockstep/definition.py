@@ -2,7 +2,7 @@
 
 import inspect
 import os
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, get_args, get_origin, get_type_hints
 
@@ -61,6 +61,10 @@ class Program:
     along_edge: Function | None
     non_negative_weights: bool
     priority: Function | None
+    is_superseded: Function | None
+    drops_unknown_ids: bool
+    master: Function | None
+    check: Function | None
 
     @property
     def name(self) -> str:
@@ -73,13 +77,25 @@ class Program:
         write_library(self, library)
 
     def run_uncompiled(
-        self, edges: Iterable[Sequence[Any]], /, vertices: Iterable[int] = (), **parameters: Any
+        self,
+        edges: Iterable[Sequence[Any]],
+        /,
+        vertices: Iterable[int] = (),
+        initial: Mapping[int, Any] | None = None,
+        **parameters: Any,
     ) -> dict[int, Any]:
         """Runs the function as plain Python in this process, and gives each vertex's value by its id.
 
         An edge is `(source, target)` or `(source, target, weight)`. `vertices` adds those without edges.
         """
-        return uncompiled.Job(self, edges, vertices).run(parameters)
+        return uncompiled.Job(self, edges, vertices, initial or {}).run(parameters)
+
+    @staticmethod
+    def named_by(function: Function, parameters: Mapping[str, Any]) -> dict[str, Any]:
+        """Those of the parameters that a master step or a check asks for."""
+        return {
+            name: parameters[name] for name in inspect.signature(function).parameters if name in parameters
+        }
 
 
 def program(
@@ -89,6 +105,10 @@ def program(
     along_edge: Callable[[Any, float], Any] | None = None,
     non_negative_weights: bool = False,
     priority: Callable[[Any], float] | None = None,
+    is_superseded: Callable[[Any, Any], bool] | None = None,
+    drops_unknown_ids: bool = False,
+    master: Callable[..., None] | None = None,
+    check: Callable[..., bool] | None = None,
 ) -> Callable[[Function], Program]:
     """Makes a vertex program of `def name(vertex: Vertex[Value, Message], messages, parameter=default)`.
 
@@ -101,6 +121,11 @@ def program(
         non_negative_weights: Whether a negative weight fails the job, naming its file and line.
         priority: Declares that the result is the same in whatever order messages come. The engine then calls
             a vertex many times within a superstep, first for the messages to which this gives a low number.
+        is_superseded: With a priority, whether a message can change nothing at a vertex with a given value,
+            now or later. The engine may then drop it, and save a call.
+        drops_unknown_ids: Whether a message or a request to an id that is no vertex is dropped, and no error.
+        master: Called after each superstep with a `Master`, and those of the parameters that it names.
+        check: Given those of the parameters that it names, whether they are acceptable. Asked before the job.
     """
 
     def decorate(function: Function) -> Program:
@@ -125,6 +150,10 @@ def program(
                 along_edge=along_edge,
                 non_negative_weights=non_negative_weights,
                 priority=priority,
+                is_superseded=is_superseded,
+                drops_unknown_ids=drops_unknown_ids,
+                master=master,
+                check=check,
             )
         except (TypeError, NameError, OverflowError) as error:
             raise CompileError(Place.of(function), str(error)) from None

@@ -46,3 +46,14 @@ class Max(Fold[T]):
     def __init__(self, of: type[T]) -> None:
         layout = Layout(of)
         super().__init__(of, max, layout.build(word.least for word in layout.words))  # type: ignore[arg-type]
+
+
+class Broadcast(Fold[T]):
+    """What only the master step sets. It starts as zero, and lasts until it is set again."""
+
+    def __init__(self, of: type[T]) -> None:
+        super().__init__(of, keep, Layout(of).zero())
+
+
+def keep(earlier: T, _later: T) -> T:
+    return earlier

@@ -5,12 +5,13 @@ the order of a vertex's messages and edges, and the rounding that follows from i
 """
 
 import inspect
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 from .errors import UsageError
-from .folds import Fold
+from .folds import Broadcast, Fold
 from .layout import ID
+from .source import Place
 from .vertex import Edge
 
 if TYPE_CHECKING:
@@ -18,8 +19,14 @@ if TYPE_CHECKING:
 
 
 class Job:
-    def __init__(self, program: "Program", edges: Iterable[Sequence[Any]], vertices: Iterable[int]) -> None:
-        self.program = program
+    def __init__(
+        self,
+        program: "Program",
+        edges: Iterable[Sequence[Any]],
+        vertices: Iterable[int],
+        initial: Mapping[int, Any],
+    ) -> None:
+        self.program, self.initial = program, initial
         self.edges: dict[int, list[Edge]] = {ID.convert(vertex): [] for vertex in vertices}
         for edge in edges:
             source, target = ID.convert(edge[0]), ID.convert(edge[1])
@@ -34,25 +41,39 @@ class Job:
         self.awake = set(self.edges)
         self.superstep = 0
         self.sent: dict[int, list[Any]] = {}
+        self.requests: dict[int, int] = {}
+        self.responses: dict[int, Any] = {}
         self.aggregates: dict[Fold[Any], Any] = {}
         self.aggregated: dict[Fold[Any], Any] = {}
 
     def run(self, given: dict[str, Any]) -> dict[int, Any]:
-        parameters = self.take_parameters(dict(given))
+        program, parameters = self.program, self.take_parameters(dict(given))
+        if program.check and not program.check(**program.named_by(program.check, parameters)):
+            raise UsageError(f"the parameters do not pass the program's check ({Place.of(program.check)})")
         while self.awake or self.sent:
-            received, self.sent = self.sent, {}
-            self.aggregated, self.aggregates = self.aggregates, {}
-            self.awake.update(received)
-            for vertex in sorted(self.awake):
-                try:
-                    self.program.function(
-                        PlainVertex(self, vertex), iter(received.get(vertex, ())), **parameters
-                    )
-                except Exception as error:
-                    error.add_note(f"in superstep {self.superstep}, at vertex {vertex}")
-                    raise
+            self.compute(parameters)
+            self.responses = {asker: self.values.get(asked) for asker, asked in self.requests.items()}
+            lasting = {fold: item for fold, item in self.aggregated.items() if isinstance(fold, Broadcast)}
+            self.requests, self.aggregated, self.aggregates = {}, self.aggregates | lasting, {}
+            if program.master:
+                program.master(PlainMaster(self), **program.named_by(program.master, parameters))
             self.superstep += 1
         return self.values
+
+    def compute(self, parameters: dict[str, Any]) -> None:
+        received, self.sent = self.sent, {}
+        self.awake.update(received)
+        for vertex in sorted(self.awake):
+            try:
+                self.program.function(PlainVertex(self, vertex), iter(received.get(vertex, ())), **parameters)
+            except Exception as error:
+                error.add_note(f"in superstep {self.superstep}, at vertex {vertex}")
+                raise
+
+    def reaches(self, vertex: int) -> bool:
+        if ID.convert(vertex) not in self.values and not self.program.drops_unknown_ids:
+            raise LookupError(f"a message or a request was sent to {vertex}, which is no vertex")
+        return vertex in self.values
 
     def take_parameters(self, given: dict[str, Any]) -> dict[str, Any]:
         taken = {}
@@ -91,6 +112,19 @@ class PlainVertex:
     def value(self, value: Any) -> None:
         self._job.values[self.id] = self._job.program.value.convert(value)
 
+    @property
+    def initial(self) -> Any:
+        number = self._job.initial.get(self.id) if self.superstep == 0 else None
+        return None if number is None else self._job.program.value.words[0].convert(number)
+
+    @property
+    def response(self) -> Any:
+        return self._job.responses.get(self.id)
+
+    def request(self, of: int) -> None:
+        self._job.reaches(of)
+        self._job.requests[self.id] = of
+
     def send_to_neighbours(self, message: Any) -> None:
         program = self._job.program
         message = program.message.convert(message)
@@ -99,8 +133,8 @@ class PlainVertex:
 
     def send(self, to: int, message: Any) -> None:
         program = self._job.program
-        if ID.convert(to) not in self._job.values:
-            raise LookupError(f"a message was sent to {to}, which is no vertex")
+        if not self._job.reaches(to):
+            return
         inbox = self._job.sent.setdefault(to, [])
         if inbox and program.combiner:
             inbox[0] = program.combiner.merge(inbox[0], message)
@@ -116,3 +150,18 @@ class PlainVertex:
 
     def vote_to_halt(self) -> None:
         self._job.awake.discard(self.id)
+
+
+class PlainMaster:
+    def __init__(self, job: Job) -> None:
+        self._job, self.superstep, self.vertex_count = job, job.superstep, len(job.values)
+
+    def aggregated(self, aggregator: Fold[Any]) -> Any:
+        return self._job.aggregated.get(aggregator, aggregator.identity)
+
+    def broadcast(self, aggregator: Fold[Any], item: Any) -> None:
+        self._job.aggregated[aggregator] = aggregator.layout.convert(item)
+
+    def end_job(self) -> None:
+        self._job.awake.clear()
+        self._job.sent.clear()

@@ -1,7 +1,7 @@
-"""What the per-vertex function sees: its vertex and its messages."""
+"""What the per-vertex function sees: its vertex and its messages. And what the master step sees."""
 
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple, Protocol, TypeAlias, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
 
 from .folds import Fold
 from .layout import VertexId
@@ -46,11 +46,25 @@ class Vertex(Protocol[Value, Sent]):
     def edges(self) -> Sequence[Edge]:
         """The out-edges. A program that reads them keeps all of a vertex's on one worker, however many."""
 
+    @property
+    def initial(self) -> Any:
+        """In superstep 0, its number in the job's `--initial` file, or None. Typed as the value's first."""
+
+    @property
+    def response(self) -> Value | None:
+        """What this vertex requested in the superstep before. It is no message, and wakes nobody."""
+
     def send_to_neighbours(self, message: Sent) -> None:
         """Sends along every edge, through the program's `along_edge`. By far the cheapest way to send."""
 
     def send(self, to: VertexId, message: Sent) -> None:
-        """Sends to any vertex. The job fails if there is none with that id."""
+        """Sends to any vertex. The job fails if there is none with that id, unless it `drops_unknown_ids`."""
+
+    def request(self, of: VertexId) -> None:
+        """Asks for the value that any vertex has at the end of this superstep, as its next `response`.
+
+        A later request replaces an earlier one. Those for one id are merged, so all may ask for the same.
+        """
 
     def aggregate(self, aggregator: Fold[T], item: T) -> None:
         """Contributes to what `aggregated` gives in the next superstep."""
@@ -60,3 +74,23 @@ class Vertex(Protocol[Value, Sent]):
 
     def vote_to_halt(self) -> None:
         """Sleeps from the next superstep on, until a message arrives."""
+
+
+class Master(Protocol):
+    """The whole job, between two supersteps."""
+
+    @property
+    def superstep(self) -> int:
+        """The one that has just ended."""
+
+    @property
+    def vertex_count(self) -> int: ...
+
+    def aggregated(self, aggregator: Fold[T]) -> T:
+        """What vertices will read in the next superstep."""
+
+    def broadcast(self, aggregator: Fold[T], item: T) -> None:
+        """Replaces what vertices will read: in the next superstep, or from now on if it is a `Broadcast`."""
+
+    def end_job(self) -> None:
+        """Halts every vertex for good, so the values that they have now are the result."""

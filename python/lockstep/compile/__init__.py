@@ -3,8 +3,9 @@
 numba infers the types of variables and lowers control flow. Its arithmetic is not Python's, so every
 operation on data is first replaced by one of ours. From the top down:
 
-- `library`: the entry points and the manifest, and linking.
-- `translate`: rewrites a function's syntax into operations, and refuses what has none.
+- `library`, `entry_points`, `manifest`: what the executor loads.
+- `compiler`: hands each of the program's functions to numba.
+- `translate`, `syntax`: rewrite a function into operations, and refuse what has none.
 - `functions`, `containers`, `host`, `arithmetic`: the operations. `host` knows the executor's C interface.
 - `emitter`: the types, and the bridge between an operation and numba.
 """

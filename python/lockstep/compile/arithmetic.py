@@ -8,8 +8,9 @@ from typing import Any
 
 from llvmlite import ir
 from numba.core import cgutils, types
+from numba.extending import lower_builtin, type_callable
 
-from .emitter import BOOL, F64, FLOAT, I1, I128, INT, NONE, Emitter, Refusal, Value, describe
+from .emitter import BOOL, F64, FLOAT, I1, I128, INT, NONE, Emitter, Integer, Refusal, Value, describe
 
 TOO_LARGE = "OverflowError: compiled integers have 127 bits; take `% 2**64` of a product that may wrap"
 INFINITY = F64(float("inf"))
@@ -71,6 +72,18 @@ def truth(emitter: Emitter, value: Value) -> Value:
     if value.type in (INT, BOOL):
         return Value(BOOL, builder.icmp_signed("!=", value.ir, value.ir.type(0)))
     raise Refusal(f"{describe(value.type)} is neither true nor false; loop over it, or count it")
+
+
+@type_callable(bool)
+def type_truth(_context: Any) -> Any:
+    """In `a or b`, numba asks for the truth of `a` by itself."""
+    return lambda operand: BOOL if isinstance(operand, Integer | types.Optional) else None
+
+
+@lower_builtin(bool, Integer)
+@lower_builtin(bool, types.Optional)
+def lower_truth(context: Any, builder: ir.IRBuilder, signature: Any, operands: Any) -> Any:
+    return truth(Emitter(context, builder, "in `and` or `or`"), Value(signature.args[0], operands[0])).ir
 
 
 def unary(symbol: str, emitter: Emitter, operand: Value) -> Value:

@@ -24,6 +24,7 @@ class Compiler:
         self.context = registry.cpu_target.target_context.with_aot_codegen("program").subtarget(
             enable_nrt=False
         )
+        self.context.refresh()
         self.library = self.context.codegen().create_library("program")
         self.host = Host(program, self.operation_for)
         self.aggregator = self.host.aggregator

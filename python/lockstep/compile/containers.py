@@ -3,13 +3,15 @@
 import inspect
 from typing import Any, NamedTuple
 
-from numba.core import cgutils, types
+from numba.core import cgutils
 
 from .. import layout
-from ..vertex import Vertex
+from ..vertex import Master, Vertex
 from .arithmetic import as_int, compare
-from .emitter import BOOL, I1, I64, I128, INT, Emitter, Handle, Refusal, Value, describe
+from .emitter import BOOL, I1, I64, I128, INT, Emitter, Handle, Record, Refusal, Value, describe
 from .host import decode, pointer, read
+
+PROTOCOLS = {"vertex": Vertex, "master": Master}
 
 
 class Range(NamedTuple):
@@ -20,6 +22,12 @@ class Range(NamedTuple):
 
 def is_a(value: Value, handle: str) -> bool:
     return isinstance(value.type, Handle) and value.type.name == handle
+
+
+def member_of(owner: Value, name: str) -> Any:
+    """A vertex's or a master's property or method, if it has one of that name."""
+    protocol = isinstance(owner.type, Handle) and PROTOCOLS.get(owner.type.name)
+    return vars(protocol).get(name) if protocol and not name.startswith("_") else None
 
 
 def is_range(value: Value) -> bool:
@@ -34,7 +42,7 @@ def items_of(emitter: Emitter, value: Value) -> list[Value]:
 
 def get_attribute(name: str, emitter: Emitter, owner: Value) -> Value:
     owner = emitter.present(owner)
-    if is_a(owner, "vertex"):
+    if member_of(owner, name) or (is_a(owner, "vertex") and name == "value"):
         attribute: Value = owner.type.meaning.attribute(emitter, owner.ir, name)
         return attribute
     if name not in getattr(owner.type, "fields", ()):
@@ -51,14 +59,14 @@ def set_attribute(name: str, emitter: Emitter, owner: Value, value: Value) -> Va
 
 def call_method(name: str, emitter: Emitter, owner: Value, *arguments: Value, **keywords: Value) -> Value:
     owner = emitter.present(owner)
-    if name == "_replace" and not arguments and isinstance(owner.type, types.BaseNamedTuple):
+    if name == "_replace" and not arguments and isinstance(owner.type, Record):
         fields = dict(zip(owner.type.fields, emitter.unpack(owner), strict=True))
         if unknown := keywords.keys() - fields.keys():
             raise Refusal(f"{describe(owner.type)} has no field {min(unknown)}")
         return emitter.pack((fields | keywords).values(), owner.type.instance_class)
-    if not is_a(owner, "vertex") or name.startswith("_") or not inspect.isfunction(vars(Vertex).get(name)):
+    if not inspect.isfunction(method := member_of(owner, name)):
         raise Refusal(f"{describe(owner.type)} has no method {name} in a compiled program")
-    bound = bind(name, getattr(Vertex, name), emitter, (owner, *arguments), keywords)
+    bound = bind(name, method, emitter, (owner, *arguments), keywords)
     return getattr(owner.type.meaning, name)(emitter, owner.ir, *bound[1:]) or emitter.constant(None)
 
 

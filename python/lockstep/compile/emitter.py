@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from llvmlite import ir
 from numba.core import callconv, cgutils, errors, types
 from numba.core.typeconv import Conversion
-from numba.extending import intrinsic, lower_builtin, lower_cast, models, register_model, type_callable
+from numba.extending import intrinsic, lower_cast, models, register_model
 
 from ..source import CompileError, Place
 
@@ -33,6 +33,19 @@ class Integer(types.Type):
         return Conversion.safe if other == FLOAT else None
 
 
+class Record(types.NamedTuple):
+    """Unlike numba's own, it is one type whether a float field was given `0` or `0.5`."""
+
+    def unify(self, context: Any, other: types.Type) -> types.Type | None:
+        if not isinstance(other, Record) or other.instance_class is not self.instance_class:
+            return None
+        fields = [context.unify_pairs(mine, theirs) for mine, theirs in zip(self, other, strict=True)]
+        return None if None in fields else Record(fields, self.instance_class)
+
+    def can_convert_to(self, context: Any, other: types.Type) -> Conversion | None:
+        return Conversion.safe if self.unify(context, other) == other else None
+
+
 class Handle(types.Type):
     """A pointer to words of the executor's. `meaning` is whatever else is known when compiling."""
 
@@ -47,6 +60,7 @@ class Handle(types.Type):
 
 INT, FLOAT, BOOL, NONE = Integer("int"), types.float64, types.boolean, types.none
 register_model(Integer)(lambda manager, of: models.PrimitiveModel(manager, of, I128))
+register_model(Record)(models.TupleModel)
 register_model(Handle)(lambda manager, of: models.PrimitiveModel(manager, of, WORDS))
 
 
@@ -63,7 +77,7 @@ class Refusal(Exception):
 
 
 def describe(of: types.Type) -> str:
-    if isinstance(of, types.BaseNamedTuple):
+    if isinstance(of, Record):
         return str(of.instance_class.__name__)
     if isinstance(of, types.BaseTuple):
         return f"tuple[{', '.join(map(describe, of))}]"
@@ -91,7 +105,8 @@ class Emitter:
 
     def pack(self, fields: Iterable[Value], record: type | None = None) -> Value:
         fields = list(fields)
-        of = types.BaseTuple.from_types([field.type for field in fields], record)
+        kinds = [field.type for field in fields]
+        of = Record(kinds, record) if record else types.BaseTuple.from_types(kinds)
         return Value(of, self.context.make_tuple(self.builder, of, [field.ir for field in fields]))
 
     def unpack(self, value: Value) -> list[Value]:
@@ -167,15 +182,10 @@ def widen_bool(_context: Any, builder: ir.IRBuilder, _from: Any, _to: Any, flag:
     return builder.zext(flag, I128)
 
 
-@type_callable(bool)
-def type_truth(_context: Any) -> Any:
-    """numba asks for this in `a or b`."""
-    return lambda operand: BOOL if operand == INT else None
-
-
-@lower_builtin(bool, Integer)
-def is_nonzero(_context: Any, builder: ir.IRBuilder, _signature: Any, operands: Any) -> Any:
-    return builder.icmp_signed("!=", operands[0], I128(0))
+@lower_cast(Record, types.BaseTuple)
+def widen_fields(context: Any, builder: ir.IRBuilder, of: Any, to: Any, record: Any) -> Any:
+    fields = zip(cgutils.unpack_tuple(builder, record), of, to, strict=True)
+    return context.make_tuple(builder, to, [context.cast(builder, *field) for field in fields])
 
 
 @lower_cast(Integer, types.Float)

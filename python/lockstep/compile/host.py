@@ -36,7 +36,7 @@ Call = IntEnum(
     "HAS_MESSAGE SENT HALTED CALLBACKS",
     start=0,
 )
-Callback = IntEnum("Callback", "ID NEXT_MESSAGE FLUSH SEND EDGE", start=0)
+Callback = IntEnum("Callback", "ID NEXT_MESSAGE FLUSH SEND EDGE REQUEST RESPONSE INITIAL", start=0)
 VOID = ir.VoidType()
 
 
@@ -108,9 +108,19 @@ class Host:
             return decode(emitter, layout.ID, self.call_back(emitter, call, Callback.ID, I64))
         if name == "value":
             return load(emitter, self.program.value, pointer(emitter, call, Call.VALUE))
+        if name == "initial":
+            words = room_for(emitter, Layout(float))
+            found = self.call_back(emitter, call, Callback.INITIAL, I64, words)
+            number = decode(emitter, self.program.value.words[0], read(emitter, words, 0))
+            return emitter.optional(cgutils.is_not_null(emitter.builder, found), number)
+        if name == "response":
+            words = self.call_back(emitter, call, Callback.RESPONSE, WORDS)
+            found = cgutils.is_not_null(emitter.builder, words)
+            words = emitter.builder.select(found, words, room_for(emitter, self.program.value))
+            return emitter.optional(found, load(emitter, self.program.value, words))
         if name == "edges":
             return Value(Handle("edges", self), call)
-        raise Refusal(f"a vertex has no attribute {name}")
+        raise Refusal(f"{name} is a method; call it")
 
     def set_value(self, emitter: Emitter, call: Any, value: Value) -> None:
         store(emitter, self.program.value, value, pointer(emitter, call, Call.VALUE))
@@ -126,14 +136,16 @@ class Host:
         return emitter.builder.icmp_unsigned("!=", found, I64(0)), load(emitter, self.program.message, words)
 
     def edge(self, emitter: Emitter, call: Any, nth: Any, exists: Any) -> Value:
-        if self.program.undirected or self.program.priority:
-            raise Refusal("a program that is undirected or has a priority cannot read its edges one by one")
+        if self.program.undirected:
+            raise Refusal(
+                "a program that reads its edges cannot be undirected; run the job with --undirected"
+            )
         words = room_for(emitter, Layout(Edge))
         with emitter.builder.if_then(exists):
             self.call_back(emitter, call, Callback.EDGE, VOID, emitter.builder.trunc(nth, I64), words)
         return load(emitter, Layout(Edge), words)
 
-    # The methods of `Vertex`, under their names there.
+    # The methods of `Vertex` and `Master`, under their names there.
 
     def send_to_neighbours(self, emitter: Emitter, call: Any, message: Value) -> None:
         builder = emitter.builder
@@ -145,11 +157,12 @@ class Host:
         write(emitter, call, Call.SENT, 1)
 
     def send(self, emitter: Emitter, call: Any, to: Value, message: Value) -> None:
-        if self.program.priority:
-            raise Refusal("a program with a priority sends only to all neighbours")
         words = room_for(emitter, self.program.message)
         store(emitter, self.program.message, message, words)
         self.call_back(emitter, call, Callback.SEND, VOID, encode(emitter, layout.ID, to), words)
+
+    def request(self, emitter: Emitter, call: Any, of: Value) -> None:
+        self.call_back(emitter, call, Callback.REQUEST, VOID, encode(emitter, layout.ID, of))
 
     def aggregate(self, emitter: Emitter, call: Any, aggregator: Value, item: Value) -> None:
         fold, into = self.find(emitter, pointer(emitter, call, Call.AGGREGATE), aggregator)
@@ -164,6 +177,12 @@ class Host:
     def vote_to_halt(self, emitter: Emitter, call: Any) -> None:
         write(emitter, call, Call.HALTED, 1)
 
+    def broadcast(self, emitter: Emitter, call: Any, aggregator: Value, item: Value) -> None:
+        fold, words = self.find(emitter, pointer(emitter, call, Call.AGGREGATED), aggregator)
+        store(emitter, fold.layout, item, words)
+
+    end_job = vote_to_halt
+
     def find(self, emitter: Emitter, words: Any, aggregator: Value) -> tuple[Fold[Any], Any]:
         fold = getattr(aggregator.type, "meaning", None)
         if not isinstance(fold, Fold):
@@ -171,6 +190,8 @@ class Host:
         return fold, word_at(emitter, words, self.aggregators[fold])
 
     def call_back(self, emitter: Emitter, call: Any, which: Callback, returns: ir.Type, *more: Any) -> Any:
+        if self.program.priority and which in (Callback.SEND, Callback.EDGE, Callback.REQUEST):
+            raise Refusal("a program with a priority reaches other vertices only by send_to_neighbours")
         self.used.add(which)
         signature = ir.FunctionType(returns, [argument.type for argument in (call, *more)])
         address = read(emitter, pointer(emitter, call, Call.CALLBACKS), which)

@@ -14,15 +14,16 @@ from ..source import CompileError, Place
 def definition_of(function: Any) -> ast.FunctionDef:
     """A lambda is given as the `def` that it stands for."""
     code, place = function.__code__, Place.of(function)
-    spans = [span for span in code.co_positions() if span[3]]
+    starts = [(line or 0, column or 0) for line, _, column, end in code.co_positions() if end]
     for node in ast.walk(ast.parse("".join(linecache.getlines(place.file, function.__globals__)))):
         if isinstance(node, ast.FunctionDef) and node.name == code.co_name:
             if min([node.lineno, *(decorator.lineno for decorator in node.decorator_list)]) == place.line:
                 return node
         elif isinstance(node, ast.Lambda) and code.co_name == "<lambda>" and node.lineno == place.line:
-            body = node.body
-            if not spans or (body.lineno, body.end_lineno, body.col_offset, body.end_col_offset) in spans:
-                return define(node.args, [ast.Return(body)], node)
+            # A line may have several, and the function's instructions say from which columns they come.
+            first, last = (node.lineno, node.col_offset), (node.end_lineno or 0, node.end_col_offset or 0)
+            if all(first <= start < last for start in starts):
+                return define(node.args, [ast.Return(node.body)], node)
     reason = f"the source of {code.co_name} cannot be found; define it with `def`, in a file or a notebook"
     raise CompileError(place, reason)
 

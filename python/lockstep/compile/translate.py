@@ -94,9 +94,7 @@ class Translation:
         if method is None and isinstance(node, ast.stmt):
             self.refuse(node, f"`{ast.unparse(node).split()[0].rstrip(':')}` is not for a compiled function")
         if method is None:
-            self.refuse(
-                node, f"a compiled program has numbers, tuples and records, but not {ast.unparse(node)}"
-            )
+            self.refuse(node, f"`{ast.unparse(node)}` cannot be compiled; see docs/programs.md for what can")
         return method
 
     def known(self, node: ast.expr) -> Any:

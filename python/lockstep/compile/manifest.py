@@ -1,0 +1,71 @@
+"""How a library describes itself to the executor. Its declarations follow from what was compiled."""
+
+import inspect
+import json
+import math
+from typing import Any
+
+from .. import layout
+from ..definition import Parameter, Program
+from ..folds import Broadcast, Max, Min, Sum
+from ..layout import MAX_WORDS, Layout
+from ..source import CompileError, Place
+from .host import VERSION, Callback, Host
+
+ABSENT = {layout.FLOAT: math.nan, layout.INT: layout.INT.least}
+"""What the executor passes for a parameter that is None."""
+
+
+def manifest(host: Host) -> dict[str, Any]:
+    program, used, combiner = host.program, host.used, host.program.combiner
+    identities = [bits for fold in host.aggregators for bits in fold.layout.bits(fold.identity)]
+    if len(identities) > MAX_WORDS:
+        reason = f"the aggregators have {len(identities)} numbers between them, and may have {MAX_WORDS}"
+        raise CompileError(Place.of(program.function), reason)
+    weights = "any" if program.along_edge or Callback.EDGE in used else "ignored"
+    return {
+        "version": VERSION,
+        "name": program.name,
+        "value": describe_fields(program.value),
+        "message": describe_fields(program.message),
+        "combiner": describe_combiner(program),
+        "message_identity": combiner.layout.bits(combiner.identity) if combiner else [],
+        "aggregate_identity": identities,
+        "parameters": [describe_parameter(parameter) for parameter in program.parameters],
+        "edges": "own" if Callback.EDGE in used else "both" if program.undirected else "out",
+        "weights": "non_negative" if program.non_negative_weights else weights,
+        "delivery": "any_order" if program.priority else "next_superstep",
+        "sends_by_id": Callback.SEND in used,
+        "requests": not used.isdisjoint({Callback.REQUEST, Callback.RESPONSE}),
+        "initial": Callback.INITIAL in used,
+        "drops_unknown_ids": program.drops_unknown_ids,
+        "lasting": [
+            first + nth
+            for fold, first in host.aggregators.items()
+            if isinstance(fold, Broadcast)
+            for nth in range(len(fold.layout.words))
+        ],
+    }
+
+
+def describe_fields(of: Layout) -> list[dict[str, Any]]:
+    fields = zip(of.names, of.words, strict=True)
+    return [{"name": name, "type": word.native, "is_vertex": word is layout.ID} for name, word in fields]
+
+
+def describe_combiner(program: Program) -> str | None:
+    """The executor merges plain numbers itself, but for a sum of integers, which it would let wrap."""
+    if program.combiner is None:
+        return None
+    names = {Min: "min", Max: "max"} | ({Sum: "sum"} if program.message.words == [layout.FLOAT] else {})
+    return "custom" if program.message.record else names.get(type(program.combiner), "custom")
+
+
+def describe_parameter(parameter: Parameter) -> dict[str, str | None]:
+    kind = {layout.ID: "vertex", layout.BOOL: "bool"}.get(parameter.word, parameter.word.native)
+    default = ABSENT[parameter.word] if parameter.default is None else parameter.default
+    return {
+        "name": parameter.name,
+        "type": "vertices" if parameter.is_set else kind,
+        "default": None if default is inspect.Parameter.empty else json.dumps(default),
+    }
