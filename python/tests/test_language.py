@@ -1,0 +1,186 @@
+"""A compiled function gives what Python gives, or raises what Python raises.
+
+Each function here is compiled as an `along_edge` and called through ctypes, which needs no job.
+"""
+
+import ctypes
+import itertools
+import math
+import struct
+from typing import NamedTuple
+
+import pytest
+
+from lockstep import Vertex, VertexId, program
+
+INTEGERS = [0, 1, -1, 2, -7, 3, 2**53 + 1, 2**63 - 1, -(2**63)]
+IDS = [0, 5, 2**53 + 1, 2**63, 2**64 - 1]
+FLOATS = [0.0, -0.0, 0.5, -2.5, 3.0, 2.0**53, 2.0**64, 1e308, math.inf, -math.inf, math.nan]
+PRIMES = (2, 3, 5)
+
+
+class Case(NamedTuple):
+    which: int
+    id: VertexId = 0
+    n: int = 0
+    x: float = 0.0
+    y: float = 0.0
+
+
+class Pair(NamedTuple):
+    first: float
+    second: int = 4
+
+
+def compiled(function, folder):
+    @program(along_edge=function)
+    def carrier(vertex: Vertex[int, Case], messages):
+        vertex.vote_to_halt()
+
+    carrier.compile(folder / "case.so")
+    along_edge = ctypes.CDLL(str(folder / "case.so")).lockstep_along_edge
+    along_edge.restype = ctypes.c_char_p
+
+    def call(case):
+        words = ctypes.create_string_buffer(struct.pack("qQqdd", *case), 40)
+        raised = along_edge(None, words, ctypes.c_double(1))
+        return raised.decode() if raised else Case(*struct.unpack("qQqdd", words.raw))
+
+    def call_plain(case):
+        try:
+            return carrier.message.convert(function(case, 1.0))
+        except Exception as error:
+            return f"{type(error).__name__}: {error}"
+
+    return call, call_plain
+
+
+def assert_agrees(function, folder, cases):
+    call, call_plain = compiled(function, folder)
+    results = {case: (call(case), call_plain(case)) for case in cases}
+    outcome = lambda result: result.split(":")[0] if isinstance(result, str) else repr(result)  # noqa: E731
+    assert {case: pair for case, pair in results.items() if outcome(pair[0]) != outcome(pair[1])} == {}
+    assert {case.which for case, pair in results.items() if isinstance(pair[0], Case)} == {
+        case.which for case in results
+    }, "some branch only ever raises"
+
+
+def integers(case, _weight):
+    which, id, n, _, _ = case
+    if which == 0:
+        return Case(0, id + n, n - 1)
+    if which == 1:
+        return Case(1, id // 3, id % n)
+    if which == 2:
+        return Case(2, abs(n) // (id + 1), n // -2)
+    if which == 3:
+        return Case(3, (id * 0x9E3779B97F4A7C15 + n) % 2**64, (id * id ^ n) & 0xFFFF)
+    if which == 4:
+        return Case(4, id >> (n % 200), (n << 3) | 1)
+    if which == 5:
+        return Case(5, max(id, n, 1), min(id, n), id / 4, float(n))
+    if which == 6:
+        return Case(6, (id > n) + 2 * (id == n) + 4 * (0 <= n < id), ~n)
+    if which == 7:
+        return Case(7, id or n, id and -n)
+    return Case(8, (n % 5) ** (id % 20), divmod(n, 7)[1])
+
+
+def test_integers_neither_wrap_nor_become_floats(tmp_path):
+    assert_agrees(integers, tmp_path, itertools.starmap(Case, itertools.product(range(9), IDS, INTEGERS)))
+
+
+def floats(case, _weight):
+    which, id, _, x, y = case
+    if which == 0:
+        return Case(0, x=x / y, y=-x * y + 1)
+    if which == 1:
+        return Case(1, x=x % y, y=abs(x // y))
+    if which == 2:
+        return Case(2, x=abs(x) ** y)
+    if which == 3:
+        return Case(3, x=min(x, y), y=max(x, y))
+    if which == 4:
+        return Case(4, (id < x) + 2 * (id == x) + 4 * (y >= id) + 8 * (x != y) + 16 * bool(x))
+    if which == 5:
+        return Case(5, int(x), round(x))
+    if which == 6:
+        return Case(6, math.isnan(x) + 2 * math.isinf(x) + 4 * math.isfinite(y), math.floor(y))
+    if which == 7:
+        return Case(7, x=math.sqrt(x), y=math.log(y))
+    return Case(8, x=math.exp(x), y=math.atan2(x, y))
+
+
+def test_floats_raise_where_python_does(tmp_path):
+    cases = itertools.product(range(9), [2**53 + 1, 2**64 - 1], [0], FLOATS, FLOATS)
+    assert_agrees(floats, tmp_path, itertools.starmap(Case, cases))
+
+
+def collatz_steps(n, *, limit=50):
+    for step in range(limit):
+        if n == 1:
+            steps = step
+            break
+        n = 3 * n + 1 if n % 2 else n // 2
+    else:
+        steps = None
+    return steps
+
+
+def control(case, _weight):
+    which, n = case.which, case.n
+    if which == 0:
+        steps = collatz_steps(n, limit=9)
+        return case._replace(n=-1 if steps is None else steps, id=steps == 7, x=steps or 0.5)
+    if which == 1:
+        return case._replace(n=collatz_steps(n) + 1)
+    if which == 2:
+        total = sum(i * j for i in range(n, -3, -2) if i not in PRIMES for j in PRIMES)
+        return Case(2, any(n == prime for prime in PRIMES) + 2 * all(i < 5 for i in range(n)), total)
+    if which == 3:
+        return Case(3, PRIMES[n], max(range(n)), min((i / 2 for i in range(1, n)), default=math.inf))
+    if which == 4:
+        if n > 2:
+            only_sometimes = n
+        return Case(4, only_sometimes)
+    if which == 5:
+        best = max(Pair(i % 3 / 2, second=i) for i in range(n))
+        return Case(5, best < Pair(1.0), best.second, best[0])
+    total, (a, b) = 0, (0, 1)
+    while a < n:
+        a, b = b, a + b
+        if a % 2:
+            continue
+        total += a / 4
+    return Case(6, a, b, total)
+
+
+def test_branches_loops_helpers_and_records_mean_what_they_do_in_python(tmp_path):
+    assert_agrees(control, tmp_path, (Case(which, n=n) for which in range(7) for n in range(-4, 12)))
+
+
+def failing(case, _weight):
+    assert case.which != 0
+    if case.which == 1:
+        raise ValueError(f"100% wrong: {case.id}, {case.n - 2**64}, {case.x}, {case.x > 0}")
+    if case.which == 2:
+        return Case(2, case.id * case.id // case.id)
+    return Case(3, x=case.id if case.x else 0.5)
+
+
+@pytest.fixture(scope="module")
+def fail(tmp_path_factory):
+    call, _ = compiled(failing, tmp_path_factory.mktemp("failing"))
+    return lambda which: call(Case(which, 2**64 - 1, -5, 0.25))
+
+
+def test_a_failure_has_its_message_and_its_line(fail):
+    line = failing.__code__.co_firstlineno
+    assert fail(0) == f"AssertionError: case.which != 0 (test_language.py, line {line + 1})"
+    message = f"ValueError: 100% wrong: {2**64 - 1}, {-5 - 2**64}, 0.25, True"
+    assert fail(1) == f"{message} (test_language.py, line {line + 3})"
+
+
+def test_an_integer_that_would_lose_bits_fails_rather_than_differ_from_python(fail):
+    assert fail(2).startswith("OverflowError: compiled integers have 127 bits")
+    assert fail(3).startswith("OverflowError: an integer beyond 2**53 would be rounded")
