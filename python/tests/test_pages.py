@@ -14,7 +14,7 @@ def blocks_of(page):
     return re.findall(r"^```python\n(.*?)^```", (ROOT / page).read_text(), re.DOTALL | re.MULTILINE)
 
 
-@pytest.mark.parametrize("page", ["docs/python.md", *filter(blocks_of, ["README.md"])])
+@pytest.mark.parametrize("page", ["docs/python.md", "docs/programs.md", *filter(blocks_of, ["README.md"])])
 def test_the_examples_of_a_page_run(page, store, temporary):
     blocks = blocks_of(page)
     assert blocks
