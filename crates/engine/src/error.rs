@@ -48,13 +48,12 @@ impl From<lockstep_net::Error> for Error {
 
 /// A verb, and the reason.
 pub(crate) fn how_stopped(payload: &(dyn Any + Send)) -> (&'static str, &str) {
-    match payload.downcast_ref() {
-        Some(Failure(why)) => ("failed", why),
-        None => ("panicked", panic_message(payload)),
-    }
+    (if payload.is::<Failure>() { "failed" } else { "panicked" }, panic_message(payload))
 }
 
+/// Or the reason of a [`Failure`], which a combiner or an aggregator may raise far from any vertex.
 pub fn panic_message(payload: &(dyn Any + Send)) -> &str {
-    let text = payload.downcast_ref::<String>().map(String::as_str);
+    let failure = payload.downcast_ref().map(|Failure(why)| why);
+    let text = failure.or(payload.downcast_ref::<String>()).map(String::as_str);
     text.or(payload.downcast_ref::<&str>().copied()).unwrap_or("no message")
 }
