@@ -1,7 +1,7 @@
-//! All of an input's string ids, in one sorted list. A string's place there is its number.
+//! All of an input's string ids, in one table. A string's number is its place in byte order.
 
 use std::cell::RefCell;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use lockstep_formats::{Listing, Reader, Weights};
@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use crate::Error;
 
-pub(crate) struct Dictionary(Vec<String>);
+pub(crate) struct Dictionary(HashMap<String, u64>);
 
 impl Dictionary {
     /// Takes one pass. `None` if the ids are numbers.
@@ -23,7 +23,9 @@ impl Dictionary {
         let strings_of = |split| {
             let found = RefCell::new(HashSet::new());
             let note = |id: &str| {
-                found.borrow_mut().insert(id.to_owned());
+                if !found.borrow().contains(id) {
+                    found.borrow_mut().insert(id.to_owned());
+                }
                 0
             };
             reader.read_strings(&split, &note, &mut |_| ControlFlow::Continue(()))?;
@@ -34,12 +36,12 @@ impl Dictionary {
         let mut strings: Vec<String> = sets.into_iter().flatten().collect();
         strings.par_sort_unstable();
         strings.dedup();
-        Ok(Some(Dictionary(strings)))
+        Ok(Some(Dictionary(strings.into_iter().zip(0..).collect())))
     }
 
     /// A string that is no vertex gets a number that is none either.
     pub fn number_of(&self, id: &str) -> u64 {
-        self.0.binary_search_by(|string| string.as_str().cmp(id)).map_or(u64::MAX, |place| place as u64)
+        self.0.get(id).copied().unwrap_or(u64::MAX)
     }
 
     pub fn number_parameters(&self, program: &ProgramSpec) -> Result<ProgramSpec, Error> {

@@ -101,6 +101,18 @@ fn what_does_not_go_with_string_ids_is_refused_with_advice() {
     site.lockstep("prepare --ids string --input words.tsv --output out").exited_with(2, &["string ids"]);
 }
 
+#[test]
+fn without_scratch_the_strings_are_read_from_the_input_again() {
+    let site = Site::new();
+    // Any text is a string, and the order of these is not that of the numbers.
+    site.write("edges.tsv", graphs::random(30_000, 600_000).tsv());
+    let cluster = Cluster::new(&site, "store").with_processes(2, "--threads 2 --scratch scratch");
+    let _may_not_exist_yet = std::fs::remove_dir_all(site.path("scratch"));
+    site.write("scratch", "This is no folder.");
+    let report = cluster.check("checksum --iterations 2 --ids string --input edges.tsv", "");
+    assert!(report.input_bytes_read > 2 * site.path("edges.tsv").metadata().unwrap().len());
+}
+
 fn start(graph: Graph, workers: usize) -> Rig {
     let rig = Rig::with_timeout(Folder, workers, FAILURE_TIMEOUT);
     let url = |id: u64| format!("https://example.org/é,{:x}", crate::regions::scramble(id));
