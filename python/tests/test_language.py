@@ -95,7 +95,7 @@ def floats(case, _weight):
     if which == 0:
         return Case(0, x=x / y, y=-x * y + 1)
     if which == 1:
-        return Case(1, x=x % y, y=abs(x // y))
+        return Case(1, x=x % y, y=x // y)
     if which == 2:
         return Case(2, x=abs(x) ** y)
     if which == 3:

@@ -177,7 +177,10 @@ def of_floats(symbol: str, emitter: Emitter, left: Any, right: Any) -> Any:
     quotient = builder.fsub(
         builder.fdiv(builder.fsub(left, remainder), right), builder.uitofp(rounded_up, F64)
     )
-    return emitter.call("rint", F64, quotient)
+    # A quotient of zero has a sign too.
+    return emitter.call(
+        "llvm.copysign.f64", F64, emitter.call("rint", F64, quotient), builder.fdiv(left, right)
+    )
 
 
 def compare(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
