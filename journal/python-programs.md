@@ -45,7 +45,6 @@ Wrong guesses:
 - `:=` looked the way to evaluate something once within an expression. numba drops the temporary that the expression still needs.
   Loops are now written without it, and a call in the middle of a chain of comparisons is refused.
 - numba's named tuples do not unify, so `Pair(0, 1)` and `Pair(0.5, 1)` could not meet in one variable. Records have their own type.
-- A test process that has compiled before hides a missing `context.refresh()`, which only a first compilation needs.
 
 `examples/wcc.py` follows parents by requests. Uncompiled, on paths of 1,000 and 16,000 vertices, it takes 14 and 18 supersteps
 with ids in order, and 22 and 27 with ids shuffled.
