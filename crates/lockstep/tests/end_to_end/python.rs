@@ -28,7 +28,7 @@ fn compile(site: &Site, source: &Path, name: &str) {
     with_package(command).succeeded();
 }
 
-fn compile_example(site: &Site, name: &str) {
+pub fn compile_example(site: &Site, name: &str) {
     compile(site, &in_repository(&format!("examples/{name}.py")), name);
 }
 

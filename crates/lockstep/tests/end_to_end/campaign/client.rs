@@ -4,9 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::plan::{Input, PlannedJob};
+use crate::python;
 use crate::rig::promises::{CleanRun, Record};
 use crate::rig::{Job, Order, Place};
 use crate::support::graphs;
+
+/// In a planned question, each of these stands for another vertex with an out-edge.
+pub const VERTEX: &str = "VERTEX";
+/// Stands for the output of another PageRank on the same graph.
+pub const EARLIER_RANKS: &str = "EARLIER_RANKS";
 
 /// A job that is ready to be submitted.
 pub struct Errand {
@@ -37,10 +43,9 @@ pub fn rehearse(place: &Place, most_threads: u32, jobs: &[PlannedJob]) -> Vec<Er
             Input::Prepared => prepared.clone().unwrap(),
         };
         let sources: String = files.sources[..*sources].iter().map(|id| format!(" --source {id}")).collect();
-        let on = |url: &str| Order {
-            question: format!("{}{sources} --input {url}", order.question),
-            ..order.clone()
-        };
+        let question = make_ready(place, order, &files);
+        let on =
+            |url: &str| Order { question: format!("{question}{sources} --input {url}"), ..order.clone() };
         let clean = (!order.prepares()).then(|| on(&files.url).run_clean(place));
         // How rows are divided into parts depends on the threads, and on a prepared graph's partitions.
         let has_clean_parts = most_threads == 1 && clean.is_some() && input_url == files.url;
@@ -51,6 +56,20 @@ pub fn rehearse(place: &Place, most_threads: u32, jobs: &[PlannedJob]) -> Vec<Er
         Errand { order: on(&input_url), clean, must_keep_bits }
     };
     jobs.iter().map(rehearse).collect()
+}
+
+/// Makes the library and the initial values that an order needs, and fills in its question.
+fn make_ready(place: &Place, order: &Order, files: &EdgeFiles) -> String {
+    let (site, ranks) = (&place.site, place.url(&format!("ranks-{}", order.id)));
+    if let Some(example) = order.program().strip_suffix(".so") {
+        python::compile_example(site, example);
+    }
+    if order.question.contains(EARLIER_RANKS) {
+        let question = format!("pagerank --personalise {} --input {}", files.sources[0], files.url);
+        site.lockstep(&format!("run {question} --output {ranks} --workers 2 --threads 1")).succeeded();
+    }
+    let question = order.question.replace(EARLIER_RANKS, &ranks);
+    files.sources.iter().rev().fold(question, |question, id| question.replacen(VERTEX, id, 1))
 }
 
 fn generate(place: &Place, graph: &str, url: &str) -> EdgeFiles {

@@ -7,6 +7,7 @@ mod client;
 mod fault;
 mod long_graphs;
 mod plan;
+mod programs;
 mod round;
 
 use std::collections::BTreeMap;
@@ -39,7 +40,9 @@ impl Summary {
             count("jobs faulted with relayed exchange".into(), (was_struck && round.is_relayed).into());
             count("jobs that rolled back".into(), (rollbacks > 0).into());
             count("jobs compared byte for byte".into(), record.must_keep_bits.into());
-            let program = record.report.as_ref().map_or("nothing", |report| &report.program);
+            count("jobs with string ids".into(), record.submitted.contains("--ids string").into());
+            count("jobs with initial values".into(), record.submitted.contains("--initial").into());
+            let program = record.submitted.split(' ').next().unwrap();
             let resumed = record.statuses.array_windows().filter(|[before, after]| {
                 after.attempt > before.attempt && is_saved_midway(after, record.statuses.last().unwrap())
             });
@@ -128,6 +131,12 @@ fn a_long_campaign_of_strict_jobs_breaks_no_promise() {
 #[ignore = "takes minutes; run it with scripts/campaign"]
 fn a_long_campaign_on_long_graphs_breaks_no_promise() {
     long_campaign(Suite::LongGraphs);
+}
+
+#[test]
+#[ignore = "takes minutes; run it with scripts/campaign"]
+fn a_long_campaign_of_users_programs_breaks_no_promise() {
+    long_campaign(Suite::Programs);
 }
 
 fn long_campaign(suite: Suite) {

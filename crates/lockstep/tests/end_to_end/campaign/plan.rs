@@ -6,7 +6,7 @@ use fastrand::Rng;
 use lockstep_protocol::{JobState, JobStatus};
 
 use super::fault::{Fault, Kind};
-use super::long_graphs;
+use super::{long_graphs, programs};
 use crate::rig::{Order, Storage};
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -17,6 +17,8 @@ pub enum Suite {
     Strict,
     /// Shortest paths that settle, components, and prepared graphs: see [`long_graphs`].
     LongGraphs,
+    /// Users' own programs, the other built-in ones, and more kinds of input: see [`programs`].
+    Programs,
 }
 
 impl Suite {
@@ -94,6 +96,11 @@ impl Plan {
         if suite == Suite::LongGraphs {
             let clients = (0..3).map(|client| long_graphs::draw_client(&plan, &mut rng, client)).collect();
             return Plan { most_threads: rng.u32(1..4), clients, ..plan };
+        }
+        if suite == Suite::Programs {
+            plan.most_threads = pick(&mut rng, &[1, 1, 3]);
+            let clients = (0..3).map(|client| programs::draw_client(&plan, &mut rng, client)).collect();
+            return Plan { clients, ..plan };
         }
         for (client, jobs) in [2, 1, 1].into_iter().enumerate() {
             let jobs = (0..jobs).map(|turn| plan.draw_job(&mut rng, client, turn)).collect();

@@ -9,13 +9,13 @@ use std::path::{Path, PathBuf};
 use crate::support::{Process, Site};
 
 /// One of this crate's example targets.
-fn binary(name: &str) -> PathBuf {
+pub fn binary(name: &str) -> PathBuf {
     let path = Path::new(env!("CARGO_BIN_EXE_lockstep")).with_file_name("examples").join(name);
     assert!(path.exists(), "{name} is not built; try `cargo build --examples`");
     path
 }
 
-fn spawn(site: &Site, binary: &Path, line: &str) -> Process {
+pub fn spawn(site: &Site, binary: &Path, line: &str) -> Process {
     let mut command = site.program(binary);
     command.args(line.split_whitespace());
     Process::spawn(command)

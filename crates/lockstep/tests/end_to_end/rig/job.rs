@@ -8,8 +8,9 @@ use lockstep_protocol::{JobState, JobStatus};
 
 use super::promises::{self, CleanRun, Record};
 use super::{Place, rows};
+use crate::own_programs;
 use crate::support::graphs::{self, Graph};
-use crate::support::{OutputWatcher, Process, StatusRecorder};
+use crate::support::{OutputWatcher, Process, Site, StatusRecorder};
 
 /// Every program but `wcc` takes about this many on the rig's graph.
 pub const SUPERSTEPS: u64 = 300;
@@ -63,8 +64,43 @@ impl Order {
         self.question.starts_with("prepare")
     }
 
+    /// A built-in program, `NAME.so` in the site, or one of the example binaries.
+    pub fn program(&self) -> &str {
+        self.question.split(' ').next().unwrap()
+    }
+
+    fn is_a_binary(&self) -> bool {
+        ["katz", "routes"].contains(&self.program())
+    }
+
+    fn has_a_reference(&self) -> bool {
+        !self.is_a_binary() && self.program() != "kcore.so"
+    }
+
+    /// Whether its rows are more than numbers that the reference can read. It must then write TSV.
+    pub fn is_compared_as_text(&self) -> bool {
+        !self.has_a_reference() || self.question.contains("--ids string")
+    }
+
+    fn digest(&self, site: &Site, output_url: &str) -> Option<u64> {
+        match self.is_compared_as_text() {
+            true => rows::digest_of_text(site, output_url),
+            false => rows::digest(site, output_url),
+        }
+    }
+
+    /// Starts `run` or `submit` for this order.
+    fn spawn(&self, site: &Site, command: &str, output_url: &str, options: &str) -> Process {
+        let line = format!("{} {options}", self.line(output_url));
+        if !self.is_a_binary() {
+            return site.spawn(&format!("{command} {line}"));
+        }
+        let binary = own_programs::binary(self.program());
+        own_programs::spawn(site, &binary, &line.replacen(self.program(), command, 1))
+    }
+
     fn settles(&self) -> bool {
-        self.question.starts_with("sssp")
+        (self.question.starts_with("sssp") || self.program() == "bfs")
             && !self.how.contains("--strict")
             && !self.how.contains("--no-combiner")
     }
@@ -72,19 +108,19 @@ impl Order {
     /// Runs the same job on a cluster of its own, without faults. One that settles runs strictly as well.
     pub fn run_clean(&self, place: &Place) -> CleanRun {
         let (site, name) = (&place.site, format!("clean-{}", self.id));
-        site.lockstep(&format!("run {} --threads 1 --report {name}.json", self.line(&name))).succeeded();
+        self.spawn(site, "run", &name, &format!("--threads 1 --report {name}.json")).finish().succeeded();
         let JobStatus { messages_sent: messages, superstep, .. } = site.report(&format!("{name}.json"));
         let listing = OutputWatcher::start(site, &name).now();
         let strict_name = if self.settles() { format!("strict-{}", self.id) } else { name };
         if self.settles() {
-            site.lockstep(&format!("run {} --threads 1 --strict", self.line(&strict_name))).succeeded();
+            self.spawn(site, "run", &strict_name, "--threads 1 --strict").finish().succeeded();
         }
-        let is_exact = !self.question.starts_with("pagerank");
+        let is_exact = !self.question.starts_with("pagerank") && self.program() != "katz";
         CleanRun {
             messages: (!self.settles()).then_some(messages),
             supersteps: superstep,
             listing,
-            strict_rows: is_exact.then(|| rows::digest(site, &strict_name).unwrap()),
+            strict_rows: is_exact.then(|| self.digest(site, &strict_name).unwrap()),
         }
     }
 }
@@ -96,7 +132,9 @@ impl Job {
         let output = OutputWatcher::start(&place.site, &output_url);
         let statuses = StatusRecorder::of(place.site.store(&place.url("store")), id);
         let line = format!("{} --job-id {id}", order.line(&output_url));
-        let submit = |()| place.spawn(&format!("submit {line}")).finish().succeeded().stdout;
+        let options = format!("--job-id {id} --store {}", place.url("store"));
+        let submit =
+            |()| order.spawn(&place.site, "submit", &output_url, &options).finish().succeeded().stdout;
         let (replies_to_submit, wait) = match order.prepares() {
             // That command both submits and waits.
             true => (Vec::new(), line),
@@ -202,7 +240,10 @@ impl Job {
         let answer = (!self.order.prepares()).then(|| self.place.url(output));
         // A compiled program is held to the reference of the built-in one whose name it has.
         let question = question.replacen(".so ", " ", 1);
-        let verified = answer.as_ref().map(|url| site.lockstep(&format!("verify {question} --output {url}")));
+        let verified = answer
+            .as_ref()
+            .filter(|_| self.order.has_a_reference())
+            .map(|url| site.lockstep(&format!("verify {question} --output {url}")));
         self.statuses.until(|status| status.state.has_ended());
         Record {
             id: id.clone(),
@@ -216,7 +257,7 @@ impl Job {
             listing_at_end,
             listings: self.output.listings(),
             verify_complaint: verified.filter(|it| it.code != Some(0)).map(|it| it.stderr),
-            rows: answer.and_then(|url| rows::digest(site, &url)),
+            rows: answer.and_then(|url| self.order.digest(site, &url)),
             clean: None,
             must_keep_bits: false,
         }

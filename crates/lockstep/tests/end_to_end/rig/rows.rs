@@ -4,6 +4,7 @@ use lockstep_reference::Values;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::support::Site;
+use crate::support::watcher::SUCCESS;
 
 /// A hash of every bit of every row. `None` unless the folder is a complete output.
 pub fn digest(site: &Site, output_url: &str) -> Option<u64> {
@@ -22,4 +23,17 @@ pub fn digest(site: &Site, output_url: &str) -> Option<u64> {
         xxh3_64(fields.map(u64::to_le_bytes).as_flattened())
     };
     Some(output.ids.into_iter().enumerate().map(hash).fold(0, u64::wrapping_add))
+}
+
+/// A hash of every line of a text output. `None` unless the folder is a complete output.
+pub fn digest_of_text(site: &Site, output_url: &str) -> Option<u64> {
+    let folder = site.store(output_url);
+    let files = folder.list("").unwrap();
+    files.iter().find(|file| file.path == SUCCESS)?;
+    let hash = |path: &str| {
+        let text = folder.get(path).unwrap();
+        text.split_inclusive(|&byte| byte == b'\n').map(xxh3_64).fold(0, u64::wrapping_add)
+    };
+    let parts = files.iter().filter(|file| file.path != SUCCESS);
+    Some(parts.map(|part| hash(&part.path)).fold(0, u64::wrapping_add))
 }
