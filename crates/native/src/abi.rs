@@ -75,6 +75,7 @@ pub struct Call {
     pub message: *const Word,
     /// To send to all neighbours, the library calls `flush` if `sent` is set, writes here, and sets `sent`.
     pub outgoing: *mut Word,
+    /// Whether `message` is one that the vertex was sent. Whoever takes it clears this.
     pub has_message: u64,
     pub sent: u64,
     pub halted: u64,

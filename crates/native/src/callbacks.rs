@@ -11,14 +11,12 @@ use crate::words::Words;
 
 /// What the callbacks of one call work on.
 pub struct Context<'a, 'm, S: Shape<M>, const V: usize, const M: usize> {
-    pub shape: &'a S,
     pub host: &'a mut dyn Host<Native<S, V, M>>,
     pub index: usize,
     pub edge: &'a dyn Fn(u64) -> Edge,
-    /// Taken off the messages to see whether there are any.
-    pub first: Option<S::Message>,
-    pub rest: Option<Messages<'m, Native<S, V, M>>>,
-    pub initial: Option<Word>,
+    /// Without a combiner, the messages after the one in the call.
+    pub unread: Option<&'a mut Messages<'m, Native<S, V, M>>>,
+    pub initial: Option<&'a Word>,
 }
 
 /// The library passes each callback the call that it was given, and pointers to records of its own sizes.
@@ -39,9 +37,13 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
         unsafe { &mut *(*call).host.cast() }
     }
 
-    unsafe fn read(&self, message: *const Word) -> S::Message {
+    fn shape() -> S {
+        S::of(&Library::running().manifest)
+    }
+
+    unsafe fn read(message: *const Word) -> S::Message {
         // SAFETY: the caller points to a message.
-        self.shape.pack(Words::padded(unsafe { std::slice::from_raw_parts(message, message_words()) }))
+        Self::shape().pack(Words::padded(unsafe { std::slice::from_raw_parts(message, message_words()) }))
     }
 
     unsafe extern "C" fn id(call: *mut abi::Call) -> u64 {
@@ -52,18 +54,22 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
 
     unsafe extern "C" fn next_message(call: *mut abi::Call, out: *mut Word) -> u64 {
         // SAFETY: the library's promise above.
-        let context = unsafe { Self::of(call) };
-        let Some(message) = context.first.take().or_else(|| context.rest.as_mut()?.next()) else { return 0 };
-        // SAFETY: likewise.
-        unsafe { out.copy_from_nonoverlapping(context.shape.unpack(message).0.as_ptr(), message_words()) };
-        1
+        unsafe {
+            if std::mem::take(&mut (*call).has_message) != 0 {
+                out.copy_from((*call).message, message_words());
+                return 1;
+            }
+            let Some(message) = Self::of(call).unread.as_mut().and_then(Iterator::next) else { return 0 };
+            out.copy_from(Self::shape().unpack(message).0.as_ptr(), message_words());
+            1
+        }
     }
 
     unsafe extern "C" fn flush(call: *mut abi::Call) {
         // SAFETY: the library's promise above.
         unsafe {
             let context = Self::of(call);
-            context.host.send_to_neighbours(context.index, context.read((*call).outgoing));
+            context.host.send_to_neighbours(context.index, Self::read((*call).outgoing));
             (*call).sent = 0;
         }
     }
@@ -72,7 +78,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
         // SAFETY: the library's promise above.
         unsafe {
             let context = Self::of(call);
-            context.host.send(to, context.read(message));
+            context.host.send(to, Self::read(message));
         }
     }
 
@@ -99,7 +105,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
 
     unsafe extern "C" fn initial(call: *mut abi::Call, out: *mut Word) -> u64 {
         // SAFETY: the library's promise above.
-        unsafe { Self::of(call).initial.map(|word| out.write(word)).is_some().into() }
+        unsafe { Self::of(call).initial.map(|&word| out.write(word)).is_some().into() }
     }
 }
 

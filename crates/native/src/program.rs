@@ -5,7 +5,7 @@
 
 use lockstep_program::host::Call;
 use lockstep_program::{
-    Declarations, Delivery, Master, Messages, Parameters, Program, Vertex, VertexId, Weights,
+    Declarations, Delivery, Master, Messages, Parameters, Program, Vertex, VertexId, Weights, fail,
 };
 
 use crate::Library;
@@ -57,16 +57,28 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
 
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, mut messages: Messages<Self>) {
-        let (first, rest) = match self.declarations.combines {
-            true => (messages.combined_if_any(), None),
-            false => (messages.next(), Some(messages)),
-        };
-        let message = first.map_or(self.no_message, |message| self.shape.unpack(message));
-        let reads_initial = self.arguments.has_initial_values && vertex.superstep() == 0;
-        let initial = if reads_initial { self.initial(vertex) } else { None };
-        let mut outgoing = Words::default();
         let Call { superstep, host, vertex: index, out_degree, edge, value, aggregate } = Call::of(vertex);
-        let mut context = Context { shape: &self.shape, host, index, edge, first, rest, initial };
+        // Stores are most of what a call costs, so what the usual one lacks lies behind a null pointer.
+        let (mut unread, mut initial) = (None, None);
+        let (mut stream, word);
+        let first = if self.declarations.combines {
+            messages.combined_if_any()
+        } else {
+            let first = messages.next();
+            stream = messages;
+            unread = Some(&mut stream);
+            first
+        };
+        if self.arguments.has_initial_values
+            && superstep.number == 0
+            && let Some(number) = host.initial(index)
+        {
+            word = self.as_first_field(number);
+            initial = Some(&word);
+        }
+        let message = first.map_or(self.no_message, |message| self.shape.unpack(message));
+        let mut outgoing = Words::default();
+        let mut context = Context { host, index, edge, unread, initial };
         let mut call = abi::Call {
             superstep: superstep.number,
             vertex_count: superstep.vertex_count,
@@ -149,14 +161,15 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
 }
 
 impl<S: Shape<M>, const V: usize, const M: usize> Native<S, V, M> {
-    /// Read ahead of the call, because a number of the wrong kind fails the job, which a callback cannot do.
-    #[inline(always)]
-    fn initial(&self, vertex: &Vertex<Self>) -> Option<Word> {
-        match self.library.manifest.value[0].number {
-            Number::F64 => vertex.initial().map(f64::to_bits),
-            Number::I64 => vertex.initial().map(i64::cast_unsigned),
-            Number::U64 => vertex.initial(),
-        }
+    /// Called ahead of the library, because a number of the wrong kind fails the job, which a callback cannot do.
+    #[inline(never)]
+    fn as_first_field(&self, initial: lockstep_program::Number) -> Word {
+        let word = match self.library.manifest.value[0].number {
+            Number::F64 => Ok(f64::from(initial).to_bits()),
+            Number::I64 => i64::try_from(initial).map(i64::cast_unsigned),
+            Number::U64 => u64::try_from(initial),
+        };
+        word.unwrap_or_else(|why| fail(format!("its initial value {why}")))
     }
 
     #[inline]
