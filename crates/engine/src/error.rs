@@ -26,6 +26,14 @@ impl Error {
         Error::Trouble(Trouble::Broken(reason.to_string()))
     }
 
+    /// For what unwinds outside any vertex's call. A program's combiner and `along_edge` run there too.
+    pub fn unwound(place: &str, payload: &(dyn Any + Send)) -> Error {
+        Error::fatal(match payload.downcast_ref() {
+            Some(Failure(why)) => format!("the program failed {place}: {why}"),
+            None => format!("an executor panicked {place}: {}", panic_message(payload)),
+        })
+    }
+
     /// `what` is a part of a checkpoint.
     pub(crate) fn misfit(what: impl Display) -> Error {
         Error::Trouble(Trouble::CheckpointDamaged(format!("{what} does not fit this job's graph")))
@@ -48,12 +56,13 @@ impl From<lockstep_net::Error> for Error {
 
 /// A verb, and the reason.
 pub(crate) fn how_stopped(payload: &(dyn Any + Send)) -> (&'static str, &str) {
-    (if payload.is::<Failure>() { "failed" } else { "panicked" }, panic_message(payload))
+    match payload.downcast_ref() {
+        Some(Failure(why)) => ("failed", why),
+        None => ("panicked", panic_message(payload)),
+    }
 }
 
-/// Or the reason of a [`Failure`], which a combiner or an aggregator may raise far from any vertex.
-pub fn panic_message(payload: &(dyn Any + Send)) -> &str {
-    let failure = payload.downcast_ref().map(|Failure(why)| why);
-    let text = failure.or(payload.downcast_ref::<String>()).map(String::as_str);
+fn panic_message(payload: &(dyn Any + Send)) -> &str {
+    let text = payload.downcast_ref::<String>().map(String::as_str);
     text.or(payload.downcast_ref::<&str>().copied()).unwrap_or("no message")
 }

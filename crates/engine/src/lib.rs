@@ -31,7 +31,7 @@ mod tally;
 
 pub use calls::{CallId, Caller};
 pub use computation::{AnyProgram, Computation, Position, Settings, Step, Traits, erase};
-pub use error::{Error, Result, panic_message};
+pub use error::{Error, Result};
 pub use initial::InitialValues;
 pub use parallel::{parallel_map, parallel_map_on};
 pub use plan::Plan;

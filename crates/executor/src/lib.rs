@@ -33,7 +33,7 @@ use std::sync::Arc;
 
 pub use cadence::Cadence;
 pub use lockstep_engine::{AnyProgram, Traits};
-use lockstep_engine::{Error, erase, panic_message};
+use lockstep_engine::{Error, erase};
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, ToExecutor, Trouble, channel};
 use lockstep_store::Store;
@@ -129,9 +129,7 @@ fn run_attempts(
         let assignment = line.next_assignment();
         let _span =
             tracing::info_span!("executor", job = %job.id, attempt = %assignment.plan.attempt).entered();
-        let panicked = |panic: Box<_>| {
-            Err(Error::fatal(format!("an executor panicked {}: {}", line.place(), panic_message(&*panic))))
-        };
+        let panicked = |panic: Box<_>| Err(Error::unwound(&line.place(), &*panic));
         let outcome = catch_unwind(AssertUnwindSafe(|| run(&assignment))).unwrap_or_else(panicked);
         assignment.turn_to(None);
         let trouble = match outcome {

@@ -165,6 +165,25 @@ fn an_exception_fails_its_own_job_at_once_and_says_where() {
     assert_eq!(cluster.lockstep("status --json").json::<ClusterStatus>().workers.len(), 3);
 }
 
+const RAISES_ON_AN_EDGE: &str = "
+from lockstep import Vertex, program
+
+
+@program(combiner=sum, along_edge=lambda message, weight: message / weight)
+def divides(vertex: Vertex[float, float], messages):
+    if vertex.superstep == 2:
+        vertex.send_to_neighbours(1.0)
+";
+
+#[test]
+fn an_exception_on_an_edge_is_reported_with_its_superstep() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::chain(500).tsv());
+    site.write("divides.py", RAISES_ON_AN_EDGE);
+    let run = site.command("run divides.py --input edges.tsv --output out --workers 2 --threads 1");
+    with_package(run).exited_with(1, &["the program failed in superstep 2", "ZeroDivisionError"]);
+}
+
 #[test]
 fn a_program_that_cannot_run_is_refused_before_any_store_is_touched() {
     let site = Site::new();
