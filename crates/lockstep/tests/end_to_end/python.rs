@@ -185,6 +185,19 @@ fn an_exception_on_an_edge_is_reported_with_its_superstep() {
 }
 
 #[test]
+fn a_python_program_that_never_returns_fails_its_job_and_says_where() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::chain(500).tsv());
+    site.write(
+        "stuck.py",
+        RAISES.replace("raise ValueError('not this one')", "while limit > 0:\n            vertex.value += 1"),
+    );
+    let line = "run stuck.py --limit 3 --input edges.tsv --output out --workers 2 --vertex-timeout 300ms";
+    with_package(site.command(line))
+        .exited_with(1, &["did not return within 300ms at vertex 77 in superstep 3"]);
+}
+
+#[test]
 fn a_program_that_cannot_run_is_refused_before_any_store_is_touched() {
     let site = Site::new();
     site.write("wrong.py", RAISES.replace("raise ValueError('not this one')", "open('notes').read()"));

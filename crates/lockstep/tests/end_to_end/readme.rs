@@ -16,7 +16,7 @@ fn example(phrase: &str) -> impl Iterator<Item = &'static str> {
     block.lines().skip(1).map(|line| line.trim_start_matches("$ "))
 }
 
-fn shell(site: &Site, script: &str) -> Process {
+pub fn shell(site: &Site, script: &str) -> Process {
     let binaries = std::path::Path::new(env!("CARGO_BIN_EXE_lockstep")).parent().unwrap();
     // Setting PATH on the command itself would have it started by a fork.
     let mut command = site.program("env");

@@ -11,6 +11,8 @@ use lockstep::{Delivery, Messages, Min, Parameters, Program, Vertex, VertexId};
 struct Faulty {
     fault: String,
     at: VertexId,
+    /// How many messages that vertex goes on to send, if it can.
+    then_send: u64,
 }
 
 impl Program for Faulty {
@@ -22,7 +24,8 @@ impl Program for Faulty {
     const DELIVERY: Delivery = Delivery::AnyOrder;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
-        Ok(Faulty { fault: parameters.required("fault")?, at: parameters.required("at")? })
+        let then_send = parameters.optional("then-send")?.unwrap_or(0);
+        Ok(Faulty { then_send, fault: parameters.required("fault")?, at: parameters.required("at")? })
     }
 
     fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
@@ -31,6 +34,7 @@ impl Program for Faulty {
         }
         if vertex.id() == self.at {
             self.go_wrong();
+            (0..self.then_send).for_each(|nth| vertex.send_to_neighbours(nth));
         }
         vertex.vote_to_halt();
     }
@@ -57,7 +61,7 @@ impl Faulty {
             "allocate" => (0..2048).for_each(|_| _ = black_box(vec![1_u8; 1 << 20].leak())),
             // No fault: it says that it has come, and works until it is told to go on.
             "linger" => {
-                fs::write("lingering", "").unwrap();
+                fs::write("lingering", format!("{}\n", process::id())).unwrap();
                 while !fs::exists("go-on").unwrap() {}
             }
             other => unreachable!("there is no fault {other}"),

@@ -1,12 +1,14 @@
 //! A program that goes wrong fails its own job, once, and says where. Nothing else is taken for that.
 
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use lockstep_protocol::{Attempt, JobState};
+use rustix::process::Pid;
 
 use super::{binary, spawn};
-use crate::support::{Cluster, Signal, Site, eventually, graphs, side_by_side, signal};
+use crate::support::graphs::{self, Graph};
+use crate::support::{Cluster, Signal, Site, eventually, side_by_side, signal};
 
 const ENGINES: [&str; 2] = ["--strict", ""];
 
@@ -22,8 +24,22 @@ fn submit(cluster: &Cluster, options: &str) -> String {
     spawn(cluster.site, &binary("faulty"), &line).finish().succeeded().stdout.trim().into()
 }
 
-fn await_lingering(site: &Site) {
-    eventually(|| std::fs::remove_file(site.path("lingering")).map_err(|error| error.to_string()));
+/// Gives the executor that has come to the vertex.
+fn await_lingering(site: &Site) -> Pid {
+    let path = site.path("lingering");
+    let read = || fs::read_to_string(&path).ok()?.strip_suffix('\n')?.parse().ok();
+    let pid = eventually(|| read().ok_or("no call lingers".into()));
+    fs::remove_file(&path).unwrap();
+    Pid::from_raw(pid).unwrap()
+}
+
+/// One in which a pause of some seconds costs no worker.
+fn patient_cluster(site: &Site, workers: usize) -> Cluster<'_> {
+    let mut cluster = Cluster::new(site, "store");
+    cluster.add_coordinator("--failure-timeout 60s");
+    (0..workers).for_each(|number| cluster.add_worker(&format!("w{number}"), "--threads 1"));
+    cluster.await_workers(workers);
+    cluster
 }
 
 #[test]
@@ -58,8 +74,7 @@ fn a_users_binary_that_is_killed_within_a_call_is_recovered() {
         let site = site();
         let cluster = Cluster::start(&site, 1);
         let job = submit(&cluster, "--fault linger");
-        await_lingering(&site);
-        signal(site.processes_running("execute")[0].pid, kill);
+        signal(await_lingering(&site), kill);
         await_lingering(&site);
         site.write("go-on", "");
         assert_eq!(cluster.await_done(&job).attempt, Attempt(2));
@@ -69,13 +84,9 @@ fn a_users_binary_that_is_killed_within_a_call_is_recovered() {
 #[test]
 fn a_pause_within_a_call_does_not_count_towards_its_time_limit() {
     let site = site();
-    let mut cluster = Cluster::new(&site, "store");
-    cluster.add_coordinator("--failure-timeout 60s");
-    cluster.add_worker("w0", "--threads 1");
-    cluster.await_workers(1);
+    let cluster = patient_cluster(&site, 1);
     let job = submit(&cluster, "--fault linger --vertex-timeout 2s");
-    await_lingering(&site);
-    let executor = site.processes_running("execute")[0].pid;
+    let executor = await_lingering(&site);
     // The guard looks at the call both before the pause and after it.
     for (next, millis) in [(Signal::STOP, 100), (Signal::CONT, 2500)] {
         thread::sleep(Duration::from_millis(millis));
@@ -83,5 +94,22 @@ fn a_pause_within_a_call_does_not_count_towards_its_time_limit() {
     }
     thread::sleep(Duration::from_millis(100));
     site.write("go-on", "");
+    assert_eq!(cluster.await_done(&job).attempt, Attempt(1));
+}
+
+#[test]
+fn a_call_that_waits_for_a_paused_peer_is_not_taken_for_stuck() {
+    let site = site();
+    let to_the_peer = Graph(vec![(19439, 0); 30]);
+    site.write("edges.tsv", graphs::chain(3000).renamed(|id| id * 7).and(to_the_peer).tsv());
+    let cluster = patient_cluster(&site, 2);
+    // That is 24 MB, which no socket holds.
+    let job = submit(&cluster, "--fault linger --then-send 100000 --no-combiner --vertex-timeout 2s");
+    let sender = await_lingering(&site);
+    let peer = site.processes_running("execute").iter().find(|it| it.pid != sender).unwrap().pid;
+    signal(peer, Signal::STOP);
+    site.write("go-on", "");
+    thread::sleep(Duration::from_secs(3));
+    signal(peer, Signal::CONT);
     assert_eq!(cluster.await_done(&job).attempt, Attempt(1));
 }

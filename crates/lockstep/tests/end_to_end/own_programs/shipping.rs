@@ -13,6 +13,7 @@ use lockstep_store::code;
 
 use super::{binary, spawn};
 use crate::crashes::names;
+use crate::readme::shell;
 use crate::rig::Storage::Bucket;
 use crate::rig::{FAILURE_TIMEOUT, Rig, Target};
 use crate::support::graphs::{self, Graph};
@@ -68,6 +69,17 @@ fn a_users_binary_runs_its_program_with_its_own_options() {
     run("--alpha 1 --beta 2").exited_with(2, &["does not take --beta"]);
     run(&format!("--alpha {ALPHA} --param iterations=7")).succeeded();
     assert_katz(&site, "out", 7);
+}
+
+#[test]
+fn the_guide_has_the_example_as_it_is_and_its_commands_work() {
+    let guide = include_str!("../../../../../docs/programs.md");
+    let section = guide.split("\n## ").find(|section| section.starts_with("In Rust")).unwrap();
+    let block = |language| section.split("```").find_map(|block| block.strip_prefix(language)).unwrap();
+    assert_eq!(block("rust\n"), include_str!("../../../../../examples/rust/src/main.rs"));
+    let (site, katz) = (Site::new(), binary("katz").display().to_string());
+    shell(&site, &block("sh\n").replace("cargo run --release --", &katz)).finish().succeeded();
+    assert!(["trial", "scores"].iter().all(|output| site.names_in(output).contains(&"_SUCCESS".into())));
 }
 
 #[test]
