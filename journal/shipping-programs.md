@@ -47,5 +47,8 @@ length is its thread's CPU time, plus a tick for each look that finds the thread
 sends to a peer that is not reading; that is marked and not counted. Without the mark,
 `a_call_that_waits_for_a_paused_peer_is_not_taken_for_stuck` fails.
 
+At first only the per-vertex function and the master step were timed, and an endless loop in `along_edge` held its workers for good.
+A store for each edge is out of the question, so each item of the engine's parallel work is timed as a whole.
+
 **Memory.** A limit on address space would count what is reserved and never touched, and a counting allocator would put a shared
 counter in every allocation and miss a library's own `malloc`. So the guard reads the process's resident memory.

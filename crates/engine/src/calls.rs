@@ -1,12 +1,14 @@
 //! Which call of the program each thread is in, for the report of a panic, and for a watchdog on another thread.
 //!
 //! A loop over vertices pays one plain store for each call. All else is done once for the whole loop, a *stint*.
+//! The engine also calls the program to combine messages and send them along edges. Those calls are too many to
+//! note, so they are known only by their *chore*: one thread's share of such work.
 
 use std::cell::OnceCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use parking_lot::Mutex;
 
@@ -28,15 +30,18 @@ pub struct Caller {
     pub thread: i32,
     vertex: AtomicUsize,
     is_waiting: AtomicBool,
-    /// How many it has begun, and the one that it is in.
+    /// How many it is in. They nest.
+    chores: AtomicU32,
+    /// How many stints and chores it has begun, and the stint that it is in.
     stint: Mutex<(u64, Option<Stint>)>,
 }
 
-/// Stays the same for as long as one call lasts.
+/// Stays the same for as long as one call lasts, or one chore.
 #[derive(Clone, Copy, PartialEq)]
 pub struct CallId {
-    stint: u64,
+    serial: u64,
     vertex: usize,
+    pub is_chore: bool,
 }
 
 pub(crate) enum Stint {
@@ -78,6 +83,7 @@ impl Caller {
                 thread: rustix::thread::gettid().as_raw_pid(),
                 vertex: AtomicUsize::new(NO_VERTEX),
                 is_waiting: AtomicBool::new(false),
+                chores: AtomicU32::new(0),
                 stint: Mutex::default(),
             }));
             CALLERS.lock().push(caller);
@@ -97,6 +103,15 @@ impl Caller {
         self.vertex.store(vertex, Relaxed);
     }
 
+    pub(crate) fn chore<T>(work: impl FnOnce() -> T) -> T {
+        let caller = Caller::own();
+        caller.stint.lock().0 += 1;
+        caller.chores.fetch_add(1, Relaxed);
+        let outcome = work();
+        caller.chores.fetch_sub(1, Relaxed);
+        outcome
+    }
+
     /// For what the engine does within a call that may have to wait for a peer.
     pub(crate) fn waiting<T>(wait: impl FnOnce() -> T) -> T {
         let caller = Caller::own();
@@ -113,7 +128,12 @@ impl Caller {
 
     pub fn call(&self) -> Option<CallId> {
         let current = self.stint.lock();
-        current.1.as_ref().map(|_| CallId { stint: current.0, vertex: self.vertex.load(Relaxed) })
+        let (serial, is_chore) = (current.0, current.1.is_none());
+        (!is_chore || self.chores.load(Relaxed) > 0).then(|| CallId {
+            serial,
+            vertex: self.vertex.load(Relaxed),
+            is_chore,
+        })
     }
 
     /// Says where the program did a `deed`: "the program aborted at vertex 7 in superstep 2".

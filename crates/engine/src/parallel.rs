@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::Result;
+use crate::{Caller, Result};
 
 /// Maps `items` on all threads, taking them in order, with one working memory for each thread.
 /// After an error no more items are begun.
@@ -28,7 +28,7 @@ pub fn parallel_map_on<T: Send, U: Send, W: Default>(
         let (mut memory, mut done) = (W::default(), Vec::new());
         let next = || queue.lock().next();
         while let Some((index, item)) = next() {
-            match map(&mut memory, item) {
+            match Caller::chore(|| map(&mut memory, item)) {
                 Ok(result) => done.push((index, result)),
                 Err(error) => {
                     failure.get_or_init(|| error);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use lockstep_engine::Caller;
-use lockstep_protocol::{JobSetup, Phase, Resources, Trouble};
+use lockstep_protocol::{JobSetup, Phase, Progress, Resources, Share, Trouble};
 
 use self::stay::Stay;
 use crate::line::Line;
@@ -20,6 +20,9 @@ use crate::memory;
 
 const TICK: Duration = Duration::from_millis(25);
 const DEFAULT_VERTEX_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// What a chore may take beyond the timeout for each of the worker's edges: many times what the engine needs.
+const CHORE_MICROS_AN_EDGE: u64 = 1;
 
 /// The limit is often all that the machine has, and then the kernel would strike first. So a call that has
 /// itself taken this part of the limit is stopped that much sooner.
@@ -73,15 +76,27 @@ impl Guard {
     }
 
     fn overdue_call(&self) -> Option<String> {
-        let (&thread, _) = self.stays.iter().find(|(_, stay)| stay.length() > self.vertex_timeout)?;
-        let deed = format!("did not return within {:?}", self.vertex_timeout);
+        let Progress { phase, own: Share { edges, .. }, .. } = self.line.state.lock().progress;
+        let chore_timeout = match phase {
+            Phase::Running => {
+                self.vertex_timeout.saturating_add(Duration::from_micros(edges * CHORE_MICROS_AN_EDGE))
+            }
+            _ => Duration::MAX,
+        };
+        let timeout = |stay: &Stay| if stay.call.is_chore { chore_timeout } else { self.vertex_timeout };
+        let (&thread, stay) = self.stays.iter().find(|(_, stay)| stay.length() > timeout(stay))?;
+        let whence = if stay.call.is_chore { " from a combiner or along_edge" } else { "" };
+        let deed = format!("did not return{whence} within {:?}", self.vertex_timeout);
         Some(self.tell(Some(thread), &deed) + "; if it needs longer, raise --vertex-timeout")
     }
 
     fn excess_memory(&self, resident_bytes: u64) -> Option<String> {
         let margin_bytes = self.limit_bytes / MARGINS_IN_LIMIT;
-        let is_suspect =
-            |stay: &Stay| stay.has_computed() && stay.first_resident_bytes + margin_bytes < resident_bytes;
+        let is_suspect = |stay: &Stay| {
+            !stay.call.is_chore
+                && stay.has_computed()
+                && stay.first_resident_bytes + margin_bytes < resident_bytes
+        };
         let suspects = self.stays.iter().filter(|(_, stay)| is_suspect(stay));
         let culprit = suspects.max_by_key(|(_, stay)| stay.length()).map(|(&thread, _)| thread);
         let allowed_bytes = self.limit_bytes - if culprit.is_some() { margin_bytes } else { 0 };

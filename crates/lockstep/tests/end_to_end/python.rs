@@ -184,6 +184,21 @@ fn an_exception_on_an_edge_is_reported_with_its_superstep() {
     with_package(run).exited_with(1, &["the program failed in superstep 2", "ZeroDivisionError"]);
 }
 
+const STUCK_ON_AN_EDGE: &str = "
+from lockstep import Vertex, program
+
+
+def along(message, weight):
+    while message >= 2:
+        message += weight
+    return message
+
+
+@program(combiner=min, along_edge=along)
+def stuck(vertex: Vertex[float, float], messages):
+    vertex.send_to_neighbours(float(vertex.superstep))
+";
+
 #[test]
 fn a_python_program_that_never_returns_fails_its_job_and_says_where() {
     let site = Site::new();
@@ -195,6 +210,11 @@ fn a_python_program_that_never_returns_fails_its_job_and_says_where() {
     let line = "run stuck.py --limit 3 --input edges.tsv --output out --workers 2 --vertex-timeout 300ms";
     with_package(site.command(line))
         .exited_with(1, &["did not return within 300ms at vertex 77 in superstep 3"]);
+
+    site.write("edge.py", STUCK_ON_AN_EDGE);
+    let line = "run edge.py --input edges.tsv --output out --workers 2 --vertex-timeout 300ms";
+    with_package(site.command(line))
+        .exited_with(1, &["a combiner or along_edge within 300ms in superstep 2"]);
 }
 
 #[test]
