@@ -25,7 +25,7 @@ use crate::{command, display, local, logging};
 /// `lockstep`'s own, but no program's name, and any other option goes to [`Program::new`]. `submit` puts the
 /// binary itself in the cluster's store, and each worker runs it for the length of the job.
 ///
-/// ```no_run
+/// ```
 /// use lockstep::{Messages, Parameters, Program, Sum, Vertex};
 ///
 /// /// Counts each vertex's in-edges.
@@ -51,9 +51,13 @@ use crate::{command, display, local, logging};
 ///     }
 /// }
 ///
+/// # {
 /// fn main() -> std::process::ExitCode {
 ///     lockstep::main::<InDegree>()
 /// }
+/// # }
+/// # let report = lockstep::Harness::<InDegree>::from_options(&[]).unwrap().edges([(1, 3), (2, 3)]).run().unwrap();
+/// # assert_eq!(report.values[&3], 2);
 /// ```
 pub fn main<P: Program>() -> ExitCode {
     let command: Command<P> = args::parse();
