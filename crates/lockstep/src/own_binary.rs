@@ -107,9 +107,6 @@ enum Command<P: Program> {
 struct Itself<P: Program> {
     #[command(flatten)]
     parameters: ParameterArgs,
-    /// For a program that starts from given values: a file, folder or glob of ids and numbers, as Parquet or text
-    #[arg(long, value_name = "URL", value_parser = args::values::url)]
-    initial: Option<String>,
     #[arg(skip)]
     program: PhantomData<P>,
 }
@@ -119,8 +116,7 @@ impl<P: Program> Choice for Itself<P> {
         let unreadable = |error| UsageError(format!("this binary cannot read itself: {error}"));
         let path = env::current_exe().map_err(unreadable)?;
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let mut parameters = self.parameters.to_map(ids);
-        parameters.extend(self.initial.clone().map(|url| ("initial".into(), url)));
+        let parameters = self.parameters.to_map(ids);
         let mut spec = ProgramSpec { name, parameters, code: None };
         Parameters::build::<P>(ids.with_stand_ins(&spec.parameters))
             .map_err(|why| UsageError(format!("{}: {why}", spec.name)))?;
