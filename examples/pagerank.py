@@ -8,9 +8,9 @@ def pagerank(v: Vertex[float, float], messages, iterations: int | None = None, d
     """Takes 20 iterations unless told otherwise, or at most 1000 to get within a tolerance."""
     if v.superstep > 1 and v.aggregated(change) < tolerance:
         return v.vote_to_halt()
-    rank = even = 1 / v.vertex_count
+    rank = 1 / v.vertex_count
     if v.superstep > 0:
-        rank = (1 - damping) * even + damping * (sum(messages) + v.aggregated(dangling) * even)
+        rank = (1 - damping + damping * v.aggregated(dangling)) / v.vertex_count + damping * sum(messages)
     v.aggregate(dangling, 0.0 if v.out_degree else rank)
     v.aggregate(change, abs(rank - v.value))
     v.value = rank

@@ -4,7 +4,7 @@
 //! The symbol `lockstep_manifest` is an array of JSON that ends in NUL. Each function below is the symbol of
 //! its name, such as `lockstep_along_edge`. It may be called by many threads at once, and does not unwind.
 
-use std::ffi::{CStr, c_char, c_void};
+use std::ffi::{CStr, c_char};
 
 /// Goes up with any change that a library compiled before it would misread.
 pub const VERSION: u64 = 1;
@@ -80,8 +80,6 @@ pub struct Call {
     pub sent: u64,
     pub halted: u64,
     pub callbacks: *const Callbacks,
-    /// For the callbacks alone.
-    pub host: *mut c_void,
 }
 
 /// The less usual things that a vertex asks for. Each takes the call that is under way.

@@ -1,7 +1,7 @@
 //! What a library may ask of the engine during a call of `compute`.
 
 use lockstep_program::host::Host;
-use lockstep_program::{Edge, Messages};
+use lockstep_program::{Edge, Messages, Program};
 
 use crate::Library;
 use crate::abi::{self, Callbacks, Word};
@@ -9,18 +9,25 @@ use crate::program::Native;
 use crate::shapes::Shape;
 use crate::words::Words;
 
-/// What the callbacks of one call work on.
-pub struct Context<'a, 'm, S: Shape<M>, const V: usize, const M: usize> {
+/// A call, followed by what its callbacks work on. The library sees only the call.
+#[repr(C)]
+pub struct Frame<'a, 'm, S: Shape<M>, const V: usize, const M: usize> {
+    pub call: abi::Call,
     pub host: &'a mut dyn Host<Native<S, V, M>>,
     pub index: usize,
+    pub extras: Option<&'a mut Extras<'a, 'm, Native<S, V, M>>>,
+}
+
+/// For a program that has no combiner, reads its edges, or has initial values.
+pub struct Extras<'a, 'm, P: Program> {
     pub edge: &'a dyn Fn(u64) -> Edge,
     /// Without a combiner, the messages after the one in the call.
-    pub unread: Option<&'a mut Messages<'m, Native<S, V, M>>>,
-    pub initial: Option<&'a Word>,
+    pub unread: Option<Messages<'m, P>>,
+    pub initial: Option<Word>,
 }
 
 /// The library passes each callback the call that it was given, and pointers to records of its own sizes.
-impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
+impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
     pub const CALLBACKS: Callbacks = Callbacks {
         id: Self::id,
         next_message: Self::next_message,
@@ -33,8 +40,8 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
     };
 
     unsafe fn of<'c>(call: *mut abi::Call) -> &'c mut Self {
-        // SAFETY: `compute` put one there, with these callbacks, and waits for the library to return.
-        unsafe { &mut *(*call).host.cast() }
+        // SAFETY: `compute` gave the library a frame with these callbacks, and waits for the library to return.
+        unsafe { &mut *call.cast() }
     }
 
     fn shape() -> S {
@@ -48,8 +55,8 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
 
     unsafe extern "C" fn id(call: *mut abi::Call) -> u64 {
         // SAFETY: the library's promise above.
-        let context = unsafe { Self::of(call) };
-        context.host.id(context.index)
+        let frame = unsafe { Self::of(call) };
+        frame.host.id(frame.index)
     }
 
     unsafe extern "C" fn next_message(call: *mut abi::Call, out: *mut Word) -> u64 {
@@ -59,7 +66,8 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
                 out.copy_from((*call).message, message_words());
                 return 1;
             }
-            let Some(message) = Self::of(call).unread.as_mut().and_then(Iterator::next) else { return 0 };
+            let unread = Self::of(call).extras.as_mut().and_then(|extras| extras.unread.as_mut());
+            let Some(message) = unread.and_then(Iterator::next) else { return 0 };
             out.copy_from(Self::shape().unpack(message).0.as_ptr(), message_words());
             1
         }
@@ -68,44 +76,50 @@ impl<S: Shape<M>, const V: usize, const M: usize> Context<'_, '_, S, V, M> {
     unsafe extern "C" fn flush(call: *mut abi::Call) {
         // SAFETY: the library's promise above.
         unsafe {
-            let context = Self::of(call);
-            context.host.send_to_neighbours(context.index, Self::read((*call).outgoing));
-            (*call).sent = 0;
+            let frame = Self::of(call);
+            frame.host.send_to_neighbours(frame.index, Self::read(frame.call.outgoing));
+            frame.call.sent = 0;
         }
     }
 
     unsafe extern "C" fn send(call: *mut abi::Call, to: u64, message: *const Word) {
         // SAFETY: the library's promise above.
         unsafe {
-            let context = Self::of(call);
-            context.host.send(to, Self::read(message));
+            let frame = Self::of(call);
+            frame.host.send(to, Self::read(message));
         }
     }
 
     unsafe extern "C" fn edge(call: *mut abi::Call, nth: u64, out: *mut [Word; 2]) {
         // SAFETY: the library's promise above.
         unsafe {
-            let context = Self::of(call);
-            let edge = (context.edge)(nth);
+            let extras = Self::of(call).extras.as_ref().expect("a program that reads its edges declares so");
+            let edge = (extras.edge)(nth);
             out.write([edge.target, edge.weight.to_bits()]);
         }
     }
 
     unsafe extern "C" fn request(call: *mut abi::Call, of: u64) {
         // SAFETY: the library's promise above.
-        let context = unsafe { Self::of(call) };
-        context.host.request(context.index, of);
+        let frame = unsafe { Self::of(call) };
+        frame.host.request(frame.index, of);
     }
 
     unsafe extern "C" fn response(call: *mut abi::Call) -> *const Word {
         // SAFETY: the library's promise above.
-        let context = unsafe { Self::of(call) };
-        context.host.response(context.index).map_or(std::ptr::null(), |value| value.0.as_ptr())
+        let frame = unsafe { Self::of(call) };
+        frame.host.response(frame.index).map_or(std::ptr::null(), |value| value.0.as_ptr())
     }
 
     unsafe extern "C" fn initial(call: *mut abi::Call, out: *mut Word) -> u64 {
         // SAFETY: the library's promise above.
-        unsafe { Self::of(call).initial.map(|&word| out.write(word)).is_some().into() }
+        unsafe {
+            let Some(word) = Self::of(call).extras.as_ref().and_then(|extras| extras.initial) else {
+                return 0;
+            };
+            out.write(word);
+            1
+        }
     }
 }
 

@@ -5,12 +5,12 @@
 
 use lockstep_program::host::Call;
 use lockstep_program::{
-    Declarations, Delivery, Master, Messages, Parameters, Program, Vertex, VertexId, Weights, fail,
+    Declarations, Delivery, Edges, Master, Messages, Parameters, Program, Vertex, VertexId, Weights, fail,
 };
 
 use crate::Library;
 use crate::abi::{self, Word};
-use crate::callbacks::Context;
+use crate::callbacks::{Extras, Frame};
 use crate::manifest::Number;
 use crate::parameters::Arguments;
 use crate::shapes::Shape;
@@ -22,6 +22,7 @@ pub struct Native<S, const V: usize, const M: usize> {
     arguments: Arguments,
     declarations: Declarations,
     no_message: Words<M>,
+    needs_extras: bool,
 }
 
 impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
@@ -41,10 +42,14 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
         if S::DELIVERY == Delivery::NextSuperstep {
             declarations.delivery = Delivery::NextSuperstep;
         }
+        let arguments = library.arguments(parameters)?;
         Ok(Native {
+            needs_extras: !declarations.combines
+                || declarations.edges == Edges::Own
+                || arguments.has_initial_values,
             library,
             shape: S::of(manifest),
-            arguments: library.arguments(parameters)?,
+            arguments,
             declarations,
             no_message: Words::padded(&manifest.message_identity),
         })
@@ -58,28 +63,23 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, mut messages: Messages<Self>) {
         let Call { superstep, host, vertex: index, out_degree, edge, value, aggregate } = Call::of(vertex);
-        // Stores are most of what a call costs, so what the usual one lacks lies behind a null pointer.
-        let (mut unread, mut initial) = (None, None);
-        let (mut stream, word);
-        let first = if self.declarations.combines {
-            messages.combined_if_any()
+        // Filling the frame is much of what a call costs, so the usual program has a null pointer for its extras.
+        let mut stored;
+        let (first, extras) = if self.needs_extras {
+            let reads_initial = self.arguments.has_initial_values && superstep.number == 0;
+            let initial = reads_initial.then(|| host.initial(index)).flatten();
+            let (first, unread) = match self.declarations.combines {
+                true => (messages.combined_if_any(), None),
+                false => (messages.next(), Some(messages)),
+            };
+            stored = Extras { edge, unread, initial: initial.map(|number| self.as_first_field(number)) };
+            (first, Some(&mut stored))
         } else {
-            let first = messages.next();
-            stream = messages;
-            unread = Some(&mut stream);
-            first
+            (messages.combined_if_any(), None)
         };
-        if self.arguments.has_initial_values
-            && superstep.number == 0
-            && let Some(number) = host.initial(index)
-        {
-            word = self.as_first_field(number);
-            initial = Some(&word);
-        }
         let message = first.map_or(self.no_message, |message| self.shape.unpack(message));
         let mut outgoing = Words::default();
-        let mut context = Context { host, index, edge, unread, initial };
-        let mut call = abi::Call {
+        let call = abi::Call {
             superstep: superstep.number,
             vertex_count: superstep.vertex_count,
             out_degree,
@@ -92,15 +92,16 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
             has_message: first.is_some().into(),
             sent: 0,
             halted: 0,
-            callbacks: &Context::<S, V, M>::CALLBACKS,
-            host: (&raw mut context).cast(),
+            callbacks: &Frame::<S, V, M>::CALLBACKS,
         };
+        let mut frame = Frame { call, host, index, extras };
         // SAFETY: the module's invariant. All that the call points to outlives it, and is not touched meanwhile.
-        unsafe { (self.library.compute)(&mut call) }.unwind();
-        if call.sent != 0 {
+        unsafe { (self.library.compute)((&raw mut frame).cast()) }.unwind();
+        let abi::Call { sent, halted, .. } = frame.call;
+        if sent != 0 {
             vertex.send_to_neighbours(self.shape.pack(outgoing));
         }
-        if call.halted != 0 {
+        if halted != 0 {
             vertex.vote_to_halt();
         }
     }
