@@ -48,3 +48,41 @@ Wrong guesses:
 
 `examples/wcc.py` follows parents by requests. Uncompiled, on paths of 1,000 and 16,000 vertices, it takes 14 and 18 supersteps
 with ids in order, and 22 and 27 with ids shuffled.
+
+## The engine's side: a few shapes, and a call for each vertex
+
+The engine's types are fixed when it is compiled, and a library's when it is loaded. One engine for each size of value, size of
+message, combiner and use of weights would take minutes to build. So the declarations became a value that a program may give at
+run time, and there are four shapes (`crates/native/src/shapes.rs`), which cost 22 CPU seconds of a dev build. `min` and `max` of
+all three kinds of number share one, as the least of keys that sort like the numbers.
+
+Compute times with 16 workers of one thread on 16 cores, while the machine's other cores were busy:
+
+| Job | Built in | Python | Ratio |
+|---|---|---|---|
+| `pagerank`, `web24`, medians of 7 alternating runs | 0.93 s (0.85 to 1.37) | 1.10 s (1.01 to 1.16) | 1.18 |
+| The same with 100 iterations, one run | 4.40 s | 5.56 s | 1.26 |
+| `sssp`, `road24`, medians of 3 | 0.26 s | 0.39 s | 1.5 |
+| `wcc`, `web24`, 2 runs | 0.39 and 0.42 s | 1.65 and 1.77 s | 4 |
+
+`wcc.py` is a simpler algorithm than the built-in, and sends 3.7 times the messages. `sssp.py` sends the same messages, and pays
+calls for `along_edge` and `is_superseded` on each edge. PageRank in the general shape, with a call of the combiner for each edge and
+messages of two words, takes 3.5 s, which is why the usual combiners are compiled in. A program with a record as its value is in
+that shape whatever its combiner.
+
+A call costs about 7 ns a vertex more than the built-in's loop, which does not shrink with the edges: on `web18` with one worker,
+where all is in cache and nothing is sent, the ratio is 1.34. A call for 64 vertices would save part of that. It needs a second
+vertex loop in the engine, and was not built.
+
+What `perf` found on the way:
+
+- Asking "does it use weights?" at each edge kept the edge's term from being inlined, and cost a third more in the edge loop. It is
+  now asked once for a run of rows.
+- The messages were moved with one 32-byte load straight after four 8-byte stores. That stall was 58% of the vertex loop.
+- The first frame held all that any callback might need. What few programs need now lies behind one null pointer. With that and a
+  shorter formula in `pagerank.py`, the ratio of CPU time over 100 iterations went from 1.30 to 1.23.
+- A small rewrite of `Messages::combined` made the compiler stop inlining three *built-in* programs, and no test can see that.
+  `nm -C target/release/lockstep | grep 'Program>::compute'` lists those that are not inlined.
+
+Wrong guesses: that branches on the out-degree were mispredicted (a version without them was no faster), and that numba's code was
+the slow part (the same function in C was no faster).
