@@ -76,7 +76,7 @@ vertex loop in the engine, and was not built.
 
 What `perf` found on the way:
 
-- Asking "does it use weights?" at each edge kept the edge's term from being inlined, and cost a third more in the edge loop. It is
+- Asking "does it use weights?" at each edge kept the edge's term from being inlined, and made the edge loop 1.6 times as dear. It is
   now asked once for a run of rows.
 - The messages were moved with one 32-byte load straight after four 8-byte stores. That stall was 58% of the vertex loop.
 - The first frame held all that any callback might need. What few programs need now lies behind one null pointer. With that and a
