@@ -27,7 +27,9 @@ fn start(storage: Storage, workers: usize) -> Rig {
 /// Brings the job to a standstill past a checkpoint, and in the first part of the chain.
 fn hold_midway(job: &Job) -> JobStatus {
     let is_saved = |status: &JobStatus| status.checkpoint_superstep >= Some(12);
-    let status = job.advance_by(256, is_saved);
+    // A job does not wait for its checkpoints, so on a starved machine it could outrun them to its end.
+    let is_ahead = |status: &JobStatus| status.superstep > status.checkpoint_superstep.unwrap_or(0) + 6;
+    let status = job.advance_at(|status| if status.is_some_and(is_ahead) { 16 } else { 256 }, is_saved);
     assert!(status.state == JobState::Running && status.superstep < CROSSINGS / 2, "{status:?}");
     // Strict supersteps would have sent more than that within the grid by now.
     assert!((1..=CROSSINGS).contains(&status.messages_sent), "nothing is held back: {status:?}");

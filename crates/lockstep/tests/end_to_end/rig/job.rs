@@ -159,12 +159,21 @@ impl Job {
     /// As [`Job::advance_until`], with each link delivering no more than `tick_bytes` in a tick.
     #[track_caller]
     pub fn advance_by(&self, tick_bytes: usize, wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {
+        self.advance_at(|_| tick_bytes, wanted)
+    }
+
+    /// As [`Self::advance_by`], at a pace that depends on the latest status.
+    pub fn advance_at(
+        &self,
+        tick_bytes: impl Fn(Option<&JobStatus>) -> usize,
+        wanted: impl FnMut(&JobStatus) -> bool,
+    ) -> JobStatus {
         let (mut last, mut changed_at) = (None, Instant::now());
         let tick = |status: Option<&JobStatus>| {
             if status != last.as_ref() {
                 (last, changed_at) = (status.cloned(), Instant::now());
             }
-            self.place.network.tick(tick_bytes);
+            self.place.network.tick(tick_bytes(status));
             // The staler the status, the slower the job, so that it cannot get far unseen.
             thread::sleep((changed_at.elapsed() / 16).max(TICK));
         };
