@@ -70,3 +70,7 @@ While the tests ran the two were idle for 8% of the time, so only less work can 
 - A native module should be built in this profile and target folder with the same features, or it pays for the dependencies again.
 
 Formatting and Clippy have since moved to `scripts/lint`, which CI runs first. That takes 160 s off the figure above.
+
+With Python, WebGraph and five more programs, a run from scratch took 15.7 minutes while the machine's other cores were overloaded.
+One test failed in it, before its fault: the job had outrun its checkpoints, which the engine allows. The tests of settling now
+slow a job that is ahead of them.

@@ -163,6 +163,7 @@ impl Job {
     }
 
     /// As [`Self::advance_by`], at a pace that depends on the latest status.
+    #[track_caller]
     pub fn advance_at(
         &self,
         tick_bytes: impl Fn(Option<&JobStatus>) -> usize,
