@@ -74,3 +74,4 @@ Formatting and Clippy have since moved to `scripts/lint`, which CI runs first. T
 With Python, WebGraph and five more programs, a run from scratch took 15.7 minutes while the machine's other cores were overloaded.
 One test failed in it, before its fault: the job had outrun its checkpoints, which the engine allows. The tests of settling now
 slow a job that is ahead of them.
+At `ab210e0`, on a machine that was quiet after the first two minutes, all passed from scratch in 13.7 minutes.
