@@ -15,7 +15,16 @@ install_system_packages() {
     as_root=
     [ "$(id -u)" = 0 ] || as_root=sudo
     $as_root apt-get update -qq
-    $as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y "$@"
+    $as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$@"
+}
+
+need_debian_packages() {
+    for package; do
+        if [ "$(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null)" != installed ]; then
+            install_system_packages "$@"
+            return
+        fi
+    done
 }
 
 # Rust no older than the workspace's rust-version, and the C compiler that some dependencies need.
@@ -59,15 +68,18 @@ need_python() {
         fail "the tests need Python 3.11 or later; set PYTHON to one"
 }
 
+# Makes the virtual environment $1 hold what the file $2 lists.
+need_venv() {
+    # The copy is made last, so an installation that was interrupted or is out of date is done again.
+    if cmp -s "$2" "$1/requirements.txt"; then return 0; fi
+    need_python
+    echo "Installing $2 into $1" >&2
+    "$python" -m venv --clear "$1"
+    "$1/bin/python" -m pip install --quiet --disable-pip-version-check --no-compile -r "$2"
+    cp "$2" "$1/requirements.txt"
+}
+
 # What crates/testkit, python/tests and scripts/lint need from PyPI, unless LOCKSTEP_TEST_VENV already has them.
 need_test_venv() {
-    [ -z "${LOCKSTEP_TEST_VENV:-}" ] || return 0
-    requirements=crates/testkit/requirements.txt
-    # The copy is made last, so an installation that was interrupted or is out of date is done again.
-    if cmp -s "$requirements" target/venv/requirements.txt; then return 0; fi
-    need_python
-    echo "Installing $requirements into target/venv" >&2
-    "$python" -m venv --clear target/venv
-    target/venv/bin/python -m pip install --quiet --disable-pip-version-check --no-compile -r "$requirements"
-    cp "$requirements" target/venv/requirements.txt
+    [ -n "${LOCKSTEP_TEST_VENV:-}" ] || need_venv target/venv crates/testkit/requirements.txt
 }
