@@ -16,6 +16,10 @@ pub(crate) trait Backend: Send + Sync {
     /// In any order.
     fn list(&self, folder: &str) -> Result<Vec<Object>>;
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()>;
+    /// Who may read an object in a bucket is for the bucket's policy to say.
+    fn create_private(&self, path: &str, content: Bytes) -> Result<()> {
+        self.put(path, content, Existing::Keep)
+    }
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>>;
     fn publish(&self, from: &str, to: &str) -> Result<()>;
     fn delete(&self, path: &str) -> Result<()>;

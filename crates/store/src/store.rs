@@ -138,6 +138,11 @@ impl Store {
         self.backend.put(self.checked(path)?, content, Existing::Keep)
     }
 
+    /// Like [`Store::create`], but in a folder only the file's owner can read it, from its first byte.
+    pub fn create_private(&self, path: &str, content: Bytes) -> Result<()> {
+        self.backend.create_private(self.checked(path)?, content)
+    }
+
     /// Starts an object that is too large to hold in memory.
     pub fn writer(&self, path: &str) -> Result<Writer> {
         self.backend.upload(self.checked(path)?).map(Writer::new)

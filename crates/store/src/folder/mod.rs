@@ -21,6 +21,10 @@ use crate::{Error, Object, Result};
 use directories::Directories;
 use upload::FileUpload;
 
+/// The umask decides who may read the file, as for any other.
+const ORDINARY_MODE: u32 = 0o666;
+const PRIVATE_MODE: u32 = 0o600;
+
 pub(crate) struct Folder {
     root: String,
 }
@@ -38,10 +42,10 @@ impl Folder {
         Directories::above(file, Path::new(&self.root))
     }
 
-    fn start_upload(&self, path: &str) -> Result<FileUpload> {
+    fn start_upload(&self, path: &str, mode: u32) -> Result<FileUpload> {
         let file = self.file(path);
         let directories = self.directories_above(&file);
-        FileUpload::start(file, directories)
+        FileUpload::start(file, directories, mode)
     }
 }
 
@@ -77,13 +81,19 @@ impl Backend for Folder {
     }
 
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {
-        let mut upload = self.start_upload(path)?;
+        let mut upload = self.start_upload(path, ORDINARY_MODE)?;
         upload.write(&content)?;
         upload.commit(existing)
     }
 
+    fn create_private(&self, path: &str, content: Bytes) -> Result<()> {
+        let mut upload = self.start_upload(path, PRIVATE_MODE)?;
+        upload.write(&content)?;
+        upload.commit(Existing::Keep)
+    }
+
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
-        Ok(Box::new(self.start_upload(path)?))
+        Ok(Box::new(self.start_upload(path, ORDINARY_MODE)?))
     }
 
     fn publish(&self, from: &str, to: &str) -> Result<()> {

@@ -25,10 +25,9 @@ pub(super) struct FileUpload {
 }
 
 impl FileUpload {
-    pub fn start(file: PathBuf, mut directories: Directories) -> Result<FileUpload> {
+    pub fn start(file: PathBuf, mut directories: Directories, mode: u32) -> Result<FileUpload> {
         let mut builder = tempfile::Builder::new();
-        // The umask decides who may read the file, as for any other.
-        builder.prefix(UNFINISHED_PREFIX).rand_bytes(12).permissions(Permissions::from_mode(0o666));
+        builder.prefix(UNFINISHED_PREFIX).rand_bytes(12).permissions(Permissions::from_mode(mode));
         let parent = directories.parent().to_owned();
         let unfinished = directories.make_for(|| builder.tempfile_in(&parent));
         let unfinished = unfinished.map_err(|error| io_error("write", &file, error))?;
