@@ -5,6 +5,9 @@
 Jobs run on a cluster of local processes, or on a real one after `lockstep.connect(store)`.
 """
 
+import importlib as _importlib
+import types as _types
+
 from . import client as _client
 from .client import Client, Connection, connect, local
 from .definition import Program, program
@@ -59,3 +62,10 @@ __all__ = [
     "sssp",
     "wcc",
 ]
+
+
+def __getattr__(name: str) -> _types.ModuleType:
+    """Imports `lockstep.ray` on first use, as Ray is optional and slow to import."""
+    if name != "ray":
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return _importlib.import_module(".ray", __name__)

@@ -135,9 +135,13 @@ class Connection(Client):
         return self._cluster.status()
 
     def close(self) -> None:
-        """If `lockstep.pagerank` and the like use this cluster, they go back to a local one."""
+        """If `lockstep.pagerank` and the like use this cluster, they go back to a local one.
+
+        A cluster that `lockstep.ray.start` started is stopped.
+        """
         if default._cluster is self._cluster:
             default._cluster = LocalCluster()
+        self._cluster.close()
 
     def __enter__(self) -> Self:
         return self
@@ -155,10 +159,14 @@ def connect(store: Location) -> Connection:
     The connection's methods use that cluster. So do `lockstep.pagerank` and the like, until it is closed.
     Tables go to the workers, and results without `output=` come back, by way of the store's `clients` folder.
     """
-    connection = Connection(RunningCluster(absolute_url(store)))
-    connection.status()
-    default._cluster = connection._cluster
-    return connection
+    cluster = RunningCluster(absolute_url(store))
+    cluster.status()
+    return attach(cluster)
+
+
+def attach(cluster: RunningCluster) -> Connection:
+    default._cluster = cluster
+    return Connection(cluster)
 
 
 def local(*, threads: int | None = None, memory: str | int | None = None) -> Client:

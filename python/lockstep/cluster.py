@@ -54,6 +54,9 @@ class RunningCluster:
         except JobError as error:
             raise UnavailableError(str(error)) from None
 
+    def close(self) -> None:
+        """Stops the processes that this object started. One that only found its cluster has none."""
+
     def run(self, words: list[str], job: str | None, progress: Progress) -> dict[str, Any]:
         # Named here, the job can be cancelled even while it is being submitted.
         job = job or f"job-{secrets.token_hex(6)}"
