@@ -1,8 +1,12 @@
 """What the tests of operations share."""
 
 import json
+import re
 import subprocess
 import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
 
 
 def lockstep(*words) -> str:
@@ -21,3 +25,9 @@ def eventually(what: str, look, patience_seconds: float = 90):
         assert time.monotonic() < deadline, f"waited {patience_seconds} s in vain until {what}"
         time.sleep(0.05)
     return found
+
+
+def examples_in(page: str, heading: str, language: str) -> list[str]:
+    """The blocks of code under one heading of a page."""
+    section = re.search(rf"^##+ {heading}\n(.*?)(?=^##|\Z)", (ROOT / page).read_text(), re.S | re.M)
+    return re.findall(rf"^```{language}\n(.*?)^```", section[1], re.S | re.M)
