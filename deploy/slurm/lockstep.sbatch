@@ -1,0 +1,87 @@
+#!/bin/bash
+# Runs one Lockstep job on a Slurm allocation, and exits with that job's code.
+#
+#   sbatch -N 8 --exclusive --mem 0 lockstep.sbatch STORE pagerank --input URL --output URL
+#
+# What follows STORE goes to `lockstep submit`. Each node gets a worker, and the first and the last a
+# coordinator too; options for those go in LOCKSTEP_COORDINATOR_OPTIONS. `lockstep` must be on every node's
+# PATH, and no other cluster may be using STORE. A requeued batch job resumes from its last checkpoint.
+#
+#SBATCH --job-name=lockstep
+#SBATCH --no-kill
+#SBATCH --requeue
+#SBATCH --open-mode=append
+set -u
+
+if (($# < 2)); then
+    echo "usage: sbatch [OPTIONS] lockstep.sbatch STORE PROGRAM --input URL --output URL [JOB-OPTIONS]" >&2
+    exit 2
+fi
+store=$1
+shift
+[[ " $* " == *" --job-id"[\ =]* ]] || set -- "$@" --job-id "slurm-$SLURM_JOB_ID"
+read -ra coordinator_options <<<"${LOCKSTEP_COORDINATOR_OPTIONS:-}"
+
+# A step for each process, because Slurm cannot start one task of a step again.
+keep_running() {
+    local name=$1 node=$2 pause_seconds=1
+    shift 2
+    while true; do
+        srun --job-name="$name" --nodelist="$node" --nodes=1 --ntasks=1 --whole --overlap --export=ALL \
+            --mpi=none --input=none --quiet "$@"
+        sleep $pause_seconds
+        pause_seconds=$((pause_seconds < 32 ? 2 * pause_seconds : 60))
+    done
+}
+
+# Runs on the worker's node, since nodes may differ. A tenth of the memory is left for the other processes.
+# Of an allocation that names no amount, the worker takes the limit of its cgroup or machine.
+worker() {
+    local mebibytes=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
+    ((mebibytes == 0)) || set -- "$@" --memory $((mebibytes * 9 / 10))MiB
+    exec lockstep worker --name "$SLURMD_NODENAME" --threads "$SLURM_CPUS_ON_NODE" "$@"
+}
+
+# A job takes the workers that are there when it starts, so late ones are given a minute.
+await_workers() {
+    local status
+    while ((SECONDS < 60)) && status=$(lockstep status --store "$store"); do
+        (($(awk '!NF { exit } NR > 1' <<<"$status" | wc -l) < SLURM_JOB_NUM_NODES)) || return
+        sleep 0.5
+    done
+}
+
+# Slurm sends the same signal for a requeue as for scancel or the time limit, but counts the requeue first.
+# It is ending the coordinators too, so cancelling, which frees the output folder, takes one more.
+cancel_unless_requeued() {
+    local restarts
+    if restarts=$(squeue --jobs="$SLURM_JOB_ID" --states=all --noheader --Format=RestartCnt) &&
+        ((restarts == ${SLURM_RESTART_COUNT:-0})); then
+        lockstep coordinator --store "$store" &
+        lockstep cancel "$job" --store "$store"
+    fi
+}
+
+trap 'trap "" TERM; kill 0' EXIT
+mapfile -t nodes < <(sinfo --Node --nodes="$SLURM_JOB_NODELIST" --partition="$SLURM_JOB_PARTITION" \
+    --noheader --format='%N %o')
+for entry in "${nodes[0]}" "${nodes[-1]}"; do
+    read -r node address <<<"$entry"
+    keep_running coordinator "$node" lockstep coordinator "${coordinator_options[@]}" \
+        --store "$store" --listen 0.0.0.0:0 --advertise "$address" &
+done
+for entry in "${nodes[@]}"; do
+    read -r node address <<<"$entry"
+    keep_running worker "$node" bash -c "$(declare -f worker); worker \"\$@\"" worker \
+        --store "$store" --listen 0.0.0.0:0 --advertise "$address" &
+done
+
+await_workers
+job=$(lockstep submit --store "$store" "$@") || exit
+trap : TERM
+lockstep wait "$job" --store "$store" &
+wait $!
+code=$?
+((code > 128)) || exit $code
+cancel_unless_requeued
+exit 1

@@ -1,0 +1,159 @@
+"""deploy/slurm/lockstep.sbatch, on a real Slurm."""
+
+import os
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+import slurm_cluster
+from conftest import ROOT
+from support import eventually, lockstep, status
+
+pytestmark = pytest.mark.needs(*slurm_cluster.COMMANDS)
+
+GRAPH = ("--input", "generated:web?scale=5")
+# Any lost or repeated message changes a checksum.
+LONG_JOB = ("checksum", *GRAPH, "--iterations", 30_000)
+ENDLESS_JOB = ("checksum", *GRAPH, "--iterations", 10**12, "--checkpoint-every", 100)
+CHECKPOINT_SUPERSTEPS = 3_000
+SAVED = ("--checkpoint-every", CHECKPOINT_SUPERSTEPS)
+
+
+@pytest.fixture(scope="module")
+def slurm(tmp_path_factory):
+    with slurm_cluster.running(tmp_path_factory.mktemp("slurm")) as slurm:
+        yield slurm
+
+
+@pytest.fixture(autouse=True)
+def verify_on_one_thread(monkeypatch):
+    """More would only wait for each other, at every iteration over so small a graph."""
+    monkeypatch.setenv("RAYON_NUM_THREADS", "1")
+
+
+class Batch:
+    """One run of the script, on every node."""
+
+    def __init__(self, slurm, folder, *job, allocation=("--cpus-per-task=1", "--mem=1000")):
+        self.slurm, self.store, self.output = slurm, folder / "store", folder / "output"
+        self.log = folder / "batch.log"
+        options = ("--parsable", f"--nodes={len(slurm_cluster.NODES)}", f"--output={self.log}", *allocation)
+        script = ROOT / "deploy/slurm/lockstep.sbatch"
+        self.id = slurm("sbatch", *options, script, self.store, *job, "--output", self.output).strip()
+        self.job = f"slurm-{self.id}"
+
+    def await_checkpoint(self):
+        eventually("the job is submitted", lambda: self.tasks("wait"))
+        eventually("there is a checkpoint", lambda: status(self.store, self.job)["checkpoint_superstep"])
+
+    def processes(self):
+        """The command line and environment of all that the batch job has started, by process id."""
+        found = {}
+        for folder in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                words, settings = ((folder / it).read_text(errors="replace") for it in ("cmdline", "environ"))
+                settings = set(settings.split("\0"))
+                if {
+                    f"SLURM_JOB_ID={self.id}",
+                    f"SLURM_CONF={self.slurm.environment['SLURM_CONF']}",
+                } <= settings:
+                    found[int(folder.name)] = (words.split("\0"), settings)
+        return found
+
+    def tasks(self, command, node=None):
+        return [
+            pid
+            for pid, (words, settings) in self.processes().items()
+            if Path(words[0]).name == "lockstep" and words[1] == command
+            if node is None or f"SLURMD_NODENAME={node}" in settings
+        ]
+
+    def end(self):
+        """Slurm's state and exit code for the batch job, once nothing of it is left."""
+        eventually("the batch job ends", lambda: not self.slurm("squeue", "-h", "-j", self.id))
+        print(self.log.read_text())
+        eventually("no process is left", lambda: not self.processes(), patience_seconds=5)
+        fields = dict(it.partition("=")[::2] for it in self.slurm("scontrol", "show", "job", self.id).split())
+        return fields["JobState"], int(fields["ExitCode"].split(":")[0])
+
+    def last_status(self):
+        with self.slurm.daemon("reader", "lockstep", "coordinator", "--store", self.store):
+            return status(self.store, self.job)
+
+    def assert_recovered(self):
+        assert self.end() == ("COMPLETED", 0)
+        lockstep("verify", *LONG_JOB, "--output", self.output)
+        report = self.last_status()
+        assert report["attempt"] > 1
+        return report
+
+    def assert_cancelled(self):
+        assert self.last_status()["state"] == "cancelled"
+        lockstep("run", "wcc", *GRAPH, "--output", self.output, "--workers", 1)
+
+
+def test_killed_tasks_are_started_again_and_the_answer_is_right(slurm, tmp_path):
+    # It cannot finish unless the worker and a coordinator come back.
+    batch = Batch(slurm, tmp_path, *LONG_JOB, *SAVED, "--min-workers", 4)
+    coordinators = eventually("both coordinators run", lambda: (it := batch.tasks("coordinator"))[1:] and it)
+    batch.await_checkpoint()
+    for pid in (*coordinators, *batch.tasks("worker", "n2")):
+        os.kill(pid, signal.SIGKILL)
+    batch.assert_recovered()
+
+
+def test_a_lost_node_does_not_end_the_allocation(slurm, tmp_path):
+    # It cannot finish unless a task can still be started in what is left.
+    batch = Batch(slurm, tmp_path, *LONG_JOB, *SAVED, "--min-workers", 3)
+    batch.await_checkpoint()
+    slurm("scontrol", "update", "NodeName=n4", "State=DOWN", "Reason=test")
+    try:
+        os.kill(*batch.tasks("worker", "n3"), signal.SIGKILL)
+        report = batch.assert_recovered()
+        assert sorted(it["name"] for it in report["workers"]) == ["n1", "n2", "n3"]
+        assert "Restarts=0" in slurm("scontrol", "show", "job", batch.id)
+    finally:
+        slurm("scontrol", "update", "NodeName=n4", "State=RESUME")
+
+
+def test_a_requeued_batch_job_resumes_from_its_checkpoint(slurm, tmp_path):
+    batch = Batch(slurm, tmp_path, *LONG_JOB, *SAVED)
+    batch.await_checkpoint()
+    slurm("scontrol", "requeue", batch.id)
+    assert batch.assert_recovered()["supersteps_redone"] < CHECKPOINT_SUPERSTEPS
+    assert "Restarts=1" in slurm("scontrol", "show", "job", batch.id)
+
+
+@pytest.mark.parametrize(
+    "allocation",
+    [("--cpus-per-task=2", "--mem=1000"), ("--cpus-per-task=2", "--mem-per-cpu=500")],
+    ids=["by-node", "by-core"],
+)
+def test_workers_are_as_large_as_the_allocation_and_scancel_cancels_the_job(slurm, tmp_path, allocation):
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB, allocation=allocation)
+    batch.await_checkpoint()
+    workers = [
+        (it["name"], it["threads"], it["memory_bytes"], it["job"]) for it in status(batch.store)["workers"]
+    ]
+    assert workers == [(node, 2, 900 << 20, batch.job) for node in slurm_cluster.NODES]
+    slurm("scancel", batch.id)
+    assert batch.end() == ("CANCELLED", 1)
+    batch.assert_cancelled()
+
+
+def test_the_time_limit_cancels_the_job(slurm, tmp_path):
+    batch = Batch(slurm, tmp_path, *ENDLESS_JOB, allocation=("--mem=1000", "--time=10"))
+    batch.await_checkpoint()
+    slurm("scontrol", "update", f"JobId={batch.id}", "EndTime=now")
+    assert batch.end() == ("TIMEOUT", 1)
+    batch.assert_cancelled()
+
+
+def test_the_exit_code_is_that_of_a_failed_job_or_of_wrong_usage(slurm, tmp_path_factory):
+    failed = Batch(
+        slurm, tmp_path_factory.mktemp("failed"), "sssp", *GRAPH, "--source", 10**9, "--job-id=mine"
+    )
+    misused = Batch(slurm, tmp_path_factory.mktemp("misused"), "sssp", *GRAPH)
+    assert (failed.end(), misused.end()) == (("FAILED", 1), ("FAILED", 2))
+    assert "which is not a vertex" in failed.log.read_text()
