@@ -56,7 +56,7 @@ def play_victim(options, worker, gateway, job, scenario):
     if fault.state == "writing":
         seen = wait_for_own_writing(worker.log, job)
     else:
-        status = wait_for_moment(options.coordinators, job, fault, are_simultaneous)
+        status = wait_for_moment(options, job, fault, are_simultaneous)
         if not status:
             return
         seen = {**moment(status), "was_member": any(member["name"] == options.name for member in status["workers"])}
@@ -65,9 +65,9 @@ def play_victim(options, worker, gateway, job, scenario):
     if fault.wakes:
         time.sleep(PAUSE_SECONDS)
         worker.send(signal.SIGCONT)
-        note["woke"] = {"at": time.time(), **moment(fleet.wait_until(lambda: fleet.status(options.coordinators, job), 60))}
+        note["woke"] = {"at": time.time(), **moment(fleet.wait_until(lambda: fleet.status(options, job), 60))}
     fleet.wait_until(lambda: fleet.s3(gateway, "PUT", note_path(job, options.victim), json.dumps(note))[0] == 200, 60)
-    while (fleet.status(options.coordinators, job) or {}).get("state") not in fleet.ENDED:
+    while (fleet.status(options, job) or {}).get("state") not in fleet.ENDED:
         time.sleep(1)
     if not fault.wakes:
         worker.stop()
@@ -83,10 +83,10 @@ def wait_for_own_writing(log, job):
     return {"state": "writing", "attempt": int(found[1]), "was_member": True}
 
 
-def wait_for_moment(coordinators, job, fault, follows_others):
+def wait_for_moment(options, job, fault, follows_others):
     last_running = None
     while True:
-        status = fleet.status(coordinators, job)
+        status = fleet.status(options, job)
         if not status:
             time.sleep(0.5)
             continue

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import fcntl
+import functools
 import http.client
 import json
 import os
@@ -82,10 +83,21 @@ def s3(gateway, method, path, body=None, **how):
     return request(gateway, S3_PORT, method, f"/{path}", body, **how)
 
 
-def status(coordinators, job=""):
+@functools.cache
+def token(binary, store, gateway):
+    words = [binary, "token", "--store", store]
+    return subprocess.run(words, env=environment(gateway), capture_output=True, text=True, check=True).stdout.strip()
+
+
+def status(options, job=""):
     """The status of a job or of the cluster, or None if no coordinator gives it."""
-    for host in coordinators:
-        code, body = request(host, STATUS_PORT, "GET", f"/status/{job}".rstrip("/"), timeout_seconds=3)
+    try:
+        headers = {"Authorization": f"Bearer {token(options.binary, options.store, options.gateways[0])}"}
+    except subprocess.CalledProcessError:
+        return None
+    path = f"/api/jobs/{job}" if job else "/api/cluster"
+    for host in options.coordinators:
+        code, body = request(host, STATUS_PORT, "GET", path, headers=headers, timeout_seconds=3)
         if code == 200:
             return json.loads(body)
     return None

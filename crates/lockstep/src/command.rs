@@ -25,6 +25,7 @@ pub fn command() -> ExitCode {
         Command::Status(args) => job::status(args),
         Command::Wait(args) => job::wait(args),
         Command::Cancel(args) => job::cancel(args),
+        Command::Token(store) => job::token(store),
         Command::Doctor(args) => doctor::doctor(args),
         Command::Generate(args) => graphs::generate(args),
         Command::Verify(args) => graphs::verify(args),

@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use lockstep_control::coordinator::{Action, Config, Coordinator, Event};
 use lockstep_control::{ConnectionId, Tick};
-use lockstep_protocol::{CoordinatorId, FromCoordinator, Reply, Request, ToCoordinator};
-use lockstep_store::Store;
+use lockstep_http::{Answer, Role};
+use lockstep_protocol::{CoordinatorId, FromCoordinator, Reply, Request, ToCoordinator, Usage};
+use lockstep_security::Secret;
 
 use crate::event_loop::{self, Driver};
-use crate::operations::Operations;
+use crate::http::HttpPort;
+use crate::operations::{Operations, await_store};
 use crate::port::Port;
 use crate::{Error, connection, host, http};
 
@@ -22,16 +24,14 @@ use crate::{Error, connection, host, http};
 /// a vanished client's.
 const IDLE_CONNECTION: Duration = Duration::from_secs(120);
 
-const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
-
 #[derive(Clone, Debug)]
 pub struct CoordinatorOptions {
     pub store_url: String,
     pub listen: String,
     /// The address that workers and clients dial, if not the one listened on.
     pub advertise: Option<String>,
-    /// Where to serve `/healthz` and the status.
-    pub http: Option<String>,
+    /// Where to serve the job page, the API, metrics and probes.
+    pub http: String,
     /// How long a process or a link may be silent before it is taken for lost.
     pub failure_timeout: Duration,
     pub max_queued_jobs: u32,
@@ -47,11 +47,14 @@ pub struct CoordinatorOptions {
 pub fn serve_coordinator(options: CoordinatorOptions) -> Result<Infallible, Error> {
     let operations = Operations::default();
     let store = operations.store(&options.store_url)?;
-    check_store(&store)?;
+    await_store(|| store.check_atomic_create())?;
+    let secret = await_store(|| Secret::read_or_create(&store))?;
     let port = Port::open(&options.listen, options.advertise)?;
+    let http_port = HttpPort::open(&options.http, &port.advertised)?;
     let config = Config {
         store_url: store.url().to_owned(),
         address: port.advertised.clone(),
+        url: http_port.url.clone(),
         failure_timeout: options.failure_timeout,
         max_queued_jobs: options.max_queued_jobs,
         max_store_transfers: options.max_store_transfers,
@@ -62,30 +65,19 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<Infallible, Erro
 
     let (inputs, inbox) = mpsc::channel();
     let door = Door { coordinator: coordinator.id(), inputs: inputs.clone(), opened: Arc::default() };
-    if let Some(address) = &options.http {
-        let door = door.clone();
-        http::serve(address, move |request| door.ask(request))?;
-    }
+    http_port
+        .serve(&secret, |listener, token| lockstep_http::serve_coordinator(listener, token, door.clone()))?;
     let idle = IDLE_CONNECTION.max(2 * options.failure_timeout);
     port.accept_all(move |stream| door.serve(stream, idle))?;
-    event_loop::run(coordinator, Hands { inputs, operations, outlets: HashMap::new() }, inbox)
-}
-
-/// Outlasts an outage, so that a coordinator may be started during one.
-fn check_store(store: &Store) -> Result<(), Error> {
-    loop {
-        match store.check_atomic_create() {
-            Err(lockstep_store::Error::Unavailable(error)) => {
-                tracing::warn!("waiting for the store: {error}")
-            }
-            result => return Ok(result?),
-        }
-        std::thread::sleep(STORE_RETRY_DELAY);
-    }
+    let hands = Hands { inputs, operations, outlets: HashMap::new(), calls: HashMap::new() };
+    event_loop::run(coordinator, hands, inbox)
 }
 
 enum Input {
     Opened(ConnectionId, Sender<FromCoordinator>),
+    /// Opens a connection within this process, for one request.
+    Called(ConnectionId, Answer<Reply>),
+    Probe(Answer<Role>),
     Event(Event),
 }
 
@@ -105,20 +97,15 @@ impl Door {
         self.tell(Event::Closed(id));
     }
 
-    /// Makes a request as a client within this process.
-    fn ask(&self, request: Request) -> Option<Reply> {
-        let (id, replies) = self.open();
-        self.tell(Event::Received(id, ToCoordinator::Request(self.coordinator, Box::new(request))));
-        let reply = replies.recv_timeout(http::PATIENCE);
-        self.tell(Event::Closed(id));
-        if let Ok(FromCoordinator::Reply(reply)) = reply { Some(*reply) } else { None }
-    }
-
     fn open(&self) -> (ConnectionId, Receiver<FromCoordinator>) {
-        let id = ConnectionId(self.opened.fetch_add(1, Ordering::Relaxed));
+        let id = self.next_id();
         let (outlet, outgoing) = mpsc::channel();
         self.inputs.send(Input::Opened(id, outlet)).ok();
         (id, outgoing)
+    }
+
+    fn next_id(&self) -> ConnectionId {
+        ConnectionId(self.opened.fetch_add(1, Ordering::Relaxed))
     }
 
     fn tell(&self, event: Event) {
@@ -126,25 +113,69 @@ impl Door {
     }
 }
 
+impl lockstep_http::Coordinator for Door {
+    fn probe(&self, answer: Answer<Role>) {
+        self.inputs.send(Input::Probe(answer)).ok();
+    }
+
+    fn call(&self, request: Request, answer: Answer<Reply>) -> Box<dyn Send> {
+        let id = self.next_id();
+        self.inputs.send(Input::Called(id, answer)).ok();
+        self.tell(Event::Received(id, ToCoordinator::Request(self.coordinator, Box::new(request))));
+        Box::new(Call(self.clone(), id))
+    }
+
+    fn usage(&self) -> Usage {
+        host::own_usage()
+    }
+}
+
+/// Hangs up when dropped.
+struct Call(Door, ConnectionId);
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.0.tell(Event::Closed(self.1));
+    }
+}
+
+fn role_of(coordinator: &Coordinator) -> Role {
+    if coordinator.is_leading() {
+        return Role::Leader;
+    }
+    let in_reach = coordinator.leader_beacon().filter(|beacon| http::confined_to(beacon).is_none());
+    Role::Standby { leader_url: in_reach.map(|beacon| beacon.url) }
+}
+
 struct Hands {
     inputs: Sender<Input>,
     operations: Operations,
     /// Dropping one closes its connection.
     outlets: HashMap<ConnectionId, Sender<FromCoordinator>>,
+    calls: HashMap<ConnectionId, Answer<Reply>>,
 }
 
 impl Driver<Coordinator> for Hands {
     type Input = Input;
 
-    fn receive(&mut self, input: Input, _: &Coordinator) -> Option<Event> {
+    fn receive(&mut self, input: Input, coordinator: &Coordinator) -> Option<Event> {
         match input {
             Input::Opened(id, outlet) => {
                 self.outlets.insert(id, outlet);
                 None
             }
+            Input::Called(id, answer) => {
+                self.calls.insert(id, answer);
+                None
+            }
+            Input::Probe(answer) => {
+                answer.give(role_of(coordinator));
+                None
+            }
             Input::Event(event) => {
                 if let Event::Closed(id) = &event {
                     self.outlets.remove(id);
+                    self.calls.remove(id);
                 }
                 Some(event)
             }
@@ -161,6 +192,10 @@ impl Driver<Coordinator> for Hands {
                 }
                 if let Some(outlet) = self.outlets.get(&id) {
                     outlet.send(message).ok();
+                } else if let (Some(answer), FromCoordinator::Reply(reply)) =
+                    (self.calls.remove(&id), message)
+                {
+                    answer.give(*reply);
                 }
             }
             Action::Close(id) => drop(self.outlets.remove(&id)),

@@ -1,91 +1,111 @@
-//! The coordinator's read-only HTTP interface.
-//!
-//! | Path | Answer |
-//! |---|---|
-//! | `/healthz` | 200 while the coordinator's machine answers, as leader or standby |
-//! | `/status`, `/` | What `lockstep status --json` prints; 503 from a standby |
-//! | `/status/JOB` | What `lockstep status JOB --json` prints; 404 for an unknown job |
+//! A process's HTTP port, its URL, and the token that guards it. `lockstep-http` does the serving.
 
-use std::time::Duration;
+use std::io;
+use std::net::{IpAddr, TcpListener};
 
-use lockstep_protocol::{JobId, Reply, Request};
-use serde_json::{Value, json};
-use tiny_http::{Header, Response, Server};
+use lockstep_http::Token;
+use lockstep_protocol::Beacon;
+use lockstep_security::Secret;
+use lockstep_store::Store;
 
-use crate::Error;
-use crate::event_loop::spawn;
+use crate::{Error, port};
 
-pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
-
-pub(crate) fn serve(
-    address: &str,
-    ask: impl Fn(Request) -> Option<Reply> + Clone + Send + 'static,
-) -> Result<(), Error> {
-    let refuse = |error: String| {
-        Error::Refused(format!("cannot serve HTTP on {address}: {error}; try another --http"))
-    };
-    let server = Server::http(address).map_err(|error| refuse(error.to_string()))?;
-    tracing::info!("serving the status at http://{}/status", server.server_addr());
-    spawn("http", move || serve_all(&server, ask)).map_err(|error| refuse(error.to_string()))
+/// Reads the token of the cluster that uses this store. It writes nothing, so a mistyped URL is an error.
+pub fn read_token(store_url: &str) -> Result<Token, Error> {
+    match Secret::read(&Store::open(store_url)?) {
+        Err(lockstep_store::Error::NotFound(_)) => Err(Error::Refused(format!(
+            "no coordinator has used the store {store_url} yet; check the URL, or start one"
+        ))),
+        secret => Ok(token(&secret?)),
+    }
 }
 
-/// Each request has a thread, since "no such job" waits for the store and a long status for its reader.
-fn serve_all(server: &Server, ask: impl Fn(Request) -> Option<Reply> + Clone + Send + 'static) {
-    let json = Header::from_bytes("Content-Type", "application/json").expect("the header is ASCII");
-    for request in server.incoming_requests() {
-        let (ask, json) = (ask.clone(), json.clone());
-        let respond = move || {
-            let (code, body) = answer(request.url(), ask);
-            let response = Response::from_string(body.to_string()).with_status_code(code).with_header(json);
-            request.respond(response).ok();
+fn token(secret: &Secret) -> Token {
+    Token::from_key(secret.derive("http token"))
+}
+
+pub(crate) struct HttpPort {
+    listener: TcpListener,
+    pub url: String,
+}
+
+impl HttpPort {
+    /// A wildcard is known by the host in `advertised`, that of the process's other port, unless that is
+    /// on loopback.
+    pub fn open(listen: &str, advertised: &str) -> Result<HttpPort, Error> {
+        let open = || -> io::Result<HttpPort> {
+            let listener = port::bind(listen)?;
+            let bound = listener.local_addr()?;
+            let host =
+                Some(host_of(advertised)).filter(|host| bound.ip().is_unspecified() && !is_loopback(host));
+            Ok(HttpPort {
+                url: format!("http://{}", port::advertised(bound, host.map(Into::into))),
+                listener,
+            })
         };
-        let _refused_with_a_500 = spawn("http", respond);
+        open().map_err(|error| {
+            Error::Refused(format!("cannot serve HTTP on {listen}: {error}; try another --http"))
+        })
+    }
+
+    pub fn serve(
+        self,
+        secret: &Secret,
+        serve: impl FnOnce(TcpListener, Token) -> io::Result<()>,
+    ) -> Result<(), Error> {
+        tracing::info!("serving HTTP at {}", self.url);
+        serve(self.listener, token(secret))
+            .map_err(|error| Error::Unavailable(format!("cannot serve HTTP at {}: {error}", self.url)))
     }
 }
 
-fn answer(path: &str, ask: impl Fn(Request) -> Option<Reply>) -> (u16, Value) {
-    let request = match (path, path.strip_prefix("/status/")) {
-        ("/" | "/status" | "/healthz", _) => Request::Cluster,
-        (_, Some(job)) => Request::Status(JobId(job.to_owned())),
-        _ => return (404, json!({"error": "no such page; try /status"})),
+/// The machine on which alone a coordinator's URL leads to it, unless that seems to be this one.
+pub(crate) fn confined_to(beacon: &Beacon) -> Option<&str> {
+    let machine = host_of(&beacon.address);
+    let is_here = || {
+        let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+        is_loopback(machine)
+            || interfaces.iter().any(|interface| machine.parse() == Ok(interface.ip()))
+            || rustix::system::uname().nodename().to_str() == Ok(machine)
     };
-    match ask(request) {
-        Some(reply) if path == "/healthz" => (200, json!({"leading": reply != Reply::NotLeader})),
-        Some(Reply::Cluster { status, .. }) => (200, json!(status)),
-        Some(Reply::Job { status, .. }) => (200, json!(status)),
-        Some(Reply::NoSuchJob) => (404, json!({"error": "no such job"})),
-        Some(_) => (503, json!({"error": "this coordinator is a standby"})),
-        None => (503, json!({"error": "the coordinator did not answer in time"})),
-    }
+    (is_loopback(host_of(beacon.url.trim_start_matches("http://"))) && !is_here()).then_some(machine)
+}
+
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
+}
+
+fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 #[cfg(test)]
 mod tests {
-    use std::io::{Read, Write};
-    use std::net::TcpStream;
-    use std::sync::{Arc, Barrier};
+    use lockstep_protocol::CoordinatorId;
 
     use super::*;
 
     #[test]
-    fn a_request_that_waits_holds_up_no_other() {
-        let server = Server::http("127.0.0.1:0").unwrap();
-        let (address, both_are_asked) = (server.server_addr().to_string(), Arc::new(Barrier::new(2)));
-        let ask = move |_| {
-            both_are_asked.wait();
-            Some(Reply::NoSuchJob)
+    fn a_url_names_the_advertised_host_only_if_the_port_is_open_there() {
+        let url = |listen, advertised| HttpPort::open(listen, advertised).unwrap().url;
+        assert!(url("0.0.0.0:0", "alpha:7000").starts_with("http://alpha:"));
+        assert!(url("0.0.0.0:0", "[2001:db8::1]:7000").starts_with("http://[2001:db8::1]:"));
+        assert!(url("127.0.0.1:0", "alpha:7000").starts_with("http://127.0.0.1:"));
+    }
+
+    #[test]
+    fn only_a_loopback_url_of_another_machine_is_out_of_reach() {
+        let beacon = |address: &str, url: &str| Beacon {
+            coordinator: CoordinatorId(1),
+            address: address.into(),
+            term: None,
+            beat: 0,
+            workers: 0,
+            version: 0,
+            url: url.into(),
         };
-        std::thread::spawn(move || serve_all(&server, ask));
-        let callers = ["one", "other"].map(|job| {
-            let mut caller = TcpStream::connect(&address).unwrap();
-            caller.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-            write!(caller, "GET /status/{job} HTTP/1.0\r\n\r\n").unwrap();
-            caller
-        });
-        for mut caller in callers {
-            let mut reply = String::new();
-            caller.read_to_string(&mut reply).unwrap();
-            assert!(reply.contains("no such job"), "{reply}");
-        }
+        assert_eq!(confined_to(&beacon("alpha.example:7000", "http://127.0.0.1:80")), Some("alpha.example"));
+        assert_eq!(confined_to(&beacon("alpha.example:7000", "http://alpha.example:80")), None);
+        assert_eq!(confined_to(&beacon("127.0.0.1:7000", "http://[::1]:80")), None);
     }
 }

@@ -15,8 +15,9 @@ mod operations;
 mod port;
 mod worker;
 
-pub use client::Client;
+pub use client::{Client, Link};
 pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
 pub use host::machine_memory_bytes;
+pub use http::read_token;
 pub use worker::{WorkerOptions, serve_worker};

@@ -18,8 +18,21 @@ use crate::{connection, host};
 
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
 /// Opened stores keep their connections. A lasting coordinator meets new output URLs without end.
 const MOST_OPEN_STORES: usize = 64;
+
+/// Outlasts an outage, so that a process may be started during one.
+pub(crate) fn await_store<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    loop {
+        match call() {
+            Err(Error::Unavailable(error)) => tracing::warn!("waiting for the store: {error}"),
+            result => return result,
+        }
+        thread::sleep(STORE_RETRY_DELAY);
+    }
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct Operations {

@@ -25,8 +25,7 @@ impl Port {
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
         let open = || -> io::Result<Port> {
-            let listener = TcpListener::bind(listen)?;
-            rustix::net::listen(&listener, BACKLOG)?;
+            let listener = bind(listen)?;
             Ok(Port { advertised: advertised(listener.local_addr()?, advertise), listener })
         };
         open().map_err(|error| {
@@ -54,8 +53,14 @@ impl Port {
     }
 }
 
+pub(crate) fn bind(listen: &str) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(listen)?;
+    rustix::net::listen(&listener, BACKLOG)?;
+    Ok(listener)
+}
+
 /// A host that is given without a port gets the one that was bound.
-fn advertised(bound: SocketAddr, given: Option<String>) -> String {
+pub(crate) fn advertised(bound: SocketAddr, given: Option<String>) -> String {
     match given {
         Some(given) => match given.parse::<IpAddr>() {
             Ok(ip) => SocketAddr::new(ip, bound.port()).to_string(),

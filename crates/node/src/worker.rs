@@ -10,11 +10,14 @@ use std::{env, io, thread};
 
 use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
 use lockstep_control::{ConnectionId, Tick};
+use lockstep_http::{Answer, WorkerHealth};
 use lockstep_protocol::{PeerHello, Progress, ToCoordinator, ToExecutor, channel};
+use lockstep_security::Secret;
 
 use crate::event_loop::{self, Driver, spawn};
 use crate::executor::Executor;
-use crate::operations::Operations;
+use crate::http::HttpPort;
+use crate::operations::{Operations, await_store};
 use crate::port::Port;
 use crate::{Error, connection, host};
 
@@ -27,6 +30,8 @@ pub struct WorkerOptions {
     pub listen: String,
     /// The address that peers dial, if not the one listened on.
     pub advertise: Option<String>,
+    /// Where to serve metrics and a probe, if anywhere.
+    pub http: Option<String>,
     /// By default the advertised address.
     pub name: Option<String>,
     /// By default one for each core that this process may use.
@@ -63,6 +68,12 @@ pub fn serve_worker(options: WorkerOptions) -> Result<Infallible, Error> {
     tracing::info!("worker {} is listening at {}", config.name, config.address);
 
     let (inputs, inbox) = mpsc::channel();
+    if let Some(listen) = &options.http {
+        let (http_port, probes) = (HttpPort::open(listen, &port.advertised)?, inputs.clone());
+        let secret = await_store(|| Secret::read_or_create(&store))?;
+        let probe = move |answer| drop(probes.send(Input::Probe(answer)));
+        http_port.serve(&secret, |listener, token| lockstep_http::serve_worker(listener, token, probe))?;
+    }
     let peers = inputs.clone();
     port.accept_all(move |stream| {
         if let Ok(hello) = read_hello(&stream) {
@@ -82,6 +93,7 @@ fn read_hello(stream: &TcpStream) -> io::Result<PeerHello> {
 
 enum Input {
     Peer(PeerHello, TcpStream),
+    Probe(Answer<WorkerHealth>),
     Event(Event),
 }
 
@@ -146,6 +158,16 @@ impl Driver<Worker> for Hands {
             Input::Peer(hello, stream) => {
                 let executor = self.executors.get(&worker.executor_for(hello.job)?)?;
                 executor.send(ToExecutor::Peer(hello), Some(stream.into()));
+                None
+            }
+            Input::Probe(answer) => {
+                answer.give(WorkerHealth {
+                    following: worker.is_following(),
+                    threads: worker.resources().threads,
+                    memory_limit_bytes: worker.resources().memory_bytes,
+                    usage: host::own_usage(),
+                    progress: worker.progress(),
+                });
                 None
             }
             Input::Event(event) => {

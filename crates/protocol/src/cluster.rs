@@ -24,6 +24,8 @@ pub struct Beacon {
     pub workers: u32,
     /// Its [`crate::VERSION`].
     pub version: u32,
+    /// Where it serves HTTP, such as `http://127.0.0.1:7080`.
+    pub url: String,
 }
 
 impl Beacon {

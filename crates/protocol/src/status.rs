@@ -104,6 +104,8 @@ pub struct Saving {
     pub checkpoint_bytes: u64,
     /// Each from the first member's wish to upload it until the last member's file is durable.
     pub checkpoint_seconds: f64,
+    /// The job's age when the newest became complete.
+    pub newest_at_seconds: f64,
     /// Of the checkpoint that was written fastest.
     pub peak_bytes_per_second: u64,
     /// The most members that have had leave to write the graph or a checkpoint at once.

@@ -3,7 +3,7 @@
 //! Nothing here bears on safety, which is the log's business. A needless bid costs one entry: the new
 //! leader carries on the running attempts.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ const BEACON_LIFE_TIMEOUTS: u32 = 12;
 /// One coordinator's beacon throughout one term.
 pub(super) struct Presence {
     workers: Rc<Cell<u32>>,
+    leader_beacon: Rc<RefCell<Option<Beacon>>>,
     /// Ends only for a standby, with its reason for a bid.
     beat: Task<&'static str>,
     sweep: Option<Task<()>>,
@@ -31,7 +32,8 @@ impl Presence {
         let workers = Rc::default();
         let beacon = OwnBeacon { config: config.clone(), id, term: Some(term), workers: Rc::clone(&workers) };
         let sweep = Task::start(io, |io| sweep_beacons(io, config.clone()));
-        Presence { workers, beat: Task::start(io, |io| lead(io, beacon)), sweep: Some(sweep) }
+        let beat = Task::start(io, |io| lead(io, beacon));
+        Presence { workers, leader_beacon: Rc::default(), beat, sweep: Some(sweep) }
     }
 
     pub fn standing_by(
@@ -43,8 +45,14 @@ impl Presence {
     ) -> Presence {
         let workers = Rc::default();
         let beacon = OwnBeacon { config: config.clone(), id, term: None, workers: Rc::clone(&workers) };
-        let beat = Task::start(io, |io| await_vacancy(io, beacon, leader, is_starting));
-        Presence { workers, beat, sweep: None }
+        let leader_beacon = Rc::default();
+        let beat =
+            Task::start(io, |io| await_vacancy(io, beacon, leader, Rc::clone(&leader_beacon), is_starting));
+        Presence { workers, leader_beacon, beat, sweep: None }
+    }
+
+    pub fn leader_beacon(&self) -> Option<Beacon> {
+        self.leader_beacon.borrow().clone()
     }
 
     /// Gives a reason once this standby should bid for the lead.
@@ -71,6 +79,7 @@ impl OwnBeacon {
             beat: io.nonce(),
             workers: self.workers.get(),
             version: lockstep_protocol::VERSION,
+            url: self.config.url.clone(),
         };
         io.store(&self.config.store_url).put(&Beacon::path(self.id), beacon.encode()).await.map(drop)
     }
@@ -89,6 +98,7 @@ async fn await_vacancy(
     io: Io,
     own: OwnBeacon,
     leader: Option<Leadership>,
+    leader_beacon: Rc<RefCell<Option<Beacon>>>,
     is_starting: bool,
 ) -> &'static str {
     let Some(leader) = leader else { return "the cluster has no leader" };
@@ -107,6 +117,7 @@ async fn await_vacancy(
     loop {
         match look(&io, &own, leader.coordinator).await {
             Ok(beacon) => {
+                leader_beacon.replace(beacon.clone());
                 // A store that is slow for us is slow for the leader, so a long round counts for little.
                 let round = looked_at.replace(io.now()).map_or(Duration::ZERO, |before| io.now() - before);
                 let round = round.min(beat_interval(timeout) * 5 / 4);

@@ -12,7 +12,7 @@ pub(crate) mod permits;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lockstep_protocol::{CoordinatorId, FromCoordinator, Reply, Term, ToCoordinator};
+use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Reply, Term, ToCoordinator};
 
 use self::leader::Leader;
 use self::leadership::Presence;
@@ -28,6 +28,8 @@ pub struct Config {
     pub store_url: String,
     /// Where workers and clients reach this coordinator.
     pub address: String,
+    /// Where it serves HTTP.
+    pub url: String,
     pub failure_timeout: Duration,
     pub max_queued_jobs: u32,
     pub max_store_transfers: u32,
@@ -92,6 +94,15 @@ impl Coordinator {
     /// The log as far as this coordinator has read it.
     pub fn ledger(&self) -> &Ledger {
         self.log.ledger()
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// The leader's beacon as a standby last read it.
+    pub fn leader_beacon(&self) -> Option<Beacon> {
+        self.presence.as_ref()?.leader_beacon()
     }
 
     fn receive(&mut self, connection: ConnectionId, message: ToCoordinator) {

@@ -130,6 +130,7 @@ impl Meter {
         if self.tally.counted_checkpoint.replace(checkpoint.id) == Some(checkpoint.id) {
             return;
         }
+        self.tally.status.saving.newest_at_seconds = self.tally.status.seconds.total;
         let (saving, seconds) = (&mut self.tally.status.saving, upload_time.as_secs_f64());
         let bytes: u64 = checkpoint.files.iter().map(|file| file.bytes).sum();
         saving.checkpoints += 1;

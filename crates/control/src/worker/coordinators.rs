@@ -93,6 +93,16 @@ impl Coordinators {
         self.failure_timeout
     }
 
+    pub fn has_leader(&self) -> bool {
+        self.lately_heard_leader().is_some()
+    }
+
+    fn lately_heard_leader(&self) -> Option<Leader> {
+        self.leader.filter(|leader| {
+            !self.io.has_reached(self.links[&leader.connection].heard_at + self.failure_timeout / 2)
+        })
+    }
+
     pub fn report_soon(&mut self) {
         self.has_news = true;
     }
@@ -135,10 +145,7 @@ impl Coordinators {
             self.closed(connection);
             outbox.push_back(Action::Close(connection));
         }
-        let is_lately_heard = |leader: &Leader| {
-            !self.io.has_reached(self.links[&leader.connection].heard_at + self.failure_timeout / 2)
-        };
-        let leader = self.leader.filter(is_lately_heard);
+        let leader = self.lately_heard_leader();
         self.search(leader.is_none_or(|leader| leader.in_doubt), outbox);
         self.report(leader.map(|_| self.highest_term), work, outbox);
     }

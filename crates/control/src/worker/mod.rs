@@ -90,6 +90,20 @@ impl Worker {
         self.post.as_ref().filter(|post| post.job() == job)?.executor()
     }
 
+    pub fn resources(&self) -> &Resources {
+        &self.resources
+    }
+
+    /// Whether it has lately heard from a leader.
+    pub fn is_following(&self) -> bool {
+        self.coordinators.has_leader()
+    }
+
+    /// Its part in its job, if it has one.
+    pub fn progress(&self) -> Option<Progress> {
+        self.post.as_ref().map(|post| post.work().progress)
+    }
+
     fn obey(&mut self, directive: Directive) {
         let job = directive.duty.map(|duty| duty.job);
         let is_kept = |post: &mut Post| {

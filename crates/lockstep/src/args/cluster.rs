@@ -34,9 +34,6 @@ pub struct CoordinatorArgs {
     pub store: StoreArg,
     #[command(flatten)]
     pub address: AddressArgs,
-    /// Where to serve the cluster's status over HTTP
-    #[arg(long, value_name = "ADDR")]
-    pub http: Option<String>,
     /// The store will not outlive this coordinator's parent
     #[arg(long, hide = true)]
     pub ephemeral: bool,
@@ -50,6 +47,9 @@ pub struct WorkerArgs {
     pub store: StoreArg,
     #[command(flatten)]
     pub address: AddressArgs,
+    /// Where to serve /healthz and /metrics [default: nowhere]
+    #[arg(long, value_name = "ADDR")]
+    pub http: Option<String>,
     /// What status and logs call this worker
     #[arg(long)]
     pub name: Option<String>,
@@ -96,6 +96,9 @@ pub struct PolicyArgs {
     /// Bytes a second that all saving and restoring may take together [default: no limit]
     #[arg(long = "store-bandwidth", value_name = "SIZE", value_parser = values::size_bytes)]
     pub store_bytes_per_second: Option<u64>,
+    /// Where the coordinator serves the job page, the API and metrics; off loopback they need the token
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
+    pub http: String,
 }
 
 impl ResourceArgs {
@@ -117,6 +120,7 @@ impl PolicyArgs {
             ("--max-queued-jobs", Some(word(self.max_queued_jobs))),
             ("--max-store-transfers", Some(word(self.max_store_transfers))),
             ("--store-bandwidth", self.store_bytes_per_second.map(word)),
+            ("--http", Some(word(&self.http))),
         ])
     }
 }

@@ -51,6 +51,9 @@ pub enum Command {
     Wait(WaitArgs),
     /// Stop a job and free its output folder
     Cancel(CancelArgs),
+    /// Print the token that lets one see a cluster and cancel its jobs over HTTP
+    #[command(after_help = TOKEN_EXAMPLES)]
+    Token(StoreArg),
     /// Check a cluster's store and links, and time a bare barrier and exchange; exit 0 only if all is well
     #[command(after_help = DOCTOR_EXAMPLES)]
     Doctor(DoctorArgs),
@@ -113,6 +116,11 @@ const MACHINES_EXAMPLES: &str = "\
 Examples:
   lockstep coordinator --store s3://crawl/cluster --listen 0.0.0.0:7000 --advertise $(hostname):7000
   lockstep worker --store s3://crawl/cluster --listen 0.0.0.0:7001 --advertise $(hostname):7001";
+
+const TOKEN_EXAMPLES: &str = "\
+Examples:
+  (umask 077; lockstep token --store s3://crawl/cluster > token)
+  sed 's/^/Authorization: Bearer /' token | curl -H @- http://alpha:7080/api/cluster";
 
 const DOCTOR_EXAMPLES: &str = "\
 Examples:

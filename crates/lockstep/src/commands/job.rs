@@ -1,4 +1,4 @@
-//! `submit`, `status`, `wait` and `cancel`: the clients of a running cluster.
+//! `submit`, `status`, `wait`, `cancel` and `token`: the clients of a running cluster.
 
 use std::ops::ControlFlow;
 use std::path::Path;
@@ -7,12 +7,21 @@ use anyhow::{Context, Result, bail};
 use lockstep_node::Client;
 use lockstep_protocol::{JobId, JobState, JobStatus};
 
-use crate::args::{CancelArgs, Choice, StatusArgs, SubmitArgs, WaitArgs};
+use crate::args::{CancelArgs, Choice, StatusArgs, StoreArg, SubmitArgs, WaitArgs};
 use crate::display::{self, Progress};
 
 pub fn submit(args: SubmitArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
-    display::result(submission.send(&mut Client::connect(&args.store.url)?)?)
+    let mut client = Client::connect(&args.store.url)?;
+    let job = submission.send(&mut client)?;
+    if let Some(link) = client.link(Some(&job)) {
+        display::note(display::link(&link));
+    }
+    display::result(job)
+}
+
+pub fn token(store: StoreArg) -> Result<()> {
+    display::result(lockstep_node::read_token(&store.url)?.reveal())
 }
 
 pub fn status(args: StatusArgs) -> Result<()> {
@@ -33,7 +42,10 @@ pub fn wait(args: WaitArgs) -> Result<()> {
 /// Shows a job's progress, and gives its last status.
 pub fn follow(client: &mut Client, job: &JobId) -> Result<JobStatus> {
     let mut progress = Progress::new();
-    Ok(client.wait(job, |status| {
+    Ok(client.wait_with_link(job, |status, link| {
+        if let Some(link) = link {
+            progress.show_link(link);
+        }
         progress.show(status);
         ControlFlow::Continue(())
     })?)

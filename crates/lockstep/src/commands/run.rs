@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lockstep_node::Client;
+use lockstep_node::{Client, Link};
 use lockstep_protocol::{JobId, JobState, JobStatus};
 
 use crate::args::{Choice, PolicyArgs, ResourceArgs, RunArgs};
@@ -45,6 +45,7 @@ pub fn run_locally(
 enum Event {
     Alarm(Alarm),
     Status(Box<JobStatus>),
+    Link(Link),
     /// The job was refused, or can no longer be followed.
     ClientFailed(String),
 }
@@ -74,11 +75,14 @@ impl Runner {
         let sender = self.sender.clone();
         self.in_background(move |client| {
             let job = submission.send(client)?;
-            let last =
-                client.wait(&job, |status| match sender.send(Event::Status(status.clone().into())) {
+            let last = client.wait_with_link(&job, |status, link| {
+                let mut events =
+                    link.map(Event::Link).into_iter().chain([Event::Status(status.clone().into())]);
+                match events.try_for_each(|event| sender.send(event)) {
                     Ok(()) => ControlFlow::Continue(()),
                     Err(_) => ControlFlow::Break(()),
-                })?;
+                }
+            })?;
             Ok(last)
         });
         let (state, reason) = match self.follow(&mut latest) {
@@ -105,6 +109,10 @@ impl Runner {
                     (latest.state, latest.reason) = (JobState::Failed, Some(reason))
                 }
                 Event::Status(status) => *latest = *status,
+                Event::Link(link) => {
+                    progress.show_link(link);
+                    continue;
+                }
             }
             progress.show(latest);
             // Nobody else will ever bring this cluster a worker.
@@ -129,6 +137,7 @@ impl Runner {
             }
             match self.events.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
                 Ok(Event::Status(status)) => *latest = *status,
+                Ok(Event::Link(_)) => {}
                 Ok(Event::Alarm(Alarm::Broken(_))) if self.cluster.has_coordinator() => {}
                 // It was too late to cancel, so the job is about to be done.
                 Ok(Event::ClientFailed(_)) if has_asked => {}

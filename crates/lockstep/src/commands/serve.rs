@@ -1,9 +1,10 @@
 //! `coordinator`, `worker` and `cluster`: the commands that serve until they are stopped.
 
 use std::sync::mpsc;
+use std::thread;
 
 use anyhow::{Result, bail};
-use lockstep_node::{CoordinatorOptions, WorkerOptions};
+use lockstep_node::{Client, CoordinatorOptions, WorkerOptions};
 
 use crate::args::{ClusterArgs, CoordinatorArgs, WorkerArgs};
 use crate::display;
@@ -14,7 +15,7 @@ pub fn coordinator(args: CoordinatorArgs) -> Result<()> {
         store_url: args.store.url,
         listen: args.address.listen,
         advertise: args.address.advertise,
-        http: args.http,
+        http: args.policy.http,
         failure_timeout: args.policy.failure_timeout,
         max_queued_jobs: args.policy.max_queued_jobs,
         max_store_transfers: args.policy.max_store_transfers,
@@ -28,6 +29,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         store_url: args.store.url,
         listen: args.address.listen,
         advertise: args.address.advertise,
+        http: args.http,
         name: args.name,
         threads: args.resources.threads,
         memory_bytes: args.resources.memory_bytes,
@@ -48,6 +50,12 @@ pub fn cluster(args: ClusterArgs) -> Result<()> {
     let store_url = cluster.store_url();
     display::note(format_args!("Started a coordinator and {} workers; Ctrl-C stops them.", args.workers));
     display::note(format_args!("Try: lockstep submit pagerank --store {store_url} --input ... --output ..."));
+    let mut client = Client::connect(store_url)?;
+    thread::spawn(move || {
+        if let Some(link) = client.cluster_status().ok().and_then(|_| client.link(None)) {
+            display::note(display::link(&link));
+        }
+    });
     match alarms.recv()? {
         Alarm::Interrupted => Ok(()),
         Alarm::Broken(reason) => bail!(reason),

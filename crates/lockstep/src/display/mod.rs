@@ -7,6 +7,7 @@ use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::{Context, Result};
+use lockstep_node::Link;
 use lockstep_protocol::{JobState, JobStatus};
 use tabwriter::TabWriter;
 
@@ -32,6 +33,17 @@ pub fn table(first_row: &str, rows: impl IntoIterator<Item = String>) -> String 
     let mut aligned = TabWriter::new(Vec::new());
     aligned.write_all(text.as_bytes()).expect("writing to memory");
     String::from_utf8_lossy(&aligned.into_inner().expect("writing to memory")).into_owned()
+}
+
+pub fn link(link: &Link) -> String {
+    let url = &link.url;
+    let Some(machine) = &link.confined_to else { return format!("Watch at {url}") };
+    let address = url.split('/').nth(2).unwrap_or_default();
+    let port = address.rsplit(':').next().unwrap_or_default();
+    format!(
+        "Watch at {url} on {machine}. From elsewhere, first run `ssh -N -L {port}:{address} {machine}`, or \
+         start the coordinator with `--http 0.0.0.0:7080`."
+    )
 }
 
 pub fn state_and_reason(status: &JobStatus) -> String {

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use lockstep_node::Link;
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use super::{note, state_and_reason, state_name, superstep};
@@ -15,11 +16,24 @@ const BAR_STEPS: u64 = 1000;
 pub struct Progress {
     bar: ProgressBar,
     last_line: Option<(JobState, Attempt, Instant)>,
+    link: Option<Link>,
 }
 
 impl Progress {
     pub fn new() -> Progress {
-        Progress { bar: ProgressBar::new(BAR_STEPS).with_finish(ProgressFinish::AndClear), last_line: None }
+        Progress {
+            bar: ProgressBar::new(BAR_STEPS).with_finish(ProgressFinish::AndClear),
+            last_line: None,
+            link: None,
+        }
+    }
+
+    /// Shows a link only when it is new, as it is after a change of leader.
+    pub fn show_link(&mut self, link: Link) {
+        if self.link.as_ref() != Some(&link) {
+            self.bar.suspend(|| note(super::link(&link)));
+            self.link = Some(link);
+        }
     }
 
     pub fn show(&mut self, status: &JobStatus) {

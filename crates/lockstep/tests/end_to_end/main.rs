@@ -15,6 +15,7 @@ mod doctor;
 mod formats;
 mod generated;
 mod guarantees;
+mod http;
 mod initial;
 mod jobs;
 mod local_cluster;

@@ -16,7 +16,7 @@ use lockstep_protocol::{
 use lockstep_store::{Bytes, Store, code};
 
 use self::finder::Finder;
-use crate::{Error, connection, host};
+use crate::{Error, connection, host, http};
 
 /// Long enough for a standby to take over, at the default failure timeout.
 const STATUS_PATIENCE: Duration = Duration::from_secs(15);
@@ -31,6 +31,14 @@ const LONGEST_REPLY_PATIENCE: Duration = Duration::from_secs(30);
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 const SHORTEST_RETRY_DELAY: Duration = Duration::from_millis(2);
 const LONGEST_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Where the leader shows a job, or the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Link {
+    pub url: String,
+    /// The other machine on which alone the URL works, as it is on loopback there.
+    pub confined_to: Option<String>,
+}
 
 /// A handle on the cluster that uses one store. Each call finds the leader, and rides through its loss.
 pub struct Client {
@@ -86,6 +94,13 @@ impl Client {
         self.call_about(job, Request::Status, Some(STATUS_PATIENCE))
     }
 
+    /// By the leader that answered the last call, so it asks nobody. Without a job, to the cluster's page.
+    pub fn link(&self, job: Option<&JobId>) -> Option<Link> {
+        let leader = self.finder.leader()?;
+        let url = lockstep_http::page_url(&leader.url, job);
+        Some(Link { url, confined_to: http::confined_to(leader).map(Into::into) })
+    }
+
     /// Shows about ten statuses a second, and the last at once. Gives the last, or the one that
     /// `on_status` breaks at. It waits for a coordinator for as long as it takes.
     pub fn wait(
@@ -93,8 +108,17 @@ impl Client {
         job: &JobId,
         mut on_status: impl FnMut(&JobStatus) -> ControlFlow<()>,
     ) -> Result<JobStatus, Error> {
+        self.wait_with_link(job, |status, _| on_status(status))
+    }
+
+    /// Like [`Client::wait`], with the job's link, which changes with the leader.
+    pub fn wait_with_link(
+        &mut self,
+        job: &JobId,
+        mut on_status: impl FnMut(&JobStatus, Option<Link>) -> ControlFlow<()>,
+    ) -> Result<JobStatus, Error> {
         let mut status = self.call_about(job, Request::Status, None)?;
-        while on_status(&status).is_continue() && !status.state.has_ended() {
+        while on_status(&status, self.link(Some(job))).is_continue() && !status.state.has_ended() {
             status = self.call_about(job, Request::Watch, None)?;
         }
         Ok(status)

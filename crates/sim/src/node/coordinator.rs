@@ -29,6 +29,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
     let listener = world.network.coordinators.listen(process, &address);
     let config = Config {
         store_url: node.store_url.to_owned(),
+        url: format!("http://{address}"),
         address,
         failure_timeout: world.scenario.failure_timeout,
         max_queued_jobs: world.scenario.max_queued_jobs,

@@ -49,6 +49,7 @@ impl World {
         let mut config = coordinator::Config {
             store_url: "/store".into(),
             address: index.to_string(),
+            url: format!("http://{index}"),
             failure_timeout: TIMEOUT,
             max_queued_jobs: 2,
             max_store_transfers: 2,

@@ -1,0 +1,160 @@
+//! A coordinator's routes. A standby has the same ones, and names the leader where it has no answer.
+
+mod questions;
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::header::{HeaderValue, LOCATION};
+use hyper::{Method, StatusCode};
+use lockstep_protocol::{JobId, JobState, Reply, Request, Usage};
+use serde_json::json;
+
+use self::questions::{Questions, Told};
+use crate::answer::{Answer, PATIENCE, await_answer};
+use crate::guard::Token;
+use crate::metrics;
+use crate::respond::{self, Response};
+use crate::server::{self, Head, Routes};
+
+/// A cancellation is answered once the job has ended, which takes several calls to the store.
+const CANCEL_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The way to a coordinator's machine. No method may block.
+pub trait Coordinator: Send + Sync + 'static {
+    /// The machine's own thread gives the answer, so that a stuck one gives none.
+    fn probe(&self, answer: Answer<Role>);
+    /// Makes a request as a client. Dropping the result hangs up.
+    fn call(&self, request: Request, answer: Answer<Reply>) -> Box<dyn Send>;
+    fn usage(&self) -> Usage;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    Leader,
+    /// With the leader's URL, if it has one that leads there from this machine.
+    Standby {
+        leader_url: Option<String>,
+    },
+}
+
+pub fn serve_coordinator(
+    listener: TcpListener,
+    token: Token,
+    coordinator: impl Coordinator,
+) -> io::Result<()> {
+    let coordinator: Arc<dyn Coordinator> = Arc::new(coordinator);
+    server::start(listener, token, || CoordinatorRoutes {
+        questions: Questions::start(&coordinator),
+        coordinator,
+    })
+}
+
+/// The address of a job's page, or of the cluster's. An id needs no escaping.
+pub fn page_url(coordinator_url: &str, job: Option<&JobId>) -> String {
+    job.map_or_else(|| format!("{coordinator_url}/"), |job| format!("{coordinator_url}/jobs/{job}"))
+}
+
+struct CoordinatorRoutes {
+    coordinator: Arc<dyn Coordinator>,
+    questions: Questions,
+}
+
+impl Routes for CoordinatorRoutes {
+    async fn respond(&self, head: &Head) -> Response {
+        let path = head.uri.path();
+        let job = |id: &str| JobId(id.to_owned());
+        match path.split('/').skip(1).collect::<Vec<_>>()[..] {
+            ["api", "jobs", id, "cancel"] if head.method == Method::POST => self.cancel(job(id)).await,
+            ["api", "jobs", _, "cancel"] => respond::only("POST"),
+            _ if !respond::is_reading(head) => respond::only("GET, HEAD"),
+            [""] => self.page(path, Request::Cluster).await,
+            ["jobs", id] => self.page(path, Request::Status(job(id))).await,
+            ["api", "cluster"] => self.read(Request::Cluster).await,
+            ["api", "jobs", id] => self.read(Request::Status(job(id))).await,
+            ["metrics"] => self.metrics().await,
+            ["healthz"] => self.health(StatusCode::OK).await,
+            ["healthz", "leader"] => self.health(StatusCode::SERVICE_UNAVAILABLE).await,
+            _ => respond::error(StatusCode::NOT_FOUND, "no such route; try / or /api/cluster"),
+        }
+    }
+}
+
+impl CoordinatorRoutes {
+    async fn role(&self) -> Option<Role> {
+        await_answer(PATIENCE, |answer| self.coordinator.probe(answer)).await
+    }
+
+    async fn leader_url(&self) -> Option<String> {
+        if let Role::Standby { leader_url } = self.role().await? { leader_url } else { None }
+    }
+
+    async fn health(&self, standby_code: StatusCode) -> Response {
+        match self.role().await {
+            Some(Role::Leader) => respond::json(StatusCode::OK, &json!({"leading": true})),
+            Some(Role::Standby { .. }) => respond::json(standby_code, &json!({"leading": false})),
+            None => respond::no_answer(),
+        }
+    }
+
+    async fn metrics(&self) -> Response {
+        match self.questions.ask(Request::Cluster).await.as_ref().map(|told| &told.reply) {
+            Some(Reply::Cluster { status, in_doubt }) => metrics::of_leader(status, *in_doubt),
+            Some(_) => metrics::of_standby(self.coordinator.usage()),
+            None => respond::no_answer(),
+        }
+    }
+
+    async fn page(&self, path: &str, request: Request) -> Response {
+        match self.leader_url().await.and_then(|leader| HeaderValue::try_from(leader + path).ok()) {
+            Some(there) => {
+                let mut response = respond::with(StatusCode::TEMPORARY_REDIRECT, "text/plain", "");
+                response.headers_mut().insert(LOCATION, there);
+                response
+            }
+            None => self.read(request).await,
+        }
+    }
+
+    async fn read(&self, request: Request) -> Response {
+        match self.questions.ask(request).await {
+            Some(told) => self.tell(&told).await,
+            None => respond::no_answer(),
+        }
+    }
+
+    async fn cancel(&self, job: JobId) -> Response {
+        let call = |answer| self.coordinator.call(Request::Cancel(job), answer);
+        match await_answer(CANCEL_PATIENCE, call).await {
+            Some(Reply::Job { status, .. }) if status.state != JobState::Cancelled => {
+                let message = format!("job {} cannot be cancelled: it has already failed", status.job);
+                respond::error(StatusCode::CONFLICT, &message)
+            }
+            Some(reply) => self.tell(&Told { reply, json: Default::default() }).await,
+            None => respond::no_answer(),
+        }
+    }
+
+    async fn tell(&self, told: &Told) -> Response {
+        let json = match &told.reply {
+            Reply::Cluster { status, .. } => told.json.get_or_init(|| respond::to_json(status)),
+            Reply::Job { status, .. } => told.json.get_or_init(|| respond::to_json(status)),
+            Reply::NoSuchJob => {
+                return respond::error(
+                    StatusCode::NOT_FOUND,
+                    "no such job; /api/cluster lists those there are",
+                );
+            }
+            Reply::Refused(reason) => return respond::error(StatusCode::CONFLICT, reason),
+            Reply::NotLeader => {
+                let body =
+                    json!({"error": "this coordinator is a standby", "leader": self.leader_url().await});
+                return respond::json(StatusCode::SERVICE_UNAVAILABLE, &body);
+            }
+            Reply::Submitted => unreachable!("no route submits"),
+        };
+        respond::with(StatusCode::OK, respond::JSON, json.clone())
+    }
+}

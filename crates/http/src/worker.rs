@@ -1,0 +1,49 @@
+//! A worker's routes: a probe and metrics.
+
+use std::io;
+use std::net::TcpListener;
+
+use hyper::StatusCode;
+use lockstep_protocol::{Progress, Usage};
+use serde_json::json;
+
+use crate::answer::{Answer, PATIENCE, await_answer};
+use crate::guard::Token;
+use crate::metrics;
+use crate::respond::{self, Response};
+use crate::server::{self, Head, Routes};
+
+pub struct WorkerHealth {
+    /// Whether it has lately heard from a leader.
+    pub following: bool,
+    pub threads: u32,
+    pub memory_limit_bytes: u64,
+    pub usage: Usage,
+    /// Its part in its job, if it has one.
+    pub progress: Option<Progress>,
+}
+
+/// `probe` must not block, and has the worker's machine give the answer, so that a stuck one gives none.
+pub fn serve_worker(
+    listener: TcpListener,
+    token: Token,
+    probe: impl Fn(Answer<WorkerHealth>) + Send + Sync + 'static,
+) -> io::Result<()> {
+    server::start(listener, token, || WorkerRoutes(Box::new(probe)))
+}
+
+struct WorkerRoutes(Box<dyn Fn(Answer<WorkerHealth>) + Send + Sync>);
+
+impl Routes for WorkerRoutes {
+    async fn respond(&self, head: &Head) -> Response {
+        let show: fn(&WorkerHealth) -> Response = match head.uri.path() {
+            "/healthz" => |health| respond::json(StatusCode::OK, &json!({"following": health.following})),
+            "/metrics" => metrics::of_worker,
+            _ => return respond::error(StatusCode::NOT_FOUND, "a worker serves only /healthz and /metrics"),
+        };
+        if !respond::is_reading(head) {
+            return respond::only("GET, HEAD");
+        }
+        await_answer(PATIENCE, &self.0).await.as_ref().map_or_else(respond::no_answer, show)
+    }
+}

@@ -1,0 +1,65 @@
+//! Who may look, and who may cancel.
+
+use lockstep_protocol::JobState;
+
+use super::{Caller, start_endless, token_of};
+use crate::support::{Cluster, Site};
+
+const CANCEL: &str = "POST /api/jobs/endless/cancel";
+
+#[test]
+fn on_loopback_anyone_may_look_but_only_the_token_cancels() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 1);
+    start_endless(&cluster, "");
+    let stranger = Caller::of(&cluster.coordinators[0]);
+    let owner = stranger.with_token_of(&cluster);
+
+    let status = stranger.get("/api/jobs/endless");
+    assert_eq!(status.json(200)["state"], "running");
+    assert!(status.head.contains("content-security-policy: default-src 'none'"), "{status:?}");
+    assert!(status.head.contains("x-content-type-options: nosniff"), "{status:?}");
+    assert_eq!(stranger.with("Host: rebound.example").get("/api/cluster").code, 403);
+
+    let mut neighbour = Cluster::new(&site, "another-store");
+    neighbour.add_coordinator("");
+    neighbour.await_workers(0);
+    assert_eq!(stranger.request(CANCEL).code, 401);
+    assert_eq!(stranger.with_token_of(&neighbour).request(CANCEL).code, 401);
+    assert_eq!(owner.with("Origin: http://evil.example").request(CANCEL).code, 403);
+    assert_eq!(owner.get("/api/jobs/endless/cancel").code, 405);
+    assert_eq!(cluster.status("endless").state, JobState::Running);
+
+    for _repeated in 0..2 {
+        assert_eq!(owner.request(CANCEL).json(200)["state"], "cancelled");
+    }
+    assert_eq!(cluster.status("endless").state, JobState::Cancelled);
+    assert_eq!(owner.request("POST /api/jobs/unknown/cancel").code, 404);
+    cluster.check("wcc --input edges.tsv", "--job-id over");
+    assert_eq!(owner.request("POST /api/jobs/over/cancel").code, 409);
+}
+
+#[test]
+fn off_loopback_all_but_the_probes_need_the_token_which_is_in_no_log() {
+    let site = Site::new();
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.lockstep("token").exited_with(1, &["no coordinator has used the store"]);
+    cluster.add_worker("w0", "--threads 1 --http 0.0.0.0:0");
+    let worker = Caller::of(&cluster.workers["w0"]);
+    assert_eq!(worker.get("/healthz").json(200)["following"], false);
+    cluster.add_coordinator("--http 0.0.0.0:0");
+    start_endless(&cluster, "");
+    let coordinator = Caller::of(&cluster.coordinators[0]);
+
+    assert_eq!(coordinator.get("/healthz").json(200)["leading"], true);
+    let paths = ["/", "/jobs/endless", "/api/cluster", "/api/jobs/endless", "/metrics"];
+    let token = token_of(&cluster);
+    for (caller, path) in paths.map(|path| (&coordinator, path)).into_iter().chain([(&worker, "/metrics")]) {
+        let refusal = caller.with("Host: localhost").get(path);
+        assert_eq!(refusal.code, 401, "{path}");
+        assert!(refusal.head.contains("www-authenticate: Basic") && !refusal.body.contains("endless"));
+        let reply = caller.with(&format!("Authorization: Bearer {token}")).get(path);
+        assert!(reply.code == 200 && !reply.body.contains(&token), "{path}: {reply:?}");
+    }
+    assert!(!(cluster.coordinators[0].log() + &cluster.workers["w0"].log()).contains(&token));
+}
