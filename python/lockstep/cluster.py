@@ -46,6 +46,7 @@ class RunningCluster:
         self._store = f"--store={store_url}"
 
     def scratch(self) -> Scratch:
+        # By this form of name, the cluster's retention knows what a killed client has left.
         return Scratch(f"{self._store_url}/clients/{secrets.token_hex(8)}")
 
     def status(self) -> dict[str, Any]:

@@ -129,6 +129,8 @@ pub struct Ledger {
     pub open_jobs: Vec<JobId>,
     /// The most workers that the cluster is on record as having had at once.
     pub most_workers: u32,
+    /// How many positions of the log this covers.
+    pub length: u64,
 }
 
 #[derive(Debug)]
@@ -139,6 +141,7 @@ pub struct JobRecord {
     /// How many jobs were submitted before this one.
     pub number: usize,
     pub stage: Stage,
+    pub ended_at_position: Option<u64>,
     pub start: Option<Start>,
     pub attempt: Option<AttemptRecord>,
     pub graph: Vec<SavedFile>,
@@ -198,7 +201,13 @@ impl Ledger {
         self.open_jobs.iter().map(|id| &self.jobs[id])
     }
 
-    pub fn apply(&mut self, entry: Entry) {
+    /// Takes the entries at the log's next position.
+    pub fn extend(&mut self, entries: Vec<Entry>) {
+        entries.into_iter().for_each(|entry| self.apply(entry));
+        self.length += 1;
+    }
+
+    fn apply(&mut self, entry: Entry) {
         match entry {
             Entry::Leader(leadership) => self.leader = Some(leadership),
             Entry::Submitted { id, key, spec } => {
@@ -214,6 +223,7 @@ impl Ledger {
                     self.most_workers = self.most_workers.max(start.cluster_workers);
                 }
                 if record.stage == Stage::Ended {
+                    record.ended_at_position = Some(self.length);
                     self.open_jobs.retain(|open| *open != id);
                 }
             }
@@ -235,6 +245,7 @@ impl JobRecord {
             spec,
             number,
             stage: Stage::Active,
+            ended_at_position: None,
             start: None,
             attempt: None,
             graph: Vec::new(),

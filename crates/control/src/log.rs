@@ -20,8 +20,10 @@ const MOST_READS_AT_ONCE: u64 = 64;
 /// An append that takes longer than this is worth telling users about.
 const SLOW_APPEND: Duration = Duration::from_secs(2);
 
+pub(crate) const FOLDER: &str = "log";
+
 pub fn path(position: u64) -> String {
-    format!("log/{position:012}")
+    format!("{FOLDER}/{position:012}")
 }
 
 fn encode(position: u64, nonce: u64, entries: &[Entry]) -> Bytes {
@@ -46,7 +48,6 @@ pub(crate) struct Log {
     store_url: String,
     check_interval: Duration,
     ledger: Ledger,
-    next_position: u64,
     access: Option<Task<Result<Stretch, Error>>>,
     is_appending: bool,
     /// The number of accesses begun, and the real time at which the latest began.
@@ -67,7 +68,6 @@ impl Log {
             store_url: store_url.to_owned(),
             check_interval,
             ledger: Ledger::default(),
-            next_position: 0,
             access: None,
             is_appending: false,
             begun: (0, io.clock().real),
@@ -83,10 +83,7 @@ impl Log {
     /// Applies what has been read or appended. An error means that the log cannot be used.
     pub fn poll(&mut self) -> Result<(), Error> {
         if let Some(stretch) = Task::take_result(&mut self.access) {
-            for entries in stretch? {
-                entries.into_iter().for_each(|entry| self.ledger.apply(entry));
-                self.next_position += 1;
-            }
+            stretch?.into_iter().for_each(|entries| self.ledger.extend(entries));
             self.is_appending = false;
             self.finished = Some(self.begun);
         }
@@ -98,7 +95,7 @@ impl Log {
         let is_due =
             self.wanted.0 > self.begun.0 || self.io.clock().real >= self.begun.1 + self.check_interval;
         if self.access.is_none() && is_due {
-            let (url, from) = (self.store_url.clone(), self.next_position);
+            let (url, from) = (self.store_url.clone(), self.ledger.length);
             // Even a refusal is outlasted: credentials are renewed, and permissions restored.
             let outlast = |error| match error {
                 Error::Corrupt(_) => error,
@@ -118,7 +115,7 @@ impl Log {
     /// The entries show in the ledger once they are durable; if another's got there first, they never do.
     pub fn append(&mut self, entries: Vec<Entry>) {
         assert!(self.is_ready(), "decisions are made on a ledger that lacks none of our own");
-        let (url, position) = (self.store_url.clone(), self.next_position);
+        let (url, position) = (self.store_url.clone(), self.ledger.length);
         self.is_appending = true;
         self.begin(|io| async move { Ok(vec![append(&io, &url, position, entries).await?]) });
     }
@@ -155,7 +152,7 @@ impl Log {
 /// The ledger of any store, such as another cluster's.
 pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Error> {
     let mut ledger = Ledger::default();
-    read(io, store_url, 0).await?.into_iter().flatten().for_each(|entry| ledger.apply(entry));
+    read(io, store_url, 0).await?.into_iter().for_each(|entries| ledger.extend(entries));
     Ok(ledger)
 }
 

@@ -95,7 +95,7 @@ pub fn serve(
         run_attempts(&line, &job, |assignment| {
             let binary = match &fetched {
                 Some(binary) => binary,
-                None => fetched.insert(CodeFile::fetch(assignment, &resources.store_url, code)?),
+                None => fetched.insert(CodeFile::fetch(assignment, &resources.store_url, &job.folder, code)?),
             };
             match handover::give(binary, &line, assignment, &job, &resources)? {}
         });
@@ -104,7 +104,7 @@ pub fn serve(
         guard::start(line.clone(), &job, &resources)?;
     }
     let build_program = |assignment: &Assignment, spec: &ProgramSpec| {
-        let fetch = |code| CodeFile::fetch(assignment, &resources.store_url, code);
+        let fetch = |code| CodeFile::fetch(assignment, &resources.store_url, &job.folder, code);
         let library = spec.code.filter(|code| code.kind == CodeKind::Library).map(fetch).transpose()?;
         find_program(spec, library.as_ref().map(CodeFile::path).as_deref()).map_err(Error::fatal)
     };

@@ -156,7 +156,7 @@ impl Listing {
         {
             for now in FileSet::find(&listed.url)?.files {
                 if let Ok(index) = listed.files.binary_search_by(|file| file.path.cmp(&now.path))
-                    && listed.files[index] != now
+                    && (listed.files[index].bytes, &listed.files[index].version) != (now.bytes, &now.version)
                 {
                     return Err(Error::from_store(
                         &listed.url_of(&now),

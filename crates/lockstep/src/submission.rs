@@ -1,6 +1,4 @@
 //! A job on its way to a cluster.
-//!
-//! Invariant: a program's code is in the store before the job that names it is in the log.
 
 use lockstep_node::{Client, Error};
 use lockstep_protocol::{JobId, JobSpec, ProgramSpec};
@@ -22,9 +20,6 @@ pub struct Submission {
 
 impl Submission {
     pub fn send(self, client: &mut Client) -> Result<JobId, Error> {
-        if let Some(code) = &self.code {
-            client.upload_code(code)?;
-        }
-        client.submit(self.id, self.spec)
+        client.submit(self.id, self.spec, self.code.as_ref())
     }
 }

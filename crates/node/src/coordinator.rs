@@ -39,6 +39,8 @@ pub struct CoordinatorOptions {
     pub max_store_transfers: u32,
     /// For all of those together.
     pub store_bytes_per_second: Option<u64>,
+    /// How long an ended job stays listed, with its history.
+    pub retention: Duration,
     /// The cluster ends with this process, so its claims on outputs are void once the process is gone.
     pub ephemeral: bool,
 }
@@ -59,6 +61,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<Infallible, Erro
         max_queued_jobs: options.max_queued_jobs,
         max_store_transfers: options.max_store_transfers,
         store_bytes_per_second: options.store_bytes_per_second,
+        retention: options.retention,
         ephemeral: options.ephemeral.then(host::own_process).flatten(),
     };
     let coordinator = Coordinator::new(config, host::random(), Tick::default());

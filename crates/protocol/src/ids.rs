@@ -65,6 +65,21 @@ impl JobId {
     /// The folder in the store that holds the folders of all jobs.
     pub const FOLDER: &str = "jobs";
 
+    const LONGEST_BYTES: usize = 128;
+
+    /// An id names a folder in the store.
+    pub fn check(&self) -> Result<(), String> {
+        let (JobId(id), longest) = (self, Self::LONGEST_BYTES);
+        let is_plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+        if is_plain && !id.starts_with('.') && (1..=longest).contains(&id.len()) {
+            return Ok(());
+        }
+        Err(format!(
+            "{id:?} is not a job id; use 1 to {longest} letters, digits, '.', '_' or '-', and do not start \
+             with '.'"
+        ))
+    }
+
     /// In the store. It is deleted when the job has ended.
     pub fn folder(&self) -> String {
         format!("{}/{self}", Self::FOLDER)

@@ -1,4 +1,4 @@
-//! Users' compiled programs, each under the hash of its bytes.
+//! Users' compiled programs, each in its job's folder under the hash of its bytes, so it goes with the job.
 //!
 //! What [`fetch`] gives is what was uploaded. The hash guards against damage, not against an attacker:
 //! whoever can write to the store can submit any program anyway.
@@ -13,18 +13,18 @@ pub fn hash(code: &[u8]) -> u128 {
     xxh3_128(code)
 }
 
-fn path(hash: u128) -> String {
-    format!("code/{hash:032x}")
+fn path(job_folder: &str, hash: u128) -> String {
+    format!("{job_folder}/code/{hash:032x}")
 }
 
 /// Writes even if the object is there, so that submitting again mends a damaged one.
-pub fn upload(store: &Store, code: &Bytes) -> Result<()> {
-    store.put(&path(hash(code)), code.clone())
+pub fn upload(store: &Store, job_folder: &str, code: &Bytes) -> Result<()> {
+    store.put(&path(job_folder, hash(code)), code.clone())
 }
 
 /// Gives the bytes that have this hash, or [`Error::Corrupt`].
-pub fn fetch(store: &Store, expected_hash: u128) -> Result<Bytes> {
-    let path = path(expected_hash);
+pub fn fetch(store: &Store, job_folder: &str, expected_hash: u128) -> Result<Bytes> {
+    let path = path(job_folder, expected_hash);
     let code = store.get(&path)?;
     if hash(&code) != expected_hash {
         return Err(Error::Corrupt(format!("{} is damaged", store.url_of(&path))));

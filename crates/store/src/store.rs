@@ -23,6 +23,8 @@ pub struct Object {
     pub bytes: u64,
     /// Changes when the content does: an ETag, or a file's size and modification time.
     pub version: String,
+    /// By the store's clock.
+    pub modified_unix_seconds: u64,
 }
 
 /// A folder, or a prefix in a bucket. Paths are `/`-separated and relative to it. Clones are cheap.

@@ -14,6 +14,7 @@ use lockstep_protocol::{
 use lockstep_store::Error;
 
 use super::membership::Membership;
+use super::retention::Retention;
 use super::{Config, Outbox, reply};
 use crate::io::{Io, Task};
 use crate::job::Job;
@@ -27,13 +28,12 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// If the output's store is too slow to vet, the job is accepted, and its claim has the last word.
 const VETTING_PATIENCE: Duration = Duration::from_secs(2);
 
-const LONGEST_JOB_ID_BYTES: usize = 128;
-
 /// What the leader knows beyond the ledger.
 pub(super) struct View<'a> {
     pub config: &'a Config,
     pub membership: &'a Membership,
     pub jobs: &'a [Job],
+    pub retention: &'a Retention,
     pub in_doubt: bool,
     pub peak_store_transfers: u32,
 }
@@ -149,7 +149,7 @@ fn rule_submission(
         let other = || Reply::Refused(format!("job {id} exists, with other {what}; choose another id"));
         return Ruling::Tell(if record.spec == *spec { Reply::Submitted } else { other() });
     }
-    let output = match check_id(id).and(check_worker_counts(spec)).and(Output::at(&spec.output)) {
+    let output = match id.check().and(check_worker_counts(spec)).and(Output::at(&spec.output)) {
         Ok(output) => output,
         Err(reason) => return Ruling::Tell(Reply::Refused(reason)),
     };
@@ -165,18 +165,6 @@ fn rule_submission(
             spec: Box::new(spec.clone()),
         }),
     }
-}
-
-/// An id names a folder in the store.
-fn check_id(JobId(id): &JobId) -> Result<(), String> {
-    let is_plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
-    if is_plain && !id.starts_with('.') && (1..=LONGEST_JOB_ID_BYTES).contains(&id.len()) {
-        return Ok(());
-    }
-    Err(format!(
-        "{id:?} is not a job id; use 1 to {LONGEST_JOB_ID_BYTES} letters, digits, '.', '_' or '-', \
-         and do not start with '.'"
-    ))
 }
 
 fn check_worker_counts(spec: &JobSpec) -> Result<(), String> {
@@ -224,7 +212,8 @@ impl View<'_> {
             memory_bytes: worker.memory_bytes,
             job: job_of.get(&worker.incarnation).map(|id| (*id).clone()),
         };
-        let mut records: Vec<&JobRecord> = ledger.jobs.values().collect();
+        let mut records: Vec<&JobRecord> =
+            ledger.jobs.values().filter(|job| !self.retention.has_expired(job)).collect();
         records.sort_by_key(|record| record.number);
         ClusterStatus {
             workers: self.membership.joined().map(worker_status).collect(),

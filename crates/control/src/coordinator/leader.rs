@@ -5,18 +5,18 @@
 
 use std::collections::BTreeSet;
 
-use lockstep_protocol::{Incarnation, JobId, JobKey, Request, Work};
+use lockstep_protocol::{CoordinatorId, Incarnation, JobId, Request, Work};
 use rustc_hash::FxHashSet;
 
 use super::desk::{Desk, View};
 use super::membership::{Membership, Standing};
 use super::permits::Permits;
+use super::retention::Retention;
 use super::{Config, Outbox};
-use crate::io::{Io, Task};
+use crate::io::Io;
 use crate::job::{Context, Job};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
-use crate::output::{Output, claim};
 use crate::{ConnectionId, Tick};
 
 pub(super) struct Leader {
@@ -29,14 +29,11 @@ pub(super) struct Leader {
     doubted_at: Tick,
     /// As of the last step.
     in_doubt: bool,
-    /// Deletions of what ended jobs leave in the store.
-    cleanups: Vec<Task<()>>,
+    retention: Retention,
 }
 
 impl Leader {
-    pub fn new(io: &Io, config: &Config, ledger: &Ledger) -> Leader {
-        let ended = ledger.jobs.values().filter(|job| job.stage == Stage::Ended);
-        let ended: BTreeSet<String> = ended.map(JobRecord::folder).collect();
+    pub fn new(io: &Io, config: &Config, id: CoordinatorId, ledger: &Ledger) -> Leader {
         Leader {
             io: io.clone(),
             jobs: ledger.open_records().map(|record| Job::new(io, record)).collect(),
@@ -44,7 +41,7 @@ impl Leader {
             desk: Desk::new(io),
             doubted_at: io.now(),
             in_doubt: false,
-            cleanups: vec![Task::start(io, |io| delete_leftovers(io, config.store_url.clone(), ended))],
+            retention: Retention::new(io, id),
         }
     }
 
@@ -74,6 +71,7 @@ impl Leader {
 
     pub fn step(&mut self, config: &Config, log: &mut Log, membership: &mut Membership, outbox: &mut Outbox) {
         self.follow_ledger(config, log.ledger());
+        self.retention.step(config, log);
         let in_doubt = log.unconfirmed_for() > config.failure_timeout / 2;
         self.in_doubt = in_doubt;
         if in_doubt {
@@ -85,7 +83,14 @@ impl Leader {
         self.grant_permits(membership);
         self.direct_workers(None, membership, outbox);
         let peak_store_transfers = self.permits.peak_holders();
-        let view = View { config, membership, jobs: &self.jobs, in_doubt, peak_store_transfers };
+        let view = View {
+            config,
+            membership,
+            jobs: &self.jobs,
+            retention: &self.retention,
+            in_doubt,
+            peak_store_transfers,
+        };
         entries.extend(self.desk.step(&view, log, outbox));
         if log.is_ready() && !entries.is_empty() {
             log.append(entries);
@@ -102,13 +107,10 @@ impl Leader {
         for job in self.jobs.extract_if(.., |job| ledger.jobs[job.id()].stage == Stage::Ended) {
             let record = &ledger.jobs[job.id()];
             tracing::info!("job {} has ended: {:?}", record.id, record.tally.status.state);
-            let claim = (job.output().clone(), job.key());
-            self.cleanups
-                .push(Task::start(&self.io, |io| clean_up(io, config.clone(), record.folder(), claim)));
+            self.retention.clean_up_after(config, record, job.output().clone());
         }
         let submitted = ledger.open_records().skip(self.jobs.len());
         self.jobs.extend(submitted.map(|record| Job::new(&self.io, record)));
-        self.cleanups.retain_mut(|cleanup| cleanup.poll().is_none());
     }
 
     /// Oldest first, so that older jobs have first call on free workers.
@@ -161,34 +163,5 @@ impl Leader {
             |worker| attempts().find_map(|attempt| attempt.assignment(worker)),
             outbox,
         );
-    }
-}
-
-/// An ended job's executors may not have stopped, and an upload may outlive its executor, so what they
-/// write to is deleted once more a little later.
-async fn clean_up(io: Io, config: Config, folder: String, (output, key): (Output, JobKey)) {
-    delete_folder(&io, &config.store_url, &folder).await;
-    io.sleep(config.failure_timeout).await;
-    delete_folder(&io, &config.store_url, &folder).await;
-    claim::release(&io, &output, key).await.ok();
-}
-
-/// Finishes the deletions of earlier leaders. A job's id is never used again, so this is always safe.
-async fn delete_leftovers(io: Io, store_url: String, ended_folders: BTreeSet<String>) {
-    let store = io.store(&store_url);
-    let objects = io.persist(|| store.list(JobId::FOLDER)).await.unwrap_or_default();
-    for folder in ended_folders {
-        let prefix = format!("{folder}/");
-        if objects.iter().any(|object| object.path.starts_with(&prefix)) {
-            delete_folder(&io, &store_url, &folder).await;
-        }
-    }
-}
-
-async fn delete_folder(io: &Io, store_url: &str, folder: &str) {
-    let store = io.store(store_url);
-    io.await_puts(store_url).await;
-    if let Err(error) = io.persist(|| store.delete_folder(folder)).await {
-        tracing::warn!("cannot delete an ended job's files: {error}");
     }
 }

@@ -8,6 +8,7 @@ mod leader;
 mod leadership;
 pub(crate) mod membership;
 pub(crate) mod permits;
+mod retention;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub struct Config {
     pub max_queued_jobs: u32,
     pub max_store_transfers: u32,
     pub store_bytes_per_second: Option<u64>,
+    /// How long an ended job stays listed, with its history.
+    pub retention: Duration,
     /// This process, if the cluster ends with it. Its claims on outputs may then be broken once it is gone.
     pub ephemeral: Option<ProcessName>,
 }
@@ -162,7 +165,7 @@ impl Coordinator {
             tracing::info!("leading in term {term}, at {}", self.config.address);
             self.membership.lead(ledger);
             self.presence = Some(Presence::leading(&self.io, &self.config, self.id, term));
-            self.leader = Some(Leader::new(&self.io, &self.config, ledger));
+            self.leader = Some(Leader::new(&self.io, &self.config, self.id, ledger));
         } else {
             self.membership.stand_by();
             self.presence = Some(Presence::standing_by(&self.io, &self.config, self.id, leader, is_starting));

@@ -5,5 +5,6 @@ mod checkpoints;
 mod leadership;
 mod output;
 mod recovery;
+mod retention;
 mod storage;
 mod world;

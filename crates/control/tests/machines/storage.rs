@@ -1,6 +1,7 @@
 //! Every store of a test's world, as one map from URLs to contents.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_store::{Bytes, Error, Object};
@@ -8,6 +9,10 @@ use lockstep_store::{Bytes, Error, Object};
 #[derive(Default)]
 pub struct Storage {
     pub objects: BTreeMap<String, Bytes>,
+    /// The store's own, which moves only when a test says so.
+    clock: Duration,
+    /// Of the objects that are older than its last move.
+    written_at: BTreeMap<String, Duration>,
     pub is_down: bool,
     /// The URL of one store that is down alone.
     pub down_url: Option<&'static str>,
@@ -26,6 +31,13 @@ impl Storage {
     pub fn under(&self, url: &str) -> Vec<String> {
         let prefix = format!("{url}/");
         self.objects.keys().filter_map(|key| key.strip_prefix(&prefix)).map(str::to_owned).collect()
+    }
+
+    pub fn age_by(&mut self, time: Duration) {
+        for url in self.objects.keys() {
+            self.written_at.entry(url.clone()).or_insert(self.clock);
+        }
+        self.clock += time;
     }
 
     pub fn delete_under(&mut self, url: &str) {
@@ -65,11 +77,19 @@ impl Storage {
                         path: format!("{path}/{name}"),
                         bytes: content.len() as u64,
                         version: format!("{content:?}"),
+                        modified_unix_seconds: self
+                            .written_at
+                            .get(&format!("{url}/{name}"))
+                            .unwrap_or(&self.clock)
+                            .as_secs(),
                     }
                 };
                 return Ok(Answer::Objects(self.under(&url).into_iter().map(object).collect()));
             }
-            StoreCall::Put(content) => drop(self.objects.insert(url, content)),
+            StoreCall::Put(content) => {
+                self.written_at.remove(&url);
+                self.objects.insert(url, content);
+            }
             StoreCall::Create(content) => return self.create(url, content),
             StoreCall::Publish { to } => {
                 let to = format!("{root}/{to}");

@@ -22,9 +22,9 @@ pub struct CodeFile(File);
 
 impl CodeFile {
     /// Waits out an outage of the store.
-    pub fn fetch(assignment: &Assignment, store_url: &str, code: Code) -> Result<CodeFile> {
+    pub fn fetch(assignment: &Assignment, store_url: &str, job_folder: &str, code: Code) -> Result<CodeFile> {
         let store = Store::open(store_url).map_err(failure::of_store)?;
-        let get = || lockstep_store::code::fetch(&store, code.hash).map_err(failure::of_code);
+        let get = || lockstep_store::code::fetch(&store, job_folder, code.hash).map_err(failure::of_code);
         let bytes = assignment.retry(Need::Essential, get)?;
         vet::machine(&bytes).map_err(Error::fatal)?;
         let unfit =

@@ -99,6 +99,9 @@ pub struct PolicyArgs {
     /// Where the coordinator serves the job page, the API and metrics; off loopback they need the token
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
     pub http: String,
+    /// How long an ended job stays listed, with its history. Outputs are never removed
+    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "30d")]
+    pub retention: Duration,
 }
 
 impl ResourceArgs {
@@ -119,6 +122,7 @@ impl PolicyArgs {
             ("--failure-timeout", Some(word(humantime::format_duration(self.failure_timeout)))),
             ("--max-queued-jobs", Some(word(self.max_queued_jobs))),
             ("--max-store-transfers", Some(word(self.max_store_transfers))),
+            ("--retention", Some(word(humantime::format_duration(self.retention)))),
             ("--store-bandwidth", self.store_bytes_per_second.map(word)),
             ("--http", Some(word(&self.http))),
         ])

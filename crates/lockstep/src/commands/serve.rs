@@ -20,6 +20,7 @@ pub fn coordinator(args: CoordinatorArgs) -> Result<()> {
         max_queued_jobs: args.policy.max_queued_jobs,
         max_store_transfers: args.policy.max_store_transfers,
         store_bytes_per_second: args.policy.store_bytes_per_second,
+        retention: args.policy.retention,
         ephemeral: args.ephemeral,
     })? {}
 }

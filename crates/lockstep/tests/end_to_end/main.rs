@@ -29,6 +29,7 @@ mod python_client;
 mod readme;
 mod regions;
 mod relays;
+mod retention;
 mod rig;
 mod settling;
 mod skew;

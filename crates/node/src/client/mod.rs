@@ -57,11 +57,10 @@ impl Client {
         Client { finder: Finder::new(store), connection: None }
     }
 
-    /// Puts a program's code in the store, where a job's spec can then name it by [`code::hash`].
-    pub fn upload_code(&self, bytes: &Bytes) -> Result<(), Error> {
+    fn upload_code(&self, job: &JobId, bytes: &Bytes) -> Result<(), Error> {
         let began = Instant::now();
         loop {
-            match code::upload(self.finder.store(), bytes) {
+            match code::upload(self.finder.store(), &job.folder(), bytes) {
                 Err(lockstep_store::Error::Unavailable(_)) if began.elapsed() < CHANGE_PATIENCE => {
                     std::thread::sleep(LONGEST_RETRY_DELAY)
                 }
@@ -71,8 +70,13 @@ impl Client {
     }
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
-    pub fn submit(&mut self, id: Option<JobId>, spec: JobSpec) -> Result<JobId, Error> {
+    /// `code` is what the spec names by [`code::hash`], if anything, and is in the store before that.
+    pub fn submit(&mut self, id: Option<JobId>, spec: JobSpec, code: Option<&Bytes>) -> Result<JobId, Error> {
         let id = id.unwrap_or_else(|| JobId(format!("job-{:012x}", host::random() >> 16)));
+        id.check().map_err(Error::Refused)?;
+        if let Some(code) = code {
+            self.upload_code(&id, code)?;
+        }
         match self.call(Request::Submit(id.clone(), Box::new(spec)), Some(CHANGE_PATIENCE)) {
             Ok(Reply::Submitted) => Ok(id),
             Ok(other) => Err(unexpected(&other)),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use lockstep_control::coordinator::{Action, Config, Coordinator, Event};
 use lockstep_control::io::{Operation, StoreCall};
@@ -24,6 +25,9 @@ struct Driver {
     workers: BTreeMap<ConnectionId, WorkerInfo>,
 }
 
+/// So short that jobs expire, and sweeps meet every fault, within a run.
+const RETENTION: Duration = Duration::from_secs(20);
+
 pub fn start(node: &Node, process: &Rc<Process>, address: String) {
     let (world, clock) = (&process.world, Clock::draw(process));
     let listener = world.network.coordinators.listen(process, &address);
@@ -35,6 +39,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         max_queued_jobs: world.scenario.max_queued_jobs,
         max_store_transfers: world.scenario.max_store_transfers,
         store_bytes_per_second: world.scenario.store_bytes_per_second,
+        retention: RETENTION,
         ephemeral: None,
     };
     let mut driver = Driver {

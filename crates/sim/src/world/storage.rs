@@ -223,6 +223,7 @@ impl Request {
                     path: path[url.len() + 1..].to_owned(),
                     bytes: stored.bytes.len() as u64,
                     version: stored.written_at.as_nanos().to_string(),
+                    modified_unix_seconds: stored.written_at.as_secs(),
                 };
                 return Ok(Answer::Objects(storage.list(path).into_iter().map(describe).collect()));
             }

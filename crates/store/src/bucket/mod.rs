@@ -183,7 +183,8 @@ fn ignore_absence(outcome: Result<()>) -> Result<()> {
 }
 
 fn describe(path: String, meta: &ObjectMeta) -> Object {
-    Object { path, bytes: meta.size, version: version(meta) }
+    let modified_unix_seconds = meta.last_modified.timestamp().max(0) as u64;
+    Object { path, bytes: meta.size, version: version(meta), modified_unix_seconds }
 }
 
 /// Some servers quote an ETag in a header but not in a listing.

@@ -158,7 +158,8 @@ fn settle_removal(path: &Path, outcome: io::Result<()>) -> Result<()> {
 }
 
 fn describe(path: String, metadata: &Metadata) -> Object {
-    Object { path, bytes: metadata.len(), version: version(metadata) }
+    let modified_unix_seconds = metadata.mtime().max(0) as u64;
+    Object { path, bytes: metadata.len(), version: version(metadata), modified_unix_seconds }
 }
 
 /// Leaves out the inode and the change time, which differ between machines that hold the same input.

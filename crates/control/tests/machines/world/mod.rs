@@ -19,6 +19,7 @@ use crate::storage::Storage;
 
 pub const TIMEOUT: Duration = Duration::from_secs(5);
 pub const SECOND: Duration = Duration::from_secs(1);
+pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const STEP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -54,6 +55,7 @@ impl World {
             max_queued_jobs: 2,
             max_store_transfers: 2,
             store_bytes_per_second: Some(1000),
+            retention: 30 * DAY,
             ephemeral: None,
         };
         adjust(&mut config);

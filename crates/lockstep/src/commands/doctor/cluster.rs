@@ -32,7 +32,7 @@ pub(super) fn check(args: &DoctorArgs, id: JobId, report: &mut Report) -> Result
     let mut client = Client::of(store.clone());
     let present = await_workers(&mut client, url)?;
     let interrupted = catch_signals()?;
-    let job = report.job.insert(client.submit(Some(id.clone()), spec(args, &id))?);
+    let job = report.job.insert(client.submit(Some(id.clone()), spec(args, &id), None)?);
     let status = follow(&mut client, job, &interrupted).inspect_err(|_| {
         within(TIDYING_PATIENCE, move || client.cancel(&id));
     })?;

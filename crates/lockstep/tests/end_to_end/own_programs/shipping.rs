@@ -6,8 +6,8 @@ use std::{fs, thread};
 
 use lockstep_node::Client;
 use lockstep_protocol::{
-    Attempt, Beacon, Code, CodeKind, CoordinatorId, InputSpec, JobSpec, JobState, JobStatus, OutputFormat,
-    ProgramSpec, Term, VERSION,
+    Attempt, Beacon, Code, CodeKind, CoordinatorId, InputSpec, JobId, JobSpec, JobState, JobStatus,
+    OutputFormat, ProgramSpec, Term, VERSION,
 };
 use lockstep_store::code;
 
@@ -164,11 +164,12 @@ fn code_that_is_missing_damaged_or_foreign_fails_its_job_at_once() {
         (&foreign, Some(&foreign), "another kind of machine"),
         (&stranger, Some(&stranger), "does not start on a worker as `lockstep::main` would"),
     ];
-    for (named, stored, phrase) in cases {
+    for (number, (named, stored, phrase)) in cases.into_iter().enumerate() {
+        let job = JobId(format!("case-{number}"));
         if let Some(stored) = stored {
-            store.put(&format!("code/{:032x}", code::hash(named)), stored.clone().into()).unwrap();
+            store.put(&format!("jobs/{job}/code/{:032x}", code::hash(named)), stored.clone().into()).unwrap();
         }
-        let job = Client::of(store.clone()).submit(None, job_of(&site, named)).unwrap();
+        Client::of(store.clone()).submit(Some(job.clone()), job_of(&site, named), None).unwrap();
         cluster.lockstep(&format!("wait {job}")).exited_with(1, &[phrase]);
         assert_eq!(cluster.status(&job.0).attempt, Attempt(1));
     }

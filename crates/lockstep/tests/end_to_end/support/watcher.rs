@@ -97,7 +97,7 @@ fn look(folder: &Store, last: Option<&Listing>) -> Result<Listing, String> {
     {
         objects = list(folder)?;
     }
-    let describe = |Object { path, bytes, version }| {
+    let describe = |Object { path, bytes, version, .. }| {
         let hash = match last.and_then(|last| last.get(&path)) {
             Some(file) if file.version == version => file.hash,
             _ if bytes == 0 => 0,
@@ -115,7 +115,12 @@ fn list(folder: &Store) -> Result<Vec<Object>, String> {
     }
     let describe = |entry: fs::DirEntry| {
         let path = entry.file_name().to_string_lossy().into_owned();
-        folder.head(&path).unwrap_or(Object { path, bytes: 0, version: String::new() })
+        folder.head(&path).unwrap_or(Object {
+            path,
+            bytes: 0,
+            version: String::new(),
+            modified_unix_seconds: 0,
+        })
     };
     Ok(fs::read_dir(folder.url()).into_iter().flatten().flatten().map(describe).collect())
 }

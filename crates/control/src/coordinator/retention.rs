@@ -1,0 +1,206 @@
+//! Removes what jobs leave in the store.
+//!
+//! | Folder | Goes |
+//! |---|---|
+//! | `jobs/ID`: code, graph, checkpoints | When the job ends |
+//! | `history/ID` | When the job *expires*, a retention after its end. It is then no longer listed |
+//! | *Strays*: `clients/NAME`, and the code of a job that was refused | Unused for a retention, and a day at least |
+//!
+//! The log stays whole, so an expired job keeps its id and its last status. An id is never used again, so
+//! however late a deposed leader deletes an ended job's files, it harms no other. Ages are all read from the
+//! store's own clock, so a coordinator's may be wrong.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{Beacon, CoordinatorId, JobId, JobKey, JobSpec};
+use lockstep_store::{Error, Object};
+
+use super::Config;
+use crate::Tick;
+use crate::io::{Io, Task};
+use crate::ledger::{JobRecord, Ledger};
+use crate::log::{self, Log, Ticket};
+use crate::output::{Output, claim};
+
+const HISTORY_FOLDER: &str = "history";
+
+/// Where clients keep the tables that they send, and results that were given no place.
+const CLIENTS_FOLDER: &str = "clients";
+
+/// Files that no job owns may be about to be submitted, or be a result that somebody has yet to read.
+const SHORTEST_STRAY_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
+
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60 * 60);
+
+pub(super) struct Retention {
+    io: Io,
+    coordinator: CoordinatorId,
+    /// Jobs that ended before this position of the log have expired.
+    horizon: u64,
+    sweep: Sweep,
+    cleanups: Vec<Task<()>>,
+}
+
+enum Sweep {
+    Due(Tick),
+    Surveying(Task<Result<Survey, Error>>),
+    /// Only a ledger that is newer than the survey can tell which files have no job.
+    Confirming(Survey, Ticket),
+    Deleting(Task<()>),
+}
+
+#[derive(Clone)]
+struct Survey {
+    horizon: u64,
+    /// By path, such as `jobs/ID`.
+    folders: BTreeMap<String, Folder>,
+}
+
+#[derive(Clone, Default)]
+struct Folder {
+    objects: Vec<String>,
+    /// Whether any of them is too new for a stray to go.
+    is_fresh: bool,
+}
+
+impl Retention {
+    pub fn new(io: &Io, coordinator: CoordinatorId) -> Retention {
+        let sweep = Sweep::Due(io.now());
+        Retention { io: io.clone(), coordinator, horizon: 0, sweep, cleanups: Vec::new() }
+    }
+
+    pub fn has_expired(&self, job: &JobRecord) -> bool {
+        job.ended_at_position.is_some_and(|position| position < self.horizon)
+    }
+
+    pub fn clean_up_after(&mut self, config: &Config, job: &JobRecord, output: Output) {
+        let clean_up = |io| clean_up(io, config.clone(), job.folder(), output, job.key);
+        self.cleanups.push(Task::start(&self.io, clean_up));
+    }
+
+    pub fn step(&mut self, config: &Config, log: &mut Log) {
+        self.cleanups.retain_mut(|cleanup| cleanup.poll().is_none());
+        let next = Sweep::Due(self.io.now() + (config.retention / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
+        self.sweep = match std::mem::replace(&mut self.sweep, Sweep::Due(Tick::default())) {
+            Sweep::Due(time) if self.io.has_reached(time) => {
+                Sweep::Surveying(Task::start(&self.io, |io| survey(io, config.clone(), self.coordinator)))
+            }
+            Sweep::Surveying(mut task) => match task.poll().cloned() {
+                Some(Ok(survey)) => Sweep::Confirming(survey, log.ticket()),
+                Some(Err(error)) => {
+                    tracing::warn!("cannot look for old jobs' files: {error}");
+                    next
+                }
+                None => Sweep::Surveying(task),
+            },
+            Sweep::Confirming(survey, ticket) if log.has_confirmed(ticket) => {
+                self.horizon = self.horizon.max(survey.horizon);
+                let (folders, strays) = self.condemn(survey, log.ledger());
+                Sweep::Deleting(Task::start(&self.io, |io| delete(io, config.clone(), folders, strays)))
+            }
+            Sweep::Deleting(mut task) => match task.poll() {
+                Some(()) => next,
+                None => Sweep::Deleting(task),
+            },
+            waiting => waiting,
+        };
+    }
+
+    /// Gives the folders of ended jobs, and the strays. Those go object by object, since their names may yet
+    /// come into use.
+    fn condemn(&self, survey: Survey, ledger: &Ledger) -> (Vec<String>, BTreeMap<String, Folder>) {
+        let (mut folders, mut strays) = (Vec::new(), BTreeMap::new());
+        for (path, folder) in survey.folders {
+            let (kind, name) = path.split_once('/').expect("a surveyed folder lies in another");
+            match (kind, ledger.jobs.get(&JobId(name.to_owned()))) {
+                (JobId::FOLDER, Some(job)) => folders.extend(job.ended_at_position.map(|_| path)),
+                (HISTORY_FOLDER, Some(job)) => folders.extend(self.has_expired(job).then_some(path)),
+                _ if folder.is_fresh || ledger.open_records().any(|job| mentions(&job.spec, &path)) => {}
+                _ if folder.objects.iter().all(|object| is_from_a_client(object)) => {
+                    strays.insert(path, folder);
+                }
+                _ => {}
+            }
+        }
+        (folders, strays)
+    }
+}
+
+/// Goes by the folder's own random name, as a client may spell the store's URL in another way than we do.
+fn mentions(spec: &JobSpec, folder: &str) -> bool {
+    let input = &spec.input;
+    let mut urls = [&input.edges, &spec.output].into_iter().chain(&input.vertices).chain(&input.initial);
+    urls.any(|url| url.contains(folder))
+}
+
+/// A store may share its bucket with other things, such as somebody's `clients/acme`.
+fn is_from_a_client(object: &str) -> bool {
+    let is_hex = |name: &str, digits| name.len() == digits && name.bytes().all(|it| it.is_ascii_hexdigit());
+    match object.split('/').collect::<Vec<_>>()[..] {
+        [CLIENTS_FOLDER, name, ..] => is_hex(name, 16),
+        [JobId::FOLDER, _, "code", hash] => is_hex(hash, 32),
+        _ => false,
+    }
+}
+
+async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<Survey, Error> {
+    let store = io.store(&config.store_url);
+    // The time at which the store took our beacon is no later than its present.
+    let read_clock = || async {
+        let beacons = store.list(Beacon::FOLDER).await?;
+        let own = beacons.into_iter().find(|beacon| beacon.path == Beacon::path(coordinator));
+        own.map(|own| own.modified_unix_seconds).ok_or(Error::Unavailable("no beacon yet".into()))
+    };
+    let now = io.persist(read_clock).await?;
+    let age = |object: &Object| Duration::from_secs(now.saturating_sub(object.modified_unix_seconds));
+
+    let entries = io.persist(|| store.list(log::FOLDER)).await?;
+    let horizon = entries.iter().take_while(|entry| age(entry) > config.retention).count() as u64;
+    let mut folders = BTreeMap::<String, Folder>::new();
+    for kind in [JobId::FOLDER, HISTORY_FOLDER, CLIENTS_FOLDER] {
+        for object in io.persist(|| store.list(kind)).await? {
+            let Some((end, _)) = object.path.match_indices('/').nth(1) else { continue };
+            let folder = folders.entry(object.path[..end].to_owned()).or_default();
+            folder.is_fresh |= age(&object) <= config.retention.max(SHORTEST_STRAY_LIFE);
+            folder.objects.push(object.path);
+        }
+    }
+    Ok(Survey { horizon, folders })
+}
+
+async fn delete(io: Io, config: Config, folders: Vec<String>, strays: BTreeMap<String, Folder>) {
+    let store = io.store(&config.store_url);
+    for folder in folders {
+        delete_folder(&io, &config.store_url, &folder).await;
+    }
+    for (path, folder) in strays {
+        tracing::info!("deleting {path} from the store, as nothing has used it for long");
+        for object in folder.objects {
+            // The next sweep tries again.
+            if store.delete(&object).await.is_ok() {
+                for (end, _) in object.rmatch_indices('/').take_while(|(end, _)| *end >= path.len()) {
+                    store.remove_folder_if_empty(&object[..end]).await.ok();
+                }
+            }
+        }
+    }
+}
+
+/// An ended job's executors may not have stopped, and an upload may outlive its executor, so what they
+/// write to is deleted once more a little later.
+async fn clean_up(io: Io, config: Config, folder: String, output: Output, key: JobKey) {
+    delete_folder(&io, &config.store_url, &folder).await;
+    io.sleep(config.failure_timeout).await;
+    delete_folder(&io, &config.store_url, &folder).await;
+    claim::release(&io, &output, key).await.ok();
+}
+
+async fn delete_folder(io: &Io, store_url: &str, folder: &str) {
+    let store = io.store(store_url);
+    io.await_puts(store_url).await;
+    if let Err(error) = io.persist(|| store.delete_folder(folder)).await {
+        tracing::warn!("cannot delete an ended job's files: {error}");
+    }
+}

@@ -1,0 +1,85 @@
+//! What is removed from the store, and what never is.
+
+use std::time::Duration;
+
+use lockstep_protocol::{JobState, Reply, Request};
+
+use crate::world::{DAY, SECOND, World, assert_refused, id, spec};
+
+const CODE: &str = "code/0123456789abcdef0123456789abcdef";
+
+/// Coordinators that start from now on take over at once, and sweep.
+fn restart_after(world: &mut World, time: Duration) {
+    world.storage.age_by(time);
+    world.kill_coordinator(world.coordinators.len() - 1);
+    world.add_coordinator();
+    world.run(3 * SECOND);
+}
+
+fn listed(world: &mut World) -> Vec<String> {
+    let Reply::Cluster { status, .. } = world.ask(Request::Cluster) else { panic!("nobody leads") };
+    status.jobs.into_iter().map(|job| job.job.0).collect()
+}
+
+fn put(world: &mut World, path: &str) {
+    world.storage.objects.insert(format!("/store/{path}"), "content".into());
+}
+
+#[test]
+fn a_job_expires_a_retention_after_its_end_but_keeps_its_id_status_and_output() {
+    let mut world = World::running(2, spec("ranks", 2));
+    put(&mut world, "history/job/1");
+    restart_after(&mut world, 40 * DAY);
+    world.finish();
+    let (last, output) = (world.status(), world.storage.under("/data/ranks"));
+    assert_eq!(last.state, JobState::Done);
+
+    restart_after(&mut world, 29 * DAY);
+    assert_eq!(listed(&mut world), ["job"]);
+    assert!(!world.storage.under("/store/history/job").is_empty());
+
+    restart_after(&mut world, 2 * DAY);
+    assert!(listed(&mut world).is_empty() && world.storage.under("/store/history").is_empty());
+    assert_eq!(world.submit("job", spec("ranks", 2)), Reply::Submitted);
+    assert_refused(world.submit("job", spec("elsewhere", 2)), "exists");
+    assert_eq!((world.status(), world.storage.under("/data/ranks")), (last, output));
+}
+
+#[test]
+fn old_strays_go_unless_they_are_in_use_or_are_not_ours() {
+    let mut job = spec("ranks", 2);
+    job.input.edges = "file:///store/clients/000000000000000a/edges.parquet".into();
+    let mut world = World::running(2, job);
+    let (own_code, refused_code) = (format!("jobs/job/{CODE}"), format!("jobs/refused/{CODE}"));
+    let doomed = ["clients/000000000000000b/result/_SUCCESS", &refused_code];
+    let kept = [
+        "clients/000000000000000a/edges.parquet",
+        "clients/000000000000000c/edges.parquet",
+        "clients/acme/contract.pdf",
+        "history/rome/fall.txt",
+        "jobs/vacancies/engineer.txt",
+        &own_code,
+    ];
+    doomed.iter().chain(&kept).for_each(|path| put(&mut world, path));
+    world.storage.age_by(31 * DAY);
+    put(&mut world, "clients/000000000000000c/vertices.parquet");
+    restart_after(&mut world, DAY);
+
+    let exists = |path: &&str| world.storage.objects.contains_key(&format!("/store/{path}"));
+    assert_eq!((doomed.iter().find(|it| exists(it)), kept.iter().find(|it| !exists(it))), (None, None));
+}
+
+#[test]
+fn a_short_retention_spares_code_that_is_about_to_be_submitted() {
+    let mut world = World::default();
+    world.add_coordinator_with(|config| config.retention = SECOND);
+    put(&mut world, &format!("jobs/soon/{CODE}"));
+    for (age, is_kept) in [(DAY / 2, true), (DAY, false)] {
+        world.storage.age_by(age);
+        world.run(4 * SECOND);
+        assert_eq!(
+            world.storage.under(&format!("/store/{}", id("soon").folder())).len(),
+            usize::from(is_kept)
+        );
+    }
+}
