@@ -148,12 +148,13 @@ fn is_from_a_client(object: &str) -> bool {
 async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<Survey, Error> {
     let store = io.store(&config.store_url);
     // The time at which the store took our beacon is no later than its present.
-    let read_clock = || async {
-        let beacons = store.list(Beacon::FOLDER).await?;
-        let own = beacons.into_iter().find(|beacon| beacon.path == Beacon::path(coordinator));
-        own.map(|own| own.modified_unix_seconds).ok_or(Error::Unavailable("no beacon yet".into()))
+    let now = loop {
+        let beacons = io.persist(|| store.list(Beacon::FOLDER)).await?;
+        match beacons.iter().find(|beacon| beacon.path == Beacon::path(coordinator)) {
+            Some(own) => break own.modified_unix_seconds,
+            None => io.sleep(SHORTEST_PAUSE).await,
+        }
     };
-    let now = io.persist(read_clock).await?;
     let age = |object: &Object| Duration::from_secs(now.saturating_sub(object.modified_unix_seconds));
 
     let entries = io.persist(|| store.list(log::FOLDER)).await?;
