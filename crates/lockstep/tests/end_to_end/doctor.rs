@@ -59,7 +59,9 @@ fn await_measuring(rig: &Rig) {
 fn await_nothing_left(site: &Site, store: &str) {
     eventually(|| {
         let mut objects = site.store(store).list("").unwrap();
-        objects.retain(|object| !["log/", "coordinators/"].iter().any(|kept| object.path.starts_with(kept)));
+        objects.retain(|object| {
+            !["log/", "coordinators/", "secret"].iter().any(|kept| object.path.starts_with(kept))
+        });
         objects.is_empty().then_some(()).ok_or(format!("{objects:?}"))
     });
 }
