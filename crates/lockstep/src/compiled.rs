@@ -10,6 +10,7 @@ use std::process::{Command, Stdio};
 use lockstep_native::Library;
 use lockstep_protocol::{Code, CodeKind, ProgramSpec};
 
+use crate::args;
 use crate::submission::ChosenProgram;
 
 /// How `lockstep.compile` exits when it has said what is wrong with the program.
@@ -29,7 +30,10 @@ pub fn choose(file: &Path, parameters: BTreeMap<String, String>) -> Result<Chose
         compile(file, &path)?;
     }
     let library = Library::open(&path)?;
-    library.check(parameters.clone()).map_err(|why| format!("{}: {why}", file.display()))?;
+    library
+        .check(parameters.clone())
+        .and_then(args::refuse_shadowed)
+        .map_err(|why| format!("{}: {why}", file.display()))?;
     let bytes = std::fs::read(&path).map_err(unreadable)?;
     let code = Code { kind: CodeKind::Library, hash: lockstep_store::code::hash(&bytes) };
     let spec = ProgramSpec { name: library.name().into(), parameters, code: Some(code) };

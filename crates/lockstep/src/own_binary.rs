@@ -118,7 +118,8 @@ impl<P: Program> Choice for Itself<P> {
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let parameters = self.parameters.to_map(ids);
         let mut spec = ProgramSpec { name, parameters, code: None };
-        Parameters::build::<P>(ids.with_stand_ins(&spec.parameters))
+        Parameters::check(ids.with_stand_ins(&spec.parameters), P::new)
+            .and_then(args::refuse_shadowed)
             .map_err(|why| UsageError(format!("{}: {why}", spec.name)))?;
         // Not by its path, where a new build may be by now.
         let bytes = fs::read("/proc/self/exe").map_err(unreadable)?;

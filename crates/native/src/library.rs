@@ -45,9 +45,9 @@ impl Library {
         &self.manifest.name
     }
 
-    /// Refuses an option that is missing, unknown or bad.
-    pub fn check(&self, options: BTreeMap<String, String>) -> Result<(), String> {
-        Parameters::take_all(options, |options| self.arguments(options)).map(drop)
+    /// Refuses an option that is missing, unknown or bad. Gives those that keep their defaults.
+    pub fn check(&self, options: BTreeMap<String, String>) -> Result<Vec<String>, String> {
+        Parameters::check(options, |options| self.arguments(options))
     }
 
     /// Makes this the one library that the process runs. It may be opened again, for other options.

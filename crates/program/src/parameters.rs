@@ -7,7 +7,11 @@ use std::str::FromStr;
 use crate::Program;
 
 /// The options that [`Program::new`] has not yet taken, named without their dashes.
-pub struct Parameters(BTreeMap<String, String>);
+pub struct Parameters {
+    left: BTreeMap<String, String>,
+    /// Asked for, but not given.
+    defaulted: Vec<String>,
+}
 
 impl Parameters {
     /// Builds a program, refusing any option that it does not take.
@@ -20,23 +24,31 @@ impl Parameters {
         options: BTreeMap<String, String>,
         take: impl FnOnce(&mut Parameters) -> Result<T, String>,
     ) -> Result<T, String> {
-        let mut parameters = Parameters(options);
+        let mut parameters = Parameters { left: options, defaulted: Vec::new() };
         let taken = take(&mut parameters)?;
-        match parameters.0.keys().next() {
+        match parameters.left.keys().next() {
             Some(name) => Err(format!("this program does not take --{name}")),
             None => Ok(taken),
         }
     }
 
+    /// Like [`Parameters::take_all`], but gives the names of the options that `take` has left at their defaults.
+    pub fn check<T>(
+        options: BTreeMap<String, String>,
+        take: impl FnOnce(&mut Parameters) -> Result<T, String>,
+    ) -> Result<Vec<String>, String> {
+        Parameters::take_all(options, |parameters| take(parameters).map(|_| parameters.defaulted.clone()))
+    }
+
     /// Whether the job has `--initial`, for [`Vertex::initial`](crate::Vertex::initial). A program that does not
     /// ask refuses that option.
     pub fn has_initial_values(&mut self) -> bool {
-        self.0.remove("initial").is_some()
+        self.left.remove("initial").is_some()
     }
 
     pub fn optional<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<Option<T>, String> {
         let parse = |text: String| text.parse().map_err(|error| format!("--{name} {text}: {error}"));
-        self.0.remove(name).map(parse).transpose()
+        self.is_given(name).then(|| self.left.remove(name)).flatten().map(parse).transpose()
     }
 
     pub fn required<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<T, String> {
@@ -59,6 +71,12 @@ impl Parameters {
         T: FromStr<Err: Display>,
         List: FromIterator<T>,
     {
-        self.0.contains_key(name).then(|| self.required_list(name)).transpose()
+        self.is_given(name).then(|| self.required_list(name)).transpose()
+    }
+
+    fn is_given(&mut self, name: &str) -> bool {
+        let is_given = self.left.contains_key(name);
+        self.defaulted.extend((!is_given).then(|| name.to_owned()));
+        is_given
     }
 }

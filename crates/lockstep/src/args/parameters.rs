@@ -43,6 +43,19 @@ pub fn parse<C: Parser>() -> C {
     C::parse_from(spell_out(&C::command(), std::env::args_os().collect()))
 }
 
+/// An option of ours that is named like one of the program's may have been meant for the program, which would
+/// then quietly answer another question.
+pub fn refuse_shadowed(defaulted: Vec<String>) -> Result<(), String> {
+    let words: Vec<String> = std::env::args_os().map(|word| word.to_string_lossy().into_owned()).collect();
+    let given = || words.iter().filter_map(|word| word.strip_prefix("--")?.split('=').next());
+    match defaulted.iter().find(|name| given().any(|option| option == *name)) {
+        Some(name) => Err(format!(
+            "--{name} is an option of both Lockstep and the program; give the program's as --param {name}=VALUE"
+        )),
+        None => Ok(()),
+    }
+}
+
 /// Turns each unknown `--name value` into `--param=name=value`. One without a value is `true`.
 fn spell_out(commands: &clap::Command, words: Vec<OsString>) -> Vec<OsString> {
     let command = words.get(1).and_then(|name| commands.find_subcommand(name));

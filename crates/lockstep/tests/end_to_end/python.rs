@@ -218,6 +218,25 @@ fn a_python_program_that_never_returns_fails_its_job_and_says_where() {
 }
 
 #[test]
+fn an_option_that_may_be_meant_for_the_program_is_not_quietly_kept_from_it() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n");
+    let source = "import lockstep
+@lockstep.program()
+def told(vertex: lockstep.Vertex[int, int], messages, workers: int = 5):
+    vertex.value = workers
+    vertex.vote_to_halt()
+";
+    site.write("told.py", source);
+    compile(&site, &site.path("told.py"), "told");
+    let line = "run told.so --input edges.tsv --output out --output-format tsv --workers 1";
+    site.lockstep(line).exited_with(2, &["--param workers=VALUE"]);
+    site.lockstep(&format!("{line} --param workers=7")).succeeded();
+    let part = |name: &String| fs::read_to_string(site.path("out").join(name)).unwrap();
+    assert_eq!(site.names_in("out").iter().map(part).collect::<String>(), "1\t7\n2\t7\n");
+}
+
+#[test]
 fn a_program_that_cannot_run_is_refused_before_any_store_is_touched() {
     let site = Site::new();
     site.write("wrong.py", RAISES.replace("raise ValueError('not this one')", "open('notes').read()"));
