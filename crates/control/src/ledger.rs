@@ -3,7 +3,7 @@
 //! The ledger is a function of the log alone, so every coordinator that has read to the same position
 //! holds the same one. It is all that a leader may act on, and all that its successor starts from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ pub enum Entry {
         id: JobId,
         key: JobKey,
         spec: Box<JobSpec>,
+        unix_seconds: f64,
     },
     Job {
         id: JobId,
@@ -181,6 +182,9 @@ pub struct AttemptRecord {
     pub seats: Vec<Seat>,
     /// Why the attempt before this one ended.
     pub reason: Option<String>,
+    /// How far that one had come, and the names of its members that are not in this one.
+    pub superstep_before: u64,
+    pub lost: Vec<String>,
     /// Why this one ended, if the job has paused since.
     pub paused_for: Option<String>,
     pub has_yielded: bool,
@@ -210,8 +214,9 @@ impl Ledger {
     fn apply(&mut self, entry: Entry) {
         match entry {
             Entry::Leader(leadership) => self.leader = Some(leadership),
-            Entry::Submitted { id, key, spec } => {
-                let record = JobRecord::new(id.clone(), key, *spec, self.jobs.len());
+            Entry::Submitted { id, key, spec, unix_seconds } => {
+                let mut record = JobRecord::new(id.clone(), key, *spec, self.jobs.len());
+                record.tally.status.submitted_unix_seconds = unix_seconds;
                 assert!(self.jobs.insert(id.clone(), record).is_none(), "job {id} was submitted twice");
                 self.open_jobs.push(id);
             }
@@ -311,7 +316,12 @@ impl JobRecord {
             graph: self.graph.clone(),
             restore: self.checkpoints.last().cloned(),
         };
+        let kept = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
+        let before = self.attempt.iter().flat_map(|attempt| &attempt.seats).map(|seat| &seat.worker);
+        let lost = before.filter(|worker| !kept.contains(&worker.incarnation));
         self.attempt = Some(AttemptRecord {
+            superstep_before: self.tally.status.superstep,
+            lost: lost.map(|worker| worker.name.clone()).collect(),
             plan: Arc::new(plan),
             seats: roster.seats,
             reason,

@@ -35,6 +35,12 @@ pub(crate) fn heartbeat_interval(failure_timeout: Duration, workers: u32) -> Dur
     (Duration::from_millis(1) * workers).clamp(failure_timeout / 10, failure_timeout / 5)
 }
 
+/// How far apart most members' routine reports are, so that the coordinator hears about 1,000 a second from a
+/// job of any size.
+pub(crate) fn report_gap(members: u32) -> Duration {
+    Duration::from_millis(1) * members
+}
+
 /// Added to the pause between a worker's searches for a leader, so that a cluster of any size lists the
 /// store a few hundred times a second at most. A new leader waits this much longer for its workers.
 pub(crate) fn search_spread(failure_timeout: Duration, workers: u32) -> Duration {

@@ -2,16 +2,15 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use lockstep_net::Mesh;
 use lockstep_program::{Declarations, Delivery, Edges, NamedColumn, Program, VertexId, Weights};
-use lockstep_protocol::{Footprint, JobSpec, Layout, Totals};
+use lockstep_protocol::{Footprint, JobSpec, Layout, Span, Totals};
 use serde::{Deserialize, Serialize};
 
 use crate::settle::Settling;
 use crate::strict::Strict;
-use crate::{InitialValues, Plan, ReadPieces, Result, Snapshot, Spill};
+use crate::{InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
 
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
@@ -100,6 +99,12 @@ pub trait Computation: Send + Sync {
     /// Runs one superstep. `vote` is asked just before the barrier.
     fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step>;
 
+    /// The times and bytes of the supersteps that members told each other of in the latest step or snapshot.
+    fn latest_costs(&self) -> &[Span];
+
+    /// Their names, and their values after the last superstep.
+    fn aggregators(&self) -> Vec<(String, String)>;
+
     /// Copies the state at the start of the next superstep.
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot>;
 
@@ -124,8 +129,12 @@ pub struct Position {
 pub struct Step {
     /// Whether all members voted yes.
     pub unanimous: bool,
+    /// Of the program, by all members.
+    pub calls: u64,
+    /// Sent by all members.
+    pub messages: u64,
     pub network_bytes: u64,
-    pub waited: Duration,
+    pub spent: Spent,
     /// In units of about one edge.
     pub work: u64,
 }

@@ -7,6 +7,7 @@
 //! A program that takes its messages in any order may *settle* instead (`settle/`). Both count messages and
 //! end a superstep alike (`tally.rs`), and are saved by partition (`snapshot.rs`).
 
+mod account;
 mod bits;
 mod cache;
 mod calls;
@@ -29,6 +30,7 @@ mod strict;
 mod stripe;
 mod tally;
 
+pub use account::Spent;
 pub use calls::{CallId, Caller};
 pub use computation::{AnyProgram, Computation, Position, Settings, Step, Traits, erase};
 pub use error::{Error, Result};

@@ -6,6 +6,7 @@
 use lockstep_program::{Aggregate, Datum, Fold, Program};
 use serde::{Deserialize, Serialize};
 
+use crate::account::Account;
 use crate::{Error, Result};
 
 /// Of one member, one row, or all.
@@ -14,6 +15,7 @@ pub(crate) struct Note {
     /// Or, in a job that settles, any message held back.
     pub any_awake: bool,
     pub any_requests: bool,
+    pub calls: u64,
     pub sent: u64,
     pub late: Late,
     pub spilled_bytes: u64,
@@ -32,6 +34,8 @@ pub(crate) struct Note {
 pub(crate) struct Late {
     pub received: u64,
     pub network_bytes: u64,
+    /// `None` if there was no superstep, or it has been told.
+    pub account: Option<Account>,
 }
 
 impl Late {
@@ -39,6 +43,7 @@ impl Late {
         Late {
             received: self.received + other.received,
             network_bytes: self.network_bytes + other.network_bytes,
+            account: self.account.into_iter().chain(other.account).reduce(Account::add),
         }
     }
 }
@@ -50,6 +55,7 @@ impl Note {
         for note in notes {
             all.any_awake |= note.any_awake;
             all.any_requests |= note.any_requests;
+            all.calls += note.calls;
             all.sent += note.sent;
             all.late = all.late.add(note.late);
             all.spilled_bytes += note.spilled_bytes;

@@ -5,27 +5,44 @@
 //! and last counts meet at the next barrier, or before a snapshot, so no state that has lost or gained
 //! a message is ever saved or finished.
 
-use lockstep_net::{Cost, Mesh};
-use lockstep_program::host::Superstep;
-use lockstep_program::{Aggregate, Datum, Fold, Program};
-use lockstep_protocol::Totals;
+use std::time::Instant;
 
+use lockstep_net::{Cost, Mesh};
+use lockstep_program::host::{Superstep, describe_aggregators};
+use lockstep_program::{Aggregate, Datum, Fold, Program};
+use lockstep_protocol::{Span, Totals};
+
+use crate::account::Account;
 use crate::calls::Stint;
 use crate::note::{Late, Note};
-use crate::{Error, Plan, Position, Result};
+use crate::{Error, Plan, Position, Result, Spent, Step};
 
 pub(crate) struct Tally<P: Program> {
     pub position: Position,
     aggregated: Aggregate<P>,
-    /// What this member sent in the last superstep, until it has told the others.
-    untold_network_bytes: u64,
+    /// What the last superstep cost this member, until it has told the others.
+    untold: Late,
+    began: Instant,
+    /// See [`crate::Computation::latest_costs`].
+    pub latest_costs: Vec<Span>,
 }
 
 impl<P: Program> Tally<P> {
     pub fn new(plan: &Plan) -> Self {
         let totals = Totals { vertices: plan.vertices, edges: plan.edges, ..Totals::default() };
         let position = Position { totals, ..Position::default() };
-        Tally { position, aggregated: P::Aggregator::identity(), untold_network_bytes: 0 }
+        let (aggregated, untold) = (P::Aggregator::identity(), Late::default());
+        Tally { position, aggregated, untold, began: Instant::now(), latest_costs: Vec::new() }
+    }
+
+    /// Starts a superstep, or a snapshot.
+    pub fn begin(&mut self) {
+        self.began = Instant::now();
+        self.latest_costs.clear();
+    }
+
+    pub fn aggregators(&self, program: &P) -> Vec<(String, String)> {
+        describe_aggregators(program, &self.aggregated)
     }
 
     /// The next one, as vertices see it.
@@ -36,30 +53,33 @@ impl<P: Program> Tally<P> {
 
     /// The start of this member's note. `vote` is for a snapshot.
     pub fn note(&self, vote: bool) -> Note {
-        let late = Late { received: 0, network_bytes: self.untold_network_bytes };
-        Note { late, veto: !vote, ..Note::default() }
+        Note { late: self.untold, veto: !vote, ..Note::default() }
     }
 
     /// Moves on to the next superstep by the notes of all `rows`, and gives them merged. All members have
     /// the same bits of the aggregate, so each runs the master step for itself.
-    pub fn advance(&mut self, program: &P, rows: Vec<Note>, cost: Cost) -> Result<Note> {
+    pub fn advance(&mut self, program: &P, rows: Vec<Note>, cost: Cost, work: u64) -> Result<(Note, Step)> {
         let (all, mut aggregated) = Note::merge::<P>(rows)?;
         self.reconcile(all.late)?;
         let ended = self.superstep();
         let ends_job =
             Stint::Master { superstep: ended.number }.run(|_| ended.run_master(program, &mut aggregated))?;
-        (self.aggregated, self.untold_network_bytes) = (aggregated, cost.sent_bytes);
+        let (network_bytes, spent) = (cost.sent_bytes, Spent::of(self.began.elapsed(), cost));
+        self.untold = Late { received: 0, network_bytes, account: Some(Account::of(spent)) };
+        self.aggregated = aggregated;
         self.position.totals.messages_sent += all.sent;
         self.position.totals.spilled_bytes += all.spilled_bytes;
         self.position.superstep += 1;
         self.position.finished = ends_job || (!all.any_awake && all.sent == 0);
-        Ok(all)
+        let step =
+            Step { unanimous: !all.veto, calls: all.calls, messages: all.sent, network_bytes, spent, work };
+        Ok((all, step))
     }
 
     /// For when no next barrier will check what this member has `received` since the last.
     pub fn close(&mut self, mesh: &Mesh, received: u64) -> Result<()> {
-        let network_bytes = std::mem::take(&mut self.untold_network_bytes);
-        self.reconcile(mesh.all_reduce(Late { received, network_bytes }, Late::add)?)
+        let late = Late { received, ..std::mem::take(&mut self.untold) };
+        self.reconcile(mesh.all_reduce(late, Late::add)?)
     }
 
     /// Adds what all members have taken in since they last said, which must close the gap exactly.
@@ -67,6 +87,10 @@ impl<P: Program> Tally<P> {
         let Position { superstep, totals, .. } = &mut self.position;
         totals.messages_received += late.received;
         totals.network_bytes += late.network_bytes;
+        if let Some(account) = late.account {
+            let (first, network_bytes) = (*superstep - 1, late.network_bytes);
+            self.latest_costs.push(Span { first, network_bytes, ..account.to_span() });
+        }
         let Totals { messages_sent: sent, messages_received: received, .. } = *totals;
         if sent != received {
             return Err(Error::broken(format!(

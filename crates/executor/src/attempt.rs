@@ -8,12 +8,15 @@ use lockstep_engine::{
     settling_pays,
 };
 use lockstep_program::Edges;
-use lockstep_protocol::{Activity, CheckpointId, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources, Totals};
+use lockstep_protocol::{
+    Activity, CheckpointId, Engine, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources, Totals,
+};
 use lockstep_store::Store;
 
 use crate::assignment::Assignment;
 use crate::load::Loader;
 use crate::memory::{self, Budget, Room};
+use crate::recorder::Recorder;
 use crate::save::{self, Saver};
 use crate::stopwatch::Stopwatch;
 use crate::strings::{self, Spellings};
@@ -206,11 +209,13 @@ impl Executor {
         saver: Option<Saver>,
     ) -> Result<()> {
         let [mut earlier_snapshot_at, mut last_snapshot_at] = [Instant::now(); 2];
+        let engine = if self.budget.settles { Engine::Settling } else { Engine::Strict };
+        let recorder = Recorder::start(assignment, computation, engine);
         self.show(assignment, computation.position());
         assignment.announce(|_| {});
         let mut stopwatch = Stopwatch::start();
         while !computation.position().finished {
-            let (began, next) = (Instant::now(), computation.position().superstep + 1);
+            let next = computation.position().superstep + 1;
             let spilled_bytes = computation.position().totals.spilled_bytes;
             let step =
                 computation.step(&assignment.mesh, &|| self.snapshots.vote(next, &assignment.orders()))?;
@@ -218,12 +223,18 @@ impl Executor {
                 memory::free_eagerly();
             }
             assignment.report(|progress| {
-                progress.own.busy += began.elapsed().saturating_sub(step.waited);
+                progress.own.busy += step.spent.computing + step.spent.on_links;
+                progress.own.on_links += step.spent.on_links;
+                progress.own.blocked += step.spent.blocked;
                 progress.own.work += step.work;
                 progress.own.network_bytes += step.network_bytes;
             });
             stopwatch.count_superstep();
-            if stopwatch.is_due() || step.unanimous || computation.position().finished {
+            let is_lap = stopwatch.is_due() || step.unanimous || computation.position().finished;
+            if let Some(recorder) = &recorder {
+                recorder.record(computation, &step, is_lap);
+            }
+            if is_lap {
                 let add_lap = stopwatch.lap();
                 assignment.report(|progress| add_lap(&mut progress.own.timing));
             }
@@ -240,12 +251,12 @@ impl Executor {
                 assignment.announce(|_| {});
                 let saved_at =
                     if self.snapshots.is_saving(&orders) { earlier_snapshot_at } else { last_snapshot_at };
-                let id = self.checkpoint(assignment, computation, saver)?;
+                let id = self.checkpoint(assignment, computation, saver, recorder.as_ref())?;
                 // It is worth waiting for only as long as it would save much more.
                 let patience = (saved_at.elapsed() / 2).max(LEAST_PATIENCE);
                 assignment.await_orders(patience, |orders| orders.complete == Some(id))?;
             } else if step.unanimous {
-                self.checkpoint(assignment, computation, saver)?;
+                self.checkpoint(assignment, computation, saver, recorder.as_ref())?;
                 earlier_snapshot_at = std::mem::replace(&mut last_snapshot_at, Instant::now());
                 stopwatch = Stopwatch::start();
             }
@@ -258,11 +269,15 @@ impl Executor {
         assignment: &Assignment,
         computation: &mut dyn Computation,
         saver: &Saver,
+        recorder: Option<&Recorder>,
     ) -> Result<CheckpointId> {
         let id =
             CheckpointId { attempt: assignment.plan.attempt, superstep: computation.position().superstep };
         let began = Instant::now();
         let snapshot = Arc::new(computation.snapshot(&assignment.mesh)?);
+        if let Some(recorder) = recorder {
+            recorder.record_snapshot(computation);
+        }
         self.snapshots.keep(id, snapshot.clone());
         saver.save(id, snapshot, began.elapsed());
         Ok(id)

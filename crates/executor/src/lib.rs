@@ -19,6 +19,7 @@ mod output;
 mod overlap;
 mod prepare;
 mod probe;
+mod recorder;
 mod regions;
 mod save;
 mod stopwatch;

@@ -188,10 +188,11 @@ impl Line {
             state.urgent = false;
             state.count_activity();
             let mut progress = state.progress.clone();
+            progress.wait = state.current.as_ref().and_then(|current| current.mesh.wait());
             let last_words = state.last_words.clone();
             drop(state);
             progress.trouble = last_words.clone().or(progress.trouble);
-            progress.own.peak_memory_bytes = memory::peak_resident_bytes();
+            [progress.own.memory_bytes, progress.own.peak_memory_bytes] = memory::resident_and_peak_bytes();
             let _writing = self.writing.lock();
             channel::send(worker, &progress)?;
             if last_words.is_some() {

@@ -126,7 +126,7 @@ impl Budget {
 
     /// How many threads may read from a bucket at once, in half of the memory that is free just now.
     pub fn bucket_readers(&self) -> usize {
-        let free_bytes = self.limit_bytes.saturating_sub(BASE_BYTES + status_bytes("VmRSS:"));
+        let free_bytes = self.limit_bytes.saturating_sub(BASE_BYTES + status_bytes(["VmRSS:"])[0]);
         (free_bytes / 2 / BUCKET_READER_BYTES).clamp(self.threads, self.threads * BUCKET_READERS_A_THREAD)
             as usize
     }
@@ -136,7 +136,7 @@ impl Budget {
     pub fn room_for(&self, assignment: &Assignment, bytes: u64) -> Result<(), Footprint> {
         let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
         let excess =
-            || Some(status_bytes("RssAnon:") + bytes).filter(|all| fixed_bytes + all > self.limit_bytes);
+            || Some(private_resident_bytes() + bytes).filter(|all| fixed_bytes + all > self.limit_bytes);
         let Some(all_bytes) = excess().and_then(|_| {
             free_eagerly();
             excess()
@@ -343,21 +343,23 @@ impl Sizes {
     }
 }
 
-pub fn peak_resident_bytes() -> u64 {
-    status_bytes("VmHWM:")
+pub fn resident_and_peak_bytes() -> [u64; 2] {
+    status_bytes(["VmRSS:", "VmHWM:"])
 }
 
 /// Without the pages of files, which the kernel can take back.
 pub fn private_resident_bytes() -> u64 {
-    status_bytes("RssAnon:")
+    status_bytes(["RssAnon:"])[0]
 }
 
-fn status_bytes(label: &str) -> u64 {
+fn status_bytes<const N: usize>(labels: [&str; N]) -> [u64; N] {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let kibibytes = status
-        .lines()
-        .find_map(|line| line.strip_prefix(label)?.split_whitespace().next()?.parse::<u64>().ok());
-    kibibytes.unwrap_or(0) << 10
+    labels.map(|label| {
+        let kibibytes = status
+            .lines()
+            .find_map(|line| line.strip_prefix(label)?.split_whitespace().next()?.parse::<u64>().ok());
+        kibibytes.unwrap_or(0) << 10
+    })
 }
 
 /// Where the system hands out huge pages unasked, every half-filled buffer could hold 2 MiB more than

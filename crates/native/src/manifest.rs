@@ -20,6 +20,9 @@ pub struct Manifest {
     /// A word for each field of each aggregator.
     #[serde(default)]
     pub aggregate_identity: Vec<Word>,
+    /// What those words are called, and their types.
+    #[serde(default)]
+    pub aggregate: Vec<Field>,
     /// Which of those words keep their value from one superstep to the next, for the master step to change.
     #[serde(default)]
     pub lasting: Vec<usize>,

@@ -156,6 +156,10 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
         fields.filter(|field| field.is_vertex).map(|field| field.name.as_str()).collect()
     }
 
+    fn aggregator_names(&self) -> Vec<&'static str> {
+        self.library.manifest.aggregate.iter().map(|field| field.name.as_str()).collect()
+    }
+
     fn required_vertices(&self) -> Vec<VertexId> {
         self.arguments.vertices()
     }

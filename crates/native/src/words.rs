@@ -102,4 +102,13 @@ impl Fold for Aggregators {
     fn carry(earlier: &Self::Item, into: &mut Self::Item) {
         Library::running().manifest.lasting.iter().for_each(|&word| into.0[word] = earlier.0[word]);
     }
+
+    fn describe(item: &Self::Item, values: &mut Vec<String>) {
+        let words = Library::running().manifest.aggregate.iter().zip(item.0);
+        values.extend(words.map(|(field, word)| match field.number {
+            Number::F64 => f64::from_bits(word).describe(),
+            Number::I64 => word.cast_signed().describe(),
+            Number::U64 => word.describe(),
+        }));
+    }
 }

@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpStream;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use lockstep_protocol::{Attempt, Exchange, JobKey, PeerHello, Rank};
+use lockstep_protocol::{Attempt, Exchange, JobKey, PeerHello, Rank, Wait};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -51,11 +51,15 @@ pub(crate) struct Shared {
     pub sent_bytes: AtomicU64,
     /// By leg, of all its links together.
     queued_bytes: [AtomicUsize; 2],
+    /// Set while this member can do nothing more in a round without its neighbours.
+    pub waiting_since: Mutex<Option<Instant>>,
 }
 
 pub(crate) struct Neighbour {
     pub rank: Rank,
     pub leg: Leg,
+    /// Whether this member needed something of it when it last looked at its links.
+    pub is_awaited: AtomicBool,
     link: OnceLock<Link>,
 }
 
@@ -82,7 +86,7 @@ impl Mesh {
         let routes = Routes::new(options.members, options.exchange);
         let neighbour = |rank| {
             let leg = routes.leg(options.rank, rank).expect("neighbours have a link");
-            Neighbour { rank, leg, link: OnceLock::new() }
+            Neighbour { rank, leg, is_awaited: AtomicBool::new(false), link: OnceLock::new() }
         };
         let shared = Arc::new(Shared {
             routes,
@@ -94,6 +98,7 @@ impl Mesh {
             rounds: AtomicU32::new(0),
             sent_bytes: AtomicU64::new(0),
             queued_bytes: Default::default(),
+            waiting_since: Mutex::new(None),
         });
         links.into_iter().try_for_each(|(peer, socket)| shared.install(peer, socket))?;
         for (name, task) in [("dial", connect::dial_all as fn(&Shared)), ("ping", Shared::keep_alive)] {
@@ -156,6 +161,13 @@ impl Mesh {
     /// In all rounds so far, with what was passed on for others.
     pub fn sent_bytes(&self) -> u64 {
         self.0.sent_bytes.load(Ordering::Relaxed)
+    }
+
+    /// What this member is blocked on right now. Any thread may ask.
+    pub fn wait(&self) -> Option<Wait> {
+        let lasted = self.0.waiting_since.lock().as_ref()?.elapsed();
+        let awaited = self.0.neighbours.iter().filter(|it| it.is_awaited.load(Ordering::Relaxed));
+        Some(Wait { peers: awaited.map(|it| it.rank).collect(), lasted })
     }
 
     pub fn interrupt(&self) -> &Interrupt {

@@ -30,6 +30,23 @@ pub struct Cost {
     pub sent_bytes: u64,
     /// The time spent with nothing to do but wait for peers.
     pub waited: Duration,
+    /// The time spent writing and reading while there was more to send, added up over the threads.
+    pub sending: Duration,
+    /// The time spent writing and reading to end the legs, which one thread does.
+    pub ending: Duration,
+}
+
+impl std::ops::Add for Cost {
+    type Output = Cost;
+
+    fn add(self, other: Cost) -> Cost {
+        Cost {
+            sent_bytes: self.sent_bytes + other.sent_bytes,
+            waited: self.waited + other.waited,
+            sending: self.sending + other.sending,
+            ending: self.ending + other.ending,
+        }
+    }
 }
 
 impl<'a, E: From<Error>> Round<'a, E> {

@@ -37,14 +37,21 @@ pub(crate) struct Traffic<'a, E> {
     /// Held by the one thread that reads.
     reader: Mutex<Reader>,
     sent_bytes: AtomicU64,
+    /// See [`Cost::sending`].
+    sending_nanos: AtomicU64,
 }
 
+#[derive(Default)]
 struct Reader {
     /// By leg.
     notes: [BTreeMap<Rank, Vec<u8>>; 2],
     /// For how long each neighbour has been waited for without a byte.
     silence: Vec<Duration>,
     waited: Duration,
+    /// See [`Cost::ending`].
+    ending: Duration,
+    /// The leg that is being ended.
+    leg: Option<Leg>,
 }
 
 impl<'a, E: From<Error>> Traffic<'a, E> {
@@ -59,8 +66,9 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             mesh,
             receive,
             barriers: [Leg::Along, Leg::Across].map(barrier),
-            reader: Mutex::new(Reader { notes: Default::default(), silence, waited: Duration::ZERO }),
+            reader: Mutex::new(Reader { silence, ..Reader::default() }),
             sent_bytes: AtomicU64::new(0),
+            sending_nanos: AtomicU64::new(0),
         }
     }
 
@@ -70,21 +78,21 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         if to == from {
             return (self.receive)(from, messages, payload);
         }
-        let sent_before = self.sent_bytes.load(Ordering::Relaxed);
+        let (began, sent_before) = (Instant::now(), self.sent_bytes.load(Ordering::Relaxed));
         self.pass_on(Path { from, to }, messages, payload)?;
         if sent_before / READ_EVERY_BYTES != self.sent_bytes.load(Ordering::Relaxed) / READ_EVERY_BYTES
             && let Some(mut reader) = self.reader.try_lock()
         {
             self.pump(&mut reader, Duration::ZERO)?;
         }
+        let mut took = began.elapsed();
         let is_full =
             || [Leg::Along, Leg::Across].into_iter().any(|leg| self.mesh.queued_bytes(leg) > QUEUE_BYTES);
         if is_full() {
             let mut reader = self.reader.lock();
-            while is_full() {
-                self.pump(&mut reader, self.mesh.tick())?;
-            }
+            took += self.pump_while(&mut reader, Instant::now(), is_full)?;
         }
+        self.sending_nanos.fetch_add(took.as_nanos() as u64, Ordering::Relaxed);
         Ok(())
     }
 
@@ -92,20 +100,39 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     /// sent on it. Gives the neighbours' notes.
     pub fn end(&self, leg: Leg, note: Arc<Vec<u8>>) -> Result<BTreeMap<Rank, Vec<u8>>, E> {
         self.mesh.interrupt.check()?;
-        let from = self.mesh.options.rank;
+        let (began, from) = (Instant::now(), self.mesh.options.rank);
         for neighbour in self.mesh.in_turn().filter(|neighbour| neighbour.leg == leg) {
             let path = Path { from, to: neighbour.rank };
             self.enqueue(neighbour, |barrier| barrier.end_for(path.to), path, note.clone(), 0)?;
         }
         let mut reader = self.reader.lock();
-        while !self.barriers[leg as usize].lock().is_open() || self.mesh.queued_bytes(leg) > 0 {
-            self.pump(&mut reader, self.mesh.tick())?;
-        }
+        reader.leg = Some(leg);
+        let is_shut = || !self.barriers[leg as usize].lock().is_open() || self.mesh.queued_bytes(leg) > 0;
+        let took = self.pump_while(&mut reader, began, is_shut)?;
+        (reader.ending, reader.leg) = (reader.ending + took, None);
         Ok(std::mem::take(&mut reader.notes[leg as usize]))
     }
 
     pub fn cost(&self) -> Cost {
-        Cost { sent_bytes: self.sent_bytes.load(Ordering::Relaxed), waited: self.reader.lock().waited }
+        let Reader { waited, ending, .. } = *self.reader.lock();
+        let sending = Duration::from_nanos(self.sending_nanos.load(Ordering::Relaxed));
+        Cost { sent_bytes: self.sent_bytes.load(Ordering::Relaxed), waited, sending, ending }
+    }
+
+    /// Gives how much of the time since `began` was work rather than waiting.
+    fn pump_while(
+        &self,
+        reader: &mut Reader,
+        began: Instant,
+        is_stuck: impl Fn() -> bool,
+    ) -> Result<Duration, E> {
+        let (waited_before, mut result) = (reader.waited, Ok(()));
+        *self.mesh.waiting_since.lock() = Some(began);
+        while result.is_ok() && is_stuck() {
+            result = self.pump(reader, self.mesh.tick());
+        }
+        *self.mesh.waiting_since.lock() = None;
+        result.map(|()| began.elapsed().saturating_sub(reader.waited - waited_before))
     }
 
     fn pass_on(&self, path: Path, messages: u64, payload: Vec<u8>) -> Result<(), Error> {
@@ -145,6 +172,9 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         let mut has_work = false;
         for (index, neighbour) in self.mesh.neighbours.iter().enumerate() {
             let wanted = self.interest(neighbour);
+            // All links are read all along, but only those of the leg that is ending owe anything yet.
+            let is_due = wanted.contains(PollFlags::IN) && reader.leg == Some(neighbour.leg);
+            neighbour.is_awaited.store(is_due || wanted.contains(PollFlags::OUT), Ordering::Relaxed);
             if !wanted.is_empty() {
                 let is_buffered =
                     wanted.contains(PollFlags::IN) && neighbour.link().incoming.lock().is_ahead();

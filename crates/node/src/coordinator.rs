@@ -63,6 +63,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<Infallible, Erro
         store_bytes_per_second: options.store_bytes_per_second,
         retention: options.retention,
         ephemeral: options.ephemeral.then(host::own_process).flatten(),
+        unix_time_at_zero: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
     };
     let coordinator = Coordinator::new(config, host::random(), Tick::default());
 

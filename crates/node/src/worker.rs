@@ -135,7 +135,9 @@ impl Hands {
     fn start_executor(&mut self, id: ExecutorId) {
         let (tell_progress, tell_exit) = (self.teller(), self.teller());
         let on_progress = move |mut progress: Progress| {
-            progress.own.peak_memory_bytes += host::own_peak_memory_bytes();
+            let own_bytes = host::own_peak_memory_bytes();
+            progress.own.memory_bytes += own_bytes;
+            progress.own.peak_memory_bytes += own_bytes;
             tell_progress(Event::Progress(id, Box::new(progress)));
         };
         match Executor::start(&self.program, on_progress, move |how| {

@@ -4,6 +4,8 @@ use std::cmp::Ordering;
 
 const _: () = assert!(cfg!(target_endian = "little"), "arrays of numbers are shipped as they lie in memory");
 
+const MOST_DESCRIBED_ITEMS: usize = 4;
+
 /// Data that can travel and be saved. It may vary in size. Numbers, `bool`, `String`, and vectors
 /// and tuples of these have it already; a record of your own can pass through a tuple.
 pub trait Datum: Clone + Default + Send + Sync + 'static {
@@ -19,6 +21,13 @@ pub trait Datum: Clone + Default + Send + Sync + 'static {
     /// Memory owned beyond `size_of::<Self>()`, which counts towards a worker's limit.
     fn heap_bytes(&self) -> usize {
         0
+    }
+
+    /// For people to read on the job page, if it is an aggregate. Unless you say better, it is the encoding in hex.
+    fn describe(&self) -> String {
+        let mut bytes = Vec::new();
+        self.encode(&mut bytes);
+        format!("{bytes:02x?}")
     }
 
     /// The same bytes as encoding each in turn.
@@ -45,6 +54,10 @@ macro_rules! numbers {
             #[inline]
             fn order(&self, other: &Self) -> Ordering {
                 self.$order(other)
+            }
+
+            fn describe(&self) -> String {
+                format!("{self:?}")
             }
 
             fn encode_all(data: &[Self], out: &mut Vec<u8>) {
@@ -79,6 +92,11 @@ macro_rules! tuples {
             fn heap_bytes(&self) -> usize {
                 0 $(+ self.$field.heap_bytes())*
             }
+
+            fn describe(&self) -> String {
+                let parts: &[String] = &[$(self.$field.describe()),*];
+                format!("({})", parts.join(", "))
+            }
         }
     )*};
 }
@@ -96,6 +114,10 @@ impl Datum for bool {
 
     fn order(&self, other: &Self) -> Ordering {
         self.cmp(other)
+    }
+
+    fn describe(&self) -> String {
+        self.to_string()
     }
 }
 
@@ -117,6 +139,13 @@ impl<T: Datum> Datum for Vec<T> {
     fn heap_bytes(&self) -> usize {
         self.capacity() * size_of::<T>() + self.iter().map(T::heap_bytes).sum::<usize>()
     }
+
+    fn describe(&self) -> String {
+        let first = Vec::from_iter(self.iter().take(MOST_DESCRIBED_ITEMS).map(T::describe));
+        let rest =
+            if self.len() > first.len() { format!(", … {} in all", self.len()) } else { String::new() };
+        format!("[{}{rest}]", first.join(", "))
+    }
 }
 
 impl Datum for String {
@@ -135,6 +164,10 @@ impl Datum for String {
 
     fn heap_bytes(&self) -> usize {
         self.capacity()
+    }
+
+    fn describe(&self) -> String {
+        self.clone()
     }
 }
 

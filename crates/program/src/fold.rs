@@ -14,6 +14,11 @@ pub trait Fold: 'static {
 
     /// Of an aggregator: takes over what lasts from the superstep before, ahead of the master step.
     fn carry(_earlier: &Self::Item, _into: &mut Self::Item) {}
+
+    /// Of an aggregator: adds its value in words, or one for each of its parts if it is several.
+    fn describe(item: &Self::Item, values: &mut Vec<String>) {
+        values.push(item.describe());
+    }
 }
 
 /// Integer sums wrap around.
@@ -99,6 +104,10 @@ macro_rules! tuples {
 
             fn carry(earlier: &Self::Item, into: &mut Self::Item) {
                 $($part::carry(&earlier.$field, &mut into.$field);)*
+            }
+
+            fn describe(item: &Self::Item, values: &mut Vec<String>) {
+                $($part::describe(&item.$field, values);)*
             }
         }
     )*};

@@ -100,3 +100,20 @@ impl<'a, P: Program> Call<'a, P> {
         vertex.outcome
     }
 }
+
+/// Every span of a job's history holds a copy of each value, so they are few and short.
+const MOST_DESCRIBED_AGGREGATORS: usize = 16;
+const MOST_DESCRIBED_CHARACTERS: usize = 64;
+
+/// The name and the value of each aggregator, for people to read.
+pub fn describe_aggregators<P: Program>(program: &P, aggregate: &Aggregate<P>) -> Vec<(String, String)> {
+    let (names, mut values) = (program.aggregator_names(), Vec::new());
+    P::Aggregator::describe(aggregate, &mut values);
+    let named = |(nth, mut value): (usize, String)| {
+        if let Some((cut, _)) = value.char_indices().nth(MOST_DESCRIBED_CHARACTERS) {
+            value = format!("{}…", &value[..cut]);
+        }
+        (names.get(nth).map_or_else(|| format!("aggregator {nth}"), |name| (*name).to_owned()), value)
+    };
+    values.into_iter().take(MOST_DESCRIBED_AGGREGATORS).enumerate().map(named).collect()
+}

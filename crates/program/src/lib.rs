@@ -135,6 +135,12 @@ pub trait Program: Sized + Send + Sync + 'static {
         Vec::new()
     }
 
+    /// What the job page calls the aggregators, in the order in which they are written in [`Self::Aggregator`].
+    /// Those without a name are numbered.
+    fn aggregator_names(&self) -> Vec<&'static str> {
+        Vec::new()
+    }
+
     /// How many supersteps the job will take, if that is known. Used only to show progress.
     fn supersteps(&self) -> Option<u64> {
         None

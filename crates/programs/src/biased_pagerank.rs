@@ -29,6 +29,10 @@ impl Program for PersonalisedPageRank {
         Walk::new(parameters).map(PersonalisedPageRank)
     }
 
+    fn aggregator_names(&self) -> Vec<&'static str> {
+        self.0.plain.aggregator_names()
+    }
+
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         *vertex.value = self.0.update(vertex, messages, *vertex.value, vertex.out_degree() as f64);
@@ -57,6 +61,10 @@ impl Program for WeightedPageRank {
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         Walk::new(parameters).map(WeightedPageRank)
+    }
+
+    fn aggregator_names(&self) -> Vec<&'static str> {
+        self.0.plain.aggregator_names()
     }
 
     #[inline(always)]

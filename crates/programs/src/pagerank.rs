@@ -69,6 +69,10 @@ impl Program for PageRank {
         }
     }
 
+    fn aggregator_names(&self) -> Vec<&'static str> {
+        vec!["dangling rank", "change"]
+    }
+
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         let (dangling, change) = *vertex.aggregated();

@@ -57,6 +57,16 @@ impl Program for Components {
         Ok(Components)
     }
 
+    fn aggregator_names(&self) -> Vec<&'static str> {
+        vec![
+            "vertices that told",
+            "edges won",
+            "stage",
+            "pivot's degree and id",
+            "smallest id with the pivot",
+        ]
+    }
+
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         let (.., (last_stage, mut pivot, mut smallest)) = *vertex.aggregated();

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, AttemptPlan, ClusterStatus, CoordinatorId, Incarnation, JobId, JobKey, JobSetup, JobSpec,
-    JobStatus, Orders, Permit, Progress, Rank, Term,
+    Attempt, AttemptPlan, ClusterStatus, CoordinatorId, Incarnation, JobHistory, JobId, JobKey, JobSetup,
+    JobSpec, JobStatus, Orders, Permit, Progress, Rank, Term,
 };
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
@@ -159,6 +159,8 @@ pub enum Request {
     Watch(JobId),
     /// Answered once the job has ended, or refused if its output is committed.
     Cancel(JobId),
+    /// For a job that has ended, this is read from the store.
+    History(JobId),
 }
 
 /// With `in_doubt` the sender may have been deposed, and the client looks for a newer leader.
@@ -170,4 +172,5 @@ pub enum Reply {
     NoSuchJob,
     Job { status: Box<JobStatus>, in_doubt: bool },
     Cluster { status: ClusterStatus, in_doubt: bool },
+    History { history: Box<JobHistory>, in_doubt: bool },
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Findings, JobId, JobKey, JobSpec, PartitionId, PreparedGraph, Rank, Timing};
+use crate::{Attempt, Findings, JobId, JobKey, JobSpec, PartitionId, PreparedGraph, Rank, Series, Timing};
 
 /// From a worker to its executor. An executor exits when its channel closes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -172,6 +172,17 @@ pub struct Progress {
     pub trouble: Option<Trouble>,
     /// Of a checkup.
     pub findings: Option<Box<Findings>>,
+    /// Set if this member was blocked on its peers at the moment of the report.
+    pub wait: Option<Wait>,
+    /// Only from the first member.
+    pub series: Option<Box<Series>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Wait {
+    /// The neighbours that have yet to end this leg of the round, or to take what is queued for them.
+    pub peers: Vec<Rank>,
+    pub lasted: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -207,12 +218,17 @@ pub struct Share {
     pub network_bytes: u64,
     /// Over this executor's life.
     pub input_bytes_read: u64,
-    /// The executor's own; the worker adds its part on the way.
+    /// Resident, now and at most. The executor's own; the worker adds its part on the way.
+    pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
     /// Time in this attempt's supersteps that was not spent waiting for peers.
     pub busy: Duration,
     /// What that time was spent on, in units of about one edge, comparable between members.
     pub work: u64,
+    /// The part of that time that went to writing to links and reading from them.
+    pub on_links: Duration,
+    /// The rest of the supersteps' time.
+    pub blocked: Duration,
     /// The memory that this member needs for its partitions, once known.
     pub footprint: Option<Footprint>,
     pub links: u32,

@@ -84,6 +84,14 @@ impl JobId {
     pub fn folder(&self) -> String {
         format!("{}/{self}", Self::FOLDER)
     }
+
+    /// The folder in the store that holds the histories of all jobs.
+    pub const HISTORY_FOLDER: &str = "history";
+
+    /// In the store. It outlives the job.
+    pub fn history_folder(&self) -> String {
+        format!("{}/{self}", Self::HISTORY_FOLDER)
+    }
 }
 
 impl Rank {

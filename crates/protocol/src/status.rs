@@ -58,6 +58,10 @@ pub struct JobStatus {
     pub state: JobState,
     /// Why the job is queued, recovering, paused or failed.
     pub reason: Option<String>,
+    /// By the clock of the coordinator that took the job in.
+    pub submitted_unix_seconds: f64,
+    /// By the clock of the coordinator that saw it end.
+    pub ended_unix_seconds: Option<f64>,
     pub attempt: Attempt,
     pub superstep: u64,
     /// The last superstep, for a program that knows it in advance.

@@ -92,8 +92,11 @@ class Host:
         self.used: set[Callback] = set()
         self.aggregators: dict[Fold[Any], int] = {}
         """The first word of each."""
+        self.aggregator_names: dict[Fold[Any], str] = {}
+        """As the source first names each."""
 
-    def aggregator(self, fold: Fold[Any]) -> Value:
+    def aggregator(self, fold: Fold[Any], name: str) -> Value:
+        self.aggregator_names.setdefault(fold, name)
         self.aggregators.setdefault(fold, sum(len(known.layout.words) for known in self.aggregators))
         return Value(Handle("aggregator", fold), WORDS(None))
 

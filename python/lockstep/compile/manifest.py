@@ -31,6 +31,11 @@ def manifest(host: Host) -> dict[str, Any]:
         "combiner": describe_combiner(program),
         "message_identity": combiner.layout.bits(combiner.identity) if combiner else [],
         "aggregate_identity": identities,
+        "aggregate": [
+            field | {"name": f"{name}.{field['name']}" if fold.layout.record else name}
+            for fold, name in host.aggregator_names.items()
+            for field in describe_fields(fold.layout)
+        ],
         "parameters": [describe_parameter(parameter) for parameter in program.parameters],
         "edges": "own" if Callback.EDGE in used else "both" if program.undirected else "out",
         "weights": "non_negative" if program.non_negative_weights else weights,

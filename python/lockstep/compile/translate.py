@@ -38,7 +38,7 @@ class Compiler(Protocol):
 
     context: Any
 
-    def aggregator(self, fold: Fold[Any]) -> Value: ...
+    def aggregator(self, fold: Fold[Any], name: str) -> Value: ...
     def operation_for(self, function: Any) -> Operation: ...
     def operation_from(self, translation: "Translation") -> Operation: ...
 
@@ -227,7 +227,7 @@ class Translation:
 
     def constant(self, node: Any, known: Any) -> ast.expr:
         if isinstance(known, Fold):
-            aggregator = self.compiler.aggregator(known)
+            aggregator = self.compiler.aggregator(known, ast.unparse(node))
             return self.apply(node, lambda _: aggregator)
         return self.apply(node, lambda emitter: emitter.constant(known))
 

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, ClusterStatus, JobId, JobKey, JobSpec, JobState, JobStatus, Reply, Request, Usage, WorkerInfo,
-    WorkerStatus,
+    Attempt, ClusterStatus, JobHistory, JobId, JobKey, JobSpec, JobState, JobStatus, Reply, Request, Usage,
+    WorkerInfo, WorkerStatus,
 };
 use lockstep_store::Error;
 
@@ -18,6 +18,7 @@ use super::retention::Retention;
 use super::{Config, Outbox, reply};
 use crate::io::{Io, Task};
 use crate::job::Job;
+use crate::job::history::{self, Historian};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::{Log, Ticket};
 use crate::output::{Output, claim};
@@ -34,6 +35,8 @@ pub(super) struct View<'a> {
     pub membership: &'a Membership,
     pub jobs: &'a [Job],
     pub retention: &'a Retention,
+    /// Of jobs that have just ended.
+    pub historians: &'a [Historian],
     pub in_doubt: bool,
     pub peak_store_transfers: u32,
 }
@@ -47,6 +50,7 @@ struct Caller {
     request: Request,
     since: Tick,
     vetting: Option<Task<Result<(), Error>>>,
+    recalling: Option<Task<Result<JobHistory, Error>>>,
     ticket: Option<Ticket>,
 }
 
@@ -63,8 +67,10 @@ impl Desk {
     }
 
     pub fn receive(&mut self, connection: ConnectionId, request: Request) {
-        self.callers
-            .insert(connection, Caller { request, since: self.io.now(), vetting: None, ticket: None });
+        self.callers.insert(
+            connection,
+            Caller { request, since: self.io.now(), vetting: None, recalling: None, ticket: None },
+        );
         self.io.step_soon();
     }
 
@@ -117,11 +123,12 @@ impl Caller {
                     in_doubt: view.in_doubt,
                 });
             }
-            Request::Status(id) | Request::Watch(id) | Request::Cancel(id) => id,
+            Request::Status(id) | Request::Watch(id) | Request::Cancel(id) | Request::History(id) => id,
         };
         let Some(record) = ledger.jobs.get(id) else { return Ruling::TellIfStillLeading(Reply::NoSuchJob) };
         let is_open = record.stage != Stage::Ended;
         match self.request {
+            Request::History(_) => self.rule_history(io, view, record),
             Request::Cancel(_) if record.commit.is_some() || record.tally.status.state == JobState::Done => {
                 Ruling::Tell(Reply::Refused(format!("job {id} cannot be cancelled: its output is committed")))
             }
@@ -131,6 +138,25 @@ impl Caller {
                 status: Box::new(view.job(record)),
                 in_doubt: view.in_doubt && is_open,
             }),
+        }
+    }
+
+    fn rule_history(&mut self, io: &Io, view: &View, record: &JobRecord) -> Ruling {
+        let tell = |history, in_doubt| Ruling::Tell(Reply::History { history: Box::new(history), in_doubt });
+        if let Some(job) = view.jobs.iter().find(|job| *job.id() == record.id) {
+            return tell(job.history(view.membership), view.in_doubt);
+        }
+        let recall = || history::recall(io, &view.config.store_url, record);
+        let past = match view.historians.iter().find(|historian| *historian.job() == record.id) {
+            Some(historian) => Some(Ok(historian.history(None, view.membership))),
+            None => self.recalling.get_or_insert_with(recall).poll().cloned(),
+        };
+        match past {
+            None => Ruling::Wait,
+            Some(Ok(history)) => tell(history::conclude(history, &record.tally.status), false),
+            Some(Err(error)) => {
+                Ruling::Tell(Reply::Refused(format!("cannot read the history of job {}: {error}", record.id)))
+            }
         }
     }
 }
@@ -163,6 +189,7 @@ fn rule_submission(
             id: id.clone(),
             key: JobKey(io.nonce()),
             spec: Box::new(spec.clone()),
+            unix_seconds: view.config.unix_seconds(io),
         }),
     }
 }

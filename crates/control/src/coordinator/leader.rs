@@ -14,6 +14,7 @@ use super::permits::Permits;
 use super::retention::Retention;
 use super::{Config, Outbox};
 use crate::io::Io;
+use crate::job::history::Historian;
 use crate::job::{Context, Job};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
@@ -23,6 +24,8 @@ pub(super) struct Leader {
     io: Io,
     /// The ledger's open jobs, in its order.
     jobs: Vec<Job>,
+    /// Of ended jobs, until their histories are in the store.
+    historians: Vec<Historian>,
     permits: Permits,
     desk: Desk,
     /// When the store last seemed not to answer, or this leader began.
@@ -36,7 +39,8 @@ impl Leader {
     pub fn new(io: &Io, config: &Config, id: CoordinatorId, ledger: &Ledger) -> Leader {
         Leader {
             io: io.clone(),
-            jobs: ledger.open_records().map(|record| Job::new(io, record)).collect(),
+            jobs: ledger.open_records().map(|record| open(io, config, ledger, record, true)).collect(),
+            historians: Vec::new(),
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
             desk: Desk::new(io),
             doubted_at: io.now(),
@@ -88,6 +92,7 @@ impl Leader {
             membership,
             jobs: &self.jobs,
             retention: &self.retention,
+            historians: &self.historians,
             in_doubt,
             peak_store_transfers,
         };
@@ -108,9 +113,11 @@ impl Leader {
             let record = &ledger.jobs[job.id()];
             tracing::info!("job {} has ended: {:?}", record.id, record.tally.status.state);
             self.retention.clean_up_after(config, record, job.output().clone());
+            self.historians.push(job.into_historian());
         }
         let submitted = ledger.open_records().skip(self.jobs.len());
-        self.jobs.extend(submitted.map(|record| Job::new(&self.io, record)));
+        self.jobs.extend(submitted.map(|record| open(&self.io, config, ledger, record, false)));
+        self.historians.retain_mut(Historian::linger);
     }
 
     /// Oldest first, so that older jobs have first call on free workers.
@@ -164,4 +171,8 @@ impl Leader {
             outbox,
         );
     }
+}
+
+fn open(io: &Io, config: &Config, ledger: &Ledger, record: &JobRecord, is_inherited: bool) -> Job {
+    Job::new(io, record, Historian::new(io, &config.store_url, ledger.term(), record, is_inherited))
 }

@@ -39,6 +39,14 @@ pub struct Config {
     pub retention: Duration,
     /// This process, if the cluster ends with it. Its claims on outputs may then be broken once it is gone.
     pub ephemeral: Option<ProcessName>,
+    /// The Unix time at which this process's [`Tick`] is zero. It is only shown, and decides nothing.
+    pub unix_time_at_zero: Duration,
+}
+
+impl Config {
+    pub(crate) fn unix_seconds(&self, io: &Io) -> f64 {
+        (self.unix_time_at_zero + io.clock().real.0).as_secs_f64()
+    }
 }
 
 #[derive(Debug)]

@@ -23,8 +23,6 @@ use crate::ledger::{JobRecord, Ledger};
 use crate::log::{self, Log, Ticket};
 use crate::output::{Output, claim};
 
-const HISTORY_FOLDER: &str = "history";
-
 /// Where clients keep the tables that they send, and results that were given no place.
 const CLIENTS_FOLDER: &str = "clients";
 
@@ -116,7 +114,7 @@ impl Retention {
             let (kind, name) = path.split_once('/').expect("a surveyed folder lies in another");
             match (kind, ledger.jobs.get(&JobId(name.to_owned()))) {
                 (JobId::FOLDER, Some(job)) => folders.extend(job.ended_at_position.map(|_| path)),
-                (HISTORY_FOLDER, Some(job)) => folders.extend(self.has_expired(job).then_some(path)),
+                (JobId::HISTORY_FOLDER, Some(job)) => folders.extend(self.has_expired(job).then_some(path)),
                 _ if folder.is_fresh || ledger.open_records().any(|job| mentions(&job.spec, &path)) => {}
                 _ if folder.objects.iter().all(|object| is_from_a_client(object)) => {
                     strays.insert(path, folder);
@@ -160,7 +158,7 @@ async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<Su
     let entries = io.persist(|| store.list(log::FOLDER)).await?;
     let horizon = entries.iter().take_while(|entry| age(entry) > config.retention).count() as u64;
     let mut folders = BTreeMap::<String, Folder>::new();
-    for kind in [JobId::FOLDER, HISTORY_FOLDER, CLIENTS_FOLDER] {
+    for kind in [JobId::FOLDER, JobId::HISTORY_FOLDER, CLIENTS_FOLDER] {
         for object in io.persist(|| store.list(kind)).await? {
             let Some((end, _)) = object.path.match_indices('/').nth(1) else { continue };
             let folder = folders.entry(object.path[..end].to_owned()).or_default();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Assignment, CheckpointId, Duty, Incarnation, JobSetup, Orders, Permit, Phase, Progress, Rank, Trouble,
-    Work,
+    Wait, Work,
 };
 use rustc_hash::FxHashMap;
 
@@ -42,6 +42,8 @@ struct Heard {
     moved_at: Tick,
     /// For how long it had not moved when it last reported as sound, or first reported trouble.
     stalled_for: Duration,
+    /// When its wait was last other than in the report before. A worker repeats a stopped executor's last word.
+    wait_changed_at: Tick,
     /// When it last asked for a permit.
     wished_at: Tick,
     /// From the wish to the news of its latest checkpoint file.
@@ -100,6 +102,7 @@ impl LiveAttempt {
                 work,
                 moved_at: now,
                 stalled_for: Duration::ZERO,
+                wait_changed_at: now,
                 wished_at: now,
                 upload: now..now,
             });
@@ -111,6 +114,9 @@ impl LiveAttempt {
                 heard.moved_at = now;
             }
             heard.stalled_for = now - heard.moved_at;
+        }
+        if work.progress.wait != heard.work.progress.wait {
+            heard.wait_changed_at = now;
         }
         if work.progress.checkpoint != heard.work.progress.checkpoint {
             heard.upload = heard.wished_at..now;
@@ -202,6 +208,12 @@ impl LiveAttempt {
 
     pub(super) fn progress(&self, rank: Rank) -> Option<&Progress> {
         self.work(rank).map(|work| &work.progress)
+    }
+
+    /// What a member was blocked on, and when that was news.
+    pub(super) fn wait(&self, rank: Rank) -> Option<(&Wait, Tick)> {
+        let heard = self.heard[rank.index()].as_ref()?;
+        Some((heard.work.progress.wait.as_ref()?, heard.wait_changed_at))
     }
 
     pub(super) fn stalled_for(&self, rank: Rank) -> Duration {

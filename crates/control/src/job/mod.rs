@@ -11,6 +11,7 @@ mod checkpoints;
 mod checkup;
 mod diagnosis;
 mod ending;
+pub(crate) mod history;
 mod input;
 mod interval;
 mod placement;
@@ -22,7 +23,9 @@ mod vertex_cover;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{Incarnation, JobId, JobKey, JobState, JobStatus, Phase, Work, WorkerInfo};
+use lockstep_protocol::{
+    Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Work, WorkerInfo,
+};
 
 use self::admission::{Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
@@ -30,6 +33,7 @@ use self::checkpoints::Sweeper;
 use self::checkup::Checkup;
 use self::diagnosis::{Diagnosis, Health};
 use self::ending::{Ending, Precommit};
+use self::history::Historian;
 use self::interval::Pacer;
 use self::staffing::{Staffing, Vacancies};
 use self::status::Meter;
@@ -71,6 +75,7 @@ pub(crate) struct Job {
     key: JobKey,
     output: Output,
     meter: Meter,
+    historian: Historian,
     is_cancelled: bool,
     preparation: Option<Preparation>,
     attempt: Option<LiveAttempt>,
@@ -88,13 +93,14 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    pub fn new(io: &Io, record: &JobRecord) -> Job {
+    pub fn new(io: &Io, record: &JobRecord, historian: Historian) -> Job {
         Job {
             io: io.clone(),
             id: record.id.clone(),
             key: record.key,
             output: Output::at(&record.spec.output).expect("a submission's output has been checked"),
             meter: Meter::new(io, record),
+            historian,
             is_cancelled: false,
             preparation: None,
             attempt: None,
@@ -132,6 +138,15 @@ impl Job {
         self.meter.status(self.live_attempt(), membership)
     }
 
+    pub fn history(&self, membership: &Membership) -> JobHistory {
+        self.historian.history(self.attempt.as_ref(), membership)
+    }
+
+    /// For a job that has ended, whose history may not be saved yet.
+    pub fn into_historian(self) -> Historian {
+        self.historian
+    }
+
     /// Has no effect once the commit is on its way to the log.
     pub fn cancel(&mut self) {
         self.is_cancelled = true;
@@ -152,7 +167,7 @@ impl Job {
 
     pub fn step(&mut self, record: &JobRecord, context: &mut Context) -> Option<Entry> {
         self.meter.advance();
-        self.follow(record, context.config);
+        self.follow(record, context);
         let events = if record.stage != Stage::Active {
             Vec::from_iter(self.ending.step(&self.io, &self.output, record, context, &mut self.meter))
         } else if self.is_cancelled {
@@ -169,16 +184,21 @@ impl Job {
         {
             self.meter.obstruct(context.log_obstacle.clone());
         }
-        let tally =
-            Box::new(self.meter.tally_for(events.last()?, record, self.attempt.as_ref(), context.membership));
+        self.historian.step(record, self.attempt.as_ref(), &self.meter, context.membership);
+        let last = events.last()?;
+        let mut tally =
+            Box::new(self.meter.tally_for(last, record, self.attempt.as_ref(), context.membership));
+        tally.status.ended_unix_seconds =
+            (*last == JobEvent::Ended).then(|| context.config.unix_seconds(&self.io));
         Some(Entry::Job { id: self.id.clone(), events, tally })
     }
 
     /// Acts on whatever the log has decided since the last step, or before this leader's time.
-    fn follow(&mut self, record: &JobRecord, config: &Config) {
+    fn follow(&mut self, record: &JobRecord, context: &Context) {
         self.keeps_workers = !record.seats().is_empty();
         if record.stage != Stage::Active {
-            (self.preparation, self.attempt, self.precommit) = (None, None, None);
+            self.retire_attempt(context.membership);
+            (self.preparation, self.precommit) = (None, None);
             self.sweeper = Sweeper::default();
             return;
         }
@@ -190,13 +210,20 @@ impl Job {
         let reason = logged.reason.as_ref().map_or(String::new(), |reason| format!(", because {reason}"));
         tracing::info!("job {}: attempt {number} on {workers} workers{reason}", self.id);
         let is_inherited = self.preparation.take().is_none() && self.attempt.is_none();
-        self.attempt = Some(LiveAttempt::new(&self.io, config, record, &self.output, is_inherited));
+        self.retire_attempt(context.membership);
+        self.attempt = Some(LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited));
         self.meter.begin_attempt(&logged.plan);
         self.diagnosis.begin_attempt(&logged.seats);
         self.pacer.begin_attempt();
         self.stragglers = Stragglers::default();
         self.vacancies = Vacancies::default();
         self.precommit = None;
+    }
+
+    fn retire_attempt(&mut self, membership: &Membership) {
+        if let Some(attempt) = self.attempt.take() {
+            self.historian.take_in(&attempt, membership);
+        }
     }
 
     fn step_queued(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {

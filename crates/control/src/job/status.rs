@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Checkpoint, CheckupStatus, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Trouble, seconds,
+    Checkpoint, CheckupStatus, Footprint, HistoryEvent, JobState, JobStatus, MemberStatus, Phase, Phases,
+    Trouble, seconds,
 };
 
-use super::LiveAttempt;
+use super::{LiveAttempt, history};
 use crate::Tick;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
@@ -154,12 +155,13 @@ impl Meter {
     pub fn show_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         let logged = record.attempt.as_ref().expect("a live attempt is in the log");
         if attempt.is_being_taken_over() {
-            return self.show_waiting("a new coordinator is waiting to hear from the workers".to_owned());
+            return self
+                .show_waiting(attempt, "a new coordinator is waiting to hear from the workers".to_owned());
         }
         match (attempt.common_phase(), attempt.furthest_phase()) {
             (Phase::Loading, _) => {
                 let unheard = || "waiting to hear from all workers".to_owned();
-                self.show_waiting(logged.reason.clone().unwrap_or_else(unheard));
+                self.show_waiting(attempt, logged.reason.clone().unwrap_or_else(unheard));
             }
             (_, Phase::Running | Phase::Halted) => self.show(JobState::Running, None),
             _ => self.show(JobState::Writing, None),
@@ -176,7 +178,7 @@ impl Meter {
     /// For an attempt that is not.
     pub fn show_recovery(&mut self, record: &JobRecord, attempt: &LiveAttempt, reason: String) {
         self.tally.loaded |= attempt.furthest().is_some();
-        self.show_waiting(reason);
+        self.show_waiting(attempt, reason);
         self.make_up_for_handover(record, attempt);
     }
 
@@ -211,11 +213,22 @@ impl Meter {
         if let Some(attempt) = attempt {
             status.workers = members(attempt, membership);
         }
-        if self.obstacle.is_some() {
-            status.reason.clone_from(&self.obstacle);
-            status.state = if status.state == JobState::Queued { JobState::Queued } else { JobState::Paused };
+        let (state, reason) = self.state();
+        JobStatus { state, reason: reason.cloned(), ..status }
+    }
+
+    /// As users see it, with the reason.
+    pub fn state(&self) -> (JobState, Option<&String>) {
+        match (&self.obstacle, self.tally.status.state) {
+            (None, state) => (state, self.tally.status.reason.as_ref()),
+            (Some(obstacle), JobState::Queued) => (JobState::Queued, Some(obstacle)),
+            (Some(obstacle), _) => (JobState::Paused, Some(obstacle)),
         }
-        status
+    }
+
+    /// The time and the place of what happens now.
+    pub fn moment(&self) -> HistoryEvent {
+        history::moment_of(&self.tally.status)
     }
 
     /// The tally to log with an entry that ends in this event.
@@ -247,8 +260,11 @@ impl Meter {
         tally
     }
 
-    fn show_waiting(&mut self, reason: String) {
-        match self.tally.loaded {
+    fn show_waiting(&mut self, attempt: &LiveAttempt, reason: String) {
+        // The end of loading is not logged, so a new leader shows `loading` only on its members' word.
+        let may_have_loaded = attempt.is_being_taken_over()
+            && (attempt.furthest().is_some() || attempt.reports().next().is_none());
+        match self.tally.loaded || may_have_loaded {
             true => self.show(JobState::Recovering, Some(reason)),
             false => self.show(JobState::Loading, None),
         }

@@ -12,12 +12,10 @@ use lockstep_protocol::{
 use super::{Action, ExecutorId, Outbox};
 use crate::Tick;
 use crate::io::Io;
+use crate::time::report_gap;
 
-/// Each member spaces its routine reports by this much for every member, so that the coordinator hears
-/// about 1,000 a second from a job of any size.
-const REPORT_GAP_PER_MEMBER: Duration = Duration::from_millis(1);
-
-/// But this many report all along. Members are in step, so that keeps the job's superstep up to date.
+/// Most members space their routine reports, but this many report all along. Members are in step, so that keeps
+/// the job's superstep up to date.
 const FREQUENT_REPORTERS: usize = 4;
 
 /// And each reports as it passes one of so many marks of loading, most of which may fit in one gap.
@@ -97,7 +95,7 @@ impl Post {
         (self.attempt_began, self.orders) = (self.io.clock().real, None);
         self.routine_gap = match rank.index() < FREQUENT_REPORTERS {
             true => Duration::ZERO,
-            false => REPORT_GAP_PER_MEMBER * plan.members,
+            false => report_gap(plan.members),
         };
         let executor = self.executor.get_or_insert_with(|| {
             let id = ExecutorId(self.io.nonce());

@@ -32,6 +32,7 @@ pub struct District<P: Program> {
 /// What one superstep came to.
 pub struct Outcome<P: Program> {
     pub aggregate: Aggregate<P>,
+    pub calls: u64,
     pub sent: u64,
     /// With the hubs' numbers.
     pub from_hubs: Vec<(u32, P::Message)>,
@@ -70,6 +71,7 @@ impl<P: Program> District<P> {
     pub fn settle(&mut self, scene: &Scene<P>) -> Result<Outcome<P>> {
         let mut outcome = Outcome {
             aggregate: P::Aggregator::identity(),
+            calls: 0,
             sent: 0,
             from_hubs: Vec::new(),
             awake_work: 0,
@@ -143,6 +145,7 @@ impl<P: Program> District<P> {
         let call =
             Call { superstep: &scene.superstep, host: &mut host, vertex, out_degree, edge, value, aggregate };
         let called = call.run(scene.program, message, None);
+        outcome.calls += 1;
         outcome.front.work += 1;
         if called.halted {
             if !risers.is_empty() {

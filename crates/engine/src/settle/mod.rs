@@ -19,7 +19,7 @@ use std::sync::Arc;
 use lockstep_graph::{Cuts, Partition};
 use lockstep_net::Mesh;
 use lockstep_program::{Datum, Fold, NamedColumn, Output, Program};
-use lockstep_protocol::{PartitionId, Rank};
+use lockstep_protocol::{PartitionId, Rank, Span};
 use parking_lot::Mutex;
 
 use self::adjacency::Adjacency;
@@ -56,6 +56,7 @@ impl<P: Program> Computation for Settling<P> {
     }
 
     fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step> {
+        self.tally.begin();
         let (received, opened) = self.open()?;
         let (program, plan) = (&*self.program, &*self.plan);
         let arrivals = Mutex::new(vec![Vec::new(); self.districts.len()]);
@@ -85,7 +86,7 @@ impl<P: Program> Computation for Settling<P> {
         let (row, front) = split(row);
         let (rows, cost) = crossing.finish((Note::merge::<P>(row)?.0, front))?;
         let (rows, front) = split(rows);
-        let all = self.tally.advance(&self.program, rows, cost)?;
+        let (all, step) = self.tally.advance(&self.program, rows, cost, work)?;
         self.limit.advance(front);
         self.unopened = arrivals.into_inner();
         let mut input = &all.from_hubs[..];
@@ -95,10 +96,19 @@ impl<P: Program> Computation for Settling<P> {
         if self.tally.position.finished {
             self.open_and_reconcile(mesh)?;
         }
-        Ok(Step { unanimous: !all.veto, network_bytes: cost.sent_bytes, waited: cost.waited, work })
+        Ok(step)
+    }
+
+    fn latest_costs(&self) -> &[Span] {
+        &self.tally.latest_costs
+    }
+
+    fn aggregators(&self) -> Vec<(String, String)> {
+        self.tally.aggregators(&self.program)
     }
 
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
+        self.tally.begin();
         if !self.tally.position.finished {
             self.open_and_reconcile(mesh)?;
         }
@@ -184,6 +194,7 @@ impl<P: Program> Settling<P> {
         note.late.received = received;
         for outcome in outcomes {
             note.any_awake |= outcome.has_more;
+            note.calls += outcome.calls;
             note.sent += outcome.sent;
             P::Aggregator::fold(&mut aggregate, outcome.aggregate);
             Datum::encode_all(&outcome.from_hubs, &mut note.from_hubs);

@@ -26,8 +26,9 @@ mod state;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lockstep_net::{Cost, Mesh, Round};
+use lockstep_net::{Mesh, Round};
 use lockstep_program::{Datum, Fold, NamedColumn, Output, Program};
+use lockstep_protocol::Span;
 
 use self::hubs::FromHubs;
 use self::inbox::{Arrivals, Received, Trays};
@@ -83,6 +84,7 @@ impl<P: Program> Computation for Strict<P> {
     }
 
     fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step> {
+        self.tally.begin();
         let plan = self.plan.clone();
         let unknown_ids = match self.program.drops_unknown_ids() {
             true => UnknownIds::Drop,
@@ -103,9 +105,9 @@ impl<P: Program> Computation for Strict<P> {
         if rows.iter().any(|row| row.any_requests) {
             let more =
                 requests::respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
-            cost = Cost { sent_bytes: cost.sent_bytes + more.sent_bytes, waited: cost.waited + more.waited };
+            cost = cost + more;
         }
-        let all = self.tally.advance(&self.program, rows, cost)?;
+        let (all, step) = self.tally.advance(&self.program, rows, cost, work)?;
         self.from_hubs.replace(&all.from_hubs)?;
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
             state.inbox.unopened = Some(arrived);
@@ -113,10 +115,19 @@ impl<P: Program> Computation for Strict<P> {
         if self.tally.position.finished {
             self.open_and_reconcile(mesh)?;
         }
-        Ok(Step { unanimous: !all.veto, network_bytes: cost.sent_bytes, waited: cost.waited, work })
+        Ok(step)
+    }
+
+    fn latest_costs(&self) -> &[Span] {
+        &self.tally.latest_costs
+    }
+
+    fn aggregators(&self) -> Vec<(String, String)> {
+        self.tally.aggregators(&self.program)
     }
 
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
+        self.tally.begin();
         // The last superstep has seen to it.
         if !self.tally.position.finished {
             self.open_and_reconcile(mesh)?;
@@ -236,6 +247,7 @@ impl<P: Program> Strict<P> {
         let mut aggregate = P::Aggregator::identity();
         for Outcome { received, computed, sent, by_slot } in shards {
             note.late.received += received.messages;
+            note.calls += computed.calls;
             note.any_awake |= computed.any_awake;
             note.sent += by_slot + sent.addressed + sent.along_hub_edges;
             P::Aggregator::fold(&mut aggregate, computed.aggregate);

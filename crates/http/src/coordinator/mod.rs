@@ -74,6 +74,7 @@ impl Routes for CoordinatorRoutes {
             ["jobs", id] => self.page(path, Request::Status(job(id))).await,
             ["api", "cluster"] => self.read(Request::Cluster).await,
             ["api", "jobs", id] => self.read(Request::Status(job(id))).await,
+            ["api", "jobs", id, "history"] => self.read(Request::History(job(id))).await,
             ["metrics"] => self.metrics().await,
             ["healthz"] => self.health(StatusCode::OK).await,
             ["healthz", "leader"] => self.health(StatusCode::SERVICE_UNAVAILABLE).await,
@@ -141,6 +142,7 @@ impl CoordinatorRoutes {
         let json = match &told.reply {
             Reply::Cluster { status, .. } => told.json.get_or_init(|| respond::to_json(status)),
             Reply::Job { status, .. } => told.json.get_or_init(|| respond::to_json(status)),
+            Reply::History { history, .. } => told.json.get_or_init(|| respond::to_json(history)),
             Reply::NoSuchJob => {
                 return respond::error(
                     StatusCode::NOT_FOUND,

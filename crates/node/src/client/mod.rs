@@ -10,8 +10,8 @@ use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{
-    Beacon, ClusterStatus, CodeKind, CoordinatorId, FromCoordinator, JobId, JobSpec, JobStatus, Reply,
-    Request, ToCoordinator, VERSION, channel,
+    Beacon, ClusterStatus, CodeKind, CoordinatorId, FromCoordinator, JobHistory, JobId, JobSpec, JobStatus,
+    Reply, Request, ToCoordinator, VERSION, channel,
 };
 use lockstep_store::{Bytes, Store, code};
 
@@ -105,6 +105,14 @@ impl Client {
         Some(Link { url, confined_to: http::confined_to(leader).map(Into::into) })
     }
 
+    pub fn history(&mut self, job: &JobId) -> Result<JobHistory, Error> {
+        match self.call(Request::History(job.clone()), Some(STATUS_PATIENCE))? {
+            Reply::History { history, .. } => Ok(*history),
+            Reply::NoSuchJob => Err(Error::NoSuchJob(job.clone())),
+            other => Err(unexpected(&other)),
+        }
+    }
+
     /// Shows about ten statuses a second, and the last at once. Gives the last, or the one that
     /// `on_status` breaks at. It waits for a coordinator for as long as it takes.
     pub fn wait(
@@ -193,8 +201,12 @@ impl Client {
 
     /// A leader in doubt is believed unless the store names a newer one.
     fn is_superseded(&mut self, reply: &Reply, sender: &Beacon) -> bool {
-        matches!(reply, Reply::Job { in_doubt: true, .. } | Reply::Cluster { in_doubt: true, .. })
-            && self.finder.look(LOOKUP_PATIENCE).is_ok()
+        matches!(
+            reply,
+            Reply::Job { in_doubt: true, .. }
+                | Reply::Cluster { in_doubt: true, .. }
+                | Reply::History { in_doubt: true, .. }
+        ) && self.finder.look(LOOKUP_PATIENCE).is_ok()
             && self.finder.leader().is_none_or(|leader| leader.term != sender.term)
     }
 

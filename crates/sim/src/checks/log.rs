@@ -55,7 +55,7 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
     let mut jobs = world.checks.jobs.borrow_mut();
     match entry {
         Entry::Leader(_) => {}
-        Entry::Submitted { id, key, spec } => {
+        Entry::Submitted { id, key, spec, .. } => {
             let (index, store_url) = (world.scenario.job_of(&spec), STORES[cluster]);
             let job = JobFacts {
                 index,

@@ -41,6 +41,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         store_bytes_per_second: world.scenario.store_bytes_per_second,
         retention: RETENTION,
         ephemeral: None,
+        unix_time_at_zero: Default::default(),
     };
     let mut driver = Driver {
         machine: Coordinator::new(config, world.dice.seed(), clock.now()),

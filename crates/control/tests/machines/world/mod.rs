@@ -20,6 +20,7 @@ use crate::storage::Storage;
 pub const TIMEOUT: Duration = Duration::from_secs(5);
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+pub const UNIX_TIME_AT_ZERO: Duration = Duration::from_secs(1_800_000_000);
 const STEP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -57,6 +58,7 @@ impl World {
             store_bytes_per_second: Some(1000),
             retention: 30 * DAY,
             ephemeral: None,
+            unix_time_at_zero: UNIX_TIME_AT_ZERO,
         };
         adjust(&mut config);
         self.coordinators.push(Process::new(Coordinator::new(config, index as u64, self.now)));

@@ -1,0 +1,61 @@
+//! Histories in the store: `history/JOB/TERM`, a checksum and then the history as that term's leader last had it.
+//!
+//! Invariant: a leader writes only under its own term, and a reader takes the highest term that is intact.
+//! So a deposed leader replaces nothing of its successor's, however late its write lands.
+
+use lockstep_protocol::{JobHistory, JobId, JobKey, Term};
+use lockstep_store::Error;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::io::{Io, Pending};
+use crate::ledger::JobRecord;
+
+/// The place of one job's histories.
+#[derive(Clone)]
+pub(super) struct Shelf {
+    store_url: String,
+    job: JobId,
+    key: JobKey,
+}
+
+impl Shelf {
+    pub fn of(store_url: &str, record: &JobRecord) -> Shelf {
+        Shelf { store_url: store_url.to_owned(), job: record.id.clone(), key: record.key }
+    }
+
+    pub fn job(&self) -> &JobId {
+        &self.job
+    }
+
+    /// Gives the checksum, and the whole object.
+    pub fn encode(&self, history: &JobHistory) -> (u64, Vec<u8>) {
+        let body = postcard::to_stdvec(history).expect("a history is plain data");
+        let checksum = xxh3_64_with_seed(&body, self.key.0);
+        (checksum, [&checksum.to_le_bytes(), &body[..]].concat())
+    }
+
+    fn decode(&self, object: &[u8]) -> Option<JobHistory> {
+        let (checksum, body) = object.split_first_chunk()?;
+        let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, self.key.0);
+        is_intact.then(|| postcard::from_bytes(body).ok())?
+    }
+
+    pub fn write(&self, io: &Io, term: Term, object: Vec<u8>) -> Pending {
+        // Padded, so that the order of names is that of terms.
+        io.store(&self.store_url).put(&format!("{}/{:010}", self.job.history_folder(), term.0), object)
+    }
+
+    pub async fn read(&self, io: &Io) -> Result<Option<JobHistory>, Error> {
+        let store = io.store(&self.store_url);
+        let mut objects = store.list(&self.job.history_folder()).await?;
+        objects.sort_by(|a, b| b.path.cmp(&a.path));
+        for object in objects {
+            match store.get(&object.path).await.map(|bytes| self.decode(&bytes)) {
+                Ok(Some(history)) => return Ok(Some(history)),
+                Err(error @ Error::Unavailable(_)) => return Err(error),
+                _ => tracing::warn!("{} is damaged or gone, and is passed over", object.path),
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,221 @@
+//! A job's history, as its leader keeps it: what members report, and what the log and the status went through.
+//!
+//! Nothing here decides anything, and nothing waits for it. It is saved every few seconds and as the job begins
+//! to end, alongside whatever else the leader does. A new leader goes on from what its predecessors saved.
+
+mod archive;
+mod barrier;
+mod events;
+mod members;
+
+use std::time::Duration;
+
+use lockstep_protocol::{
+    Attempt, CheckpointId, EventKind, HistoryEvent, JobHistory, JobId, JobState, JobStatus, Term,
+};
+use lockstep_store::Error;
+
+use self::archive::Shelf;
+pub(super) use self::events::moment_of;
+use super::LiveAttempt;
+use super::status::Meter;
+use crate::Tick;
+use crate::coordinator::membership::Membership;
+use crate::io::{Io, Task};
+use crate::ledger::{JobRecord, Stage};
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// An ended job's history is forgotten if the store will not take it for this long.
+const SAVE_PATIENCE: Duration = Duration::from_secs(120);
+
+pub(crate) struct Historian {
+    io: Io,
+    shelf: Shelf,
+    term: Term,
+    /// Its supersteps and workers lag behind a live attempt's.
+    history: JobHistory,
+    /// Nothing is saved until this is read, as it would hide what earlier leaders saved.
+    inheritance: Option<Task<Option<JobHistory>>>,
+    has_takeover_to_note: bool,
+    /// The newest that the events have.
+    noted_state: Option<JobState>,
+    noted_attempt: Attempt,
+    noted_checkpoint: Option<CheckpointId>,
+    /// At most one is in flight, so none overtakes a later one. Gives the checksum of what it saved.
+    saving: Option<Task<Option<u64>>>,
+    saved_checksum: Option<u64>,
+    next_save: Tick,
+    /// When the job let go of its workers.
+    ending_since: Option<Tick>,
+    /// Whether something has happened since the last save began, or that save failed.
+    has_news: bool,
+}
+
+impl Historian {
+    /// A job is inherited if it was submitted to another leader.
+    pub fn new(io: &Io, store_url: &str, term: Term, record: &JobRecord, is_inherited: bool) -> Historian {
+        let shelf = Shelf::of(store_url, record);
+        let inherit = |io: Io| {
+            let shelf = shelf.clone();
+            async move { io.persist(|| shelf.read(&io)).await.ok().flatten() }
+        };
+        let mut historian = Historian {
+            io: io.clone(),
+            inheritance: is_inherited.then(|| Task::start(io, inherit)),
+            shelf,
+            term,
+            history: JobHistory::default(),
+            has_takeover_to_note: is_inherited,
+            noted_state: None,
+            noted_attempt: Attempt(1),
+            noted_checkpoint: None,
+            saving: None,
+            saved_checksum: None,
+            next_save: io.now() + SAVE_INTERVAL,
+            ending_since: None,
+            has_news: false,
+        };
+        historian.note_log(record);
+        historian
+    }
+
+    pub fn job(&self) -> &JobId {
+        self.shelf.job()
+    }
+
+    pub fn history(&self, attempt: Option<&LiveAttempt>, membership: &Membership) -> JobHistory {
+        let mut history = self.history.clone();
+        if let Some(attempt) = attempt {
+            members::take_in(&mut history, attempt, membership);
+            history.barrier = barrier::status(attempt, self.io.now());
+        }
+        history
+    }
+
+    /// Keeps what an attempt's members have reported so far.
+    pub(super) fn take_in(&mut self, attempt: &LiveAttempt, membership: &Membership) {
+        members::take_in(&mut self.history, attempt, membership);
+    }
+
+    pub(super) fn step(
+        &mut self,
+        record: &JobRecord,
+        attempt: Option<&LiveAttempt>,
+        meter: &Meter,
+        membership: &Membership,
+    ) {
+        self.note_status(record, attempt, meter);
+        if record.stage != Stage::Active && self.ending_since.is_none() {
+            (self.ending_since, self.next_save, self.has_news) = (Some(self.io.now()), self.io.now(), true);
+        }
+        if self.is_time_to_save() {
+            attempt.inspect(|attempt| self.take_in(attempt, membership));
+            self.save();
+        }
+    }
+
+    /// For a job that has ended. Says whether its history is still to be served from here, not from the store.
+    pub fn linger(&mut self) -> bool {
+        if self.is_time_to_save() {
+            self.save();
+        }
+        let has_given_up = self.ending_since.is_none_or(|since| self.io.now() - since > SAVE_PATIENCE);
+        (self.has_news || self.saving.is_some()) && !has_given_up
+    }
+
+    fn note_status(&mut self, record: &JobRecord, attempt: Option<&LiveAttempt>, meter: &Meter) {
+        let (state, reason) = meter.state();
+        // A new leader learns the job's age from its members.
+        if attempt.is_some_and(LiveAttempt::is_being_taken_over) && state != JobState::Paused {
+            return;
+        }
+        let now = meter.moment();
+        if std::mem::take(&mut self.has_takeover_to_note) {
+            self.note(HistoryEvent { kind: EventKind::Takeover, ..now.clone() });
+        }
+        self.note_log(record);
+        if self.noted_state.replace(state) != Some(state) {
+            self.note(HistoryEvent { state: Some(state), reason: reason.cloned(), ..now });
+        }
+    }
+
+    /// The log has the time of these, so a new leader can add the last ones if its predecessor did not save them.
+    fn note_log(&mut self, record: &JobRecord) {
+        let Some(logged) = &record.attempt else { return };
+        let newest = record.newest_checkpoint().filter(|&id| Some(id) > self.noted_checkpoint);
+        self.noted_checkpoint = self.noted_checkpoint.max(newest);
+        let checkpoint = newest.map(|CheckpointId { attempt, superstep }| HistoryEvent {
+            kind: EventKind::Checkpoint,
+            at_seconds: record.tally.status.seconds.total,
+            attempt,
+            superstep,
+            ..HistoryEvent::default()
+        });
+        let attempt = logged.plan.attempt;
+        let rollback =
+            (std::mem::replace(&mut self.noted_attempt, attempt) < attempt).then(|| HistoryEvent {
+                kind: EventKind::Rollback,
+                at_seconds: logged.began_after.as_secs_f64(),
+                attempt,
+                superstep: logged.superstep_before,
+                state: None,
+                reason: logged.reason.clone(),
+                to_superstep: Some(
+                    logged.plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep),
+                ),
+                lost: logged.lost.clone(),
+            });
+        // A rollback begins its attempt, so it comes before that attempt's checkpoints, and after any others.
+        let mut news = Vec::from_iter(rollback.into_iter().chain(checkpoint));
+        news.sort_by_key(|event| event.attempt);
+        news.into_iter().for_each(|event| self.note(event));
+    }
+
+    fn note(&mut self, event: HistoryEvent) {
+        events::add(&mut self.history, event);
+        self.has_news = true;
+    }
+
+    fn is_time_to_save(&mut self) -> bool {
+        if let Some(earlier) = Task::take_result(&mut self.inheritance).flatten() {
+            self.go_on_from(earlier);
+        }
+        if let Some(checksum) = Task::take_result(&mut self.saving) {
+            self.saved_checksum = checksum;
+            self.has_news |= checksum.is_none();
+        }
+        // A coordinator may end together with its job, so the last news does not wait, unless the store is failing.
+        let is_urgent = self.ending_since.is_some() && self.has_news && self.saved_checksum.is_some();
+        self.inheritance.is_none() && self.saving.is_none() && (is_urgent || self.io.now() >= self.next_save)
+    }
+
+    fn go_on_from(&mut self, earlier: JobHistory) {
+        let own = std::mem::replace(&mut self.history, earlier);
+        members::take_over(&mut self.history, &own);
+        own.events.into_iter().for_each(|event| self.note(event));
+    }
+
+    fn save(&mut self) {
+        (self.next_save, self.has_news) = (self.io.now() + SAVE_INTERVAL, false);
+        let (checksum, bytes) = self.shelf.encode(&self.history);
+        if self.saved_checksum != Some(checksum) {
+            let put = self.shelf.write(&self.io, self.term, bytes);
+            self.saving = Some(Task::start(&self.io, |_| async move { put.await.ok().map(|_| checksum) }));
+        }
+    }
+}
+
+/// Reads what was saved of a job that has ended. One that is missing or damaged is empty.
+pub(crate) fn recall(io: &Io, store_url: &str, record: &JobRecord) -> Task<Result<JobHistory, Error>> {
+    let shelf = Shelf::of(store_url, record);
+    Task::start(io, |io| async move { Ok(shelf.read(&io).await?.unwrap_or_default()) })
+}
+
+/// Adds a job's end. That is in the log, so no history has to be saved after it.
+pub(crate) fn conclude(mut history: JobHistory, last: &JobStatus) -> JobHistory {
+    let end =
+        HistoryEvent { state: Some(last.state), reason: last.reason.clone(), ..events::moment_of(last) };
+    events::add(&mut history, end);
+    history
+}

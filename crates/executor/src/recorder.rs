@@ -1,0 +1,53 @@
+//! Keeps the series of an attempt's supersteps in the progress of its first member.
+//!
+//! Every report then has all of them, so neither a lost report nor a new coordinator leaves a gap. A checkpoint
+//! is complete only with this member's report, so its death takes only supersteps that are rolled back.
+
+use lockstep_engine::{Computation, Step};
+use lockstep_protocol::{Engine, Rank, Series, Span};
+
+use crate::assignment::Assignment;
+
+pub struct Recorder<'a>(&'a Assignment);
+
+impl<'a> Recorder<'a> {
+    /// `None` for all members but one.
+    pub fn start(assignment: &'a Assignment, computation: &dyn Computation, engine: Engine) -> Option<Self> {
+        (assignment.mesh.rank() == Rank(0)).then(|| {
+            let aggregator_names = computation.aggregators().into_iter().map(|(name, _)| name).collect();
+            let series = Series { engine, aggregator_names, spans: Vec::new() };
+            assignment.report(|progress| progress.series = Some(Box::new(series)));
+            Recorder(assignment)
+        })
+    }
+
+    /// Putting aggregators into words would slow a short superstep, so it is done only where a span begins or
+    /// ends, and when `is_lap`.
+    pub fn record(&self, computation: &dyn Computation, step: &Step, is_lap: bool) {
+        let values = || computation.aggregators().into_iter().map(|(_, value)| value).collect();
+        let superstep = Span {
+            attempt: self.0.plan.attempt,
+            first: computation.position().superstep - 1,
+            count: 1,
+            active_vertices: step.calls,
+            messages: step.messages,
+            ..Span::default()
+        };
+        self.change(|series| {
+            series.push(superstep, values);
+            computation.latest_costs().iter().for_each(|cost| series.amend(cost));
+            if let Some(last) = series.spans.last_mut().filter(|last| is_lap && last.count > 1) {
+                last.aggregators = values();
+            }
+        });
+    }
+
+    /// Members tell each other what the last superstep cost before they take a snapshot.
+    pub fn record_snapshot(&self, computation: &dyn Computation) {
+        self.change(|series| computation.latest_costs().iter().for_each(|cost| series.amend(cost)));
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Series)) {
+        self.0.report(|progress| change(progress.series.as_mut().expect("it was set at the start")));
+    }
+}

@@ -1,0 +1,100 @@
+//! What the job page shows beyond a job's status. The field names are a public interface.
+//!
+//! A history's size grows with the job's workers, but not with its supersteps or its age.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, JobState, Span};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobHistory {
+    /// `None` before the first superstep.
+    pub engine: Option<Engine>,
+    /// `None` unless some worker is waiting for another right now.
+    pub barrier: Option<BarrierStatus>,
+    /// The first thing that made the job roll back, pause or fail.
+    pub first_error: Option<JobError>,
+    /// What [`Span::aggregators`] are called.
+    pub aggregator_names: Vec<String>,
+    /// In the order in which they ran, so after a rollback the same supersteps come again.
+    pub supersteps: Vec<Span>,
+    /// Oldest first.
+    pub events: Vec<HistoryEvent>,
+    /// How many events were left out to keep the list short. Checkpoints go first.
+    pub events_dropped: u64,
+    /// The members of the latest attempt, by rank.
+    pub workers: Vec<MemberHistory>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Engine {
+    Strict,
+    Settling,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BarrierStatus {
+    /// The workers at the far end of the waiting: not those, such as relays, that only wait for them in turn.
+    pub waiting_for: Vec<String>,
+    /// The longest that any worker has waited for one of them.
+    pub seconds: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobError {
+    /// Since the job was submitted.
+    pub at_seconds: f64,
+    pub superstep: u64,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HistoryEvent {
+    pub kind: EventKind,
+    /// Since the job was submitted.
+    pub at_seconds: f64,
+    /// For a rollback, the one that it begins.
+    pub attempt: Attempt,
+    /// Where the job stood. For a checkpoint, the superstep whose start it holds.
+    pub superstep: u64,
+    /// The job's new state, for [`EventKind::State`].
+    pub state: Option<JobState>,
+    pub reason: Option<String>,
+    /// Where a rollback went.
+    pub to_superstep: Option<u64>,
+    /// The workers that a rollback went on without.
+    pub lost: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EventKind {
+    #[default]
+    State,
+    /// One became complete.
+    Checkpoint,
+    Rollback,
+    /// Another coordinator began to lead.
+    Takeover,
+}
+
+/// Counts and times are of the supersteps of one attempt.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemberHistory {
+    pub name: String,
+    pub is_lost: bool,
+    pub vertices: u64,
+    pub edges: u64,
+    pub network_bytes: u64,
+    /// On the clock: all that is neither of the next two.
+    pub computing_seconds: f64,
+    /// Writing to its links and reading from them.
+    pub network_seconds: f64,
+    /// With nothing to do until a peer sent or took something.
+    pub waiting_seconds: f64,
+    /// Resident, of the worker and its executor together, when it last reported.
+    pub memory_bytes: u64,
+    pub peak_memory_bytes: u64,
+    pub memory_limit_bytes: u64,
+}
