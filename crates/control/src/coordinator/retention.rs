@@ -198,7 +198,7 @@ async fn clean_up(io: Io, config: Config, folder: String, output: Output, key: J
 
 async fn delete_folder(io: &Io, store_url: &str, folder: &str) {
     let store = io.store(store_url);
-    io.await_puts(store_url).await;
+    io.await_puts(store_url, folder).await;
     if let Err(error) = io.persist(|| store.delete_folder(folder)).await {
         tracing::warn!("cannot delete an ended job's files: {error}");
     }

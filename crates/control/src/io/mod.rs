@@ -44,8 +44,8 @@ struct Shared {
     operations_started: u64,
     unsent: VecDeque<(OperationId, Operation)>,
     awaited: BTreeMap<OperationId, Option<Outcome>>,
-    /// The store of each unanswered put, even of one that nobody awaits any more.
-    puts_in_flight: BTreeMap<OperationId, String>,
+    /// The store and the path of each unanswered put, even of one that nobody awaits any more.
+    puts_in_flight: BTreeMap<OperationId, (String, String)>,
 }
 
 /// For the machine that owns the handle.
@@ -149,8 +149,8 @@ impl Io {
         let mut shared = self.shared.borrow_mut();
         shared.operations_started += 1;
         let id = OperationId(shared.operations_started);
-        if let Operation::Store { url, call: StoreCall::Put(_), .. } = &operation {
-            shared.puts_in_flight.insert(id, url.clone());
+        if let Operation::Store { url, path, call: StoreCall::Put(_) } = &operation {
+            shared.puts_in_flight.insert(id, (url.clone(), path.clone()));
         }
         shared.unsent.push_back((id, operation));
         shared.awaited.insert(id, None);
@@ -171,10 +171,11 @@ impl Io {
         until(|| self.has_reached(deadline)).await;
     }
 
-    /// Waits for the puts begun so far in one store, so that a delete does not overtake them.
-    pub async fn await_puts(&self, url: &str) {
+    /// Waits for the puts begun so far in one folder of a store, so that a delete does not overtake them.
+    pub async fn await_puts(&self, url: &str, folder: &str) {
+        let is_inside = |(store, path): &(String, String)| store == url && path.starts_with(folder);
         let newest = OperationId(self.shared.borrow().operations_started);
-        until(|| self.shared.borrow().puts_in_flight.range(..=newest).all(|(_, store)| store != url)).await;
+        until(|| self.shared.borrow().puts_in_flight.range(..=newest).all(|(_, put)| !is_inside(put))).await;
     }
 
     /// Tries again for as long as the error is one that may pass.

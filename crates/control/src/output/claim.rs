@@ -64,7 +64,7 @@ pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -
 /// Staging goes first, so that whoever gets the folder next finds no sleeper with anything to publish.
 pub(crate) async fn release(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
     let store = io.store(&output.parent_url);
-    io.await_puts(&output.parent_url).await;
+    io.await_puts(&output.parent_url, &output.claims()).await;
     io.persist(|| store.delete_folder(&output.staging(key))).await?;
     io.persist(|| store.delete(&output.claim(key))).await?;
     // An empty directory that stays behind is untidy but harmless.

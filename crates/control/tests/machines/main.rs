@@ -2,6 +2,7 @@
 
 mod admission;
 mod checkpoints;
+mod history;
 mod leadership;
 mod output;
 mod recovery;

@@ -15,6 +15,7 @@ mod doctor;
 mod formats;
 mod generated;
 mod guarantees;
+mod history;
 mod http;
 mod initial;
 mod jobs;

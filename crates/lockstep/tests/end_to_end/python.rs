@@ -67,8 +67,16 @@ fn the_examples_give_the_reference_answers_however_their_messages_travel() {
     let cluster = start_with_a_hub(&site);
     for ((name, options), how) in cases.into_iter().flat_map(|case| WAYS.map(|how| (case, how))) {
         let job = format!("{options} --input edges.tsv --output {name}{how}");
-        cluster.await_done(&cluster.submit(&format!("{name}.so {job} {how}")));
+        let id = cluster.submit(&format!("{name}.so {job} {how}"));
+        cluster.await_done(&id);
         site.lockstep(&format!("verify {name} {job}")).succeeded();
+        if name == "pagerank" {
+            let history = cluster.history(&id);
+            assert_eq!(history.aggregator_names, ["change", "dangling"]);
+            // Ranks start at zero, and are then a distribution.
+            let first_change: f64 = history.supersteps[0].aggregators[0].parse().unwrap();
+            assert!((first_change - 1.0).abs() < 1e-9, "{first_change}");
+        }
     }
 }
 

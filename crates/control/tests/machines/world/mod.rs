@@ -32,6 +32,8 @@ pub struct World {
     /// Coordinators that workers cannot reach, and ones that cannot reach any store.
     pub cut_from_workers: Vec<usize>,
     pub cut_from_stores: Vec<usize>,
+    /// Operations on paths that start with this are never answered.
+    pub hanging_prefix: Option<&'static str>,
     /// A worker that hears nothing from coordinators for now, and what it has yet to hear.
     delayed: Option<(usize, Vec<worker::Event>)>,
     /// Coordinator 0 freezes just before its operation of this number, counted from when this is set.
@@ -186,6 +188,9 @@ impl World {
 
     fn perform_for_coordinator(&mut self, index: usize, id: OperationId, operation: Operation) {
         let outcome = match operation {
+            Operation::Store { path, .. } if self.hanging_prefix.is_some_and(|it| path.starts_with(it)) => {
+                return;
+            }
             Operation::ProbeAddress(address) => {
                 Ok(Answer::Gone(self.coordinators[index_at(&address)].is_dead))
             }

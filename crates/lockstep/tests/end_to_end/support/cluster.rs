@@ -3,7 +3,8 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use lockstep_protocol::{JobState, JobStatus};
+use lockstep_node::Client;
+use lockstep_protocol::{JobHistory, JobId, JobState, JobStatus};
 
 use super::{Outcome, Process, Site, eventually};
 
@@ -73,6 +74,11 @@ impl<'a> Cluster<'a> {
     }
 
     /// Polls a job until `wanted` holds, and fails the test if the job ends without that.
+    #[track_caller]
+    pub fn history(&self, job: &str) -> JobHistory {
+        Client::of(self.site.store(&self.store)).history(&JobId(job.into())).unwrap()
+    }
+
     #[track_caller]
     pub fn await_status(&self, job: &str, mut wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {
         eventually(|| {
