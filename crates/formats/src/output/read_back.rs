@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use parquet::basic::Type;
-use parquet::column::reader::get_typed_column_reader;
+use parquet::column::reader::{get_column_reader, get_typed_column_reader};
 use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
@@ -13,7 +13,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use crate::batch::{BATCH_ROWS, NumberOf};
 use crate::encoding::Encoding;
 use crate::file::damaged;
-use crate::parquet::{Number, guarded};
+use crate::parquet::{CheckedPages, Number, guarded};
 use crate::{Error, Result};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -114,7 +114,10 @@ fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, Parque
 fn read_column<T: DataType>(file: &impl FileReader, index: usize) -> Result<Vec<T::T>, ParquetError> {
     let (mut values, mut levels) = (Vec::new(), Vec::new());
     for group in 0..file.num_row_groups() {
-        let mut column = get_typed_column_reader::<T>(file.get_row_group(group)?.get_column_reader(index)?);
+        let group = file.get_row_group(group)?;
+        let pages = CheckedPages::new(group.get_column_page_reader(index)?, group.metadata(), index);
+        let column = get_column_reader(group.metadata().column(index).column_descr_ptr(), pages);
+        let mut column = get_typed_column_reader::<T>(column);
         while column.read_records(BATCH_ROWS, Some(&mut levels), None, &mut values)?.0 > 0 {
             levels.clear();
         }

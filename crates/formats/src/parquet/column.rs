@@ -11,7 +11,7 @@ use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescriptor;
 
-use super::guarded;
+use super::{CheckedPages, guarded};
 use crate::batch::Weights;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +73,8 @@ impl NumberColumn {
     ) -> Result<NumberColumn, ParquetError> {
         let chunk = group.column(index);
         let pages = SerializedPageReader::new(file, chunk, group.num_rows().try_into()?, None)?;
-        let mut reader = get_column_reader(chunk.column_descr_ptr(), Box::new(pages));
+        let mut reader =
+            get_column_reader(chunk.column_descr_ptr(), CheckedPages::new(Box::new(pages), group, index));
         let skipped = match &mut reader {
             ColumnReader::Int32ColumnReader(reader) => reader.skip_records(skipped_rows)?,
             ColumnReader::Int64ColumnReader(reader) => reader.skip_records(skipped_rows)?,

@@ -6,6 +6,7 @@
 mod column;
 mod group;
 mod guard;
+mod pages;
 mod schema;
 mod strings;
 mod window;
@@ -18,6 +19,7 @@ use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMe
 pub(crate) use self::column::Number;
 use self::group::Group;
 pub(crate) use self::guard::guarded;
+pub(crate) use self::pages::CheckedPages;
 use self::schema::choose_columns;
 use self::window::Window;
 use crate::batch::{NumberOf, Sink};

@@ -12,7 +12,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescriptor;
 
 use super::column::{Fault, expect_rows, null_id, read_rows};
-use super::guarded;
+use super::{CheckedPages, guarded};
 use crate::batch::NumberOf;
 
 /// Some writers do not mark their strings as such, so bare bytes count too.
@@ -40,7 +40,8 @@ impl<'a> StringColumn<'a> {
     ) -> Result<Self, ParquetError> {
         let chunk = group.column(index);
         let pages = SerializedPageReader::new(file, chunk, group.num_rows().try_into()?, None)?;
-        let mut reader = ColumnReaderImpl::new(chunk.column_descr_ptr(), Box::new(pages));
+        let mut reader =
+            ColumnReaderImpl::new(chunk.column_descr_ptr(), CheckedPages::new(Box::new(pages), group, index));
         expect_rows(reader.skip_records(skipped_rows)?, skipped_rows)?;
         Ok(StringColumn { reader, number_of, levels: Vec::new(), strings: Vec::new(), numbers: Vec::new() })
     }

@@ -1,9 +1,10 @@
 //! Parquet as pyarrow, DuckDB and Polars write it.
 
 use std::fs;
+use std::ops::ControlFlow;
 
-use lockstep_formats::{Error, Listing, Reader, Weights};
-use lockstep_protocol::InputSpec;
+use lockstep_formats::{Batch, Error, Listing, Reader, Weights};
+use lockstep_protocol::{Ids, InputSpec};
 
 use crate::support::{Edge, Folder, assert_bad_input, edges, read, read_splits, with_columns};
 
@@ -157,5 +158,39 @@ pq.write_table(table[:40], 'delta', compression='none', data_page_version='2.0',
                 }
             }
         }
+    }
+}
+
+#[test]
+fn a_count_in_a_page_is_refused_before_memory_is_taken_for_it() {
+    let folder = Folder::new();
+    folder.python(
+        r"ids = ['a' * (row % 7) + str(row) for row in range(300)]
+table, plain = pa.table({'src': ids, 'dst': ids}), dict(compression='none', store_schema=False)
+def write(name, count, nth, **options):
+    pq.write_table(table, name, **plain, **options)
+    pieces = open(name, 'rb').read().split(count)
+    huge = count[:-2] + b'\xfe\xff\xff\x7f'
+    open(name + '-damaged', 'wb').write(count.join(pieces[:nth]) + huge + count.join(pieces[nth:]))
+write('dictionary', b'\x4c\x15\xd8\x04', 1)
+for version in '12':
+    for name, encoding, nth in [('lengths', 'DELTA_LENGTH_BYTE_ARRAY', 1), ('suffixes', 'DELTA_BYTE_ARRAY', 2)]:
+        write(name + version, b'\x80\x01\x04\xac\x02', nth, use_dictionary=False, column_encoding=encoding,
+              data_page_version=version + '.0')",
+    );
+    let rows = |name: &str| {
+        let (input, mut rows) = (InputSpec { ids: Ids::String, ..folder.input(name) }, 0);
+        let listing = Listing::list(&input)?;
+        let reader = Reader::new(&listing, &input, Weights::Any)?;
+        reader.read_strings(&listing.splits(1)[0], &|_| 0, &mut |batch| {
+            let Batch::Edges { sources, .. } = batch else { unreachable!() };
+            rows += sources.len();
+            ControlFlow::Continue(())
+        })?;
+        Ok(rows)
+    };
+    for name in ["dictionary", "lengths1", "lengths2", "suffixes1", "suffixes2"] {
+        assert_eq!(rows(name).unwrap(), 300);
+        assert_bad_input(rows(&format!("{name}-damaged")), &["counts more values than it can hold"]);
     }
 }

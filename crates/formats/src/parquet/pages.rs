@@ -1,0 +1,105 @@
+//! Pages whose counts are checked before the library sees them.
+//!
+//! The library allocates by those counts, so one damaged byte could cost gigabytes, or abort the process.
+
+use lockstep_graph::bytes::{take_bytes, take_count};
+use parquet::basic::Encoding;
+use parquet::column::page::{Page, PageMetadata, PageReader};
+use parquet::errors::{ParquetError, Result};
+use parquet::file::metadata::RowGroupMetaData;
+
+/// Of one flat column in one row group.
+pub(crate) struct CheckedPages {
+    pages: Box<dyn PageReader>,
+    rows: u64,
+    allows_nulls: bool,
+}
+
+impl CheckedPages {
+    pub(crate) fn new(pages: Box<dyn PageReader>, group: &RowGroupMetaData, column: usize) -> Box<Self> {
+        let allows_nulls = group.column(column).column_descr().max_def_level() > 0;
+        Box::new(CheckedPages { pages, rows: group.num_rows().try_into().unwrap_or(0), allows_nulls })
+    }
+
+    fn check(&self, page: Option<Page>) -> Result<Option<Page>> {
+        match page.as_ref().is_none_or(|page| self.fits(page).is_some()) {
+            true => Ok(page),
+            false => Err(ParquetError::General("a page counts more values than it can hold".to_owned())),
+        }
+    }
+
+    fn fits(&self, page: &Page) -> Option<()> {
+        let (mut input, values) = (&page.buffer()[..], u64::from(page.num_values()));
+        let lists_of_lengths = match page.encoding() {
+            _ if page.is_dictionary_page() => return (values <= input.len() as u64).then_some(()),
+            Encoding::DELTA_LENGTH_BYTE_ARRAY => 1,
+            Encoding::DELTA_BYTE_ARRAY => 2,
+            _ => return Some(()),
+        };
+        let level_bytes = match page {
+            Page::DataPageV2 { def_levels_byte_len, rep_levels_byte_len, .. } => {
+                def_levels_byte_len.checked_add(*rep_levels_byte_len)?
+            }
+            _ if !self.allows_nulls => 0,
+            Page::DataPage { def_level_encoding: Encoding::RLE, .. } => {
+                u32::from_le_bytes(take_bytes(&mut input, 4)?.try_into().ok()?)
+            }
+            _ => page.num_values().div_ceil(8),
+        };
+        take_bytes(&mut input, level_bytes as usize)?;
+        (0..lists_of_lengths).try_for_each(|_| skip_deltas(&mut input, values.min(self.rows)))
+    }
+}
+
+/// Passes over a list in the encoding `DELTA_BINARY_PACKED`, unless it claims over `most` numbers.
+fn skip_deltas(input: &mut &[u8], most: u64) -> Option<()> {
+    let [block_numbers, miniblocks, count, _first] = [(); 4].map(|()| take_count(input));
+    let miniblock_numbers = block_numbers?.checked_div(miniblocks?)?;
+    let mut left = count.filter(|&count| count <= most)?.saturating_sub(1);
+    while left > 0 {
+        let _least_delta = take_count(input)?;
+        for &bits in take_bytes(input, miniblocks? as usize)? {
+            if left > 0 {
+                // A writer may leave out the padding at the very end.
+                let bytes = miniblock_numbers.checked_mul(bits.into())? / 8;
+                take_bytes(input, input.len().min(bytes as usize))?;
+                left = left.saturating_sub(miniblock_numbers);
+            }
+        }
+    }
+    Some(())
+}
+
+impl PageReader for CheckedPages {
+    fn get_next_page(&mut self) -> Result<Option<Page>> {
+        self.pages.get_next_page().and_then(|page| self.check(page))
+    }
+
+    fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
+        self.pages.peek_next_page()
+    }
+
+    fn skip_next_page(&mut self) -> Result<()> {
+        self.pages.skip_next_page()
+    }
+
+    fn supports_deferred_dictionary(&self) -> bool {
+        self.pages.supports_deferred_dictionary()
+    }
+
+    fn take_deferred_dictionary(&mut self) -> Result<Option<Page>> {
+        self.pages.take_deferred_dictionary().and_then(|page| self.check(page))
+    }
+
+    fn at_record_boundary(&mut self) -> Result<bool> {
+        self.pages.at_record_boundary()
+    }
+}
+
+impl Iterator for CheckedPages {
+    type Item = Result<Page>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.get_next_page().transpose()
+    }
+}
