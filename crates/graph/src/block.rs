@@ -89,7 +89,7 @@ impl Block {
             .filter(|&&length| length > 0)
             .for_each(|&length| class_rows[class_of(length) + 1] += 1);
         (0..=LONG).for_each(|class| class_rows[class + 1] += class_rows[class]);
-        let class_edges = class_edges(&class_rows);
+        let class_edges = class_edges(&class_rows).expect("a partition has fewer than 2^32 edges");
 
         // Each target's length becomes the place of its row's next edge.
         let (mut next_row, mut next_edge) = (class_rows, class_edges);
@@ -188,24 +188,33 @@ impl Block {
         put_array(out, &self.senders);
     }
 
+    /// Checks that every row's edges are among those there are. The edges themselves are not looked at.
     pub(crate) fn take(input: &mut &[u8]) -> Option<Block> {
         let class_rows: [u32; LONG + 2] = take_array(input)?.try_into().ok()?;
-        Some(Block {
+        let block = Block {
             class_rows,
-            class_edges: class_rows.is_sorted().then(|| class_edges(&class_rows))?,
+            class_edges: class_edges(&class_rows)?,
             long_edges: take_array(input)?,
             targets: Packed::take(input)?,
             senders: take_array(input)?,
             weights: Vec::new(),
             index: Index::default(),
-        })
+        };
+        let (rows, long_edges) = (class_rows[LONG + 1], &block.long_edges);
+        let is_sound = (class_rows[0], rows as usize) == (0, block.targets.len())
+            && long_edges.len() == rows.checked_sub(class_rows[LONG])? as usize + 1
+            && long_edges.is_sorted_by(|a, b| a < b)
+            && long_edges[0] == block.class_edges[LONG]
+            && long_edges[long_edges.len() - 1] as usize == block.senders.len();
+        is_sound.then_some(block)
     }
 }
 
-fn class_edges(class_rows: &[u32; LONG + 2]) -> [u32; LONG + 1] {
-    let mut edges = [0; LONG + 1];
+fn class_edges(class_rows: &[u32; LONG + 2]) -> Option<[u32; LONG + 1]> {
+    let mut edges = [0u32; LONG + 1];
     for class in 0..LONG {
-        edges[class + 1] = edges[class] + (class_rows[class + 1] - class_rows[class]) * (class as u32 + 1);
+        let rows = class_rows[class + 1].checked_sub(class_rows[class])?;
+        edges[class + 1] = edges[class].checked_add(rows.checked_mul(class as u32 + 1)?)?;
     }
-    edges
+    Some(edges)
 }

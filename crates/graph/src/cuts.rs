@@ -9,6 +9,9 @@ use lockstep_protocol::PartitionId;
 use crate::bytes::{put_array, take_array};
 use crate::{Hubs, mix};
 
+/// Of edges or of vertices. It leaves room for the arithmetic that is done with them.
+const MOST_COUNT: u64 = 1 << 56;
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cuts {
     /// The least id of each range but the first. Equal neighbours leave a range empty.
@@ -141,8 +144,11 @@ impl Cuts {
         let is_woven = *input.split_off_first()? == 1;
         let mut next = || take_array::<u64>(&mut input);
         let (starts, hubs, edges, vertices) = (next()?, next()?, next()?, next()?);
-        let is_sound =
-            starts.is_sorted() && hubs.is_sorted() && [edges.len(), vertices.len()] == [starts.len() + 1; 2];
+        let is_likely = |counts: &[u64]| {
+            let sum = counts.iter().fold(0u64, |sum, &count| sum.saturating_add(count));
+            counts.len() == starts.len() + 1 && sum <= MOST_COUNT
+        };
+        let is_sound = starts.is_sorted() && hubs.is_sorted() && is_likely(&edges) && is_likely(&vertices);
         is_sound.then(|| Cuts::new(starts, Hubs::new(hubs), edges, vertices, is_woven))
     }
 }

@@ -149,7 +149,7 @@ impl Partition {
     pub fn take_unweighted(input: &mut &[u8]) -> Option<Partition> {
         let take_blocks =
             |input: &mut &[u8]| (0..take_count(input)?).map(|_| Block::take(input)).collect::<Option<_>>();
-        Some(Partition {
+        let partition = Partition {
             senders: Packed::take(input)?,
             hub_degrees: Packed::take(input)?,
             listed: Packed::take(input)?,
@@ -158,8 +158,21 @@ impl Partition {
             degrees: take_array(input)?,
             blocks: take_blocks(input)?,
             hub_blocks: take_blocks(input)?,
-        })
+        };
+        let Partition { senders, degrees, blocks, hub_degrees, hub_blocks, .. } = &partition;
+        let is_sound = degrees.len() == senders.len()
+            && add_up(degrees.iter().map(|&degree| degree.into()), blocks)
+            && add_up(hub_degrees.iter(), hub_blocks);
+        is_sound.then_some(partition)
     }
+}
+
+/// Whether each block has as many edges as its senders' `degrees` say, since memory is allocated by those.
+fn add_up(mut degrees: impl ExactSizeIterator<Item = u64>, blocks: &[Block]) -> bool {
+    degrees.len().div_ceil(BLOCK_SENDERS) == blocks.len()
+        && blocks.iter().all(|block| {
+            degrees.by_ref().take(BLOCK_SENDERS).fold(0, u64::saturating_add) == block.senders.len() as u64
+        })
 }
 
 /// Where each of consecutive groups of these sizes starts, and where the last ends.

@@ -242,3 +242,23 @@ fn a_block_is_indexed_at_once_for_all_its_senders_but_never_without_leave() {
     let others = Vec::from_iter(BLOCK_SENDERS..2 * BLOCK_SENDERS);
     assert!((0..3).all(|_| found_edges(&partition, &others, false).1 > 0));
 }
+
+/// Fuzzing found sums that overflowed, and counts that would have been allocated by.
+#[test]
+fn a_count_that_is_far_too_large_makes_saved_cuts_and_partitions_unreadable() {
+    let graph = chunk_of(&Vec::from_iter((0..60).map(|edge| (edge % 20, edge % 3 * (edge % 7), 1.0))));
+    let cuts = Alone::cut(&graph, 1, 2, false);
+    let mut bytes = cuts.to_bytes();
+    bytes.last_chunk_mut::<16>().unwrap().fill(0xff);
+    assert_eq!(Cuts::from_bytes(&bytes), None);
+
+    let mut bytes = Vec::new();
+    Alone::build(&graph, &cuts)[0].put_unweighted(&mut bytes);
+    for place in 0..bytes.len() {
+        let damaged = [&bytes[..place], &[0x7f], &bytes[place + 1..]].concat();
+        let Some(partition) = Partition::take_unweighted(&mut &damaged[..]) else { continue };
+        let lengths = partition.blocks.iter().flat_map(|it| it.classes().flat_map(|rows| it.lengths(rows)));
+        let degrees = partition.degrees.iter().map(|&degree| u64::from(degree));
+        assert_eq!([lengths.sum::<usize>() as u64, degrees.sum()], [partition.block_edges(); 2], "{place}");
+    }
+}

@@ -42,6 +42,21 @@ struct Manifest {
     files: Vec<File>,
 }
 
+impl Manifest {
+    /// Whether its files could hold what it counts. The coordinator allocates by those counts.
+    fn is_sound(&self) -> bool {
+        let mut partitions = 0;
+        for file in &self.files {
+            match &file.holds {
+                Holds::Partitions(held) => partitions += held.len(),
+                Holds::Edges { sections, rows } if *sections.max(rows) > file.bytes => return false,
+                Holds::Edges { .. } | Holds::Survey => {}
+            }
+        }
+        partitions == self.graph.partitions as usize
+    }
+}
+
 /// One of a prepared graph's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct File {
@@ -139,7 +154,7 @@ fn read_manifest(store: &Store, set: &FileSet) -> Result<Manifest> {
         )));
     }
     bundle.read_piece(BODY_KEY, &mut bytes).map_err(|error| failure(url, error))?;
-    postcard::from_bytes(&bytes).map_err(|_| malformed(url, "its manifest"))
+    postcard::from_bytes(&bytes).ok().filter(Manifest::is_sound).ok_or_else(|| malformed(url, "its manifest"))
 }
 
 fn object<'a>(set: &'a FileSet, name: &str) -> Result<&'a Object> {
@@ -173,4 +188,29 @@ fn malformed(url: &str, what: &str) -> Error {
     Error::BadInput(format!(
         "cannot decode {what} in the prepared graph {url}; prepare it again with this version of Lockstep"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_protocol::{InputWeights, Layout};
+
+    use super::*;
+
+    #[test]
+    fn a_manifest_cannot_count_more_than_its_files_hold() {
+        let is_sound = |partitions, rows| {
+            let graph = PreparedGraph {
+                partitions,
+                layout: Layout { both_ways: false, split_hubs: false, regions: false },
+                has_hubs: false,
+                is_renumbered: false,
+                is_undirected: false,
+                weights: InputWeights::Absent,
+            };
+            let files = [Holds::Partitions(vec![PartitionId(0)]), Holds::Edges { sections: 1, rows }];
+            let files = files.map(|holds| File { name: String::new(), bytes: 99, holds }).into();
+            Manifest { id: String::new(), graph, files }.is_sound()
+        };
+        assert!(is_sound(1, 20) && !is_sound(u32::MAX, 20) && !is_sound(1, u64::MAX));
+    }
 }
