@@ -55,6 +55,12 @@ impl From<Vec<u64>> for Set {
 }
 
 impl Set {
+    /// `None` unless the `words` are those of a set among so many `vertices`.
+    pub fn of(words: Vec<u64>, vertices: usize) -> Option<Set> {
+        let has_strays = !vertices.is_multiple_of(64) && words.last()? >> (vertices % 64) != 0;
+        (words.len() == vertices.div_ceil(64) && !has_strays).then(|| words.into())
+    }
+
     pub fn none(vertices: usize) -> Set {
         Set { words: none(vertices), occupied: Vec::new() }
     }

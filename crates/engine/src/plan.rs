@@ -151,6 +151,9 @@ fn exchange_slots(
         while !input.is_empty() {
             let (partition, ids) = frames::take_slot_list(&mut input).ok_or_else(Error::malformed_frame)?;
             let owner = *layout.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
+            if owner != mesh.rank() && layout.routes.relay(from, owner) != mesh.rank() {
+                return Err(Error::malformed_frame());
+            }
             let lists: &Mutex<BTreeMap<Key, SlotLists>> = if owner == mesh.rank() { &own } else { &relayed };
             lists.lock().entry((owner, partition)).or_default().push((from, ids));
         }
@@ -177,15 +180,18 @@ fn exchange_slots(
         Ok(by_slot.then_some(stripe))
     })?;
 
-    let sum = |notes: &[Vec<u64>], rank: usize| notes.iter().map(|by_owner| by_owner[rank]).sum::<u64>();
+    let sum = |notes: &[Vec<u64>], rank: usize| -> Result<u64> {
+        notes.iter().map(|by_owner| by_owner.get(rank).ok_or_else(Error::malformed_frame)).sum()
+    };
     let (crossing, row) = round.turn(by_owner.into_inner())?;
     let relayed = std::mem::take(&mut *relayed.lock());
     let threads = threads_for(working_bytes, relayed.values().map(ids_in));
     let junctions = Junctions::agree(mesh.rank(), relayed, &crossing, threads)?;
-    let (rows, _) = crossing.finish(Vec::from_iter((0..mesh.members()).map(|rank| sum(&row, rank))))?;
+    let of_row: Vec<u64> = (0..mesh.members()).map(|rank| sum(&row, rank)).collect::<Result<_>>()?;
+    let (rows, _) = crossing.finish(of_row)?;
     let junctions = if by_slot { junctions } else { Junctions::default() };
     let stripes = stripes.into_iter().flatten().collect();
-    Ok(Slots { stripes, junctions, lists: own.into_inner(), arrivals: sum(&rows, mesh.rank().index()) })
+    Ok(Slots { stripes, junctions, lists: own.into_inner(), arrivals: sum(&rows, mesh.rank().index())? })
 }
 
 /// Partitions of different renumberings would give wrong answers and no other sign.

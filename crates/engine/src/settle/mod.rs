@@ -91,7 +91,8 @@ impl<P: Program> Computation for Settling<P> {
         self.unopened = arrivals.into_inner();
         let mut input = &all.from_hubs[..];
         while !input.is_empty() {
-            self.from_hubs.push(Datum::decode(&mut input).ok_or_else(Error::malformed_frame)?);
+            let is_hub = |(hub, _): &(u32, _)| (*hub as usize) < self.plan.cuts.hubs().ids().len();
+            self.from_hubs.push(Datum::decode(&mut input).filter(is_hub).ok_or_else(Error::malformed_frame)?);
         }
         if self.tally.position.finished {
             self.open_and_reconcile(mesh)?;

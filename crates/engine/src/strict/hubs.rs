@@ -38,7 +38,9 @@ impl<M: Datum> FromHubs<M> {
             layer.senders.clear();
         }
         while !input.is_empty() {
-            let (hub, message) = <(u32, M)>::decode(&mut input).ok_or_else(Error::malformed_frame)?;
+            let (hub, message) = <(u32, M)>::decode(&mut input)
+                .filter(|(hub, _)| (*hub as usize) < self.hubs)
+                .ok_or_else(Error::malformed_frame)?;
             self.add(hub as usize, message);
         }
         self.layers.iter_mut().for_each(|layer| layer.senders.sort());

@@ -116,11 +116,11 @@ impl<V: Datum> Responses<V> {
     }
 
     pub fn take(input: &mut &[u8]) -> Option<Self> {
-        Some(Responses {
-            askers: take_array(input)?,
-            places: take_array(input)?,
-            values: Vec::decode(input)?,
-        })
+        let (askers, places): (Vec<u32>, Vec<u32>) = (take_array(input)?, take_array(input)?);
+        let values = Vec::decode(input)?;
+        let is_sound =
+            askers.len() == places.len() && places.iter().all(|&place| (place as usize) < values.len());
+        is_sound.then_some(Responses { askers, places, values })
     }
 }
 

@@ -9,6 +9,7 @@ use lockstep_program::{Datum, Program};
 use super::inbox::Waiting;
 use super::requests::Responses;
 use super::state::State;
+use crate::bits::Set;
 use crate::snapshot::read_shard;
 use crate::sorter::{Run, Sorter};
 use crate::{Plan, ReadPieces, Result, Shard, Spill, parallel_map};
@@ -44,7 +45,10 @@ pub(super) fn restore<P: Program>(
         let mut sorter = Sorter::new(spill, plan.shards.len());
         let take_page = |mut page: &[u8]| {
             while !page.is_empty() {
-                let Some((vertex, message)) = <(u32, P::Message)>::decode(&mut page) else { return Ok(None) };
+                let entry = <(u32, P::Message)>::decode(&mut page);
+                let Some((vertex, message)) = entry.filter(|it| (it.0 as usize) < shard.ids.len()) else {
+                    return Ok(None);
+                };
                 sorter.push(vertex, message)?;
             }
             Ok(Some(()))
@@ -62,12 +66,12 @@ fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut Sta
     fn decode_into<T: Datum>(data: &mut [T], input: &mut &[u8]) -> Option<()> {
         data.iter_mut().try_for_each(|datum| T::decode(input).map(|decoded| *datum = decoded))
     }
-    state.awake = take_array(&mut input)?.into();
-    state.inbox.mail = take_array(&mut input)?.into();
+    state.awake = Set::of(take_array(&mut input)?, shard.ids.len())?;
+    state.inbox.mail = Set::of(take_array(&mut input)?, shard.ids.len())?;
     decode_into(&mut state.values, &mut input)?;
     state.responses = Responses::take(&mut input)?;
     if let Waiting::Combined(combined) = &mut state.inbox.messages
-        && !input.is_empty()
+        && !state.inbox.mail.is_empty()
     {
         combined.resize(shard.ids.len(), P::Message::default());
         decode_into(combined, &mut input)?;

@@ -2,6 +2,7 @@ mod cluster;
 mod components;
 mod initial;
 mod large_counts;
+mod malformed;
 mod master;
 mod names;
 mod quiet;

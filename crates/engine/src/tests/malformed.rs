@@ -1,0 +1,95 @@
+//! Frames and saved state that decode, but do not fit the job. Each is an error, not a panic.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use lockstep_net::Mesh;
+use lockstep_program::Datum;
+use lockstep_programs::PageRank;
+use lockstep_protocol::Exchange::Direct;
+use lockstep_protocol::{PartitionId, Rank, Trouble};
+
+use super::cluster::partition;
+use super::{graph, program};
+use crate::note::Note;
+use crate::{Error, InitialValues, Plan, Result, Settings, Spill, erase, frames};
+
+/// Member 0 has all of the graph.
+fn plan(mesh: &Mesh) -> Result<Arc<Plan>> {
+    let (cuts, mut partitions) = partition::<PageRank>(&graph()[2990..3020], |_| None);
+    let owners = vec![Rank(0); partitions.len()];
+    partitions.retain(|_| mesh.rank() == Rank(0));
+    Plan::agree(mesh, cuts, owners, partitions, true, 1 << 30).map(Arc::new)
+}
+
+fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
+    let (spill, initial) = (Arc::new(Spill::new(std::env::temp_dir())), InitialValues::default());
+    let settings = Settings { settle: false, combine: true, index: Ok(()), spill, initial };
+    Ok(erase(program::<PageRank>(&[])).start(plan(mesh)?, settings))
+}
+
+/// How the first superstep ends for a member whose one peer acts so.
+fn error_beside(peer: impl Fn(&Mesh) -> Result<()> + Sync) -> Option<Error> {
+    let meshes = Mesh::on_loopback(2, Direct, Duration::from_secs(60)).unwrap();
+    let pool = || rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| pool().install(|| peer(&meshes[1])));
+        pool().install(|| start(&meshes[0]).and_then(|mut it| it.step(&meshes[0], &|| false)).err())
+    })
+}
+
+#[test]
+fn a_note_of_slots_must_speak_of_every_member() {
+    let peer = |mesh: &Mesh| mesh.round(&|_, _, _| Result::Ok(())).turn(Vec::<u64>::new()).map(drop);
+    assert_eq!(error_beside(peer), Some(Error::malformed_frame()));
+}
+
+#[test]
+fn slots_must_come_to_their_owner_or_its_relay() {
+    let meshes = Mesh::on_loopback(2, Direct, Duration::from_secs(60)).unwrap();
+    let mut frame = Vec::new();
+    frames::put_slot_list(&mut frame, PartitionId(0), &[7]);
+    let round = meshes[0].round(&|_, _, _| Result::<()>::Ok(()));
+    round.send(Rank(1), 1, frame).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| round.turn(vec![0u64; 2]).map(drop));
+        let outcome = plan(&meshes[1]);
+        meshes[0].abandon();
+        assert_eq!(outcome.err(), Some(Error::malformed_frame()));
+    });
+}
+
+#[test]
+fn a_note_must_name_only_hubs_that_there_are() {
+    let peer = |mesh: &Mesh| {
+        plan(mesh)?;
+        let mut note = Note { aggregate: vec![0; 64], ..Note::default() };
+        (1_000_000u32, 0.5f64).encode(&mut note.from_hubs);
+        mesh.round(&|_, _, _| Result::Ok(())).turn(note).map(drop)
+    };
+    assert_eq!(error_beside(peer), Some(Error::malformed_frame()));
+}
+
+#[test]
+fn saved_state_that_names_a_vertex_beyond_its_partition_is_a_damaged_checkpoint() {
+    /// After the fingerprint, and the number of words.
+    const AWAKE_AT: usize = 33;
+    let mesh = &Mesh::on_loopback(1, Direct, Duration::from_secs(60)).unwrap()[0];
+    let mut computation = start(mesh).unwrap();
+    let snapshot = computation.snapshot(mesh).unwrap();
+    let mut restore = |bit: u8, page: &[u8]| {
+        computation.restore(&snapshot.header, &|partition, take| {
+            snapshot.read(partition, &mut |piece| {
+                let mut piece = piece.to_vec();
+                piece[AWAKE_AT + 7] |= bit;
+                take(&piece)
+            })?;
+            take(page)
+        })
+    };
+    assert_eq!(restore(0, &[]), Ok(()));
+    for outcome in [restore(0x80, &[]), restore(0, &[0x7f; 12])] {
+        assert!(matches!(outcome, Err(Error::Trouble(Trouble::CheckpointDamaged(_)))), "{outcome:?}");
+    }
+}
