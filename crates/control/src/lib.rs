@@ -22,7 +22,7 @@ mod output;
 mod time;
 pub mod worker;
 
-pub use time::Tick;
+pub use time::{GRACE, Tick};
 
 /// Names one connection between a coordinator and a worker or client, at one of its ends. Never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -9,6 +9,9 @@ pub(crate) const WAKE_INTERVAL: Duration = Duration::from_millis(100);
 /// A longer gap between two calls means that the process was stopped or starved.
 const LONGEST_AWAKE_GAP: Duration = Duration::from_millis(300);
 
+/// A process that is given notice is gone within this. Clouds, Slurm and Kubernetes allow 30 s.
+pub const GRACE: Duration = Duration::from_secs(20);
+
 /// A moment on one process's monotonic clock, as the time since any fixed origin.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tick(pub Duration);

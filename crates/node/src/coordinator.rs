@@ -1,8 +1,8 @@
 //! The coordinator's process.
 
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::net::TcpStream;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -16,6 +16,7 @@ use lockstep_security::Secret;
 
 use crate::event_loop::{self, Driver};
 use crate::http::HttpPort;
+use crate::notice::Notice;
 use crate::operations::{Operations, await_store};
 use crate::port::Port;
 use crate::{Error, connection, host, http};
@@ -45,8 +46,9 @@ pub struct CoordinatorOptions {
     pub ephemeral: bool,
 }
 
-/// Runs a coordinator, as leader or standby, for as long as its store is usable.
-pub fn serve_coordinator(options: CoordinatorOptions) -> Result<Infallible, Error> {
+/// Runs a coordinator, as leader or standby, until SIGTERM or for as long as its store is usable.
+pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
+    let notice = Notice::listen()?;
     let operations = Operations::default();
     let store = operations.store(&options.store_url)?;
     await_store(|| store.check_atomic_create())?;
@@ -71,6 +73,8 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<Infallible, Erro
     let door = Door { coordinator: coordinator.id(), inputs: inputs.clone(), opened: Arc::default() };
     http_port
         .serve(&secret, |listener, token| lockstep_http::serve_coordinator(listener, token, door.clone()))?;
+    let messenger = door.clone();
+    notice.pass_to(move || messenger.tell(Event::Notice));
     let idle = IDLE_CONNECTION.max(2 * options.failure_timeout);
     port.accept_all(move |stream| door.serve(stream, idle))?;
     let hands = Hands { inputs, operations, outlets: HashMap::new(), calls: HashMap::new() };
@@ -186,7 +190,7 @@ impl Driver<Coordinator> for Hands {
         }
     }
 
-    fn perform(&mut self, action: Action) -> Result<(), Error> {
+    fn perform(&mut self, action: Action) -> ControlFlow<Result<(), Error>> {
         match action {
             Action::Send(id, mut message) => {
                 if let FromCoordinator::Reply(reply) = &mut message
@@ -208,8 +212,9 @@ impl Driver<Coordinator> for Hands {
                 let answer = move |outcome| drop(inputs.send(Input::Event(Event::Answered(id, outcome))));
                 self.operations.start(operation, answer);
             }
-            Action::Exit(reason) => return Err(Error::Refused(reason)),
+            Action::Exit(reason) => return ControlFlow::Break(Err(Error::Refused(reason))),
+            Action::Leave => return ControlFlow::Break(Ok(())),
         }
-        Ok(())
+        ControlFlow::Continue(())
     }
 }

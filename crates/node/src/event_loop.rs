@@ -1,6 +1,6 @@
 //! The loop that runs a machine. It blocks on nothing but its inbox.
 
-use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 use std::{io, thread};
@@ -21,7 +21,8 @@ pub(crate) trait Driver<M: Machine> {
 
     /// Gives the event that the machine should hear of, if there is one.
     fn receive(&mut self, input: Self::Input, machine: &M) -> Option<M::Event>;
-    fn perform(&mut self, action: M::Action) -> Result<(), Error>;
+    /// Breaks with how the process is to end.
+    fn perform(&mut self, action: M::Action) -> ControlFlow<Result<(), Error>>;
 }
 
 /// The machine must have been made at `Tick::default()`.
@@ -29,12 +30,14 @@ pub(crate) fn run<M: Machine, D: Driver<M>>(
     mut machine: M,
     mut driver: D,
     inbox: Receiver<D::Input>,
-) -> Result<Infallible, Error> {
+) -> Result<(), Error> {
     let origin = Instant::now();
     let now = || Tick(origin.elapsed());
     loop {
         while let Some(action) = machine.poll_action(now()) {
-            driver.perform(action)?;
+            if let ControlFlow::Break(end) = driver.perform(action) {
+                return end;
+            }
         }
         let first = inbox.recv_timeout(machine.wake_at() - now()).ok();
         for input in first.into_iter().chain(inbox.try_iter().take(MOST_INPUTS_BETWEEN_STEPS)) {

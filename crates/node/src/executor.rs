@@ -1,4 +1,7 @@
 //! A worker's child process. It cannot outlive its handle, or the worker.
+//!
+//! It ignores SIGTERM, as does a user's binary that it turns into. Slurm and systemd send that to every process,
+//! and the worker has nothing to hand over without its executor.
 
 use std::io::{self, BufReader};
 use std::os::fd::{AsFd, OwnedFd};
@@ -32,8 +35,13 @@ impl Executor {
         let writer = channel.try_clone()?;
         let mut command = Command::new(program);
         command.arg("execute").stdin(OwnedFd::from(childs_end));
-        // SAFETY: between fork and exec the closure makes one system call, and neither locks nor allocates.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        // SAFETY: between fork and exec the closure makes two system calls, and neither locks nor allocates.
+        unsafe {
+            command.pre_exec(|| {
+                libc::signal(libc::SIGTERM, libc::SIG_IGN);
+                Ok(set_parent_process_death_signal(Some(Signal::KILL))?)
+            })
+        };
         let (outlet, outgoing) = mpsc::channel();
         let executor = Executor { child: Arc::new(Mutex::new(Some(command.spawn()?))), outlet };
 

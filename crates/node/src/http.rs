@@ -96,6 +96,7 @@ mod tests {
     #[test]
     fn only_a_loopback_url_of_another_machine_is_out_of_reach() {
         let beacon = |address: &str, url: &str| Beacon {
+            has_left: false,
             coordinator: CoordinatorId(1),
             address: address.into(),
             term: None,

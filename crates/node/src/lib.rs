@@ -11,6 +11,7 @@ mod event_loop;
 mod executor;
 mod host;
 mod http;
+mod notice;
 mod operations;
 mod port;
 mod worker;

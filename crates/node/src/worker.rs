@@ -1,8 +1,8 @@
 //! The worker's process.
 
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::net::TcpStream;
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
@@ -17,6 +17,7 @@ use lockstep_security::Secret;
 use crate::event_loop::{self, Driver, spawn};
 use crate::executor::Executor;
 use crate::http::HttpPort;
+use crate::notice::Notice;
 use crate::operations::{Operations, await_store};
 use crate::port::Port;
 use crate::{Error, connection, host};
@@ -42,8 +43,9 @@ pub struct WorkerOptions {
     pub scratch: Option<PathBuf>,
 }
 
-/// Runs a worker for ever, with or without a coordinator. For each job it starts `<this program> execute`.
-pub fn serve_worker(options: WorkerOptions) -> Result<Infallible, Error> {
+/// Runs a worker until SIGTERM, with or without a coordinator. For each job it starts `<this program> execute`.
+pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
+    let notice = Notice::listen()?;
     let operations = Operations::default();
     let store = operations.store(&options.store_url)?;
     let program =
@@ -81,6 +83,8 @@ pub fn serve_worker(options: WorkerOptions) -> Result<Infallible, Error> {
         }
     })?;
     let hands = Hands { inputs, operations, program, outlets: HashMap::new(), executors: HashMap::new() };
+    let tell = hands.teller();
+    notice.pass_to(move || tell(Event::Notice));
     event_loop::run(Worker::new(config, host::random(), Tick::default()), hands, inbox)
 }
 
@@ -108,7 +112,7 @@ struct Hands {
 }
 
 impl Hands {
-    fn teller(&self) -> impl Fn(Event) + Clone + Send + 'static {
+    fn teller(&self) -> impl Fn(Event) + Clone + Send + Sync + 'static {
         let inputs = self.inputs.clone();
         move |event| drop(inputs.send(Input::Event(event)))
     }
@@ -181,7 +185,7 @@ impl Driver<Worker> for Hands {
         }
     }
 
-    fn perform(&mut self, action: Action) -> Result<(), Error> {
+    fn perform(&mut self, action: Action) -> ControlFlow<Result<(), Error>> {
         match action {
             Action::Dial(id, address) => self.dial(id, address),
             Action::Send(id, message) => {
@@ -201,7 +205,8 @@ impl Driver<Worker> for Hands {
                 }
             }
             Action::KillExecutor(id) => drop(self.executors.remove(&id)),
+            Action::Leave => return ControlFlow::Break(Ok(())),
         }
-        Ok(())
+        ControlFlow::Continue(())
     }
 }

@@ -26,6 +26,8 @@ pub struct Beacon {
     pub version: u32,
     /// Where it serves HTTP, such as `http://127.0.0.1:7080`.
     pub url: String,
+    /// Its last beacon says so, and no standby need wait for it.
+    pub has_left: bool,
 }
 
 impl Beacon {
@@ -83,6 +85,8 @@ pub struct Report {
     pub following: Option<Term>,
     /// Whether it has lately heard from the coordinator that this goes to, be that a leader or a standby.
     pub hears_you: bool,
+    /// The worker has been given notice. It stays only while its job can use the time, and takes no new work.
+    pub is_leaving: bool,
     pub work: Option<Box<Work>>,
 }
 

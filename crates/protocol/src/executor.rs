@@ -126,7 +126,7 @@ pub struct Orders {
     pub complete: Option<CheckpointId>,
     /// A snapshot is taken at the first barrier where this holds for every member. That is besides
     /// those at the job's own interval and after the last superstep, which need no order. For a job with
-    /// its own interval it is set only while failures come faster than checkpoints.
+    /// its own interval it is set only while failures come faster than checkpoints, or a member is leaving.
     pub checkpoint_due: bool,
     /// The job is paused: give this attempt up, keep partitions and snapshots, and wait for the next.
     /// It is never taken back.

@@ -16,6 +16,7 @@ macro_rules! sightings {
 sightings! {
     // Faults.
     WorkerKilled, CoordinatorKilled, ExecutorKilled, EverythingKilled, KilledInStorm, PowerLost,
+    WorkerGivenNotice, CoordinatorGivenNotice, EverythingGivenNotice, KilledWhileLeaving,
     WorkerPaused, CoordinatorPaused, WokeIntoNextJob,
     CutOff, PartlyCutOff, ConnectionsReset, FrameGarbled,
     WorkerCutOffForGood, WorkerCutFromStoresForGood, LinksCutForGood, LeaderCutOffForGood,
@@ -26,7 +27,7 @@ sightings! {
     CheckpointLogged, OldCheckpointDeleted, MemberWriting, MemberFinished, Committed, PartPublished, Success,
     CheckpointOfPreparedGraph, Done, OutputEmptied, UserLeft,
     // Recovery.
-    Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, Yielded, OutOfMemory,
+    CheckpointOrderedWhileLeaving, Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, Yielded, OutOfMemory,
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
     StaleFrameInItsRound, SleeperLeftFile,
     // Other answers and ends.

@@ -49,8 +49,11 @@ impl Leader {
         }
     }
 
+    pub fn has_running_jobs(&self) -> bool {
+        self.jobs.iter().any(|job| job.live_attempt().is_some())
+    }
+
     pub fn resign(self, outbox: &mut Outbox) {
-        tracing::warn!("another coordinator has taken over");
         self.desk.close(outbox);
     }
 
@@ -103,7 +106,7 @@ impl Leader {
     }
 
     /// Passes freed permits on between steps, since a checkpoint waits for this once for each member.
-    pub fn hand_over(&mut self, membership: &mut Membership, outbox: &mut Outbox) {
+    pub fn pass_permits_on(&mut self, membership: &mut Membership, outbox: &mut Outbox) {
         let granted = self.grant_permits(membership);
         self.direct_workers(Some(&granted), membership, outbox);
     }

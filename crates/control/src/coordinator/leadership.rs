@@ -18,6 +18,9 @@ use crate::time::beat_interval;
 /// A beacon that stays the same for this many failure timeouts is deleted. A live owner just writes it again.
 const BEACON_LIFE_TIMEOUTS: u32 = 12;
 
+/// However long the failure timeout, a standby learns this soon that the leader has left.
+const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// One coordinator's beacon throughout one term.
 pub(super) struct Presence {
     workers: Rc<Cell<u32>>,
@@ -63,6 +66,13 @@ impl Presence {
     }
 }
 
+/// Writes a coordinator's last beacon. A standby does so too, since it may have a bid on its way to the log.
+pub(super) async fn say_farewell(io: Io, config: Config, id: CoordinatorId) {
+    io.await_puts(&config.store_url).await;
+    let own = OwnBeacon { config, id, term: None, workers: Rc::default() };
+    io.persist(|| own.put(&io, Beacon { has_left: true, ..own.next(&io) })).await.ok();
+}
+
 struct OwnBeacon {
     config: Config,
     id: CoordinatorId,
@@ -72,15 +82,23 @@ struct OwnBeacon {
 
 impl OwnBeacon {
     async fn write(&self, io: &Io) -> Result<(), Error> {
-        let beacon = Beacon {
+        self.put(io, self.next(io)).await
+    }
+
+    fn next(&self, io: &Io) -> Beacon {
+        Beacon {
             coordinator: self.id,
             address: self.config.address.clone(),
             term: self.term,
             beat: io.nonce(),
             workers: self.workers.get(),
+            has_left: false,
             version: lockstep_protocol::VERSION,
             url: self.config.url.clone(),
-        };
+        }
+    }
+
+    async fn put(&self, io: &Io, beacon: Beacon) -> Result<(), Error> {
         io.store(&self.config.store_url).put(&Beacon::path(self.id), beacon.encode()).await.map(drop)
     }
 }
@@ -116,6 +134,7 @@ async fn await_vacancy(
     let mut looked_at = None;
     loop {
         match look(&io, &own, leader.coordinator).await {
+            Ok(Some(Beacon { has_left: true, .. })) => return "the leader has left",
             Ok(beacon) => {
                 leader_beacon.replace(beacon.clone());
                 // A store that is slow for us is slow for the leader, so a long round counts for little.
@@ -136,7 +155,7 @@ async fn await_vacancy(
         if outnumbered_for >= timeout {
             return "more workers reach this coordinator than the leader";
         }
-        io.sleep(beat_interval(timeout)).await;
+        io.sleep(beat_interval(timeout).min(LONGEST_LOOK_INTERVAL)).await;
     }
 }
 

@@ -30,6 +30,8 @@ pub(crate) enum Standing {
     Present,
     /// Silent for half the failure timeout. It is not lost, but nothing new is built on it.
     Quiet,
+    /// It has been given notice. It may see its attempt to a checkpoint, and is in no other.
+    Leaving,
     /// Not here, but that is more likely our doing than its own: we have just taken over, or woken.
     Expected,
     Lost,
@@ -59,6 +61,7 @@ struct Link {
     heard_at: Tick,
     following: Option<Term>,
     hears_us: bool,
+    is_leaving: bool,
     working_on: Option<JobKey>,
     told: Option<Told>,
 }
@@ -144,6 +147,7 @@ impl Membership {
             heard_at,
             following: None,
             hears_us: false,
+            is_leaving: false,
             working_on: None,
             told: None,
         };
@@ -170,6 +174,9 @@ impl Membership {
                 self.wave_began = self.io.now();
             }
             self.last_arrival = self.io.now();
+            self.io.step_shortly();
+        }
+        if report.is_leaving && !std::mem::replace(&mut link.is_leaving, true) {
             self.io.step_shortly();
         }
         let working_on = report.work.as_ref().map(|work| work.job);
@@ -211,6 +218,7 @@ impl Membership {
 
     pub fn standing(&self, worker: &WorkerInfo) -> Standing {
         match self.link(worker.incarnation).filter(|link| link.has_joined) {
+            Some(link) if link.is_leaving => Standing::Leaving,
             Some(link) if self.io.now() - link.heard_at > self.failure_timeout / 2 => Standing::Quiet,
             Some(_) => Standing::Present,
             None if self
@@ -239,6 +247,10 @@ impl Membership {
 
     pub fn expects_anyone(&self) -> bool {
         !self.expected.is_empty()
+    }
+
+    pub fn anyone_is_leaving(&self) -> bool {
+        self.links.values().any(|link| link.is_leaving)
     }
 
     /// Whether no worker has arrived for `gap`, other than one that keeps restarting.

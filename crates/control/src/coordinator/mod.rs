@@ -3,6 +3,7 @@
 //! Each step looks at the ledger and at what workers last reported, and works out afresh what to log,
 //! send and answer. So a new leader needs no procedure for taking over: it runs the same step.
 
+mod departure;
 mod desk;
 mod leader;
 mod leadership;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Reply, Term, ToCoordinator};
 
+use self::departure::Departure;
 use self::leader::Leader;
 use self::leadership::Presence;
 use self::membership::Membership;
@@ -54,6 +56,8 @@ pub enum Event {
     Received(ConnectionId, ToCoordinator),
     Closed(ConnectionId),
     Answered(OperationId, Outcome),
+    /// The machine is about to be taken away, as SIGTERM says.
+    Notice,
 }
 
 #[derive(Debug)]
@@ -64,6 +68,8 @@ pub enum Action {
     Perform(OperationId, Operation),
     /// The log cannot be read, for this reason. End the process.
     Exit(String),
+    /// End the process, with success.
+    Leave,
 }
 
 type Outbox = VecDeque<Action>;
@@ -78,6 +84,7 @@ pub struct Coordinator {
     term: Option<Term>,
     presence: Option<Presence>,
     leader: Option<Leader>,
+    departure: Option<Departure>,
     outbox: Outbox,
 }
 
@@ -92,6 +99,7 @@ impl Coordinator {
             term: None,
             presence: None,
             leader: None,
+            departure: None,
             outbox: Outbox::new(),
             config,
             io,
@@ -139,6 +147,19 @@ impl Coordinator {
     }
 
     fn step(&mut self) {
+        let is_needed = self.leader.as_ref().is_some_and(Leader::has_running_jobs);
+        if let Some(departure) = &mut self.departure
+            && !(is_needed && departure.lingers(&self.membership))
+        {
+            self.presence = None;
+            if let Some(leader) = self.leader.take() {
+                leader.resign(&mut self.outbox);
+            }
+            if departure.say_farewell(&self.config, self.id) {
+                self.outbox.push_back(Action::Leave);
+            }
+            return;
+        }
         if let Err(error) = self.log.poll() {
             return self.outbox.push_back(Action::Exit(error.to_string()));
         }
@@ -166,6 +187,7 @@ impl Coordinator {
         let term = ledger.term();
         let is_starting = self.term.replace(term).is_none();
         if let Some(deposed) = self.leader.take() {
+            tracing::warn!("another coordinator has taken over");
             deposed.resign(&mut self.outbox);
         }
         let leader = ledger.leader.clone();
@@ -196,6 +218,9 @@ impl Machine for Coordinator {
                 }
             }
             Event::Answered(id, outcome) => self.io.answer(id, outcome),
+            Event::Notice => {
+                self.departure.get_or_insert_with(|| Departure::begin(&self.io));
+            }
         }
     }
 
@@ -205,7 +230,7 @@ impl Machine for Coordinator {
             if self.io.begin_step() {
                 self.step();
             } else if let Some(leader) = &mut self.leader {
-                leader.hand_over(&mut self.membership, &mut self.outbox);
+                leader.pass_permits_on(&mut self.membership, &mut self.outbox);
             }
         }
         let operation = self.io.next_operation().map(|(id, operation)| Action::Perform(id, operation));

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Incarnation, Phase, Progress, Rank, Trouble};
 
+use super::handover::Handover;
 use super::placement::needed_bytes;
 use super::vertex_cover::vertex_cover;
 use super::{Context, LiveAttempt};
@@ -91,6 +92,7 @@ impl Diagnosis {
         io: &Io,
         record: &JobRecord,
         attempt: &LiveAttempt,
+        handover: Handover,
         context: &Context,
     ) -> Health {
         self.note_progress(record, attempt);
@@ -106,7 +108,7 @@ impl Diagnosis {
             return Health::Over(reason.clone());
         }
         let cut_off = self.cut_off_from_store(io.now(), record, attempt, context);
-        let evidence = Evidence::gather(attempt, &cut_off, context.membership);
+        let evidence = Evidence::gather(attempt, &cut_off, handover, context.membership);
         let Some(reason) = evidence.symptom(attempt) else {
             self.failing_since = None;
             return Health::Sound;
@@ -252,6 +254,8 @@ fn ends(attempt: &LiveAttempt, (reporter, named): (Rank, Rank)) -> [Incarnation;
 struct Evidence {
     /// Those that had finished are left out unless a peer misses them, as their parts are durable.
     lost: Vec<Rank>,
+    /// How many of those are still there, but leaving.
+    leaving: usize,
     /// The first trouble that a member has with itself rather than with a peer.
     own_trouble: Option<String>,
     unfit: Vec<(Rank, String)>,
@@ -266,7 +270,12 @@ struct Evidence {
 }
 
 impl Evidence {
-    fn gather(attempt: &LiveAttempt, cut_off_from_store: &[Rank], membership: &Membership) -> Evidence {
+    fn gather(
+        attempt: &LiveAttempt,
+        cut_off_from_store: &[Rank],
+        handover: Handover,
+        membership: &Membership,
+    ) -> Evidence {
         let mut evidence = Evidence::default();
         for (rank, trouble) in attempt.troubles().filter(|(rank, _)| !attempt.is_lost(*rank, membership)) {
             evidence.add_trouble(attempt, rank, trouble);
@@ -284,8 +293,14 @@ impl Evidence {
                 attempt.progress(rank).is_some_and(|progress| progress.phase == Phase::Finished);
             match membership.standing(&seat.worker) {
                 Standing::Lost if !has_finished || !evidence.links.is_empty() => evidence.lost.push(rank),
+                Standing::Leaving
+                    if (handover == Handover::Over && !has_finished) || !evidence.links.is_empty() =>
+                {
+                    evidence.lost.push(rank);
+                    evidence.leaving += 1;
+                }
                 Standing::Quiet | Standing::Expected => evidence.anyone_in_doubt = true,
-                Standing::Lost | Standing::Present => {}
+                Standing::Lost | Standing::Leaving | Standing::Present => {}
             }
         }
         evidence.was_halted = attempt.reports().any(|(_, work)| work.halted);
@@ -330,9 +345,14 @@ impl Evidence {
 
     /// The most telling thing that is wrong, if anything is.
     fn symptom(&self, attempt: &LiveAttempt) -> Option<String> {
+        let [one, several] = if self.leaving == self.lost.len() {
+            ["is leaving", "are leaving"]
+        } else {
+            ["was lost", "were lost"]
+        };
         let loss = self.lost.split_first().map(|(first, others)| match others.len() {
-            0 => format!("worker {} was lost", attempt.name(*first)),
-            others => format!("worker {} and {others} more were lost", attempt.name(*first)),
+            0 => format!("worker {} {one}", attempt.name(*first)),
+            others => format!("worker {} and {others} more {several}", attempt.name(*first)),
         });
         let link = |&(reporter, named): &(Rank, Rank)| {
             format!("worker {} cannot reach worker {}", attempt.name(reporter), attempt.name(named))

@@ -11,6 +11,7 @@ mod checkpoints;
 mod checkup;
 mod diagnosis;
 mod ending;
+mod handover;
 pub(crate) mod history;
 mod input;
 mod interval;
@@ -33,6 +34,7 @@ use self::checkpoints::Sweeper;
 use self::checkup::Checkup;
 use self::diagnosis::{Diagnosis, Health};
 use self::ending::{Ending, Precommit};
+use self::handover::Handover;
 use self::history::Historian;
 use self::interval::Pacer;
 use self::staffing::{Staffing, Vacancies};
@@ -85,6 +87,7 @@ pub(crate) struct Job {
     checkup: Option<Checkup>,
     stragglers: Stragglers,
     stragglers_evicted: usize,
+    handover: Handover,
     vacancies: Vacancies,
     pacer: Pacer,
     sweeper: Sweeper,
@@ -109,6 +112,7 @@ impl Job {
             checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
             stragglers: Stragglers::default(),
             stragglers_evicted: 0,
+            handover: Handover::default(),
             vacancies: Vacancies::default(),
             pacer: Pacer::default(),
             sweeper: Sweeper::default(),
@@ -216,6 +220,7 @@ impl Job {
         self.diagnosis.begin_attempt(&logged.seats);
         self.pacer.begin_attempt();
         self.stragglers = Stragglers::default();
+        self.handover = Handover::default();
         self.vacancies = Vacancies::default();
         self.precommit = None;
     }
@@ -249,14 +254,13 @@ impl Job {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         self.meter.observe(record, attempt);
         self.sweeper.step(&self.io, &context.config.store_url, record);
+        self.handover.step(&self.io, record, attempt, self.meter.saving(), context.membership);
         let health = match &mut self.checkup {
             Some(checkup) => checkup.examine(&self.io, attempt, context, &mut self.meter),
-            None => self.diagnosis.examine(&self.io, record, attempt, context),
+            None => self.diagnosis.examine(&self.io, record, attempt, self.handover, context),
         };
-        attempt.order(
-            record.newest_checkpoint(),
-            self.pacer.is_due(&self.io, context.config, record, attempt, self.meter.age()),
-        );
+        let is_due = self.pacer.is_due(&self.io, context.config, record, attempt, self.meter.age());
+        attempt.order(record.newest_checkpoint(), is_due || self.handover.wants_checkpoint());
         if let Health::Hopeless(reason) = health {
             return vec![failure(reason)];
         }

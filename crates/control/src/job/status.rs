@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Checkpoint, CheckupStatus, Footprint, HistoryEvent, JobState, JobStatus, MemberStatus, Phase, Phases,
-    Trouble, seconds,
+    Saving, Trouble, seconds,
 };
 
 use super::{LiveAttempt, history};
@@ -51,6 +51,10 @@ impl Meter {
 
     pub fn footprint(&self) -> Option<Footprint> {
         self.tally.footprint
+    }
+
+    pub fn saving(&self) -> &Saving {
+        &self.tally.status.saving
     }
 
     pub fn checkup(&mut self) -> &mut CheckupStatus {

@@ -49,6 +49,7 @@ pub(super) struct Coordinators {
     leader: Option<Leader>,
     /// Whether the leader should have a report now.
     has_news: bool,
+    is_leaving: bool,
     last_complaint: Option<String>,
 }
 
@@ -85,6 +86,7 @@ impl Coordinators {
             highest_term: Term(0),
             leader: None,
             has_news: false,
+            is_leaving: false,
             last_complaint: None,
         }
     }
@@ -105,6 +107,11 @@ impl Coordinators {
 
     pub fn report_soon(&mut self) {
         self.has_news = true;
+    }
+
+    pub fn announce_leaving(&mut self) {
+        self.is_leaving = true;
+        self.report_soon();
     }
 
     /// Gives a directive only if it is to be obeyed.
@@ -227,7 +234,7 @@ impl Coordinators {
                 link.reported = Some((self.io.now(), following));
                 let work = work.take_if(|_| leads).and_then(|work| work()).map(Box::new);
                 let hears_you = link.has_answered && self.io.now() - link.heard_at < self.failure_timeout;
-                let report = Report { following, hears_you, work };
+                let report = Report { following, hears_you, is_leaving: self.is_leaving, work };
                 outbox.push_back(Action::Send(connection, ToCoordinator::Report(report)));
             }
         }

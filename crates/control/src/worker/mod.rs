@@ -2,6 +2,9 @@
 //!
 //! A worker decides nothing about a job. Without a leader it lets its executor carry on, so that losing
 //! a coordinator costs no work; the attempt's number keeps that harmless if the job has moved on.
+//!
+//! A worker that is given notice begins no other attempt. It exits as soon as its job has let it go or can
+//! gain nothing from it, and within [`GRACE`] whatever happens.
 
 mod coordinators;
 mod post;
@@ -17,7 +20,8 @@ use lockstep_protocol::{
 use self::coordinators::Coordinators;
 use self::post::Post;
 use crate::io::{Io, Operation, OperationId, Outcome};
-use crate::{ConnectionId, Machine, Tick};
+use crate::time::WAKE_INTERVAL;
+use crate::{ConnectionId, GRACE, Machine, Tick};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -46,6 +50,8 @@ pub enum Event {
     ExecutorExited(ExecutorId, String),
     /// No executor could be started, for this reason.
     ExecutorUnavailable(ExecutorId, String),
+    /// The machine is about to be taken away, as SIGTERM says.
+    Notice,
 }
 
 #[derive(Debug)]
@@ -58,6 +64,8 @@ pub enum Action {
     StartExecutor(ExecutorId),
     Instruct(ExecutorId, ToExecutor),
     KillExecutor(ExecutorId),
+    /// End the process, with success.
+    Leave,
 }
 
 type Outbox = VecDeque<Action>;
@@ -67,6 +75,8 @@ pub struct Worker {
     resources: Resources,
     coordinators: Coordinators,
     post: Option<Post>,
+    /// In real time.
+    noticed_at: Option<Tick>,
     outbox: Outbox,
 }
 
@@ -80,6 +90,7 @@ impl Worker {
             coordinators: Coordinators::new(&io, &store_url, info),
             resources: Resources { store_url, threads, memory_bytes, scratch },
             post: None,
+            noticed_at: None,
             outbox: Outbox::new(),
             io,
         }
@@ -113,7 +124,11 @@ impl Worker {
             post.leave(&mut self.outbox);
             self.coordinators.report_soon();
         }
-        if let Some(assignment) = directive.assignment {
+        if self.noticed_at.is_some() {
+            if directive.assignment.zip(self.post.as_ref()).is_some_and(|(next, post)| post.precedes(&next)) {
+                return self.leave("its job has moved on");
+            }
+        } else if let Some(assignment) = directive.assignment {
             let post = self.post.get_or_insert_with(|| Post::new(&self.io, assignment.setup.key));
             post.begin(assignment, &self.resources, &mut self.outbox);
             self.coordinators.report_soon();
@@ -130,7 +145,30 @@ impl Worker {
                 self.coordinators.report_soon();
             }
         }
+        if let Some(why) = self.reason_to_leave() {
+            return self.leave(why);
+        }
         self.coordinators.step(|| self.post.as_ref().map(Post::work), &mut self.outbox);
+    }
+
+    /// Trouble that comes after the notice is not reported: it is more likely the shutdown's doing than the
+    /// program's, and if not, the next attempt will meet it again.
+    fn reason_to_leave(&self) -> Option<&'static str> {
+        let since_notice = self.io.clock().real - self.noticed_at?;
+        match &self.post {
+            None => Some("no job needs it"),
+            Some(post) if post.is_over() => Some("its attempt is over"),
+            Some(_) if !self.coordinators.has_leader() => Some("it has no coordinator to hand over to"),
+            Some(_) => (since_notice + 2 * WAKE_INTERVAL >= GRACE).then_some("its time is up"),
+        }
+    }
+
+    fn leave(&mut self, why: &str) {
+        tracing::info!("this worker leaves: {why}");
+        if let Some(post) = self.post.take() {
+            post.leave(&mut self.outbox);
+        }
+        self.outbox.push_back(Action::Leave);
     }
 }
 
@@ -146,6 +184,11 @@ impl Machine for Worker {
                 if let Some(directive) = self.coordinators.receive(connection, message) {
                     self.obey(directive);
                 }
+            }
+            (Event::Notice, _) => {
+                tracing::info!("this worker has been given notice");
+                self.noticed_at.get_or_insert(self.io.clock().real);
+                self.coordinators.announce_leaving();
             }
             (Event::Closed(connection), _) => self.coordinators.closed(connection),
             (Event::Answered(id, outcome), _) => self.io.answer(id, outcome),

@@ -78,15 +78,24 @@ impl Post {
         self.work.progress.attempt >= next.member_since
     }
 
+    pub fn precedes(&self, next: &Assignment) -> bool {
+        self.work.progress.attempt < next.plan.attempt
+    }
+
+    /// Whether this attempt will get no further here.
+    pub fn is_over(&self) -> bool {
+        self.work.halted || self.work.progress.trouble.is_some()
+    }
+
     pub fn leave(self, outbox: &mut Outbox) {
         outbox.extend(self.executor().map(Action::KillExecutor));
     }
 
     pub fn begin(&mut self, assignment: Assignment, resources: &Resources, outbox: &mut Outbox) {
-        let Assignment { setup, plan, rank, .. } = assignment;
-        if plan.attempt <= self.work.progress.attempt {
+        if !self.precedes(&assignment) {
             return;
         }
+        let Assignment { setup, plan, rank, .. } = assignment;
         tracing::debug!("job {}: rank {rank} in attempt {}", setup.id, plan.attempt);
         let Share { input_bytes_read, peak_memory_bytes, .. } = self.work.progress.own;
         let own = Share { input_bytes_read, peak_memory_bytes, ..Share::default() };

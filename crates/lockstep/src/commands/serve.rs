@@ -11,7 +11,7 @@ use crate::display;
 use crate::local::{Alarm, ClusterPlan, LocalCluster};
 
 pub fn coordinator(args: CoordinatorArgs) -> Result<()> {
-    match lockstep_node::serve_coordinator(CoordinatorOptions {
+    Ok(lockstep_node::serve_coordinator(CoordinatorOptions {
         store_url: args.store.url,
         listen: args.address.listen,
         advertise: args.address.advertise,
@@ -22,11 +22,11 @@ pub fn coordinator(args: CoordinatorArgs) -> Result<()> {
         store_bytes_per_second: args.policy.store_bytes_per_second,
         retention: args.policy.retention,
         ephemeral: args.ephemeral,
-    })? {}
+    })?)
 }
 
 pub fn worker(args: WorkerArgs) -> Result<()> {
-    match lockstep_node::serve_worker(WorkerOptions {
+    Ok(lockstep_node::serve_worker(WorkerOptions {
         store_url: args.store.url,
         listen: args.address.listen,
         advertise: args.address.advertise,
@@ -35,7 +35,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         threads: args.resources.threads,
         memory_bytes: args.resources.memory_bytes,
         scratch: args.resources.scratch,
-    })? {}
+    })?)
 }
 
 pub fn cluster(args: ClusterArgs) -> Result<()> {

@@ -131,7 +131,10 @@ impl Family {
         if matches!(status.code(), Some(1 | 2)) {
             return (self.raise)(Alarm::Broken(format!("{name} gave up, for the reason above")));
         }
-        tracing::warn!("lost {name} ({status})");
+        match status.success() {
+            true => tracing::info!("{name} has left"),
+            false => tracing::warn!("lost {name} ({status})"),
+        }
         if role == Role::Coordinator {
             self.restart(role);
         }

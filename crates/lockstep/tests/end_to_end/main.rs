@@ -15,6 +15,7 @@ mod doctor;
 mod formats;
 mod generated;
 mod guarantees;
+mod handover;
 mod history;
 mod http;
 mod initial;

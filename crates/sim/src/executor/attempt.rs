@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lockstep_control::io::{Operation, StoreCall};
 use lockstep_executor::Cadence;
-use lockstep_protocol::{CheckpointId, PartitionId, Phase, Trouble};
+use lockstep_protocol::{Activity, CheckpointId, PartitionId, Phase, Trouble};
 use lockstep_store::Error as StoreError;
 
 use super::assignment::Need;
@@ -48,9 +48,12 @@ impl Executor {
     }
 
     pub async fn run(&mut self, assignment: &Rc<Assignment>) -> Result<()> {
+        let began = assignment.line.process.now();
         assignment.wait_until_linked().await?;
         self.acquire(assignment).await?;
         let mut state = self.restore(assignment).await?;
+        let micros = (assignment.line.process.now() - began).as_micros() as u64;
+        assignment.report(|progress| progress.own.timing.activity_micros[Activity::Read as usize] = micros);
         let unsaved =
             self.held.iter().filter(|(_, saved)| !saved.get()).map(|(id, saved)| (*id, saved.clone()));
         let saver =
@@ -161,7 +164,12 @@ impl Executor {
         self.world.see(Seen::MemberRunning);
         assignment.announce(|_| {});
         while !self.has_halted(state) {
+            let began = process.now();
             let is_unanimous = self.step(assignment, state).await?;
+            assignment.report(|progress| {
+                progress.own.timing.supersteps += 1;
+                progress.own.timing.superstep_micros += (process.now() - began).as_micros() as u64;
+            });
             self.show(assignment, state);
             self.snapshots.prune(&assignment.orders());
             let Some(saver) = &saver else { continue };

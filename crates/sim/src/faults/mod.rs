@@ -1,6 +1,7 @@
 //! What goes wrong, and when. Each fault is a thread that strikes, waits, and undoes what it did.
 
 mod lasting;
+mod notice;
 mod passing;
 mod wide;
 

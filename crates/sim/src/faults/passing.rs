@@ -14,7 +14,7 @@ impl Saboteur {
     pub(super) async fn passing_fault(&self) {
         await_moment(&self.process).await;
         let (world, dice) = (self.world(), self.dice());
-        match dice.among(1..=40) {
+        match dice.among(1..=47) {
             1..=7 => self.kill(vec![self.victim()]).await,
             8..=9 => self.kill(vec![self.victim(), self.worker(), self.worker()]).await,
             10 => {
@@ -30,6 +30,7 @@ impl Saboteur {
             37 => self.crash_executors().await,
             38 => self.worker().garbles_a_frame.set(true),
             39 => self.fill_scratch().await,
+            40..=46 => self.give_notice().await,
             _ => self.change_input(),
         }
     }

@@ -9,7 +9,7 @@ use lockstep_control::io::{Operation, StoreCall};
 use lockstep_control::{ConnectionId, Machine};
 use lockstep_protocol::{FromCoordinator, Report, ToCoordinator, WorkerInfo};
 
-use super::{Answers, Clock, Node};
+use super::{Answers, Clock, Node, Notice};
 use crate::world::network::{Listener, Received, Socket};
 use crate::world::{Process, until};
 
@@ -18,6 +18,7 @@ struct Driver {
     process: Rc<Process>,
     clock: Clock,
     answers: Answers,
+    notice: Rc<Notice>,
     listener: Rc<Listener<ToCoordinator, FromCoordinator>>,
     sockets: BTreeMap<ConnectionId, Socket<FromCoordinator, ToCoordinator>>,
     accepted: u64,
@@ -48,6 +49,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         process: process.clone(),
         clock,
         answers: Answers::default(),
+        notice: node.notice.borrow().clone(),
         listener,
         sockets: BTreeMap::new(),
         accepted: 0,
@@ -63,6 +65,9 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
 impl Driver {
     fn hand_over_events(&mut self) {
         let (now, process) = (self.clock.now(), &self.process);
+        if self.notice.take(&self.process) {
+            self.machine.handle(now, Event::Notice);
+        }
         while let Some(socket) = self.listener.accept() {
             self.accepted += 1;
             self.sockets.insert(ConnectionId(self.accepted), socket);
@@ -113,6 +118,7 @@ impl Driver {
                     }
                     self.answers.ask(process, id, operation)
                 }
+                Action::Leave => return process.kill(),
                 Action::Exit(reason) => {
                     process.world.conclude(Err(format!("a coordinator exited: {reason}")))
                 }

@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_control::Tick;
 use lockstep_control::io::{Operation, OperationId, Outcome};
+use lockstep_control::{GRACE, Tick};
 
 use crate::scenario::ClusterPlan;
 use crate::world::{Host, Process, World, seconds, storage};
@@ -24,6 +24,8 @@ pub struct Node {
     /// The newest on this host.
     executor: RefCell<Option<Rc<Process>>>,
     port: Cell<u32>,
+    /// That of the present process.
+    notice: RefCell<Rc<Notice>>,
     /// How many faults now fill the scratch disk.
     pub scratch_faults: Cell<u32>,
     /// Whether the next data frame that leaves this host is lost or repeated.
@@ -49,6 +51,7 @@ pub fn cluster(world: &Rc<World>, plan: &ClusterPlan, first_host: usize) -> Vec<
         process: RefCell::default(),
         executor: RefCell::default(),
         port: Cell::default(),
+        notice: RefCell::default(),
         scratch_faults: Cell::default(),
         garbles_a_frame: Cell::default(),
     };
@@ -66,6 +69,7 @@ impl Node {
         let process = self.world.start_process(&self.name, self.host);
         process.trace(format_args!("starts at {address}"));
         self.process.replace(Some(process.clone()));
+        self.notice.take();
         match self.role {
             Role::Coordinator => coordinator::start(self, &process, address),
             Role::Worker { memory_bytes } => worker::start(self, &process, address, memory_bytes),
@@ -90,12 +94,48 @@ impl Node {
         self.process().inspect(|process| process.kill());
     }
 
+    /// Gives the process that it went to.
+    pub fn give_notice(&self) -> Option<Rc<Process>> {
+        self.notice.borrow().is_pending.set(true);
+        self.process().inspect(|process| {
+            process.trace(format_args!("is given notice"));
+            process.wake();
+        })
+    }
+
     /// Pauses its processes and disowns them. Nothing is closed, so peers hear only silence.
     pub fn freeze(&self) -> Vec<Rc<Process>> {
         let mut processes = Vec::from_iter(self.process.take().into_iter().chain(self.executor.take()));
         processes.retain(|process| process.is_alive());
         processes.iter().for_each(|process| process.pause());
         processes
+    }
+}
+
+/// SIGTERM, as one process gets it.
+#[derive(Default)]
+struct Notice {
+    is_pending: Cell<bool>,
+    /// In the process's own time, which leaves out its pauses.
+    taken_at: Cell<Option<Duration>>,
+}
+
+impl Notice {
+    /// Whether one has just come. Ends the run if the process has outstayed an earlier one.
+    fn take(&self, process: &Process) -> bool {
+        // By a clock that runs slow.
+        if self.taken_at.get().is_some_and(|taken_at| process.has_reached(taken_at + GRACE * 100 / 90)) {
+            process
+                .world
+                .conclude(Err(format!("{} is still there {GRACE:?} after its notice", process.name)));
+        }
+        let has_come = self.is_pending.take();
+        self.taken_at.update(|earlier| earlier.or(has_come.then(|| process.now())));
+        has_come
+    }
+
+    fn is_taken(&self) -> bool {
+        self.taken_at.get().is_some()
     }
 }
 

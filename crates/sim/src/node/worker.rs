@@ -6,9 +6,10 @@ use std::rc::Rc;
 
 use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
 use lockstep_control::{ConnectionId, Machine};
-use lockstep_protocol::{FromCoordinator, Progress, ToCoordinator};
+use lockstep_protocol::{FromCoordinator, Orders, Progress, ToCoordinator, ToExecutor};
 
-use super::{Answers, Clock, Node};
+use super::{Answers, Clock, Node, Notice};
+use crate::coverage::Seen;
 use crate::executor::{self, FromWorker, Link, PeerMessage};
 use crate::world::network::{Listener, Received, Socket, socket_pair};
 use crate::world::{Process, until};
@@ -19,6 +20,7 @@ struct Driver {
     process: Rc<Process>,
     clock: Clock,
     answers: Answers,
+    notice: Rc<Notice>,
     listener: Rc<Listener<PeerMessage, PeerMessage>>,
     /// Those whose greeting has yet to come.
     callers: Vec<Link>,
@@ -42,6 +44,7 @@ pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_byt
         process: process.clone(),
         clock,
         answers: Answers::default(),
+        notice: node.notice.borrow().clone(),
         listener,
         callers: Vec::new(),
         coordinators: BTreeMap::new(),
@@ -59,6 +62,9 @@ impl Driver {
     fn hand_over_events(&mut self) {
         let now = self.clock.now();
         let mut handle = |event| self.machine.handle(now, event);
+        if self.notice.take(&self.process) {
+            handle(Event::Notice);
+        }
         while let Some((id, outcome)) = self.answers.next() {
             handle(Event::Answered(id, outcome));
         }
@@ -99,7 +105,16 @@ impl Driver {
                 Action::Close(id) => drop(self.coordinators.remove(&id)),
                 Action::Perform(id, operation) => self.answers.ask(&process, id, operation),
                 Action::StartExecutor(id) => self.start_executor(id),
+                Action::Instruct(_, ToExecutor::Begin(..)) if self.notice.is_taken() => process
+                    .world
+                    .conclude(Err(format!("{} begins an attempt after its notice", process.name))),
+                Action::Leave => return process.kill(),
                 Action::Instruct(id, instruction) => {
+                    if self.notice.is_taken()
+                        && matches!(instruction, ToExecutor::Orders(Orders { checkpoint_due: true, .. }))
+                    {
+                        process.world.see(Seen::CheckpointOrderedWhileLeaving);
+                    }
                     if let Some(executor) = self.executors.get(&id) {
                         executor.channel.send(FromWorker::Instruction(instruction));
                     }

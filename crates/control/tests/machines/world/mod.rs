@@ -95,6 +95,10 @@ impl World {
         self.close_links(|_, (coordinator, ..)| coordinator == index);
     }
 
+    pub fn give_notice(&mut self, worker: usize) {
+        self.workers[worker].inbox.push_back(worker::Event::Notice);
+    }
+
     pub fn kill_executor(&mut self, worker: usize) {
         let id = self.executors.remove(&worker).expect("it has an executor").id;
         self.workers[worker].inbox.push_back(worker::Event::ExecutorExited(id, "crashed".into()));
@@ -182,7 +186,7 @@ impl World {
                 self.freeze_after = self.freeze_after.map(|left| left - u32::from(index == 0));
                 self.perform_for_coordinator(index, id, operation);
             }
-            coordinator::Action::Exit(_) => self.kill_coordinator(index),
+            coordinator::Action::Exit(_) | coordinator::Action::Leave => self.kill_coordinator(index),
         }
     }
 
@@ -234,6 +238,7 @@ impl World {
             }
             worker::Action::Instruct(_, message) => self.executor(index).hear(message),
             worker::Action::KillExecutor(_) => drop(self.executors.remove(&index)),
+            worker::Action::Leave => self.kill_worker(index),
         }
     }
 

@@ -82,6 +82,16 @@ fn a_users_binary_that_is_killed_within_a_call_is_recovered() {
 }
 
 #[test]
+fn a_users_binary_outlasts_the_sigterm_that_is_meant_for_its_worker() {
+    let site = site();
+    let cluster = patient_cluster(&site, 1);
+    let job = submit(&cluster, "--fault linger");
+    signal(await_lingering(&site), Signal::TERM);
+    site.write("go-on", "");
+    assert_eq!(cluster.await_done(&job).attempt, Attempt(1));
+}
+
+#[test]
 fn a_pause_within_a_call_does_not_count_towards_its_time_limit() {
     let site = site();
     let cluster = patient_cluster(&site, 1);

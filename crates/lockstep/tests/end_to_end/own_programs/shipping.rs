@@ -195,8 +195,16 @@ fn a_job_id_is_refused_to_other_code() {
 fn a_users_binary_does_not_submit_to_a_cluster_of_another_version() {
     let (site, coordinator) = (Site::new(), CoordinatorId(1));
     let (address, term) = ("127.0.0.1:1".into(), Some(Term(1)));
-    let beacon =
-        Beacon { coordinator, address, term, beat: 0, workers: 0, version: VERSION ^ 1, url: String::new() };
+    let beacon = Beacon {
+        coordinator,
+        address,
+        term,
+        beat: 0,
+        workers: 0,
+        version: VERSION ^ 1,
+        url: String::new(),
+        has_left: false,
+    };
     site.store("store").put(&Beacon::path(coordinator), beacon.encode().into()).unwrap();
     spawn(&site, &binary("katz"), "submit --store store --input in --output out --alpha 0.1")
         .finish()

@@ -23,7 +23,7 @@ use rustix::process::{self, Pid};
 
 pub use self::job::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, Order, PAGERANK, SSSP, SUPERSTEPS, WCC};
 pub use self::network::{CLIENT, Network};
-use crate::support::{Process, Signal, Site, eventually, private_address};
+use crate::support::{Outcome, Process, Signal, Site, eventually, private_address};
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -95,9 +95,12 @@ impl Place {
 impl Rig {
     /// A leading coordinator, workers that have all joined, and the graph that [`Rig::submit`] uses.
     pub fn start(storage: Storage, workers: usize) -> Rig {
-        let rig = Rig::with_timeout(storage, workers, FAILURE_TIMEOUT);
-        rig.place.site.store(&rig.place.url("edges")).put("edges.tsv", job::graph().tsv().into()).unwrap();
-        rig
+        Rig::with_timeout(storage, workers, FAILURE_TIMEOUT).with_graph()
+    }
+
+    pub fn with_graph(self) -> Rig {
+        self.place.site.store(&self.place.url("edges")).put("edges.tsv", job::graph().tsv().into()).unwrap();
+        self
     }
 
     pub fn with_timeout(storage: Storage, workers: usize, failure_timeout: Duration) -> Rig {
@@ -179,6 +182,13 @@ impl Rig {
             let node = self.nodes.get_mut(name).unwrap();
             node.dead.push_mut(node.process.take().unwrap()).reap();
         }
+    }
+
+    /// For a node that has been told to end.
+    #[track_caller]
+    pub fn await_exit(&mut self, name: &str) -> Outcome {
+        let node = self.nodes.get_mut(name).unwrap();
+        node.dead.push_mut(node.process.take().unwrap()).await_exit()
     }
 
     /// Says whether there was such a process.

@@ -60,6 +60,11 @@ impl Process {
 
     #[track_caller]
     pub fn finish(mut self) -> Outcome {
+        self.await_exit()
+    }
+
+    #[track_caller]
+    pub fn await_exit(&mut self) -> Outcome {
         let status = eventually(|| {
             self.child.try_wait().unwrap().ok_or_else(|| format!("{} runs on", self.description))
         });

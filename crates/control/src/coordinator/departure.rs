@@ -1,0 +1,50 @@
+//! How a coordinator goes when it is given notice, within [`GRACE`].
+//!
+//! A leader first sees its workers' hand-overs through, since they may share its machine or its fate and
+//! cannot log a checkpoint without it. Then its last beacon tells the standbys not to wait for it.
+
+use std::time::Duration;
+
+use lockstep_protocol::CoordinatorId;
+
+use super::Config;
+use super::leadership::say_farewell;
+use super::membership::Membership;
+use crate::io::{Io, Task};
+use crate::{GRACE, Tick};
+
+/// For workers that got the same signal to say so.
+const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
+
+/// For the last beacon. Without it, the standbys wait for the failure timeout.
+const FAREWELL_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Times are real, since whoever gave the notice does not stop the clock for our pauses.
+pub(super) struct Departure {
+    io: Io,
+    noticed_at: Tick,
+    /// With when it began.
+    farewell: Option<(Task<()>, Tick)>,
+}
+
+impl Departure {
+    pub fn begin(io: &Io) -> Departure {
+        tracing::info!("this coordinator has been given notice");
+        io.step_soon();
+        Departure { io: io.clone(), noticed_at: io.clock().real, farewell: None }
+    }
+
+    /// Whether a coordinator that leads running jobs should do so a little longer.
+    pub fn lingers(&self, membership: &Membership) -> bool {
+        let waited = self.io.clock().real - self.noticed_at;
+        waited < SIGNAL_SPREAD || (membership.anyone_is_leaving() && waited + 2 * FAREWELL_PATIENCE < GRACE)
+    }
+
+    /// Says whether that is done, or not worth waiting for any more.
+    pub fn say_farewell(&mut self, config: &Config, id: CoordinatorId) -> bool {
+        let now = self.io.clock().real;
+        let start = || (Task::start(&self.io, |io| say_farewell(io, config.clone(), id)), now);
+        let (farewell, began) = self.farewell.get_or_insert_with(start);
+        farewell.poll().is_some() || now - *began >= FAREWELL_PATIENCE
+    }
+}

@@ -1,0 +1,104 @@
+//! How long a job waits for workers that have been given notice.
+
+use lockstep_control::{GRACE, coordinator};
+use lockstep_protocol::JobState::{Done, Paused, Running};
+use lockstep_protocol::{JobSpec, Phase, Trouble};
+
+use crate::world::*;
+
+/// Three members and a spare, with a checkpoint at 100 and each superstep taking a second.
+fn running_at(superstep: u64, spec: JobSpec) -> World {
+    let mut world = World::running(4, spec);
+    world.checkpoint(100);
+    for executor in world.executors.values_mut() {
+        let timing = &mut executor.progress.own.timing;
+        (timing.supersteps, timing.superstep_micros) = (superstep, superstep * 1_000_000);
+    }
+    world.advance_to(superstep);
+    world
+}
+
+fn seldom_saved() -> JobSpec {
+    JobSpec { checkpoint_every: Some(100), ..spec("out", 3) }
+}
+
+#[test]
+fn a_worker_stays_until_a_checkpoint_holds_all_that_came_before_its_notice() {
+    let mut world = running_at(150, seldom_saved());
+    world.give_notice(1);
+    world.run(MOMENT);
+    assert!(world.executor(0).orders.checkpoint_due);
+    // One that was already on its way.
+    (0..3).for_each(|worker| world.save_snapshot(worker, 120));
+    world.run(MOMENT);
+    world.assert_job(Running, 1, "");
+    world.checkpoint(151);
+    assert!(world.workers[1].is_dead);
+    assert_eq!(world.member_names(), ["w0", "w3", "w2"]);
+    assert_eq!(world.plan().restore.unwrap().id.superstep, 151);
+    assert!(!world.executor(0).orders.checkpoint_due);
+}
+
+#[test]
+fn a_job_waits_no_longer_than_a_rollback_would_set_it_back_nor_beyond_the_grace() {
+    for (superstep, patience) in [(104, 4 * SECOND), (199, 15 * SECOND)] {
+        let mut world = running_at(superstep, seldom_saved());
+        world.give_notice(1);
+        world.run(patience - MOMENT);
+        world.assert_job(Running, 1, "");
+        world.run(2 * MOMENT);
+        world.assert_job(Running, 2, "");
+        assert!(world.workers[1].is_dead);
+    }
+}
+
+#[test]
+fn a_job_that_can_gain_nothing_lets_a_worker_go_at_once() {
+    let never_saved = JobSpec { checkpoint_every: Some(0), ..spec("out", 3) };
+    let mut slow = running_at(150, seldom_saved());
+    slow.executors.values_mut().for_each(|executor| executor.progress.own.timing.superstep_micros *= 16);
+    slow.run(MOMENT);
+    for mut world in [running_at(100, seldom_saved()), running_at(150, never_saved), slow] {
+        world.give_notice(1);
+        world.run(MOMENT);
+        world.assert_job(Running, 2, "");
+        assert!(world.workers[1].is_dead);
+    }
+}
+
+#[test]
+fn a_worker_that_has_written_its_part_costs_no_rollback_however_slow_the_others() {
+    let mut world = running_at(150, seldom_saved());
+    world.executors.values_mut().for_each(|executor| executor.progress.phase = Phase::Writing);
+    world.give_notice(1);
+    world.run(SECOND);
+    world.write_part(1);
+    world.run(GRACE - SECOND);
+    assert!(world.workers[1].is_dead);
+    world.finish();
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn an_executor_that_the_shutdown_brings_down_does_not_fail_its_job() {
+    let mut world = running_at(150, seldom_saved());
+    world.give_notice(1);
+    world.complain(1, Trouble::Fatal("the program called exit".into()));
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
+}
+
+#[test]
+fn a_leader_that_is_given_notice_with_its_workers_logs_their_checkpoint_before_it_gives_way() {
+    let mut world = running_at(150, seldom_saved());
+    world.add_coordinator();
+    world.coordinators[0].inbox.push_back(coordinator::Event::Notice);
+    world.run(MOMENT / 4);
+    (0..4).for_each(|worker| world.give_notice(worker));
+    world.run(3 * SECOND);
+    world.checkpoint(151);
+    assert!(world.coordinators[0].is_dead && world.workers.iter().all(|worker| worker.is_dead));
+    world.run(SECOND);
+    world.assert_job(Paused, 1, "worker w0 and 2 more are leaving");
+    assert_eq!(world.status().checkpoint_superstep, Some(151));
+}
