@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::CoordinatorId;
+use lockstep_protocol::{CoordinatorId, Term};
 
 use super::Config;
 use super::leadership::say_farewell;
@@ -34,16 +34,16 @@ impl Departure {
         Departure { io: io.clone(), noticed_at: io.clock().real, farewell: None }
     }
 
-    /// Whether a coordinator that leads running jobs should do so a little longer.
+    /// Whether a leader that is busy should lead a little longer.
     pub fn lingers(&self, membership: &Membership) -> bool {
         let waited = self.io.clock().real - self.noticed_at;
         waited < SIGNAL_SPREAD || (membership.anyone_is_leaving() && waited + 2 * FAREWELL_PATIENCE < GRACE)
     }
 
     /// Says whether that is done, or not worth waiting for any more.
-    pub fn say_farewell(&mut self, config: &Config, id: CoordinatorId) -> bool {
+    pub fn say_farewell(&mut self, config: &Config, id: CoordinatorId, term: Option<Term>) -> bool {
         let now = self.io.clock().real;
-        let start = || (Task::start(&self.io, |io| say_farewell(io, config.clone(), id)), now);
+        let start = || (Task::start(&self.io, |io| say_farewell(io, config.clone(), id, term)), now);
         let (farewell, began) = self.farewell.get_or_insert_with(start);
         farewell.poll().is_some() || now - *began >= FAREWELL_PATIENCE
     }

@@ -49,8 +49,9 @@ impl Leader {
         }
     }
 
-    pub fn has_running_jobs(&self) -> bool {
-        self.jobs.iter().any(|job| job.live_attempt().is_some())
+    /// Whether any job is open, or has yet to have its history saved.
+    pub fn is_busy(&self) -> bool {
+        !self.jobs.is_empty() || !self.historians.is_empty()
     }
 
     pub fn resign(self, outbox: &mut Outbox) {

@@ -67,9 +67,11 @@ impl Presence {
 }
 
 /// Writes a coordinator's last beacon. A standby does so too, since it may have a bid on its way to the log.
-pub(super) async fn say_farewell(io: Io, config: Config, id: CoordinatorId) {
-    io.await_puts(&config.store_url).await;
-    let own = OwnBeacon { config, id, term: None, workers: Rc::default() };
+///
+/// A leader's keeps its term, or clients would take a deposed leader's beacon for the newest.
+pub(super) async fn say_farewell(io: Io, config: Config, id: CoordinatorId, term: Option<Term>) {
+    io.await_puts(&config.store_url, Beacon::FOLDER).await;
+    let own = OwnBeacon { config, id, term, workers: Rc::default() };
     io.persist(|| own.put(&io, Beacon { has_left: true, ..own.next(&io) })).await.ok();
 }
 

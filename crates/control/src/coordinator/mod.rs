@@ -147,15 +147,16 @@ impl Coordinator {
     }
 
     fn step(&mut self) {
-        let is_needed = self.leader.as_ref().is_some_and(Leader::has_running_jobs);
+        let is_busy = self.leader.as_ref().is_some_and(Leader::is_busy);
         if let Some(departure) = &mut self.departure
-            && !(is_needed && departure.lingers(&self.membership))
+            && !(is_busy && departure.lingers(&self.membership))
         {
+            let own_term = self.term.filter(|_| self.leader.is_some());
             self.presence = None;
             if let Some(leader) = self.leader.take() {
                 leader.resign(&mut self.outbox);
             }
-            if departure.say_farewell(&self.config, self.id) {
+            if departure.say_farewell(&self.config, self.id, own_term) {
                 self.outbox.push_back(Action::Leave);
             }
             return;

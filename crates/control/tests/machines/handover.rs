@@ -2,7 +2,7 @@
 
 use lockstep_control::{GRACE, coordinator};
 use lockstep_protocol::JobState::{Done, Paused, Running};
-use lockstep_protocol::{JobSpec, Phase, Trouble};
+use lockstep_protocol::{Beacon, JobSpec, Phase, Term, Trouble};
 
 use crate::world::*;
 
@@ -101,4 +101,14 @@ fn a_leader_that_is_given_notice_with_its_workers_logs_their_checkpoint_before_i
     world.run(SECOND);
     world.assert_job(Paused, 1, "worker w0 and 2 more are leaving");
     assert_eq!(world.status().checkpoint_superstep, Some(151));
+}
+
+#[test]
+fn a_leader_that_has_left_still_outranks_the_beacons_of_those_before_it() {
+    let mut world = World::with_workers(1);
+    world.coordinators[0].inbox.push_back(coordinator::Event::Notice);
+    world.run(MOMENT);
+    let path = format!("/store/{}", Beacon::path(world.coordinators[0].machine.id()));
+    let beacon = Beacon::decode(&world.storage.objects[&path]).unwrap();
+    assert_eq!((beacon.has_left, beacon.term), (true, Some(Term(1))));
 }
