@@ -133,9 +133,10 @@ impl Assignment {
         let (began, mut pause, mut told) = (Instant::now(), Duration::from_millis(20), false);
         let longest_pause = Duration::from_secs(1).max(LONGEST_PAUSE_A_MEMBER * self.mesh.members() as u32);
         let show = |why: Option<String>| {
-            if need == Need::Essential {
-                self.announce(|progress| progress.waiting_for = why);
-            }
+            self.announce(|progress| match need {
+                Need::Essential => progress.waiting_for = why,
+                Need::Background => progress.cannot_save = why,
+            });
         };
         loop {
             match work() {

@@ -100,8 +100,10 @@ pub struct Seconds {
 }
 
 /// What the job has asked of the store, over all attempts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Saving {
+    /// Why no checkpoint can be saved just now, though the job may be computing on.
+    pub obstacle: Option<String>,
     pub graph_bytes: u64,
     /// The complete ones. The next two are their sums.
     pub checkpoints: u32,

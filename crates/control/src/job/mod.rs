@@ -19,6 +19,8 @@ mod placement;
 mod staffing;
 mod status;
 mod stragglers;
+mod stranded;
+mod unsaved;
 mod vertex_cover;
 
 use std::collections::BTreeSet;
@@ -40,6 +42,8 @@ use self::interval::Pacer;
 use self::staffing::{Staffing, Vacancies};
 use self::status::Meter;
 use self::stragglers::{Rollback, Stragglers};
+use self::stranded::Stranded;
+use self::unsaved::Unsaved;
 use crate::coordinator::Config;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
@@ -87,7 +91,12 @@ pub(crate) struct Job {
     checkup: Option<Checkup>,
     stragglers: Stragglers,
     stragglers_evicted: usize,
+<<<<<<< HEAD
     handover: Handover,
+=======
+    stranded: Stranded,
+    unsaved: Unsaved,
+>>>>>>> 4bed391 (Say when checkpoints have stopped, and go on without a worker that alone cannot reach the job's files)
     vacancies: Vacancies,
     pacer: Pacer,
     sweeper: Sweeper,
@@ -112,7 +121,12 @@ impl Job {
             checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
             stragglers: Stragglers::default(),
             stragglers_evicted: 0,
+<<<<<<< HEAD
             handover: Handover::default(),
+=======
+            stranded: Stranded::default(),
+            unsaved: Unsaved::default(),
+>>>>>>> 4bed391 (Say when checkpoints have stopped, and go on without a worker that alone cannot reach the job's files)
             vacancies: Vacancies::default(),
             pacer: Pacer::default(),
             sweeper: Sweeper::default(),
@@ -139,7 +153,9 @@ impl Job {
     }
 
     pub fn status(&self, membership: &Membership) -> JobStatus {
-        self.meter.status(self.live_attempt(), membership)
+        let mut status = self.meter.status(self.live_attempt(), membership);
+        status.saving.obstacle = self.live_attempt().and(self.unsaved.obstacle());
+        status
     }
 
     pub fn history(&self, membership: &Membership) -> JobHistory {
@@ -220,7 +236,11 @@ impl Job {
         self.diagnosis.begin_attempt(&logged.seats);
         self.pacer.begin_attempt();
         self.stragglers = Stragglers::default();
+<<<<<<< HEAD
         self.handover = Handover::default();
+=======
+        self.stranded.begin_attempt();
+>>>>>>> 4bed391 (Say when checkpoints have stopped, and go on without a worker that alone cannot reach the job's files)
         self.vacancies = Vacancies::default();
         self.precommit = None;
     }
@@ -253,6 +273,8 @@ impl Job {
     fn step_attempt(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         self.meter.observe(record, attempt);
+        let (timeout, log_obstacle) = (context.config.failure_timeout, context.log_obstacle.as_ref());
+        self.unsaved.observe(&self.io, &self.id, attempt, timeout, log_obstacle);
         self.sweeper.step(&self.io, &context.config.store_url, record);
         self.handover.step(&self.io, record, attempt, self.meter.saving(), context.membership);
         let health = match &mut self.checkup {
@@ -299,6 +321,7 @@ impl Job {
             _ => {
                 self.meter.show_progress(record, attempt);
                 self.shed_stragglers(record, context);
+                self.shed_stranded(record, context);
             }
         }
         events
@@ -335,6 +358,19 @@ impl Job {
                 self.diagnosis.evict(&self.io, &attempt.seats()[rank.index()], &why, context);
             }
             self.stragglers_evicted = evicted;
+        }
+    }
+
+    fn shed_stranded(&mut self, record: &JobRecord, context: &Context) {
+        let attempt = self.attempt.as_ref().expect("the caller has checked");
+        let (bars, footprint) = (self.diagnosis.bars(), self.meter.footprint());
+        let can_spare =
+            |ranks: &[_]| staffing::can_do_without(ranks, record, attempt, bars, footprint, context);
+        let ranks = self.stranded.examine(&self.io, record, attempt, &self.output, context, can_spare);
+        for rank in ranks.unwrap_or_default() {
+            let why = attempt.progress(rank).and_then(|it| it.waiting_for.as_deref()).unwrap_or_default();
+            let why = format!("alone cannot reach the job's files: {why}");
+            self.diagnosis.evict(&self.io, &attempt.seats()[rank.index()], &why, context);
         }
     }
 

@@ -177,7 +177,7 @@ impl Post {
         // An executor's own account of its end is better than ours; its complaints about peers are not.
         progress.trouble.take_if(|earlier| matches!(earlier, Trouble::Unreachable(_)));
         progress.trouble.get_or_insert(trouble);
-        (progress.wants_permit, progress.waiting_for) = (false, None);
+        (progress.wants_permit, progress.waiting_for, progress.cannot_save) = (false, None, None);
         (self.work.permit, self.has_news) = (None, true);
     }
 

@@ -272,6 +272,44 @@ fn a_silent_members_old_wait_for_the_store_does_not_show_an_advancing_job_as_pau
     assert_ne!(world.status().state, Paused);
 }
 
+fn wait_to_write(world: &mut World, workers: &[usize], why: &str) {
+    for &worker in workers {
+        let progress = &mut world.executor(worker).progress;
+        (progress.phase, progress.waiting_for) = (Phase::Writing, Some(why.into()));
+    }
+    world.run(30 * TIMEOUT);
+}
+
+#[test]
+fn the_last_writer_is_evicted_only_once_the_coordinator_has_reached_the_output() {
+    let mut world = World::running(3, spec("out", 3));
+    world.storage.down_url = Some("/data");
+    wait_to_write(&mut world, &[1], "no answer");
+    world.assert_job(Paused, 1, "worker w1 is waiting");
+    world.storage.down_url = None;
+    world.run(10 * TIMEOUT);
+    assert_eq!(world.member_names().len(), 3, "its request may be from before the outage ended");
+    world.run(3 * TIMEOUT);
+    assert_eq!(world.member_names(), ["w0", "w2"]);
+}
+
+#[test]
+fn nobody_is_evicted_for_waiting_with_many_others_or_for_room_or_if_the_job_cannot_spare_it() {
+    let cases = [(&[0, 1][..], "no answer", 1), (&[1], "No space left on device", 1), (&[1], "no answer", 3)];
+    for (waiting, why, min_workers) in cases {
+        let mut world = World::running(3, JobSpec { min_workers: Some(min_workers), ..spec("out", 3) });
+        wait_to_write(&mut world, waiting, why);
+        world.assert_job(Paused, 1, why);
+    }
+}
+
+#[test]
+fn a_file_that_no_worker_can_write_costs_only_a_few_of_them() {
+    let mut world = World::running(8, JobSpec { min_workers: Some(1), ..spec("out", 8) });
+    (0..6).for_each(|worker| wait_to_write(&mut world, &[worker.min(3)], "no answer"));
+    assert_eq!(world.member_names().len(), 5);
+}
+
 #[test]
 fn a_reset_link_is_retried_once_and_then_costs_one_worker() {
     let mut world = World::running(4, spec("out", 4));

@@ -1,6 +1,6 @@
 //! Uploads behind the computation: first the graph, once, then each snapshot as it comes.
 //!
-//! Nothing waits for this. If the store is down or full it keeps trying, and the job goes on.
+//! Nothing waits for this. If the store is down or full it keeps trying and says why, and the job goes on.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

@@ -51,6 +51,11 @@ pub fn state_and_reason(status: &JobStatus) -> String {
     status.reason.as_ref().map_or_else(|| state.clone(), |reason| format!("{state}: {reason}"))
 }
 
+/// A warning to go after the state, or nothing.
+fn unsaved(status: &JobStatus) -> String {
+    status.saving.obstacle.as_ref().map_or(String::new(), |why| format!("; saving no checkpoints: {why}"))
+}
+
 fn state_name(state: JobState) -> String {
     format!("{state:?}").to_lowercase()
 }

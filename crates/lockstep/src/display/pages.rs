@@ -3,7 +3,7 @@
 use indicatif::{HumanBytes, HumanCount};
 use lockstep_protocol::{ClusterStatus, JobStatus, Seconds};
 
-use super::{state_and_reason, superstep, table};
+use super::{state_and_reason, superstep, table, unsaved};
 
 /// For a job that is done: where its time went.
 pub fn summary(status: &JobStatus) -> String {
@@ -14,7 +14,8 @@ pub fn summary(status: &JobStatus) -> String {
 pub fn job_page(status: &JobStatus) -> String {
     let headline = format!("job {} ({}) is {}", status.job, status.program, state_and_reason(status));
     let checkpoint = status.checkpoint_superstep.map_or("none".into(), |at| format!("at superstep {at}"));
-    let position = format!("superstep\t{}; last checkpoint {checkpoint}", superstep(status));
+    let position =
+        format!("superstep\t{}; last checkpoint {checkpoint}{}", superstep(status), unsaved(status));
     let page = table(&headline, [position].iter().chain(&facts(status)).map(|fact| format!("  {fact}")));
     if status.workers.is_empty() {
         return page;

@@ -6,7 +6,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use lockstep_node::Link;
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
-use super::{note, state_and_reason, state_name, superstep};
+use super::{note, state_and_reason, state_name, superstep, unsaved};
 use crate::driver;
 
 const PLAIN_LINE_INTERVAL: Duration = Duration::from_secs(5);
@@ -76,7 +76,7 @@ fn describe(status: &JobStatus) -> (String, Option<f64>) {
             (format!("{state}, {:.0}%", 100.0 * status.loaded_fraction), Some(status.loaded_fraction))
         }
         JobState::Running if status.reason.is_none() => (
-            format!("{state}, superstep {}", superstep(status)),
+            format!("{state}, superstep {}{}", superstep(status), unsaved(status)),
             status.last_superstep.map(|last| status.superstep as f64 / last.max(1) as f64),
         ),
         _ => (state_and_reason(status), None),

@@ -78,6 +78,27 @@ fn a_full_store_stops_checkpoints_and_the_commit_but_not_the_computation() {
 }
 
 #[test]
+fn the_status_and_the_log_say_that_checkpoints_have_stopped_for_as_long_as_that_lasts() {
+    in_each([FOLDER], |rig| {
+        let disk = Disk::at(rig, "store");
+        rig.start("", 2);
+        let job = rig.submit("--workers 2 --checkpoint-every 2");
+        rig.freeze_checkpoints(&job);
+        disk.fill(rig);
+        rig.worker_tap.release_holds();
+        let is_full = |why: &String| why.contains(NO_SPACE);
+        let stopped = job.statuses.until(|status| status.saving.obstacle.as_ref().is_some_and(is_full));
+        assert_eq!(stopped.state, JobState::Running);
+        assert!(rig.cluster.coordinators[0].log().contains("is saving no checkpoints"));
+        disk.free(rig);
+        job.statuses.until(|status| {
+            status.saving.obstacle.is_none() && status.checkpoint_superstep > Some(stopped.superstep)
+        });
+        assert_eq!(rig.finish(&job).saving.obstacle, None);
+    });
+}
+
+#[test]
 fn a_full_output_disk_holds_a_job_up_before_it_starts_and_when_it_writes() {
     in_each(FOLDERS, |rig| {
         let disk = Disk::at(rig, "results");

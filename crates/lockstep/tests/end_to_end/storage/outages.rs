@@ -150,6 +150,22 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_the_store() {
 }
 
 #[test]
+fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_its_input_or_output() {
+    side_by_side([(FOLDER, INPUT), (FOLDER, STAGING)], |rig, files| {
+        let tap = Tap::new(rig.medium);
+        tap.break_files(files);
+        rig.start("--failure-timeout 2s", 2);
+        rig.add_worker_through(&tap, "lonely");
+        rig.cluster.await_workers(3);
+        rig.release_brake();
+        let job = rig.submit("--workers 3");
+        job.until_reason(JobState::Paused, "worker lonely is waiting");
+        let report = rig.finish(&job);
+        assert!(report.workers.iter().map(|it| &it.name).eq(["w1", "w0"]), "{report:?}");
+    });
+}
+
+#[test]
 fn workers_that_are_all_cut_off_from_the_store_compute_on() {
     in_each([FOLDER, BUCKET], |rig| {
         rig.start("--failure-timeout 3s", 2);

@@ -118,6 +118,11 @@ impl Tap {
         });
     }
 
+    /// Makes opening a file fail, as on a broken mount.
+    pub fn break_files(&self, fragment: &str) {
+        self.add_rule(&format!("fail {fragment}"));
+    }
+
     /// Makes creating a file fail for want of space.
     pub fn refuse_space(&self, fragment: &str) {
         self.add_rule(&format!("full {fragment}"));

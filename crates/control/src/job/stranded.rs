@@ -1,0 +1,100 @@
+//! Finds members that cannot reach the job's input or output, when the fault is their own.
+//!
+//! That others do not complain proves nothing, as they may have finished before an outage began. So the
+//! coordinator tries the same storage itself, and blames only those that still wait long after it got through.
+
+use lockstep_protocol::{Phase, Rank};
+use lockstep_store::Error;
+
+use super::{Context, LiveAttempt, input};
+use crate::Tick;
+use crate::io::{Io, Task};
+use crate::ledger::JobRecord;
+use crate::output::{Output, commit};
+
+/// At the default failure timeout, this outlasts a request that was sent into an outage that has since ended.
+const PATIENCE_TIMEOUTS: u32 = 12;
+
+/// When more than one member in so many waits, the storage is the likelier cause.
+const MEMBERS_FOR_EACH_SUSPECT: usize = 8;
+
+/// If the replacements get stuck too, the fault is in a file that they take over.
+const MOST_VERDICTS: u32 = 3;
+
+/// The coordinator's small write may fit where a part does not, and a rollback would need more room still.
+const WANT_OF_ROOM: [&str; 2] = ["no space left", "quota"];
+
+#[derive(Default)]
+pub(super) struct Stranded {
+    inquiry: Option<Inquiry>,
+    verdicts: u32,
+}
+
+struct Inquiry {
+    /// Those that have waited ever since it began.
+    suspects: Vec<Rank>,
+    trial: Task<Result<(), Error>>,
+    got_through_at: Option<Tick>,
+}
+
+impl Stranded {
+    pub fn begin_attempt(&mut self) {
+        self.inquiry = None;
+    }
+
+    /// The members to go on without, if `can_spare` agrees.
+    pub fn examine(
+        &mut self,
+        io: &Io,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        output: &Output,
+        context: &Context,
+        can_spare: impl FnOnce(&[Rank]) -> bool,
+    ) -> Option<Vec<Rank>> {
+        let waiting: Vec<Rank> = attempt.ranks().filter(|&rank| is_waiting(attempt, rank)).collect();
+        self.inquiry.take_if(|inquiry| {
+            inquiry.suspects.retain(|rank| waiting.contains(rank));
+            inquiry.suspects.is_empty()
+        });
+        let most_suspects = attempt.seats().len().div_ceil(MEMBERS_FOR_EACH_SUSPECT);
+        if !(1..=most_suspects).contains(&waiting.len()) || self.verdicts == MOST_VERDICTS {
+            self.inquiry = None;
+            return None;
+        }
+        let inquiry = self.inquiry.get_or_insert_with(|| Inquiry {
+            trial: try_storage(io, record, attempt, output, &context.config.store_url),
+            suspects: waiting,
+            got_through_at: None,
+        });
+        inquiry.trial.poll()?.as_ref().ok()?;
+        let since = *inquiry.got_through_at.get_or_insert(io.now());
+        let patience = context.config.failure_timeout * PATIENCE_TIMEOUTS;
+        let is_proven = io.has_reached(since + patience) && context.store_contact > patience;
+        (is_proven && can_spare(&inquiry.suspects)).then(|| {
+            self.verdicts += 1;
+            inquiry.suspects.clone()
+        })
+    }
+}
+
+fn is_waiting(attempt: &LiveAttempt, rank: Rank) -> bool {
+    let why = attempt.progress(rank).and_then(|progress| progress.waiting_for.as_ref());
+    why.map(|why| why.to_lowercase()).is_some_and(|why| !WANT_OF_ROOM.iter().any(|words| why.contains(words)))
+}
+
+/// Ends once the coordinator has reached what the members need in their present phase.
+fn try_storage(
+    io: &Io,
+    record: &JobRecord,
+    attempt: &LiveAttempt,
+    output: &Output,
+    store_url: &str,
+) -> Task<Result<(), Error>> {
+    if attempt.furthest_phase() == Phase::Loading {
+        let listing = &record.start.as_ref().expect("a job with an attempt has started").listing;
+        return Task::start(io, |io| input::check_unchanged(io, store_url.to_owned(), listing.clone()));
+    }
+    let (output, key) = (output.clone(), record.key);
+    Task::start(io, |io| async move { commit::stage_marker(io, output, key).await.map(drop) })
+}

@@ -1,0 +1,56 @@
+//! Says why a job that computes on is saving no checkpoints, for as long as that lasts. It decides nothing.
+
+use std::time::Duration;
+
+use lockstep_protocol::{JobId, Progress};
+
+use super::LiveAttempt;
+use crate::Tick;
+use crate::io::Io;
+
+const REMINDER_INTERVAL: Duration = Duration::from_secs(60);
+
+/// A store that hangs gives no error to report.
+const NOTABLE_SILENCE_TIMEOUTS: u32 = 2;
+
+#[derive(Default)]
+pub(super) struct Unsaved {
+    obstacle: Option<String>,
+    warned_at: Option<Tick>,
+}
+
+impl Unsaved {
+    pub fn obstacle(&self) -> Option<String> {
+        self.obstacle.clone()
+    }
+
+    pub fn observe(
+        &mut self,
+        io: &Io,
+        job: &JobId,
+        attempt: &LiveAttempt,
+        failure_timeout: Duration,
+        log_obstacle: Option<&String>,
+    ) {
+        let notable_silence = failure_timeout * NOTABLE_SILENCE_TIMEOUTS;
+        let of_member = attempt.reports().find_map(|(rank, work)| {
+            Some(format!("worker {}: {}", attempt.name(rank), hindrance(&work.progress, notable_silence)?))
+        });
+        self.obstacle = of_member.or_else(|| log_obstacle.cloned());
+        match &self.obstacle {
+            Some(why) if self.warned_at.is_none_or(|at| io.has_reached(at + REMINDER_INTERVAL)) => {
+                tracing::warn!("job {job} is saving no checkpoints, so a failure would cost more: {why}");
+                self.warned_at = Some(io.now());
+            }
+            None if self.warned_at.take().is_some() => {
+                tracing::info!("nothing keeps job {job} from saving any more");
+            }
+            _ => {}
+        }
+    }
+}
+
+fn hindrance(progress: &Progress, notable_silence: Duration) -> Option<&str> {
+    let is_unanswered = progress.store_silence > notable_silence;
+    progress.cannot_save.as_deref().or(is_unanswered.then_some("the store does not answer"))
+}
