@@ -63,7 +63,7 @@ impl Guard {
 
     pub fn admit(&self, head: &Head) -> Result<(), Refusal> {
         let is_reading = respond::is_reading(head);
-        if is_reading && matches!(head.uri.path(), "/healthz" | "/healthz/leader") {
+        if is_probe(head) {
             Ok(())
         } else if is_cross_site(head) && !(is_reading && header(head, "sec-fetch-dest") == Some("document")) {
             // All that another site may do is to link here.
@@ -78,6 +78,10 @@ impl Guard {
             Err(Refusal::NoToken)
         }
     }
+}
+
+pub(crate) fn is_probe(head: &Head) -> bool {
+    respond::is_reading(head) && matches!(head.uri.path(), "/healthz" | "/healthz/leader")
 }
 
 /// A value that is not text is taken to be empty, which no rule accepts.

@@ -8,6 +8,7 @@ mod answer;
 mod coordinator;
 mod guard;
 mod metrics;
+mod probe;
 mod redact;
 mod respond;
 mod server;

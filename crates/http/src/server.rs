@@ -1,23 +1,28 @@
 //! Connections, and the limits on them.
 //!
-//! Whatever its callers do, a server takes one thread, a fixed number of descriptors and buffers, and a
-//! fixed number of requests a second. When it is full a newcomer takes the place of the connection that has
-//! been idle longest, so those who only hold connections open cannot keep a probe out.
+//! Whatever its callers do, a server takes one thread and a fixed number of descriptors and buffers. Probes
+//! always get in: other requests cannot hold all connections, and when the server is full a newcomer takes
+//! the place of the one that has been idle longest, or of the next to be answered. No request that has been
+//! read goes unanswered.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use hyper::StatusCode;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::{Interval, MissedTickBehavior};
 
-use crate::guard::{Guard, Token};
+use crate::guard::{Guard, Token, is_probe};
 use crate::respond::{self, Response};
 
 const MOST_CONNECTIONS: usize = 256;
@@ -26,7 +31,11 @@ const LONGEST_HEAD_BYTES: usize = 32 << 10;
 /// For a request's head to arrive whole, from when the connection opened or the last reply was sent.
 const HEAD_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Between the starts of any two requests. Each connection has one waiting at most, and they take turns.
+/// A connection may idle this long even when the server is full, so that a newcomer's request gets read.
+const GRACE: Duration = Duration::from_millis(20);
+
+/// This and the next are for requests that pass the guard and are no probes.
+const MOST_OPEN_REQUESTS: usize = 192;
 const REQUEST_GAP: Duration = Duration::from_millis(1);
 
 /// After an accept has failed, as it does when descriptors run out.
@@ -50,7 +59,8 @@ pub(crate) fn start<R: Routes>(
     let _inside = runtime.enter();
     let guard = Guard::new(token, listener.local_addr()?.ip());
     listener.set_nonblocking(true)?;
-    let server = Server { guard, routes: routes(), turns: pace(REQUEST_GAP).into() };
+    let (room, turns) = (Semaphore::new(MOST_OPEN_REQUESTS), pace(REQUEST_GAP).into());
+    let server = Server { guard, routes: routes(), is_full: false.into(), room, turns };
     let serving = Arc::new(server).accept_all(TcpListener::from_std(listener)?);
     std::thread::Builder::new().name("http".to_owned()).spawn(move || runtime.block_on(serving)).map(drop)
 }
@@ -65,20 +75,18 @@ pub(crate) fn pace(gap: Duration) -> Interval {
 struct Server<R> {
     guard: Guard,
     routes: R,
+    /// While a newcomer waits for a place, no connection is kept for another request.
+    is_full: AtomicBool,
+    room: Semaphore,
     turns: tokio::sync::Mutex<Interval>,
 }
 
-/// The least is the first to be closed.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Activity {
-    /// This includes sending a request, and reading a reply.
-    IdleSince(Instant),
-    WaitingSince(Instant),
-}
+/// `None` while a request awaits its answer. To send a request or to read a reply counts as idling.
+type IdleSince = Arc<Mutex<Option<Instant>>>;
 
 struct Connection {
     task: JoinHandle<()>,
-    activity: Arc<Mutex<Activity>>,
+    idle_since: IdleSince,
 }
 
 impl<R: Routes> Server<R> {
@@ -93,23 +101,26 @@ impl<R: Routes> Server<R> {
                     continue;
                 }
             };
-            make_room(&mut connections).await;
-            let activity = Arc::new(Mutex::new(Activity::IdleSince(Instant::now())));
-            let task = tokio::spawn(self.clone().converse(stream, activity.clone()));
-            connections.push(Connection { task, activity });
-            // Lets a request that has already come be read, before a flood makes its connection look idle.
+            self.make_room(&mut connections).await;
+            let idle_since = Arc::new(Mutex::new(Some(Instant::now())));
+            let task = tokio::spawn(self.clone().converse(stream, idle_since.clone()));
+            connections.push(Connection { task, idle_since });
+            // However many newcomers there are, the connections get their turn.
             tokio::task::yield_now().await;
         }
     }
 
-    async fn converse(self: Arc<Self>, stream: TcpStream, activity: Arc<Mutex<Activity>>) {
+    async fn converse(self: Arc<Self>, stream: TcpStream, idle_since: IdleSince) {
         stream.set_nodelay(true).ok();
         let respond = |request: hyper::Request<_>| {
-            let (head, server, activity) = (request.into_parts().0, &self, &activity);
+            let (head, server, idle_since) = (request.into_parts().0, &self, &idle_since);
             async move {
-                *activity.lock() = Activity::WaitingSince(Instant::now());
-                let response = server.respond(&head).await;
-                *activity.lock() = Activity::IdleSince(Instant::now());
+                *idle_since.lock() = None;
+                let mut response = respond::harden(server.respond(&head).await);
+                if server.is_full.load(Ordering::Relaxed) {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                *idle_since.lock() = Some(Instant::now());
                 Ok::<_, Infallible>(response)
             }
         };
@@ -122,21 +133,43 @@ impl<R: Routes> Server<R> {
     }
 
     async fn respond(&self, head: &Head) -> Response {
+        if let Err(refusal) = self.guard.admit(head) {
+            return refusal.into();
+        }
+        if is_probe(head) {
+            return self.routes.respond(head).await;
+        }
+        let Ok(_place) = self.room.try_acquire() else {
+            return respond::error(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "too many requests are waiting; ask again",
+            );
+        };
         self.turns.lock().await.tick().await;
-        respond::harden(match self.guard.admit(head) {
-            Ok(()) => self.routes.respond(head).await,
-            Err(refusal) => refusal.into(),
-        })
+        self.routes.respond(head).await
     }
-}
 
-async fn make_room(connections: &mut Vec<Connection>) {
-    connections.retain(|connection| !connection.task.is_finished());
-    if connections.len() >= MOST_CONNECTIONS
-        && let Some(idlest) = (0..connections.len()).min_by_key(|&index| *connections[index].activity.lock())
-    {
-        let task = connections.swap_remove(idlest).task;
-        task.abort();
-        task.await.ok();
+    /// Meanwhile other newcomers wait in the kernel, in order, and take no descriptor.
+    async fn make_room(&self, connections: &mut Vec<Connection>) {
+        loop {
+            connections.retain(|connection| !connection.task.is_finished());
+            let is_full = connections.len() >= MOST_CONNECTIONS;
+            self.is_full.store(is_full, Ordering::Relaxed);
+            if !is_full {
+                return;
+            }
+            let idle = connections
+                .iter()
+                .enumerate()
+                .filter_map(|(index, it)| Some(((*it.idle_since.lock())?, index)));
+            match idle.min().filter(|(since, _)| since.elapsed() >= GRACE) {
+                Some((_, idlest)) => {
+                    let task = connections.swap_remove(idlest).task;
+                    task.abort();
+                    task.await.ok();
+                }
+                None => tokio::time::sleep(REQUEST_GAP).await,
+            }
+        }
     }
 }

@@ -7,12 +7,14 @@ use hyper::StatusCode;
 use lockstep_protocol::{Progress, Usage};
 use serde_json::json;
 
-use crate::answer::{Answer, PATIENCE, await_answer};
+use crate::answer::Answer;
 use crate::guard::Token;
 use crate::metrics;
+use crate::probe::Probe;
 use crate::respond::{self, Response};
 use crate::server::{self, Head, Routes};
 
+#[derive(Clone)]
 pub struct WorkerHealth {
     /// Whether it has lately heard from a leader.
     pub following: bool,
@@ -29,10 +31,10 @@ pub fn serve_worker(
     token: Token,
     probe: impl Fn(Answer<WorkerHealth>) + Send + Sync + 'static,
 ) -> io::Result<()> {
-    server::start(listener, token, || WorkerRoutes(Box::new(probe)))
+    server::start(listener, token, || WorkerRoutes(Probe::new(probe)))
 }
 
-struct WorkerRoutes(Box<dyn Fn(Answer<WorkerHealth>) + Send + Sync>);
+struct WorkerRoutes(Probe<WorkerHealth>);
 
 impl Routes for WorkerRoutes {
     async fn respond(&self, head: &Head) -> Response {
@@ -44,6 +46,6 @@ impl Routes for WorkerRoutes {
         if !respond::is_reading(head) {
             return respond::only("GET, HEAD");
         }
-        await_answer(PATIENCE, &self.0).await.as_ref().map_or_else(respond::no_answer, show)
+        self.0.read().await.as_ref().map_or_else(respond::no_answer, show)
     }
 }

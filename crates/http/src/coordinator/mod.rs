@@ -1,6 +1,9 @@
 //! A coordinator's routes. A standby has the same ones, and names the leader where it has no answer.
 
+mod overview;
 mod questions;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::net::TcpListener;
@@ -12,10 +15,12 @@ use hyper::{Method, StatusCode};
 use lockstep_protocol::{JobId, JobState, Reply, Request, Usage};
 use serde_json::json;
 
+use self::overview::overview;
 use self::questions::{Questions, Told};
-use crate::answer::{Answer, PATIENCE, await_answer};
+use crate::answer::{Answer, await_answer};
 use crate::guard::Token;
 use crate::metrics;
+use crate::probe::Probe;
 use crate::respond::{self, Response};
 use crate::server::{self, Head, Routes};
 
@@ -46,7 +51,9 @@ pub fn serve_coordinator(
     coordinator: impl Coordinator,
 ) -> io::Result<()> {
     let coordinator: Arc<dyn Coordinator> = Arc::new(coordinator);
+    let probed = coordinator.clone();
     server::start(listener, token, || CoordinatorRoutes {
+        role: Probe::new(move |answer| probed.probe(answer)),
         questions: Questions::start(&coordinator),
         coordinator,
     })
@@ -59,6 +66,7 @@ pub fn page_url(coordinator_url: &str, job: Option<&JobId>) -> String {
 
 struct CoordinatorRoutes {
     coordinator: Arc<dyn Coordinator>,
+    role: Probe<Role>,
     questions: Questions,
 }
 
@@ -84,16 +92,12 @@ impl Routes for CoordinatorRoutes {
 }
 
 impl CoordinatorRoutes {
-    async fn role(&self) -> Option<Role> {
-        await_answer(PATIENCE, |answer| self.coordinator.probe(answer)).await
-    }
-
     async fn leader_url(&self) -> Option<String> {
-        if let Role::Standby { leader_url } = self.role().await? { leader_url } else { None }
+        if let Role::Standby { leader_url } = self.role.read().await? { leader_url } else { None }
     }
 
     async fn health(&self, standby_code: StatusCode) -> Response {
-        match self.role().await {
+        match self.role.read().await {
             Some(Role::Leader) => respond::json(StatusCode::OK, &json!({"leading": true})),
             Some(Role::Standby { .. }) => respond::json(standby_code, &json!({"leading": false})),
             None => respond::no_answer(),
@@ -140,7 +144,7 @@ impl CoordinatorRoutes {
 
     async fn tell(&self, told: &Told) -> Response {
         let json = match &told.reply {
-            Reply::Cluster { status, .. } => told.json.get_or_init(|| respond::to_json(status)),
+            Reply::Cluster { status, .. } => told.json.get_or_init(|| respond::to_json(&overview(status))),
             Reply::Job { status, .. } => told.json.get_or_init(|| respond::to_json(status)),
             Reply::History { history, .. } => told.json.get_or_init(|| respond::to_json(history)),
             Reply::NoSuchJob => {

@@ -1,5 +1,6 @@
 //! What coordinators and workers serve over HTTP, as seen by a caller that shares no code with them.
 
+mod abuse;
 mod access;
 mod links;
 mod standby;
