@@ -57,6 +57,7 @@ need_linters() {
 need_test_commands() {
     setpriv --pdeathsig KILL true 2>/dev/null || install_system_packages util-linux
     have python3 || install_system_packages python3
+    have curl || install_system_packages curl
     have ss || install_system_packages iproute2
 }
 

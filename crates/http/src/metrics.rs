@@ -67,6 +67,10 @@ pub(crate) fn of_leader(cluster: &ClusterStatus, in_doubt: bool) -> Response {
     let count = |state| cluster.jobs.iter().filter(|job| job.state == state).count() as f64;
     let counts = STATES.map(|(state, name)| ([name], count(state)));
     scrape.family("lockstep_jobs", "Jobs that the cluster remembers.", ["state"], counts);
+    let failed = cluster.jobs.iter().filter(|job| job.state == JobState::Failed);
+    let failed_at = failed.filter_map(|job| job.ended_unix_seconds).fold(0.0, f64::max);
+    let help = "When a job last failed, or 0.";
+    scrape.one("lockstep_last_job_failure_timestamp_seconds", help, failed_at);
 
     // Prometheus keeps the label `job` for itself.
     let open =

@@ -137,6 +137,7 @@ impl CoordinatorRoutes {
                 let message = format!("job {} cannot be cancelled: it has already failed", status.job);
                 respond::error(StatusCode::CONFLICT, &message)
             }
+            Some(Reply::Refused(reason)) => respond::error(StatusCode::CONFLICT, &reason),
             Some(reply) => self.tell(&Told { reply, json: Default::default() }).await,
             None => respond::no_answer(),
         }
@@ -153,7 +154,8 @@ impl CoordinatorRoutes {
                     "no such job; /api/cluster lists those there are",
                 );
             }
-            Reply::Refused(reason) => return respond::error(StatusCode::CONFLICT, reason),
+            // A question is refused only for the store's trouble.
+            Reply::Refused(reason) => return respond::error(StatusCode::SERVICE_UNAVAILABLE, reason),
             Reply::NotLeader => {
                 let body =
                     json!({"error": "this coordinator is a standby", "leader": self.leader_url().await});

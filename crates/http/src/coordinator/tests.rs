@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Instant;
 
 use lockstep_protocol::{ClusterStatus, JobStatus};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::*;
 
@@ -30,6 +31,9 @@ impl Coordinator for Desk {
 }
 
 fn serve() -> (SocketAddr, Calls) {
+    // Both ends of every connection are in this process.
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let (listener, (desk, calls)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
     let address = listener.local_addr().unwrap();
     serve_coordinator(listener, Token::from_key([0; 32]), Desk(desk, Default::default())).unwrap();

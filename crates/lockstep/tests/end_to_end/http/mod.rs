@@ -2,6 +2,7 @@
 
 mod abuse;
 mod access;
+mod documented;
 mod links;
 mod standby;
 

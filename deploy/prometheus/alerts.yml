@@ -1,0 +1,52 @@
+# Targets must have the labels `cluster` and `role`, as in prometheus.yml. docs/operations.md has the remedies.
+groups:
+  - name: lockstep
+    rules:
+      - alert: LockstepNoLeader
+        expr: max by (cluster) (up{role="coordinator"}) unless on (cluster) lockstep_leader == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator leads {{ $labels.cluster }}, so no job starts, recovers or ends.
+
+      - alert: LockstepStoreUnreachable
+        expr: min by (cluster) (lockstep_leader_in_doubt) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The leader of {{ $labels.cluster }} cannot reach the store.
+
+      - alert: LockstepJobFailed
+        expr: max by (cluster) (lockstep_last_job_failure_timestamp_seconds) > time() - 3600
+        labels: {severity: warning}
+        annotations:
+          summary: A job of {{ $labels.cluster }} has failed within the last hour.
+
+      - alert: LockstepJobPaused
+        expr: max by (cluster, job_id) (lockstep_job_state{state="paused"}) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Job {{ $labels.job_id }} is paused; its page says why.
+
+      - alert: LockstepJobKeepsRollingBack
+        expr: sum by (cluster, job_id) (increase(lockstep_job_rollbacks_total[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: Job {{ $labels.job_id }} has rolled back more than 3 times in 15 minutes.
+
+      - alert: LockstepJobStalled
+        expr: >
+          max by (cluster, job_id) (lockstep_job_state{state="running"}) == 1
+          unless on (cluster, job_id) changes(lockstep_job_superstep[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Job {{ $labels.job_id }} has been in one superstep for 15 minutes.
+
+      - alert: LockstepJobNearMemoryLimit
+        expr: max by (cluster, job_id) (lockstep_job_peak_memory_ratio) > 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A worker of job {{ $labels.job_id }} has used over 90% of its memory.
