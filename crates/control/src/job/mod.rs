@@ -91,12 +91,9 @@ pub(crate) struct Job {
     checkup: Option<Checkup>,
     stragglers: Stragglers,
     stragglers_evicted: usize,
-<<<<<<< HEAD
     handover: Handover,
-=======
     stranded: Stranded,
     unsaved: Unsaved,
->>>>>>> 4bed391 (Say when checkpoints have stopped, and go on without a worker that alone cannot reach the job's files)
     vacancies: Vacancies,
     pacer: Pacer,
     sweeper: Sweeper,
@@ -121,12 +118,9 @@ impl Job {
             checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
             stragglers: Stragglers::default(),
             stragglers_evicted: 0,
-<<<<<<< HEAD
             handover: Handover::default(),
-=======
             stranded: Stranded::default(),
             unsaved: Unsaved::default(),
->>>>>>> 4bed391 (Say when checkpoints have stopped, and go on without a worker that alone cannot reach the job's files)
             vacancies: Vacancies::default(),
             pacer: Pacer::default(),
             sweeper: Sweeper::default(),
@@ -236,11 +230,8 @@ impl Job {
         self.diagnosis.begin_attempt(&logged.seats);
         self.pacer.begin_attempt();
         self.stragglers = Stragglers::default();
-<<<<<<< HEAD
         self.handover = Handover::default();
-=======
         self.stranded.begin_attempt();
->>>>>>> 4bed391 (Say when checkpoints have stopped, and go on without a worker that alone cannot reach the job's files)
         self.vacancies = Vacancies::default();
         self.precommit = None;
     }
