@@ -62,9 +62,9 @@ pub fn serve(
     let (line, inheritance) = (Arc::new(Line::default()), handover::take()?);
     let is_users_binary = inheritance.is_some();
     let (job, resources) = match inheritance {
-        Some((handover, links)) => {
+        Some(handover) => {
             let setup = (handover.job.clone(), handover.resources.clone());
-            line.resume(handover, links);
+            line.resume(handover);
             setup
         }
         None => match channel::receive_with_socket(&worker)? {
@@ -90,8 +90,7 @@ pub fn serve(
             preparer.as_mut().map_err(|error| error.clone())?.run(assignment)
         });
     }
-    if let Some(code) = job.spec.program.code.filter(|it| it.kind == CodeKind::Executable && !is_users_binary)
-    {
+    if let Some(code) = handover::binary_of(&job).filter(|_| !is_users_binary) {
         let mut fetched = None;
         run_attempts(&line, &job, |assignment| {
             let binary = match &fetched {

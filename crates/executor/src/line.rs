@@ -12,13 +12,15 @@ use std::time::{Duration, Instant};
 
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
-    Activity, AttemptPlan, Handover, JobSetup, Orders, PeerHello, Phase, Progress, Rank, Share, ToExecutor,
-    Trouble, channel,
+    Activity, AttemptPlan, Call, Credentials, Handover, JobSetup, Orders, Phase, Progress, Rank, Share,
+    ToExecutor, Trouble, channel,
 };
+use lockstep_security::Identity;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::assignment::Assignment;
+use crate::code::handover;
 use crate::memory;
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
@@ -51,10 +53,17 @@ pub struct State {
     /// Whether the computation has turned to `current`.
     taken: bool,
     /// Calls from peers that have heard of an attempt before this executor has.
-    early_calls: Vec<(PeerHello, TcpStream)>,
+    early_calls: Vec<(Call, TcpStream)>,
+    identity: Option<Identity>,
+    /// Whether this program has taken another executor's place.
+    is_successor: bool,
 }
 
 impl State {
+    fn identity(&self) -> &Identity {
+        self.identity.as_ref().expect("credentials come before an attempt")
+    }
+
     /// Brings the time of the current activity up to date, so that it counts even if it never ends.
     pub fn count_activity(&mut self) {
         if let Some((activity, counted_to)) = &mut self.activity {
@@ -76,18 +85,21 @@ impl Line {
     }
 
     /// Begins the attempt that another executor was in, before any later word from the worker is heard.
-    pub fn resume(self: &Arc<Self>, handover: Handover, links: Vec<(Rank, TcpStream)>) {
+    pub fn resume(self: &Arc<Self>, handover: Handover) {
         let mut state = self.state.lock();
         state.orders = handover.orders;
-        self.begin(&mut state, &handover.job, handover.plan, handover.rank, links);
+        (state.identity, state.is_successor) = (Some(Identity::new(handover.credentials)), true);
+        self.begin(&mut state, &handover.job, handover.plan, handover.rank);
     }
 
-    /// Calls `successor` with the orders while the channel is between messages both ways, so that it can
+    /// Calls `successor` with the orders and the credentials while the channel is between messages both ways, so that it can
     /// leave the channel to another program.
-    pub fn between_messages<T>(&self, successor: impl FnOnce(Orders) -> T) -> T {
+    pub fn between_messages<T>(&self, successor: impl FnOnce(Orders, Credentials) -> T) -> T {
         let _quiet = (self.reading.lock(), self.writing.lock());
-        let orders = self.state.lock().orders;
-        successor(orders)
+        let state = self.state.lock();
+        let (orders, credentials) = (state.orders, state.identity().credentials().clone());
+        drop(state);
+        successor(orders, credentials)
     }
 
     /// For when the computation cannot be got back.
@@ -122,21 +134,24 @@ impl Line {
             let (message, socket) = channel::receive_with_socket(worker)?;
             let mut state = self.state.lock();
             match (message, socket) {
+                (ToExecutor::Credentials(credentials), _) => {
+                    state.identity = Some(Identity::new(credentials))
+                }
                 (ToExecutor::Begin(plan, rank), _) if plan.attempt > state.progress.attempt => {
-                    self.begin(&mut state, job, plan, rank, Vec::new())
+                    self.begin(&mut state, job, plan, rank)
                 }
                 (ToExecutor::Orders(orders), _) if orders.attempt >= state.orders.attempt => {
                     state.orders = orders
                 }
-                (ToExecutor::Peer(hello), Some(socket)) => state.early_calls.push((hello, socket.into())),
+                (ToExecutor::Peer(call), Some(socket)) => state.early_calls.push((call, socket.into())),
                 _ => {}
             }
             let State { current, orders, early_calls, .. } = &mut *state;
             if let Some(current) = current {
-                for (hello, socket) in
-                    early_calls.extract_if(.., |(hello, _)| hello.attempt <= current.plan.attempt)
+                for (call, socket) in
+                    early_calls.extract_if(.., |(call, _)| call.hello.attempt <= current.plan.attempt)
                 {
-                    current.mesh.accept(hello, socket);
+                    current.mesh.accept(call, socket);
                 }
                 if orders.halt && orders.attempt == current.plan.attempt {
                     current.mesh.abandon();
@@ -146,14 +161,7 @@ impl Line {
         }
     }
 
-    fn begin(
-        self: &Arc<Self>,
-        state: &mut State,
-        job: &JobSetup,
-        plan: Arc<AttemptPlan>,
-        rank: Rank,
-        links: Vec<(Rank, TcpStream)>,
-    ) {
+    fn begin(self: &Arc<Self>, state: &mut State, job: &JobSetup, plan: Arc<AttemptPlan>, rank: Rank) {
         if let Some(older) = state.current.take() {
             older.mesh.abandon();
         }
@@ -170,8 +178,10 @@ impl Line {
             addresses: plan.addresses.clone(),
             exchange: job.spec.exchange,
             failure_timeout: job.failure_timeout,
+            identity: state.identity().clone(),
+            is_ready: state.is_successor || handover::binary_of(job).is_none(),
         };
-        match Mesh::with_links(options, links) {
+        match Mesh::start(options) {
             Ok(mesh) => state.current = Some(Arc::new(Assignment::new(plan, mesh, self.clone()))),
             Err(error) => {
                 state.progress.trouble = Some(Trouble::Unfit(format!("cannot make links: {error}")))

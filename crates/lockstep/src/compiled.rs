@@ -4,6 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::env;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -23,7 +25,8 @@ pub fn is_file(program: &str) -> bool {
 pub fn choose(file: &Path, parameters: BTreeMap<String, String>) -> Result<ChosenProgram, String> {
     let unreadable = |error| format!("{} cannot be read: {error}", file.display());
     file.metadata().map_err(unreadable)?;
-    let folder = tempfile::tempdir().map_err(|error| format!("no temporary folder can be made: {error}"))?;
+    let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
+    let folder = folder.map_err(|error| format!("no temporary folder can be made: {error}"))?;
     let mut path = file.to_owned();
     if file.extension().is_some_and(|extension| extension == "py") {
         path = folder.path().join("program.so");

@@ -1,5 +1,8 @@
 //! Makes the links of a mesh. Of each pair of members one dials the other's worker and greets it, and
 //! the other answers with one byte once it is in the same attempt.
+//!
+//! A member that is about to become another program makes no links, for their encryption would not survive
+//! that. Until then it calls its neighbours now and again, only to be waited for.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -7,11 +10,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_protocol::{PeerHello, Rank, channel};
+use lockstep_protocol::{Call, PeerHello, Rank, channel};
+use lockstep_security::{Connection, Handshake, Stream};
 
 use crate::mesh::Shared;
 
-const DIALLERS: usize = 8;
+/// A call is up to six round trips, most of it spent waiting.
+const DIALLERS: usize = 16;
 const WELCOME: u8 = b'L';
 
 /// Each member dials about half of its neighbours, so that none has all the work.
@@ -52,37 +57,74 @@ fn keep_dialling(mesh: &Shared, peer: Rank) {
     }
 }
 
-fn dial(mesh: &Shared, to: Rank, timeout: Duration) -> io::Result<()> {
-    let options = &mesh.options;
-    let mut addresses = options.addresses[&to].to_socket_addrs()?;
-    let connected = addresses.find_map(|address| TcpStream::connect_timeout(&address, timeout).ok());
-    let mut socket = connected.ok_or(ErrorKind::NotConnected)?;
-    socket.set_read_timeout(Some(timeout))?;
-    channel::send(
-        &socket,
-        &PeerHello { job: options.job, attempt: options.attempt, from: options.rank, to },
-    )?;
-    let mut answer = [0];
-    socket.read_exact(&mut answer)?;
-    if answer != [WELCOME] {
-        return Err(ErrorKind::InvalidData.into());
+/// Returns when the attempt is over.
+pub(crate) fn ask_for_patience(mesh: &Shared) {
+    let ask = |to| {
+        let connection = connect(mesh, to, mesh.options.failure_timeout / 4)?;
+        channel::send(&connection.stream, &hello(mesh, to))
+    };
+    while !mesh.interrupt.wait(mesh.ping_interval()) {
+        thread::scope(|scope| {
+            for share in mesh.neighbours.chunks(mesh.neighbours.len().div_ceil(DIALLERS).max(1)) {
+                scope.spawn(|| share.iter().for_each(|neighbour| drop(ask(neighbour.rank))));
+            }
+        });
     }
+}
+
+fn hello(mesh: &Shared, to: Rank) -> PeerHello {
+    let options = &mesh.options;
+    PeerHello {
+        job: options.job,
+        attempt: options.attempt,
+        from: options.rank,
+        to,
+        is_ready: options.is_ready,
+    }
+}
+
+fn connect(mesh: &Shared, to: Rank, timeout: Duration) -> io::Result<Connection> {
+    let mut addresses = mesh.options.addresses[&to].to_socket_addrs()?;
+    let connected = addresses.find_map(|address| TcpStream::connect_timeout(&address, timeout).ok());
+    let socket = connected.ok_or(ErrorKind::NotConnected)?;
+    Ok(Handshake::as_client(&mesh.options.identity, socket)?.complete(timeout)?)
+}
+
+fn dial(mesh: &Shared, to: Rank, timeout: Duration) -> io::Result<()> {
+    let stream = connect(mesh, to, timeout)?.call(&mesh.options.identity, hello(mesh, to), timeout)?;
+    await_welcome(&stream)?;
     // The answer may have crossed with our giving up on an earlier call. This confirms which call stands.
-    socket.write_all(&[WELCOME])?;
-    mesh.install(to, socket)
+    welcome(&stream)?;
+    mesh.install(to, stream)
 }
 
 /// Answers a call that is meant for this member of this attempt, and drops any other.
-pub(crate) fn answer(mesh: &Shared, hello: PeerHello, mut socket: TcpStream) -> io::Result<()> {
-    let options = &mesh.options;
-    let expected =
-        PeerHello { job: options.job, attempt: options.attempt, from: hello.from, to: options.rank };
-    if hello != expected || mesh.neighbour(hello.from).is_none() || !dials(hello.from, options.rank) {
+pub(crate) fn answer(mesh: &Shared, call: Call, socket: TcpStream) -> io::Result<()> {
+    let (options, PeerHello { job, attempt, from, to, is_ready }) = (&mesh.options, call.hello);
+    if (job, attempt, to) != (options.job, options.attempt, options.rank) || mesh.neighbour(from).is_none() {
         return Err(ErrorKind::InvalidData.into());
     }
-    socket.set_nonblocking(false)?;
-    socket.set_read_timeout(Some(options.failure_timeout))?;
-    socket.write_all(&[WELCOME])?;
-    socket.read_exact(&mut [0])?;
-    mesh.install(hello.from, socket)
+    if !is_ready {
+        mesh.announce();
+    } else if !options.is_ready {
+        // The socket closes as this process becomes the other program, and so the peer calls that at once.
+        mesh.interrupt.wait(options.failure_timeout);
+    } else if dials(from, to) {
+        let stream = Stream::answer(&options.identity, call, socket, options.failure_timeout)?;
+        welcome(&stream)?;
+        await_welcome(&stream)?;
+        mesh.install(from, stream)?;
+    }
+    Ok(())
+}
+
+fn welcome(mut stream: &Stream) -> io::Result<()> {
+    stream.write_all(&[WELCOME])?;
+    stream.flush()
+}
+
+fn await_welcome(mut stream: &Stream) -> io::Result<()> {
+    let mut answer = [0];
+    stream.read_exact(&mut answer)?;
+    if answer == [WELCOME] { Ok(()) } else { Err(ErrorKind::InvalidData.into()) }
 }

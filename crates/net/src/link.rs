@@ -1,11 +1,10 @@
-//! Frames over one non-blocking socket.
+//! Frames over one non-blocking stream.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Write};
-use std::net::TcpStream;
 use std::sync::Arc;
 
-use rustix::net::{RecvFlags, recv};
+use lockstep_security::Stream;
 
 use crate::Header;
 use crate::frame::{Frame, HEADER_BYTES, Path};
@@ -19,6 +18,9 @@ pub(crate) struct Outgoing {
     frames: VecDeque<([u8; HEADER_BYTES], Arc<Vec<u8>>)>,
     /// Of the first frame.
     written_bytes: usize,
+    /// What the stream has taken from the frames, but may not have passed on.
+    unflushed_bytes: usize,
+    /// Includes those.
     pub queued_bytes: usize,
     /// Whether anything was written since the last ping was considered.
     pub active: bool,
@@ -31,15 +33,23 @@ impl Outgoing {
     }
 
     /// Writes as much as the socket takes now.
-    pub fn flush(&mut self, mut socket: &TcpStream) -> io::Result<()> {
+    pub fn flush(&mut self, mut stream: &Stream) -> io::Result<()> {
         while self.queued_bytes > 0 {
+            match stream.flush() {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                flushed => flushed?,
+            }
+            self.queued_bytes -= std::mem::take(&mut self.unflushed_bytes);
+            if self.frames.is_empty() {
+                break;
+            }
             let parts = self.frames.iter().take(64).flat_map(|(header, payload)| [&header[..], &payload[..]]);
             let mut slices: Vec<IoSlice> = parts.map(IoSlice::new).collect();
             let mut slices = &mut slices[..];
             IoSlice::advance_slices(&mut slices, self.written_bytes);
-            let Some(written) = unless_blocked(socket.write_vectored(slices))? else { break };
+            let Some(written) = unless_blocked(stream.write_vectored(slices))? else { break };
             self.active = true;
-            self.queued_bytes -= written;
+            self.unflushed_bytes = written;
             self.written_bytes += written;
             while let Some((_, payload)) =
                 self.frames.pop_front_if(|(_, payload)| HEADER_BYTES + payload.len() <= self.written_bytes)
@@ -63,12 +73,12 @@ pub(crate) struct Incoming {
 
 impl Incoming {
     /// Whether [`Self::read`] can get on even if the socket has nothing.
-    pub fn is_ahead(&self) -> bool {
-        self.ahead.len() - self.used_bytes >= HEADER_BYTES
+    pub fn is_ahead(&self, stream: &Stream) -> bool {
+        self.ahead.len() - self.used_bytes >= HEADER_BYTES || stream.is_ahead()
     }
 
     /// Reads on, and gives the frame if that completes it.
-    pub fn read(&mut self, socket: &TcpStream) -> io::Result<Option<Frame>> {
+    pub fn read(&mut self, stream: &Stream) -> io::Result<Option<Frame>> {
         while self.begun.is_none() {
             if let Some((header, rest)) = self.ahead[self.used_bytes..].split_first_chunk() {
                 let (header, path, length) = Header::decode(header).ok_or(ErrorKind::InvalidData)?;
@@ -79,13 +89,13 @@ impl Incoming {
                 break;
             }
             self.ahead.drain(..std::mem::take(&mut self.used_bytes));
-            if !fill(socket, &mut self.ahead, READ_AHEAD_BYTES)? {
+            if !fill(stream, &mut self.ahead, READ_AHEAD_BYTES)? {
                 return Ok(None);
             }
         }
         let (frame, length) = self.begun.as_mut().expect("the loop ends on one");
         while frame.payload.len() < *length {
-            if !fill(socket, &mut frame.payload, *length)? {
+            if !fill(stream, &mut frame.payload, *length)? {
                 return Ok(None);
             }
         }
@@ -94,14 +104,8 @@ impl Incoming {
 }
 
 /// Adds to `buffer` until it has `length` bytes at most. Tells whether there was anything to add.
-fn fill(socket: &TcpStream, buffer: &mut Vec<u8>, length: usize) -> io::Result<bool> {
-    let missing = length - buffer.len();
-    buffer.reserve_exact(missing);
-    let received = recv(socket, &mut buffer.spare_capacity_mut()[..missing], RecvFlags::empty());
-    let read = unless_blocked(received.map(|((filled, _), _)| filled.len()).map_err(io::Error::from))?;
-    // SAFETY: `recv` has initialised the first `read` bytes of the spare capacity.
-    unsafe { buffer.set_len(buffer.len() + read.unwrap_or(0)) };
-    Ok(read.is_some())
+fn fill(stream: &Stream, buffer: &mut Vec<u8>, length: usize) -> io::Result<bool> {
+    Ok(unless_blocked(stream.read_onto(buffer, length - buffer.len()))?.is_some())
 }
 
 /// `None` if the call should be tried later. Moving no bytes means that the peer has gone.

@@ -4,7 +4,8 @@ use std::io;
 use std::net::TcpListener;
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, Exchange, JobKey, PeerHello, Rank, channel};
+use lockstep_protocol::{Attempt, Exchange, JobKey, Rank, Tls};
+use lockstep_security::{Handshake, Identity, Secret};
 
 use crate::{Mesh, MeshOptions};
 
@@ -15,6 +16,16 @@ impl Mesh {
         exchange: Exchange,
         failure_timeout: Duration,
     ) -> io::Result<Vec<Mesh>> {
+        Mesh::on_loopback_with(Tls::Auto, members, exchange, failure_timeout)
+    }
+
+    pub(crate) fn on_loopback_with(
+        tls: Tls,
+        members: usize,
+        exchange: Exchange,
+        failure_timeout: Duration,
+    ) -> io::Result<Vec<Mesh>> {
+        let identity = Identity::of(&Secret::random(), tls);
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let address = listener.local_addr()?.to_string();
         let start = |rank| {
@@ -27,16 +38,22 @@ impl Mesh {
                 addresses,
                 exchange: Some(exchange),
                 failure_timeout,
+                identity: identity.clone(),
+                is_ready: true,
             })
         };
         let meshes = (0..members as u32).map(Rank).map(start).collect::<io::Result<Vec<Mesh>>>()?;
         listener.set_nonblocking(true)?;
+        let take_call = |socket| -> io::Result<()> {
+            let connection = Handshake::as_server(&identity, socket)?.complete(failure_timeout)?;
+            let (call, socket) = connection.take_call(failure_timeout)?;
+            meshes[call.hello.to.index()].accept(call, socket);
+            Ok(())
+        };
         while !meshes.iter().all(Mesh::is_linked) {
             match listener.accept() {
-                Ok((socket, _)) => {
-                    let hello: PeerHello = channel::receive(&socket)?;
-                    meshes[hello.to.index()].accept(hello, socket);
-                }
+                // A member whose call fails makes another.
+                Ok((socket, _)) => drop(take_call(socket)),
                 Err(_) => std::thread::sleep(Duration::from_millis(1)),
             }
         }

@@ -11,7 +11,8 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{Attempt, Exchange, JobKey, PeerHello, Rank, Wait};
+use lockstep_protocol::{Attempt, Call, Exchange, JobKey, Rank, Wait};
+use lockstep_security::{Identity, Stream};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +24,10 @@ use crate::{Error, Header, Interrupt, Kind, Leg, Round, Routes, connect};
 
 /// What the kernel may hold back for all links together. Left to itself, it allows megabytes for each.
 const UNSENT_BYTES: u32 = 32 << 20;
+/// What all links together may hold of ciphertext, in each direction. One link has no use for more than
+/// stays in a core's cache.
+const CIPHERTEXT_BYTES: usize = 2 << 20;
+const LINK_CIPHERTEXT_BYTES: usize = 64 << 10;
 
 pub struct MeshOptions {
     pub job: JobKey,
@@ -33,6 +38,9 @@ pub struct MeshOptions {
     pub addresses: BTreeMap<Rank, String>,
     pub exchange: Option<Exchange>,
     pub failure_timeout: Duration,
+    pub identity: Identity,
+    /// A mesh that is not ready makes no links, and keeps its neighbours waiting for one that is.
+    pub is_ready: bool,
 }
 
 /// Dropping it abandons the attempt, and closes the links.
@@ -44,7 +52,7 @@ pub(crate) struct Shared {
     pub routes: Routes,
     /// Ascending.
     pub neighbours: Vec<Neighbour>,
-    /// Held to wait for, or announce, a new link or the interrupt.
+    /// Held to wait for, or announce, a new link, a neighbour that is not ready, or the interrupt.
     changing: Mutex<()>,
     changed: Condvar,
     pub rounds: AtomicU32,
@@ -64,7 +72,7 @@ pub(crate) struct Neighbour {
 }
 
 pub(crate) struct Link {
-    pub socket: TcpStream,
+    pub stream: Stream,
     pub outgoing: Mutex<Outgoing>,
     pub incoming: Mutex<Incoming>,
 }
@@ -78,11 +86,6 @@ impl Neighbour {
 impl Mesh {
     /// Starts to connect, in the background.
     pub fn start(options: MeshOptions) -> io::Result<Mesh> {
-        Mesh::with_links(options, Vec::new())
-    }
-
-    /// Takes over links that another mesh made with the same options, and lent before its first round.
-    pub fn with_links(options: MeshOptions, links: Vec<(Rank, TcpStream)>) -> io::Result<Mesh> {
         let routes = Routes::new(options.members, options.exchange);
         let neighbour = |rank| {
             let leg = routes.leg(options.rank, rank).expect("neighbours have a link");
@@ -100,8 +103,8 @@ impl Mesh {
             queued_bytes: Default::default(),
             waiting_since: Mutex::new(None),
         });
-        links.into_iter().try_for_each(|(peer, socket)| shared.install(peer, socket))?;
-        for (name, task) in [("dial", connect::dial_all as fn(&Shared)), ("ping", Shared::keep_alive)] {
+        let dial = if shared.options.is_ready { connect::dial_all } else { connect::ask_for_patience };
+        for (name, task) in [("dial", dial), ("ping", Shared::keep_alive)] {
             let shared = shared.clone();
             thread::Builder::new().name(name.into()).spawn(move || task(&shared))?;
         }
@@ -109,12 +112,13 @@ impl Mesh {
     }
 
     /// Takes a connection that a peer made to this member's worker. If that fails, the peer calls again.
-    pub fn accept(&self, hello: PeerHello, socket: TcpStream) {
+    pub fn accept(&self, call: Call, socket: TcpStream) {
         let shared = self.0.clone();
-        let _dropped = thread::Builder::new().spawn(move || connect::answer(&shared, hello, socket));
+        let _dropped = thread::Builder::new().spawn(move || connect::answer(&shared, call, socket));
     }
 
-    /// Returns once every link is made. Gives up when none has been added for the failure timeout.
+    /// Returns once every link is made. Gives up when, for the failure timeout, none has been added and no
+    /// neighbour has asked for patience.
     pub fn wait_until_linked(&self) -> Result<(), Error> {
         let shared = &self.0;
         let mut changing = shared.changing.lock();
@@ -128,13 +132,6 @@ impl Mesh {
             idle_ticks = if timed_out { idle_ticks + 1 } else { 0 };
         }
         Ok(())
-    }
-
-    /// Lends the sockets of a mesh that is linked. No ping is written meanwhile.
-    pub fn lend_links<T>(&self, borrower: impl FnOnce(Vec<(Rank, &TcpStream)>) -> T) -> T {
-        let neighbours = &self.0.neighbours;
-        let _quiet: Vec<_> = neighbours.iter().map(|it| it.link().outgoing.lock()).collect();
-        borrower(neighbours.iter().map(|it| (it.rank, &it.link().socket)).collect())
     }
 
     pub(crate) fn is_linked(&self) -> bool {
@@ -236,6 +233,10 @@ impl Shared {
         self.options.failure_timeout / TICKS_TO_FAILURE
     }
 
+    pub fn ping_interval(&self) -> Duration {
+        self.tick() * 3
+    }
+
     /// The neighbours, starting after this member so that they do not all turn to the same one first.
     pub fn in_turn(&self) -> impl Iterator<Item = &Neighbour> {
         let (below, above) =
@@ -259,27 +260,28 @@ impl Shared {
         self.interrupt.check().is_ok()
     }
 
-    pub fn install(&self, peer: Rank, socket: TcpStream) -> io::Result<()> {
-        socket.set_nodelay(true)?;
-        socket.set_nonblocking(true)?;
-        SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES / self.neighbours.len() as u32)?;
-        let link = Link { socket, outgoing: Mutex::default(), incoming: Mutex::default() };
+    pub fn install(&self, peer: Rank, stream: Stream) -> io::Result<()> {
+        let links = self.neighbours.len();
+        stream.socket().set_nonblocking(true)?;
+        SockRef::from(stream.socket()).set_tcp_notsent_lowat(UNSENT_BYTES / links as u32)?;
+        let stream = stream.with_buffers((CIPHERTEXT_BYTES / links).min(LINK_CIPHERTEXT_BYTES));
+        let link = Link { stream, outgoing: Mutex::default(), incoming: Mutex::default() };
         let neighbour = self.neighbour(peer).ok_or(io::ErrorKind::InvalidData)?;
         neighbour.link.set(link).map_err(|_| io::ErrorKind::AlreadyExists)?;
         self.announce();
         Ok(())
     }
 
-    fn announce(&self) {
+    pub fn announce(&self) {
         let _waiters_are_parked = self.changing.lock();
         self.changed.notify_all();
     }
 
     /// Changes a link's queue, keeping the total true.
-    pub fn with_outgoing<T>(&self, to: &Neighbour, change: impl FnOnce(&mut Outgoing, &TcpStream) -> T) -> T {
+    pub fn with_outgoing<T>(&self, to: &Neighbour, change: impl FnOnce(&mut Outgoing, &Stream) -> T) -> T {
         let mut outgoing = to.link().outgoing.lock();
         let before = outgoing.queued_bytes;
-        let result = change(&mut outgoing, &to.link().socket);
+        let result = change(&mut outgoing, &to.link().stream);
         self.queued_bytes[to.leg as usize]
             .fetch_add(outgoing.queued_bytes.wrapping_sub(before), Ordering::Relaxed);
         result
@@ -288,9 +290,9 @@ impl Shared {
     fn keep_alive(&self) {
         let ping =
             Header { kind: Kind::Ping, attempt: self.options.attempt, round: 0, sequence: 0, messages: 0 };
-        while !self.interrupt.wait(self.tick() * 3) {
+        while !self.interrupt.wait(self.ping_interval()) {
             for neighbour in self.neighbours.iter().filter(|it| it.link.get().is_some()) {
-                let _found_by_the_next_round = self.with_outgoing(neighbour, |outgoing, socket| {
+                let _found_by_the_next_round = self.with_outgoing(neighbour, |outgoing, stream| {
                     if !outgoing.active && outgoing.queued_bytes == 0 {
                         outgoing.push(
                             ping,
@@ -298,7 +300,7 @@ impl Shared {
                             Arc::default(),
                         );
                     }
-                    let flushed = outgoing.flush(socket);
+                    let flushed = outgoing.flush(stream);
                     outgoing.active = false;
                     flushed
                 });

@@ -3,7 +3,7 @@ use std::thread;
 use std::time::Duration;
 
 use lockstep_protocol::Exchange::{Direct, Relayed};
-use lockstep_protocol::{Attempt, Exchange, Rank};
+use lockstep_protocol::{Attempt, Exchange, Rank, Tls};
 
 use super::*;
 
@@ -37,12 +37,13 @@ fn frames_of_an_older_attempt_count_for_nothing() {
     assert_eq!(opens_after(&[frames(1), frames(2)].concat()), Ok(true));
 }
 
+/// Over encrypted links, which have more to get wrong. The engine's tests use clear ones.
 fn on_each<T: Send>(
     (members, exchange): (usize, Exchange),
     failure_timeout: Duration,
     member: impl Fn(&Mesh) -> T + Sync,
 ) -> Vec<T> {
-    let meshes = Mesh::on_loopback(members, exchange, failure_timeout).unwrap();
+    let meshes = Mesh::on_loopback_with(Tls::Always, members, exchange, failure_timeout).unwrap();
     thread::scope(|scope| {
         let threads: Vec<_> = meshes.iter().map(|mesh| scope.spawn(|| member(mesh))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()

@@ -158,9 +158,9 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         let bytes = (HEADER_BYTES + payload.len()) as u64;
         self.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.mesh.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
-        let flushed = self.mesh.with_outgoing(neighbour, |outgoing, socket| {
+        let flushed = self.mesh.with_outgoing(neighbour, |outgoing, stream| {
             outgoing.push(header(&mut self.barriers[neighbour.leg as usize].lock()), path, payload);
-            if outgoing.queued_bytes >= flush_bytes { outgoing.flush(socket) } else { Ok(()) }
+            if outgoing.queued_bytes >= flush_bytes { outgoing.flush(stream) } else { Ok(()) }
         });
         flushed.map_err(|_| Error::Unreachable(neighbour.rank))
     }
@@ -176,11 +176,12 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             let is_due = wanted.contains(PollFlags::IN) && reader.leg == Some(neighbour.leg);
             neighbour.is_awaited.store(is_due || wanted.contains(PollFlags::OUT), Ordering::Relaxed);
             if !wanted.is_empty() {
+                let link = neighbour.link();
                 let is_buffered =
-                    wanted.contains(PollFlags::IN) && neighbour.link().incoming.lock().is_ahead();
+                    wanted.contains(PollFlags::IN) && link.incoming.lock().is_ahead(&link.stream);
                 has_work |= is_buffered;
                 interests.push((index, wanted, is_buffered));
-                sockets.push(PollFd::new(&neighbour.link().socket, wanted));
+                sockets.push(PollFd::new(link.stream.socket(), wanted));
             }
         }
         sockets.push(PollFd::new(&self.mesh.interrupt.signal, PollFlags::IN));
@@ -194,7 +195,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             let neighbour = &self.mesh.neighbours[index];
             // Errors and hang-ups count as both.
             if wanted.contains(PollFlags::OUT) && socket.revents().intersects(!PollFlags::IN) {
-                let flushed = self.mesh.with_outgoing(neighbour, |outgoing, socket| outgoing.flush(socket));
+                let flushed = self.mesh.with_outgoing(neighbour, |outgoing, stream| outgoing.flush(stream));
                 flushed.map_err(|_| Error::Unreachable(neighbour.rank))?;
             }
             if !wanted.contains(PollFlags::IN) {
@@ -231,7 +232,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         let (link, mut read_bytes) = (neighbour.link(), 0);
         let mut incoming = link.incoming.lock();
         while read_bytes < TURN_BYTES && self.has_room_for(neighbour.leg) {
-            let frame = incoming.read(&link.socket).map_err(|_| Error::Unreachable(neighbour.rank))?;
+            let frame = incoming.read(&link.stream).map_err(|_| Error::Unreachable(neighbour.rank))?;
             let Some(Frame { header, path, payload }) = frame else { break };
             read_bytes += HEADER_BYTES + payload.len();
             let arrival = self.barriers[neighbour.leg as usize].lock().handle(neighbour.rank, header)?;

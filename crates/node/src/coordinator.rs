@@ -1,7 +1,6 @@
 //! The coordinator's process.
 
 use std::collections::HashMap;
-use std::net::TcpStream;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,18 +10,19 @@ use std::time::Duration;
 use lockstep_control::coordinator::{Action, Config, Coordinator, Event};
 use lockstep_control::{ConnectionId, Tick};
 use lockstep_http::{Answer, Role};
-use lockstep_protocol::{CoordinatorId, FromCoordinator, Reply, Request, ToCoordinator, Usage};
-use lockstep_security::Secret;
+use lockstep_protocol::{CoordinatorId, FromCoordinator, Reply, Request, Tls, ToCoordinator, Usage};
+use lockstep_security::{Secret, Stream};
 
 use crate::event_loop::{self, Driver};
 use crate::http::HttpPort;
+use crate::keyring::Keyring;
 use crate::notice::Notice;
 use crate::operations::{Operations, await_store};
 use crate::port::Port;
 use crate::{Error, connection, host, http};
 
-/// A connection that says nothing for this long, or for the failure timeout if longer, is a stranger's or
-/// a vanished client's.
+/// A connection that says nothing for this long, or for the failure timeout if longer, is a vanished
+/// client's.
 const IDLE_CONNECTION: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug)]
@@ -51,8 +51,9 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let operations = Operations::default();
     let store = operations.store(&options.store_url)?;
-    await_store(|| store.check_atomic_create())?;
+    // The secret comes first, so that a folder that is new is made private.
     let secret = await_store(|| Secret::read_or_create(&store))?;
+    await_store(|| store.check_atomic_create())?;
     let port = Port::open(&options.listen, options.advertise)?;
     let http_port = HttpPort::open(&options.http, &port.advertised)?;
     let config = Config {
@@ -76,7 +77,9 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let messenger = door.clone();
     notice.pass_to(move || messenger.tell(Event::Notice));
     let idle = IDLE_CONNECTION.max(2 * options.failure_timeout);
-    port.accept_all(move |stream| door.serve(stream, idle))?;
+    let keyring = Keyring::new(store.clone(), Tls::default());
+    keyring.adopt(&secret);
+    port.accept_all(keyring, move |connection| door.serve(connection.stream, idle))?;
     let hands = Hands { inputs, operations, outlets: HashMap::new(), calls: HashMap::new() };
     event_loop::run(coordinator, hands, inbox)
 }
@@ -98,8 +101,8 @@ struct Door {
 }
 
 impl Door {
-    fn serve(&self, stream: TcpStream, idle: Duration) {
-        stream.set_read_timeout(Some(idle)).ok();
+    fn serve(&self, stream: Stream, idle: Duration) {
+        stream.socket().set_read_timeout(Some(idle)).ok();
         let (id, outgoing) = self.open();
         connection::serve(stream, outgoing, |message| self.tell(Event::Received(id, message)));
         self.tell(Event::Closed(id));

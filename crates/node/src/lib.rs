@@ -4,6 +4,7 @@
 //! processes and the time. One thread runs the machine, and whatever can block has a thread of its own.
 
 mod client;
+mod complaints;
 mod connection;
 mod coordinator;
 mod error;
@@ -11,6 +12,8 @@ mod event_loop;
 mod executor;
 mod host;
 mod http;
+mod keyring;
+mod lobby;
 mod notice;
 mod operations;
 mod port;

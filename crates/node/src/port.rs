@@ -1,19 +1,18 @@
 //! The one port that a process listens on, and the address that others know it by.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
-use std::time::Duration;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
+use lockstep_security::Connection;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::Error;
 use crate::event_loop::spawn;
+use crate::keyring::Keyring;
+use crate::lobby::Lobby;
 
 /// A whole cluster may dial at once. The kernel lowers this to its own limit.
 const BACKLOG: i32 = 1 << 16;
-
-/// After an accept has failed, as it does when descriptors run out.
-const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
 
 pub(crate) struct Port {
     listener: TcpListener,
@@ -33,23 +32,21 @@ impl Port {
         })
     }
 
-    /// Calls `serve` for each connection, on a thread of that connection's own.
-    pub fn accept_all(self, serve: impl Fn(TcpStream) + Clone + Send + 'static) -> Result<(), Error> {
-        let accept_all = move || {
-            for stream in self.listener.incoming() {
-                let serve = serve.clone();
-                let accepted = stream.and_then(|stream| {
-                    stream.set_nodelay(true)?;
-                    spawn("receive", move || serve(stream))
-                });
-                if let Err(error) = accepted {
-                    tracing::warn!("cannot accept a connection: {error}");
-                    std::thread::sleep(ACCEPT_BACKOFF);
-                }
+    /// Calls `serve` for each connection that proves to be the cluster's, on a thread of that connection's own.
+    pub fn accept_all(
+        self,
+        keyring: Keyring,
+        serve: impl Fn(Connection) + Clone + Send + 'static,
+    ) -> Result<(), Error> {
+        let admit = move |connection| {
+            let serve = serve.clone();
+            if let Err(error) = spawn("receive", move || serve(connection)) {
+                tracing::warn!("cannot serve a connection: {error}");
             }
         };
-        spawn("accept", accept_all)
-            .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
+        Lobby::new(self.listener, keyring)
+            .and_then(|lobby| spawn("accept", move || lobby.run(admit)))
+            .map_err(|error| Error::Unavailable(format!("cannot accept connections: {error}")))
     }
 }
 
@@ -95,7 +92,7 @@ mod tests {
     fn a_wildcard_is_advertised_as_an_address_that_reaches_the_port() {
         let port = Port::open("0.0.0.0:0", None).unwrap();
         assert!(!port.advertised.starts_with("0.0.0.0"));
-        TcpStream::connect(&port.advertised).unwrap();
+        std::net::TcpStream::connect(&port.advertised).unwrap();
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::net::TcpStream;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 use std::{env, io, thread};
@@ -11,12 +12,17 @@ use std::{env, io, thread};
 use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
 use lockstep_control::{ConnectionId, Tick};
 use lockstep_http::{Answer, WorkerHealth};
-use lockstep_protocol::{PeerHello, Progress, ToCoordinator, ToExecutor, channel};
+use lockstep_protocol::{Call, Progress, Tls, ToCoordinator, ToExecutor};
 use lockstep_security::Secret;
+use lockstep_security::Stream;
+use parking_lot::Mutex;
 
+use crate::complaints::Complaints;
+use crate::connection::HANDSHAKE_PATIENCE;
 use crate::event_loop::{self, Driver, spawn};
 use crate::executor::Executor;
 use crate::http::HttpPort;
+use crate::keyring::Keyring;
 use crate::notice::Notice;
 use crate::operations::{Operations, await_store};
 use crate::port::Port;
@@ -41,6 +47,7 @@ pub struct WorkerOptions {
     pub memory_bytes: Option<u64>,
     /// By default the system's temporary folder.
     pub scratch: Option<PathBuf>,
+    pub tls: Tls,
 }
 
 /// Runs a worker until SIGTERM, with or without a coordinator. For each job it starts `<this program> execute`.
@@ -77,26 +84,44 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         http_port.serve(&secret, |listener, token| lockstep_http::serve_worker(listener, token, probe))?;
     }
     let peers = inputs.clone();
-    port.accept_all(move |stream| {
-        if let Ok(hello) = read_hello(&stream) {
-            peers.send(Input::Peer(hello, stream)).ok();
+    let keyring = Keyring::new(store, options.tls);
+    port.accept_all(keyring.clone(), move |connection| {
+        if let Ok((call, socket)) = connection.take_call(HELLO_PATIENCE) {
+            peers.send(Input::Peer(call, socket)).ok();
         }
     })?;
-    let hands = Hands { inputs, operations, program, outlets: HashMap::new(), executors: HashMap::new() };
+    let hands = Hands {
+        inputs,
+        operations,
+        keyring,
+        complaints: Arc::default(),
+        program,
+        outlets: HashMap::new(),
+        executors: HashMap::new(),
+    };
     let tell = hands.teller();
     notice.pass_to(move || tell(Event::Notice));
     event_loop::run(Worker::new(config, host::random(), Tick::default()), hands, inbox)
 }
 
-fn read_hello(stream: &TcpStream) -> io::Result<PeerHello> {
-    stream.set_read_timeout(Some(HELLO_PATIENCE))?;
-    let hello = channel::receive(stream)?;
-    stream.set_read_timeout(None)?;
-    Ok(hello)
+/// A coordinator that is gone is no news, but one that cannot be talked to needs an operator.
+fn connect(address: &str, keyring: &Keyring, complaints: &Mutex<Complaints>) -> io::Result<Stream> {
+    let complain =
+        |why: &_| complaints.lock().make(format_args!("cannot join the coordinator at {address}"), why);
+    let identity = keyring.load().map_err(|error| io::Error::other(error).into());
+    let identity = identity.inspect_err(complain)?;
+    let secured =
+        connection::secure(connection::dial(address, DIAL_PATIENCE)?, &identity, HANDSHAKE_PATIENCE);
+    Ok(secured.inspect_err(|failure| {
+        keyring.heed(failure);
+        if failure.is_refusal() {
+            complain(failure);
+        }
+    })?)
 }
 
 enum Input {
-    Peer(PeerHello, TcpStream),
+    Peer(Call, TcpStream),
     Probe(Answer<WorkerHealth>),
     Event(Event),
 }
@@ -104,6 +129,8 @@ enum Input {
 struct Hands {
     inputs: Sender<Input>,
     operations: Operations,
+    keyring: Keyring,
+    complaints: Arc<Mutex<Complaints>>,
     program: PathBuf,
     /// Dropping one closes its connection.
     outlets: HashMap<ConnectionId, Sender<ToCoordinator>>,
@@ -120,9 +147,9 @@ impl Hands {
     fn dial(&mut self, id: ConnectionId, address: String) {
         let (outlet, outgoing) = mpsc::channel();
         self.outlets.insert(id, outlet);
-        let tell = self.teller();
+        let (tell, keyring, complaints) = (self.teller(), self.keyring.clone(), self.complaints.clone());
         let converse = move || {
-            let error = match connection::dial(&address, DIAL_PATIENCE) {
+            let error = match connect(&address, &keyring, &complaints) {
                 Ok(stream) => {
                     connection::serve(stream, outgoing, |message| tell(Event::Received(id, message)))
                 }
@@ -161,9 +188,9 @@ impl Driver<Worker> for Hands {
     fn receive(&mut self, input: Input, worker: &Worker) -> Option<Event> {
         match input {
             // A peer that is ahead of us is hung up on, and dials again.
-            Input::Peer(hello, stream) => {
-                let executor = self.executors.get(&worker.executor_for(hello.job)?)?;
-                executor.send(ToExecutor::Peer(hello), Some(stream.into()));
+            Input::Peer(call, socket) => {
+                let executor = self.executors.get(&worker.executor_for(call.hello.job)?)?;
+                executor.send(ToExecutor::Peer(call), Some(socket.into()));
                 None
             }
             Input::Probe(answer) => {
@@ -201,6 +228,10 @@ impl Driver<Worker> for Hands {
             Action::StartExecutor(id) => self.start_executor(id),
             Action::Instruct(id, message) => {
                 if let Some(executor) = self.executors.get(&id) {
+                    if let ToExecutor::Begin(..) = message {
+                        let identity = self.keyring.known().expect("a coordinator has been met");
+                        executor.send(ToExecutor::Credentials(identity.credentials().clone()), None);
+                    }
                     executor.send(message, None);
                 }
             }

@@ -24,7 +24,8 @@ pub fn encode(message: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn send(mut stream: impl Write, message: &impl Serialize) -> io::Result<()> {
-    stream.write_all(&encode(message))
+    stream.write_all(&encode(message))?;
+    stream.flush()
 }
 
 pub fn receive<T: DeserializeOwned>(mut stream: impl Read) -> io::Result<T> {

@@ -2,25 +2,28 @@
 //! The worker passes these along in both directions.
 
 use std::collections::BTreeMap;
-use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Findings, JobId, JobKey, JobSpec, PartitionId, PreparedGraph, Rank, Series, Timing};
+use crate::{
+    Attempt, Credentials, Findings, JobId, JobKey, JobSpec, PartitionId, PreparedGraph, Rank, Series, Timing,
+};
 
 /// From a worker to its executor. An executor exits when its channel closes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToExecutor {
     /// Always first, and only once.
     Setup(Arc<JobSetup>, Resources),
+    /// Comes before each `Begin`, since the secret may be replaced while a job runs.
+    Credentials(Credentials),
     /// Drop any older attempt and run this one, at this rank. Ignored unless it is newer than all before it.
     Begin(Arc<AttemptPlan>, Rank),
     Orders(Orders),
-    /// Comes with the socket of a peer that greeted the worker's port with this.
-    Peer(PeerHello),
+    /// Comes with the socket of a peer that the worker has authenticated.
+    Peer(Call),
 }
 
 /// From a worker's own executor to the user's binary that it turns into, in the middle of an attempt.
@@ -31,8 +34,7 @@ pub struct Handover {
     pub plan: Arc<AttemptPlan>,
     pub rank: Rank,
     pub orders: Orders,
-    /// The open socket to each neighbour, from which nothing has been read.
-    pub links: Vec<(Rank, RawFd)>,
+    pub credentials: Credentials,
 }
 
 /// What holds for all attempts of a job.
@@ -278,4 +280,13 @@ pub struct PeerHello {
     pub attempt: Attempt,
     pub from: Rank,
     pub to: Rank,
+    /// If not, the caller wants no link yet. It only says that it is alive, and should be waited for.
+    pub is_ready: bool,
+}
+
+/// A peer's greeting, with what the peer and the worker agreed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub hello: PeerHello,
+    pub needs_encryption: bool,
 }

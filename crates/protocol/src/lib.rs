@@ -6,6 +6,7 @@
 pub mod channel;
 mod checkup;
 mod cluster;
+mod credentials;
 mod executor;
 mod history;
 mod ids;
@@ -19,6 +20,7 @@ mod timing;
 
 pub use checkup::*;
 pub use cluster::*;
+pub use credentials::*;
 pub use executor::*;
 pub use history::*;
 pub use ids::*;

@@ -141,6 +141,7 @@ impl Store {
     }
 
     /// Like [`Store::create`], but in a folder only the file's owner can read it, from its first byte.
+    /// If the file's directory has to be made, that is private too.
     pub fn create_private(&self, path: &str, content: Bytes) -> Result<()> {
         self.backend.create_private(self.checked(path)?, content)
     }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::Args;
+use lockstep_protocol::Tls;
 
 use super::values;
 
@@ -79,6 +80,9 @@ pub struct ResourceArgs {
     /// Where it spills what does not fit [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
+    /// When its links to other workers are encrypted [default: auto, if they leave the machine]
+    #[arg(long, value_name = "WHEN", value_parser = values::tls())]
+    pub tls: Option<Tls>,
 }
 
 #[derive(Args)]
@@ -111,6 +115,7 @@ impl ResourceArgs {
             ("--threads", self.threads.map(word)),
             ("--memory", self.memory_bytes.map(word)),
             ("--scratch", self.scratch.clone().map(PathBuf::into_os_string)),
+            ("--tls", self.tls.map(|tls| word(format!("{tls:?}").to_lowercase()))),
         ])
     }
 }

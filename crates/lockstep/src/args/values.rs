@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lockstep_formats::Share;
 use lockstep_generate::{Base, Recipe};
-use lockstep_protocol::{Exchange, Ids, OutputFormat};
+use lockstep_protocol::{Exchange, Ids, OutputFormat, Tls};
 
 /// Makes a relative path absolute, since the processes that use it have other working directories.
 pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
@@ -53,6 +53,10 @@ pub fn ids() -> impl TypedValueParser<Value = Ids> {
 
 pub fn exchange() -> impl TypedValueParser<Value = Exchange> {
     one_of([("direct", Exchange::Direct), ("relayed", Exchange::Relayed)])
+}
+
+pub fn tls() -> impl TypedValueParser<Value = Tls> {
+    one_of([("auto", Tls::Auto), ("always", Tls::Always), ("never", Tls::Never)])
 }
 
 /// For the enums of crates that know nothing of the command line.

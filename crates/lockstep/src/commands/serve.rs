@@ -35,6 +35,7 @@ pub fn worker(args: WorkerArgs) -> Result<()> {
         threads: args.resources.threads,
         memory_bytes: args.resources.memory_bytes,
         scratch: args.resources.scratch,
+        tls: args.resources.tls.unwrap_or_default(),
     })?)
 }
 

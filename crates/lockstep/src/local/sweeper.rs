@@ -1,10 +1,12 @@
-//! A temporary folder that is removed even after SIGKILL.
+//! A private temporary folder that is removed even after SIGKILL.
 //!
 //! It belongs to a small process, the sweeper, which reads a pipe, the *lifeline*, that every user of
 //! the folder holds open. The pipe ends when the last of them is gone, however they went, so nothing
 //! can write to the folder while it is being removed.
 
+use std::fs::Permissions;
 use std::io::{self, BufRead, BufReader, PipeWriter};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
@@ -33,7 +35,8 @@ pub fn temporary_folder() -> Result<(String, PipeWriter)> {
 /// print is passed on to standard error.
 pub fn sweep() -> Result<()> {
     let _ignored = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
-    let folder = tempfile::Builder::new().prefix("lockstep-").tempdir()?;
+    let private = Permissions::from_mode(0o700);
+    let folder = tempfile::Builder::new().prefix("lockstep-").permissions(private).tempdir()?;
     display::result(folder.path().display())?;
     for line in io::stdin().lock().split(b'\n') {
         display::note(String::from_utf8_lossy(&line?));

@@ -33,6 +33,7 @@ mod regions;
 mod relays;
 mod retention;
 mod rig;
+mod security;
 mod settling;
 mod skew;
 mod sleepers;

@@ -5,7 +5,6 @@
 mod finder;
 
 use std::io;
-use std::net::TcpStream;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
@@ -13,6 +12,7 @@ use lockstep_protocol::{
     Beacon, ClusterStatus, CodeKind, CoordinatorId, FromCoordinator, JobHistory, JobId, JobSpec, JobStatus,
     Reply, Request, ToCoordinator, VERSION, channel,
 };
+use lockstep_security::Stream;
 use lockstep_store::{Bytes, Store, code};
 
 use self::finder::Finder;
@@ -43,7 +43,7 @@ pub struct Link {
 /// A handle on the cluster that uses one store. Each call finds the leader, and rides through its loss.
 pub struct Client {
     finder: Finder,
-    connection: Option<(CoordinatorId, TcpStream)>,
+    connection: Option<(CoordinatorId, Stream)>,
 }
 
 impl Client {
@@ -171,6 +171,12 @@ impl Client {
                     }
                     Ok(reply) if !self.is_superseded(&reply, &leader) => return Ok(reply),
                     Ok(_) => continue,
+                    Err(error @ lockstep_security::Error::OtherVersion(_)) => {
+                        return Err(Error::Refused(format!(
+                            "the coordinator at {}: {error}",
+                            leader.address
+                        )));
+                    }
                     Err(error) => trouble = format!("the last leader, at {}: {error}", leader.address),
                 }
             }
@@ -211,20 +217,35 @@ impl Client {
     }
 
     /// The connection is kept only after a whole exchange, so a late reply is never taken for the next.
-    fn exchange(&mut self, leader: &Beacon, request: &Request, patience: Duration) -> io::Result<Reply> {
+    fn exchange(
+        &mut self,
+        leader: &Beacon,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<Reply, lockstep_security::Error> {
         let stream = match self.connection.take() {
             Some((coordinator, stream)) if coordinator == leader.coordinator => stream,
-            _ => connection::dial(&leader.address, FIRST_REPLY_PATIENCE)?,
+            _ => self.dial(leader, patience)?,
         };
-        stream.set_read_timeout(Some(patience))?;
+        stream.socket().set_read_timeout(Some(patience))?;
         channel::send(&stream, &ToCoordinator::Request(leader.coordinator, Box::new(request.clone())))?;
         let message = channel::receive(&stream).map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => io::ErrorKind::TimedOut.into(),
             _ => error,
         })?;
-        let FromCoordinator::Reply(reply) = message else { return Err(io::ErrorKind::InvalidData.into()) };
+        let FromCoordinator::Reply(reply) = message else {
+            return Err(io::Error::from(io::ErrorKind::InvalidData).into());
+        };
         self.connection = Some((leader.coordinator, stream));
         Ok(*reply)
+    }
+
+    fn dial(&self, leader: &Beacon, patience: Duration) -> Result<Stream, lockstep_security::Error> {
+        let keyring = self.finder.keyring();
+        let identity =
+            keyring.known().ok_or_else(|| io::Error::other("its secret is gone from the store"))?;
+        let socket = connection::dial(&leader.address, FIRST_REPLY_PATIENCE)?;
+        connection::secure(socket, &identity, patience).inspect_err(|failure| keyring.heed(failure))
     }
 }
 

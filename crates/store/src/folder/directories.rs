@@ -4,9 +4,9 @@
 //! exists does not show that it was synced, since its maker may be paused or dead. So every write syncs
 //! all the way to the store's root, and beyond the root for as far as it made directories itself.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use super::io_error;
@@ -22,11 +22,18 @@ pub(super) struct Directories {
     top: PathBuf,
     /// Those that this write made, outermost first.
     made: Vec<PathBuf>,
+    is_parent_private: bool,
 }
 
 impl Directories {
     pub fn above(file: &Path, root: &Path) -> Directories {
-        Directories { parent: file.parent().unwrap_or(file).into(), top: root.into(), made: Vec::new() }
+        let parent = file.parent().unwrap_or(file).into();
+        Directories { parent, top: root.into(), made: Vec::new(), is_parent_private: false }
+    }
+
+    /// One that exists already keeps its permissions.
+    pub fn with_private_parent(self) -> Directories {
+        Directories { is_parent_private: true, ..self }
     }
 
     pub fn parent(&self) -> &Path {
@@ -50,7 +57,8 @@ impl Directories {
             let outer = directory.parent().and_then(|outer| File::open(outer).ok());
             let outer_is_alive =
                 || outer.and_then(|outer| outer.metadata().ok()).is_some_and(|it| it.nlink() > 0);
-            match fs::create_dir(directory) {
+            let mode = if self.is_parent_private && directory == self.parent { 0o700 } else { 0o777 };
+            match DirBuilder::new().mode(mode).create(directory) {
                 Ok(()) => self.made.push(directory.into()),
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
                 // Not a race with a delete, but a file system such as /proc that takes no new names.

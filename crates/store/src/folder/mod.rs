@@ -42,10 +42,10 @@ impl Folder {
         Directories::above(file, Path::new(&self.root))
     }
 
-    fn start_upload(&self, path: &str, mode: u32) -> Result<FileUpload> {
+    fn start_upload(&self, path: &str) -> Result<FileUpload> {
         let file = self.file(path);
         let directories = self.directories_above(&file);
-        FileUpload::start(file, directories, mode)
+        FileUpload::start(file, directories, ORDINARY_MODE)
     }
 }
 
@@ -81,19 +81,21 @@ impl Backend for Folder {
     }
 
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {
-        let mut upload = self.start_upload(path, ORDINARY_MODE)?;
+        let mut upload = self.start_upload(path)?;
         upload.write(&content)?;
         upload.commit(existing)
     }
 
     fn create_private(&self, path: &str, content: Bytes) -> Result<()> {
-        let mut upload = self.start_upload(path, PRIVATE_MODE)?;
+        let file = self.file(path);
+        let directories = self.directories_above(&file).with_private_parent();
+        let mut upload = FileUpload::start(file, directories, PRIVATE_MODE)?;
         upload.write(&content)?;
         upload.commit(Existing::Keep)
     }
 
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
-        Ok(Box::new(self.start_upload(path, ORDINARY_MODE)?))
+        Ok(Box::new(self.start_upload(path)?))
     }
 
     fn publish(&self, from: &str, to: &str) -> Result<()> {

@@ -60,7 +60,9 @@ impl Executor {
                 (self.plan, self.rank) = (Some(plan), rank);
             }
             ToExecutor::Orders(orders) => self.orders = orders,
-            ToExecutor::Peer(_) => unreachable!("sockets are the driver's business"),
+            ToExecutor::Credentials(_) | ToExecutor::Peer(_) => {
+                unreachable!("sockets are the driver's business")
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ mod promises_tests;
 mod rows;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use lockstep_node::Client;
 use lockstep_protocol::ClusterStatus;
+use lockstep_security::Secret;
 use lockstep_testkit::{Direction, Proxy, S3Server};
 use rustix::process::{self, Pid};
 
@@ -60,6 +62,7 @@ pub struct Rig {
 
 /// What outlasts a restart.
 struct Node {
+    port: SocketAddr,
     addresses: String,
     store_proxy: Option<Proxy>,
     process: Option<Process>,
@@ -118,7 +121,9 @@ impl Rig {
             Storage::Folder => (Vec::new(), String::new()),
             Storage::Bucket => (S3Server::shared().env(), S3Server::shared().new_bucket_url() + "/"),
         };
-        let place = Arc::new(Place { site: Site::with_env(env), network: Arc::default(), root });
+        let site = Site::with_env(env);
+        let secret = Secret::read_or_create(&site.store(&format!("{root}store"))).unwrap();
+        let place = Arc::new(Place { site, network: Network::new(&secret).into(), root });
         let mut rig = Rig { nodes: BTreeMap::new(), failure_timeout, most_threads, storage, place };
         rig.launch("c0");
         (0..workers).for_each(|number| rig.launch(&format!("w{number}")));
@@ -144,6 +149,7 @@ impl Rig {
             let store_proxy =
                 (self.storage == Storage::Bucket).then(|| Proxy::to(S3Server::shared().address()));
             Node {
+                port: listen,
                 addresses: format!("--listen {listen} --advertise {front}"),
                 store_proxy,
                 process: None,
@@ -201,6 +207,15 @@ impl Rig {
             }
             Target::Both => process::kill_process_group(process.pid(), signal).is_ok(),
         }
+    }
+
+    /// Where a node itself listens, behind its front.
+    pub fn port(&self, name: &str) -> SocketAddr {
+        self.nodes[name].port
+    }
+
+    pub fn pid(&self, name: &str) -> Pid {
+        self.nodes[name].process.as_ref().expect("it is running").pid()
     }
 
     pub fn executor(&self, name: &str) -> Option<Pid> {

@@ -4,6 +4,9 @@
 //! message: a worker names itself to a coordinator, and gives a peer its rank, whose holder the network
 //! has seen in the coordinator's assignment. Bytes are late or cut off, but never lost from the middle.
 //!
+//! To read those the network has the cluster's secret, and is the other end of everybody's TLS. Faults apply
+//! to the bytes inside it. Since there is a relay on every link, every link is encrypted.
+//!
 //! Links between executors also pass a *gate*. While it is shut they trickle, a byte at a time, so that a
 //! job stands still with every link alive, and moves on only as the test [ticks](Network::tick).
 
@@ -14,9 +17,8 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{
-    Attempt, Directive, FromCoordinator, JobKey, PeerHello, Rank, ToCoordinator, channel,
-};
+use lockstep_protocol::{Attempt, Directive, FromCoordinator, JobKey, Rank, Tls, ToCoordinator, channel};
+use lockstep_security::{Connection, Handshake, Identity, Secret, Stream};
 use parking_lot::{Condvar, Mutex};
 
 /// The name of every caller that is not a worker.
@@ -24,12 +26,14 @@ pub const CLIENT: &str = "client";
 
 const TRICKLE_INTERVAL: Duration = Duration::from_millis(150);
 const BUFFER_BYTES: usize = 256 << 10;
+/// It is for the processes to give up on each other, not for the network.
+const PATIENCE: Duration = Duration::MAX;
 
 /// From one process to another, by their names.
 type Route = (String, String);
 
-#[derive(Default)]
 pub struct Network {
+    identity: Identity,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -41,12 +45,20 @@ struct State {
     ticks: u64,
     tick_bytes: usize,
     members: BTreeMap<(JobKey, Attempt, Rank), String>,
-    connections: Vec<(Route, Weak<[TcpStream; 2]>)>,
+    connections: Vec<(Route, Weak<[Stream; 2]>)>,
     fronts: Vec<SocketAddr>,
     is_dismantled: bool,
 }
 
 impl Network {
+    pub fn new(secret: &Secret) -> Network {
+        Network {
+            identity: Identity::of(secret, Tls::Auto),
+            state: Mutex::default(),
+            changed: Condvar::new(),
+        }
+    }
+
     /// Gives the address that the process of this name, listening at `target`, should advertise.
     pub fn front(self: &Arc<Self>, name: &str, target: SocketAddr, is_coordinator: bool) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -83,7 +95,7 @@ impl Network {
         !self.connections(one, other).is_empty()
     }
 
-    fn connections(&self, one: &str, other: &str) -> Vec<Arc<[TcpStream; 2]>> {
+    fn connections(&self, one: &str, other: &str) -> Vec<Arc<[Stream; 2]>> {
         let state = self.state.lock();
         let is_theirs = |(from, to): &Route| BTreeSet::from([&**from, to]) == BTreeSet::from([one, other]);
         let theirs = state.connections.iter().filter(|(route, _)| is_theirs(route));
@@ -119,17 +131,18 @@ impl Network {
         target: SocketAddr,
         to_coordinator: bool,
     ) -> io::Result<()> {
-        let (from, greeting) = self.identify(&caller, to_coordinator)?;
+        let caller = Handshake::as_server(&self.identity, caller)?.complete(PATIENCE)?;
+        let (from, ends) = match to_coordinator {
+            true => self.put_through_to_coordinator(caller, &to, target)?,
+            false => self.put_through_to_worker(caller, &to, target)?,
+        };
         let (there, back) = ((from.clone(), to.clone()), (to, from));
-        self.await_route(&there);
-        let ends = Arc::new([caller, TcpStream::connect(target)?]);
+        let ends = Arc::new(ends);
         self.state.lock().connections.push((there.clone(), Arc::downgrade(&ends)));
         let [caller, callee] = &*ends;
-        ends.iter().try_for_each(|end| end.set_nodelay(true))?;
-        (&*callee).write_all(&greeting)?;
-        let end_with = |outcome: io::Result<()>, route, receiver: &TcpStream| {
+        let end_with = |outcome: io::Result<()>, route, receiver: &Stream| {
             self.await_route(route);
-            if outcome.and_then(|()| receiver.shutdown(Shutdown::Write)).is_err() {
+            if outcome.and_then(|()| receiver.socket().shutdown(Shutdown::Write)).is_err() {
                 close(&ends);
             }
         };
@@ -144,24 +157,44 @@ impl Network {
         Ok(())
     }
 
-    /// Gives the caller's name and its first message.
-    fn identify(&self, caller: &TcpStream, to_coordinator: bool) -> io::Result<(String, Vec<u8>)> {
-        if to_coordinator {
-            let message: ToCoordinator = channel::receive(caller)?;
-            let name = if let ToCoordinator::Hello(_, worker) = &message { &worker.name } else { CLIENT };
-            return Ok((name.into(), channel::encode(&message)));
-        }
-        let hello: PeerHello = channel::receive(caller)?;
-        let state = self.state.lock();
-        let name = state.members.get(&(hello.job, hello.attempt, hello.from));
-        Ok((name.ok_or(io::ErrorKind::InvalidData)?.clone(), channel::encode(&hello)))
+    /// Gives the caller's name, and the two ends, between which its first message has passed.
+    fn put_through_to_coordinator(
+        &self,
+        caller: Connection,
+        to: &str,
+        target: SocketAddr,
+    ) -> io::Result<(String, [Stream; 2])> {
+        let message: ToCoordinator = channel::receive(&caller.stream)?;
+        let from = if let ToCoordinator::Hello(_, worker) = &message { &worker.name } else { CLIENT };
+        let callee = self.dial(from, to, target)?.stream;
+        channel::send(&callee, &message)?;
+        Ok((from.into(), [caller.stream, callee]))
     }
 
-    fn carry(&self, mut from: &TcpStream, mut to: &TcpStream, route: &Route, gated: bool) -> io::Result<()> {
+    fn put_through_to_worker(
+        &self,
+        caller: Connection,
+        to: &str,
+        target: SocketAddr,
+    ) -> io::Result<(String, [Stream; 2])> {
+        let (call, socket) = caller.take_call(PATIENCE)?;
+        let seat = (call.hello.job, call.hello.attempt, call.hello.from);
+        let from = self.state.lock().members.get(&seat).cloned().ok_or(io::ErrorKind::InvalidData)?;
+        let callee = self.dial(&from, to, target)?.call(&self.identity, call.hello, PATIENCE)?;
+        let caller = Stream::answer(&self.identity, call, socket, PATIENCE)?;
+        Ok((from, [caller.with_buffers(BUFFER_BYTES), callee.with_buffers(BUFFER_BYTES)]))
+    }
+
+    fn dial(&self, from: &str, to: &str, target: SocketAddr) -> io::Result<Connection> {
+        self.await_route(&(from.into(), to.into()));
+        Ok(Handshake::as_client(&self.identity, TcpStream::connect(target)?)?.complete(PATIENCE)?)
+    }
+
+    fn carry(&self, from: &Stream, mut to: &Stream, route: &Route, gated: bool) -> io::Result<()> {
         let (mut buffer, mut used_tick, mut is_handshake) = (vec![0; BUFFER_BYTES], 0, true);
         loop {
             // The one byte that completes a call passes the gate, so that calls do not time out there.
-            let bytes = from.read(&mut buffer[..if is_handshake { 1 } else { BUFFER_BYTES }])?;
+            let bytes = read_what_waits(from, &mut buffer[..if is_handshake { 1 } else { BUFFER_BYTES }])?;
             if bytes == 0 {
                 return Ok(());
             }
@@ -170,12 +203,13 @@ impl Network {
                 let allowed = if gated && !is_handshake { self.await_gate(&mut used_tick) } else { bytes };
                 self.await_route(route);
                 to.write_all(waiting.split_off(..allowed.min(waiting.len())).unwrap())?;
+                to.flush()?;
             }
             is_handshake = false;
         }
     }
 
-    fn carry_from_coordinator(&self, from: &TcpStream, to: &TcpStream, route: &Route) -> io::Result<()> {
+    fn carry_from_coordinator(&self, from: &Stream, to: &Stream, route: &Route) -> io::Result<()> {
         loop {
             let message = channel::receive(from)?;
             if let FromCoordinator::Directive(Directive { assignment: Some(assignment), .. }) = &message {
@@ -204,6 +238,15 @@ impl Network {
     }
 }
 
-fn close(ends: &[TcpStream; 2]) {
-    ends.iter().for_each(|end| drop(end.shutdown(Shutdown::Both)));
+/// A stream gives a record at a time, but a tick is to deliver all that has come.
+fn read_what_waits(mut stream: &Stream, buffer: &mut [u8]) -> io::Result<usize> {
+    let mut bytes = stream.read(buffer)?;
+    while (1..buffer.len()).contains(&bytes) && stream.is_ahead() {
+        bytes += stream.read(&mut buffer[bytes..])?;
+    }
+    Ok(bytes)
+}
+
+fn close(ends: &[Stream; 2]) {
+    ends.iter().for_each(|end| drop(end.socket().shutdown(Shutdown::Both)));
 }

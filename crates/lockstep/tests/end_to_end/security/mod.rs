@@ -1,0 +1,5 @@
+//! What `docs/security.md` promises of the connections between processes, and of their secret.
+
+mod secret;
+mod strangers;
+mod wire;

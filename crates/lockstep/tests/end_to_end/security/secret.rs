@@ -1,0 +1,104 @@
+//! Where the secret is, where it is not, and what happens when it changes.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use lockstep_protocol::{JobState, Tls};
+use lockstep_security::{Identity, Secret};
+
+use crate::support::{Cluster, ENDLESS, Process, Site, eventually, graphs};
+
+fn site() -> Site {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::random(1000, 5000).tsv());
+    site
+}
+
+fn is_private(path: impl AsRef<Path>) -> bool {
+    fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0
+}
+
+#[test]
+fn the_secret_and_its_key_are_in_no_log_command_line_or_environment() {
+    let site = Site::with_env(vec![("LOCKSTEP_LOG".into(), "trace".into())]);
+    site.write("edges.tsv", graphs::chain(100).tsv());
+    let cluster = Cluster::new(&site, "store").with_processes(2, "--threads 1 --tls always");
+    let job = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output out --workers 2"));
+    cluster.await_status(&job, |status| status.superstep > 0);
+
+    let processes = cluster.coordinators.iter().chain(cluster.workers.values());
+    let mut shown: String = processes.map(Process::log).collect();
+    for running in site.processes() {
+        for file in ["cmdline", "environ"] {
+            let content = fs::read(format!("/proc/{}/{file}", running.pid.as_raw_pid())).unwrap_or_default();
+            shown += &String::from_utf8_lossy(&content);
+        }
+    }
+    let key = Identity::of(&Secret::read(&site.store("store")).unwrap(), Tls::Auto).credentials().key_seed;
+    for bytes in [&fs::read(site.path("store/secret")).unwrap()[..8], &key[..8]] {
+        let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+        assert!(!shown.contains(&hex) && !shown.contains(format!("{bytes:?}").trim_matches(['[', ']'])));
+    }
+}
+
+#[test]
+fn a_new_store_a_temporary_one_and_their_secrets_are_private() {
+    let site = site();
+    let _cluster = Cluster::start(&site, 0);
+    let _run = site.spawn(&format!("run {ENDLESS} --input edges.tsv --output out --workers 1 --threads 1"));
+    let temporary = eventually(|| {
+        let mut folders = site.names_in("tmp").into_iter().map(|name| site.path("tmp").join(name));
+        folders.find(|folder| folder.join("store/secret").exists()).ok_or("no temporary store".into())
+    });
+    assert!(is_private(&temporary));
+    for store in [site.path("store"), temporary.join("store")] {
+        assert!(is_private(&store) && is_private(store.join("secret")), "{store:?}");
+    }
+}
+
+#[test]
+fn a_client_leaves_a_store_that_has_no_cluster_as_it_is() {
+    let site = Site::new();
+    site.lockstep("status --store store").exited_with(1, &["no coordinator answers"]);
+    assert!(!site.path("store").exists());
+}
+
+#[test]
+fn a_damaged_secret_stops_clients_and_new_coordinators_but_not_the_running_cluster() {
+    let site = site();
+    let cluster = Cluster::start(&site, 2);
+    let secret = fs::read(site.path("store/secret")).unwrap();
+    site.write("store/secret", &secret[1..]);
+    for command in ["status", "coordinator"] {
+        cluster.lockstep(command).exited_with(1, &["store/secret, is damaged"]);
+    }
+    site.write("store/secret", secret);
+    cluster.check("wcc --input edges.tsv", "--workers 2");
+}
+
+#[test]
+fn workers_outlast_a_store_that_is_made_anew() {
+    let site = site();
+    let mut cluster = Cluster::new(&site, "store").with_processes(2, "--threads 1 --tls always");
+    cluster.check("wcc --input edges.tsv", "--workers 2");
+    cluster.coordinators.clear();
+    fs::remove_dir_all(site.path("store")).unwrap();
+    cluster.add_coordinator("");
+    cluster.await_workers(2);
+    cluster.check("wcc --input edges.tsv", "--workers 2");
+}
+
+#[test]
+fn a_job_outlasts_a_new_secret_and_then_links_to_a_worker_that_never_had_the_old() {
+    let site = site();
+    let mut cluster = Cluster::new(&site, "store").with_processes(2, "--threads 1 --tls always");
+    let job = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output out --workers 2"));
+    let before = cluster.await_status(&job, |status| status.superstep > 0);
+    cluster.coordinators.clear();
+    fs::remove_file(site.path("store/secret")).unwrap();
+    cluster.add_coordinator("");
+    cluster.await_workers(2);
+    cluster.add_worker("w1", "--threads 1");
+    cluster.await_status(&job, |status| status.attempt > before.attempt && status.state == JobState::Running);
+}

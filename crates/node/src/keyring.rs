@@ -1,0 +1,71 @@
+//! This process's copy of the cluster's identity, which follows the secret in the store.
+//!
+//! The store is read once, and again whenever a peer turns out to have another secret. So processes outlast
+//! a secret that is replaced, or a store that is made anew, and ask nothing of the store otherwise.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use lockstep_protocol::Tls;
+use lockstep_security::{Identity, Secret};
+use lockstep_store::{Result, Store};
+use parking_lot::Mutex;
+
+use crate::event_loop::spawn;
+
+/// So that strangers cannot make this process flood the store.
+const PAUSE_AFTER_REREADING: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct Keyring {
+    store: Store,
+    tls: Tls,
+    identity: Arc<Mutex<Option<Identity>>>,
+    is_rereading: Arc<AtomicBool>,
+}
+
+impl Keyring {
+    /// Reads nothing yet.
+    pub fn new(store: Store, tls: Tls) -> Keyring {
+        Keyring { store, tls, identity: Arc::default(), is_rereading: Arc::default() }
+    }
+
+    /// Never waits.
+    pub fn known(&self) -> Option<Identity> {
+        self.identity.lock().clone()
+    }
+
+    /// Waits for the store the first time.
+    pub fn load(&self) -> Result<Identity> {
+        self.known().map_or_else(|| Ok(self.adopt(&Secret::read(&self.store)?)), Ok)
+    }
+
+    pub fn adopt(&self, secret: &Secret) -> Identity {
+        let identity = Identity::of(secret, self.tls);
+        let before = self.identity.lock().replace(identity.clone());
+        if before.is_some_and(|before| before.credentials() != identity.credentials()) {
+            tracing::info!("the store has a new secret, which this process now uses");
+        }
+        identity
+    }
+
+    /// Takes note of why a handshake failed. Never waits.
+    pub fn heed(&self, failure: &lockstep_security::Error) {
+        let may_be_stale = matches!(failure, lockstep_security::Error::OtherSecret);
+        if !may_be_stale || self.is_rereading.swap(true, Ordering::Relaxed) {
+            return;
+        }
+        let keyring = self.clone();
+        let reread = move || {
+            if let Ok(secret) = Secret::read(&keyring.store) {
+                keyring.adopt(&secret);
+            }
+            std::thread::sleep(PAUSE_AFTER_REREADING);
+            keyring.is_rereading.store(false, Ordering::Relaxed);
+        };
+        if spawn("secret", reread).is_err() {
+            self.is_rereading.store(false, Ordering::Relaxed);
+        }
+    }
+}

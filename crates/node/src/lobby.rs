@@ -1,0 +1,144 @@
+//! Where connections wait until they have proved to be the cluster's.
+//!
+//! One thread conducts all handshakes. Strangers, however many and however slow, get no thread, a bounded
+//! number of descriptors and a few kilobytes each. When the lobby is full the one that has waited longest
+//! goes, so they cannot keep out the cluster's own, who need only a round trip or two.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::time::{Duration, Instant};
+
+use lockstep_security::{Connection, Error, Handshake};
+use rustix::buffer::spare_capacity;
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::process::{Resource, getrlimit};
+
+use crate::complaints::Complaints;
+use crate::connection::HANDSHAKE_PATIENCE;
+use crate::keyring::Keyring;
+
+/// And no more than a quarter of the descriptors that the process may have.
+const MOST_GUESTS: u64 = 2048;
+
+/// Few are let in at a time, so that those inside get their turn before a flood pushes them out.
+const ACCEPTS_IN_A_TURN: usize = 32;
+const EVENTS_IN_A_TURN: usize = 512;
+
+/// After an accept has failed, as it does when descriptors run out.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(50);
+const EXPIRY_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+
+/// Guests are numbered from 1.
+const LISTENER: u64 = 0;
+
+pub(crate) struct Lobby {
+    listener: TcpListener,
+    keyring: Keyring,
+    epoll: OwnedFd,
+    /// In order of arrival.
+    guests: BTreeMap<u64, Guest>,
+    arrivals: u64,
+    most_guests: usize,
+    complaints: Complaints,
+}
+
+struct Guest {
+    from: SocketAddr,
+    arrived_at: Instant,
+    stage: Stage,
+}
+
+enum Stage {
+    Silent(TcpStream),
+    Speaking(Handshake),
+}
+
+impl Lobby {
+    pub fn new(listener: TcpListener, keyring: Keyring) -> io::Result<Lobby> {
+        listener.set_nonblocking(true)?;
+        let epoll = epoll::create(CreateFlags::CLOEXEC)?;
+        epoll::add(&epoll, &listener, EventData::new_u64(LISTENER), EventFlags::IN)?;
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let most_guests = MOST_GUESTS.min(descriptors / 4) as usize;
+        let (guests, complaints) = Default::default();
+        Ok(Lobby { listener, keyring, epoll, guests, arrivals: 0, most_guests, complaints })
+    }
+
+    /// `admit` must not block.
+    pub fn run(mut self, admit: impl Fn(Connection)) -> ! {
+        let mut events = Vec::with_capacity(EVENTS_IN_A_TURN);
+        loop {
+            let timeout = (!self.guests.is_empty()).then_some(&EXPIRY_INTERVAL);
+            let _only_interrupted = epoll::wait(&self.epoll, spare_capacity(&mut events), timeout);
+            for event in events.drain(..) {
+                match event.data.u64() {
+                    LISTENER => self.let_in(),
+                    number => self.hear(number).into_iter().for_each(&admit),
+                }
+            }
+            self.turn_out();
+        }
+    }
+
+    fn let_in(&mut self) {
+        for _ in 0..ACCEPTS_IN_A_TURN {
+            match self.accept() {
+                Ok(guest) => drop(self.guests.insert(self.arrivals, guest)),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(error) => {
+                    self.complaints.make("cannot accept a connection", &error.into());
+                    return std::thread::sleep(ACCEPT_BACKOFF);
+                }
+            }
+        }
+    }
+
+    fn accept(&mut self) -> io::Result<Guest> {
+        let (socket, from) = self.listener.accept()?;
+        self.arrivals += 1;
+        epoll::add(&self.epoll, &socket, EventData::new_u64(self.arrivals), EventFlags::IN)?;
+        Ok(Guest { from, arrived_at: Instant::now(), stage: Stage::Silent(socket) })
+    }
+
+    /// Gives the guest's connection if that completes its handshake.
+    fn hear(&mut self, number: u64) -> Option<Connection> {
+        let guest = self.guests.remove(&number)?;
+        let from = guest.from;
+        self.advance(number, guest).unwrap_or_else(|failure| {
+            self.keyring.heed(&failure);
+            if failure.is_refusal() {
+                self.complaints.make(format_args!("refused a connection from {from}"), &failure);
+            }
+            None
+        })
+    }
+
+    fn advance(&mut self, number: u64, guest: Guest) -> Result<Option<Connection>, Error> {
+        let mut handshake = match (guest.stage, self.keyring.known()) {
+            (Stage::Speaking(handshake), _) => handshake,
+            (Stage::Silent(socket), Some(identity)) => Handshake::as_server(&identity, socket)?,
+            // No peer has business with a worker that has yet to meet a coordinator.
+            (Stage::Silent(_), None) => return Ok(None),
+        };
+        if !handshake.advance()? {
+            self.guests.insert(number, Guest { stage: Stage::Speaking(handshake), ..guest });
+            return Ok(None);
+        }
+        let connection = handshake.complete(Duration::ZERO)?;
+        epoll::delete(&self.epoll, connection.stream.socket()).map_err(io::Error::from)?;
+        Ok(Some(connection))
+    }
+
+    fn turn_out(&mut self) {
+        while let Some((_, first)) = self.guests.first_key_value()
+            && (self.guests.len() > self.most_guests || first.arrived_at.elapsed() > HANDSHAKE_PATIENCE)
+        {
+            let why = io::Error::new(ErrorKind::TimedOut, "it was too slow to prove that it has the secret");
+            self.complaints.make(format_args!("refused a connection from {}", first.from), &why.into());
+            self.guests.pop_first();
+        }
+    }
+}

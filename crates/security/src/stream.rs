@@ -1,0 +1,181 @@
+//! The bytes of an authenticated connection, encrypted or not.
+//!
+//! A stream blocks, or times out, exactly as its socket does. One thread may read while another writes:
+//! they share the TLS session, but neither holds it during a system call.
+
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::net::TcpStream;
+
+use parking_lot::Mutex;
+use rustix::net::{RecvFlags, recv};
+
+/// Enough for most control messages.
+const DEFAULT_BUFFER_BYTES: usize = 4 << 10;
+
+/// What is written has all reached the kernel only when a `flush` has succeeded.
+pub struct Stream {
+    socket: TcpStream,
+    cipher: Option<Box<Cipher>>,
+}
+
+struct Cipher {
+    session: Mutex<rustls::Connection>,
+    received: Mutex<Records>,
+    unsent: Mutex<Records>,
+    buffer_bytes: usize,
+}
+
+/// Ciphertext between the session and the socket.
+#[derive(Default)]
+struct Records {
+    bytes: Vec<u8>,
+    used_bytes: usize,
+}
+
+impl Records {
+    fn rest(&self) -> &[u8] {
+        &self.bytes[self.used_bytes..]
+    }
+
+    fn emptied(&mut self) -> &mut Vec<u8> {
+        self.used_bytes = 0;
+        self.bytes.clear();
+        &mut self.bytes
+    }
+}
+
+impl Stream {
+    /// For a socket whose [`crate::Connection`] does not need encryption.
+    pub fn clear(socket: TcpStream) -> Stream {
+        Stream { socket, cipher: None }
+    }
+
+    pub(crate) fn encrypted(socket: TcpStream, session: rustls::Connection) -> Stream {
+        let (received, unsent) = Default::default();
+        let cipher = Cipher { session: session.into(), received, unsent, buffer_bytes: 0 };
+        Stream { socket, cipher: Some(cipher.into()) }.with_buffers(DEFAULT_BUFFER_BYTES)
+    }
+
+    /// Sets how much ciphertext one system call may move. About as much is held in each direction.
+    pub fn with_buffers(mut self, bytes: usize) -> Stream {
+        if let Some(cipher) = &mut self.cipher {
+            cipher.buffer_bytes = bytes;
+            cipher.session.get_mut().set_buffer_limit(Some(bytes));
+        }
+        self
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    /// Drops the session. The ends must agree on the moment, so that nothing of it is still on its way.
+    pub fn into_socket(self) -> TcpStream {
+        self.socket
+    }
+
+    /// Whether a read can get on even if the socket has nothing.
+    pub fn is_ahead(&self) -> bool {
+        self.cipher.as_ref().is_some_and(|cipher| {
+            let received = cipher.received.lock();
+            !received.rest().is_empty() || !cipher.session.lock().wants_read()
+        })
+    }
+
+    /// Like `read`, but adds up to `most_bytes` to a vector, which saves zeroing them first.
+    pub fn read_onto(&self, buffer: &mut Vec<u8>, most_bytes: usize) -> io::Result<usize> {
+        let Some(cipher) = &self.cipher else { return receive(&self.socket, buffer, most_bytes) };
+        buffer.reserve_exact(most_bytes);
+        cipher.read(&self.socket, |plaintext| {
+            let bytes = plaintext.len().min(most_bytes);
+            buffer.extend_from_slice(&plaintext[..bytes]);
+            bytes
+        })
+    }
+}
+
+impl Cipher {
+    /// Offers the next plaintext to `take`, which says how much it took. Gives that, or 0 at the end.
+    fn read(&self, socket: &TcpStream, take: impl FnOnce(&[u8]) -> usize) -> io::Result<usize> {
+        let mut received = self.received.lock();
+        loop {
+            let mut session = self.session.lock();
+            while session.wants_read() && !received.rest().is_empty() {
+                received.used_bytes += session.read_tls(&mut received.rest())?;
+                session
+                    .process_new_packets()
+                    .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+            }
+            if !session.wants_read() {
+                let mut reader = session.reader();
+                let taken_bytes = take(reader.fill_buf()?);
+                reader.consume(taken_bytes);
+                return Ok(taken_bytes);
+            }
+            drop(session);
+            // An end that was forged is no worse than any other: messages and frames have lengths.
+            if receive(socket, received.emptied(), self.buffer_bytes)? == 0 {
+                return Ok(0);
+            }
+        }
+    }
+
+    /// Takes nothing until all that it took before is with the kernel.
+    fn write(&self, socket: &TcpStream, plaintext: &[IoSlice]) -> io::Result<usize> {
+        let mut unsent = self.unsent.lock();
+        send(socket, &mut unsent)?;
+        let (mut session, records) = (self.session.lock(), unsent.emptied());
+        let taken_bytes = session.writer().write_vectored(plaintext)?;
+        while session.wants_write() {
+            session.write_tls(records)?;
+        }
+        Ok(taken_bytes)
+    }
+}
+
+fn send(mut socket: &TcpStream, records: &mut Records) -> io::Result<()> {
+    while !records.rest().is_empty() {
+        match socket.write(records.rest()) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            written => records.used_bytes += written?,
+        }
+    }
+    Ok(())
+}
+
+fn receive(socket: &TcpStream, buffer: &mut Vec<u8>, most_bytes: usize) -> io::Result<usize> {
+    buffer.reserve_exact(most_bytes);
+    let ((filled, _), _) = recv(socket, &mut buffer.spare_capacity_mut()[..most_bytes], RecvFlags::empty())?;
+    let bytes = filled.len();
+    // SAFETY: `recv` has initialised the first `bytes` of the spare capacity.
+    unsafe { buffer.set_len(buffer.len() + bytes) };
+    Ok(bytes)
+}
+
+impl Read for &Stream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(cipher) = &self.cipher else { return (&self.socket).read(buffer) };
+        cipher.read(&self.socket, |plaintext| {
+            let bytes = plaintext.len().min(buffer.len());
+            buffer[..bytes].copy_from_slice(&plaintext[..bytes]);
+            bytes
+        })
+    }
+}
+
+impl Write for &Stream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        match &self.cipher {
+            Some(cipher) => cipher.write(&self.socket, slices),
+            None => (&self.socket).write_vectored(slices),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.cipher.as_ref().map_or(Ok(()), |cipher| send(&self.socket, &mut cipher.unsent.lock()))
+    }
+}
