@@ -5,6 +5,7 @@
 //! that it has that identity, and goes on as a [`Stream`]. `docs/security.md` has the threat model.
 
 mod call;
+mod entropy;
 mod error;
 mod handshake;
 mod identity;

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use aws_lc_rs::{hmac, rand};
+use aws_lc_rs::hmac;
 use lockstep_store::{Error, Result, Store};
 
 const PATH: &str = "secret";
@@ -20,7 +20,7 @@ impl Secret {
     /// One that no store holds.
     pub fn random() -> Secret {
         let mut bytes = [0; SECRET_BYTES];
-        rand::fill(&mut bytes).expect("the system has a source of randomness");
+        getrandom::fill(&mut bytes).expect("the system has a source of randomness");
         Secret(bytes)
     }
 
