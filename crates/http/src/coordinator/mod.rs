@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use hyper::header::{HeaderValue, LOCATION};
 use hyper::{Method, StatusCode};
+use lockstep_page::{Asset, Charts};
 use lockstep_protocol::{JobId, JobState, Reply, Request, Usage};
 use serde_json::json;
 
@@ -78,8 +79,9 @@ impl Routes for CoordinatorRoutes {
             ["api", "jobs", id, "cancel"] if head.method == Method::POST => self.cancel(job(id)).await,
             ["api", "jobs", _, "cancel"] => respond::only("POST"),
             _ if !respond::is_reading(head) => respond::only("GET, HEAD"),
-            [""] => self.page(path, Request::Cluster).await,
-            ["jobs", id] => self.page(path, Request::Status(job(id))).await,
+            [""] | ["jobs", _] => self.page(path).await,
+            ["jobs", id, "charts"] => self.charts(job(id), head.uri.query()).await,
+            ["assets", name] if let Some(asset) = lockstep_page::asset(name) => file(asset),
             ["api", "cluster"] => self.read(Request::Cluster).await,
             ["api", "jobs", id] => self.read(Request::Status(job(id))).await,
             ["api", "jobs", id, "history"] => self.read(Request::History(job(id))).await,
@@ -112,14 +114,25 @@ impl CoordinatorRoutes {
         }
     }
 
-    async fn page(&self, path: &str, request: Request) -> Response {
+    async fn page(&self, path: &str) -> Response {
         match self.leader_url().await.and_then(|leader| HeaderValue::try_from(leader + path).ok()) {
             Some(there) => {
                 let mut response = respond::with(StatusCode::TEMPORARY_REDIRECT, "text/plain", "");
                 response.headers_mut().insert(LOCATION, there);
                 response
             }
-            None => self.read(request).await,
+            None => file(lockstep_page::INDEX),
+        }
+    }
+
+    async fn charts(&self, job: JobId, query: Option<&str>) -> Response {
+        let Some(width_px) = query.and_then(|query| query.strip_prefix("width=")?.parse().ok()) else {
+            return respond::error(StatusCode::BAD_REQUEST, "charts need their width, as in ?width=1200");
+        };
+        let Some(told) = self.questions.ask(Request::History(job)).await else { return respond::no_answer() };
+        match &told.reply {
+            Reply::History { history, .. } => respond::json(StatusCode::OK, &Charts::draw(history, width_px)),
+            _ => self.tell(&told).await,
         }
     }
 
@@ -165,4 +178,8 @@ impl CoordinatorRoutes {
         };
         respond::with(StatusCode::OK, respond::JSON, json.clone())
     }
+}
+
+fn file(asset: Asset) -> Response {
+    respond::with(StatusCode::OK, asset.content_type, asset.body)
 }
