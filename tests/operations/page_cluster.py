@@ -1,0 +1,85 @@
+"""A cluster of local processes, and a browser to look at its pages."""
+
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from playwright.sync_api import sync_playwright
+from support import eventually, lockstep, status
+
+# Long enough for a page to name a paused worker before the coordinator gives up on it.
+FAILURE_TIMEOUT = "20s"
+
+
+@contextmanager
+def chromium():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
+
+
+class Cluster:
+    """Each process leads a group, so that a signal reaches a worker's executor too."""
+
+    def __init__(self, folder: Path):
+        self.folder = folder
+        self.store = folder / "store"
+        self.processes: list[subprocess.Popen] = []
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for process in self.processes:
+            if process.returncode is None:
+                kill(process)
+
+    def start(self, *words) -> subprocess.Popen:
+        command = ["setpriv", "--pdeathsig", "KILL", "lockstep", *map(str, words), "--store", self.store]
+        self.processes.append(subprocess.Popen(command, start_new_session=True))
+        return self.processes[-1]
+
+    def coordinator(self, port: int, host: str = "127.0.0.1") -> subprocess.Popen:
+        def listens():
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", port)) == 0
+
+        process = self.start("coordinator", "--http", f"{host}:{port}", "--failure-timeout", FAILURE_TIMEOUT)
+        eventually("the coordinator serves HTTP", listens)
+        return process
+
+    def workers(self, *names: str) -> list[subprocess.Popen]:
+        started = [self.start("worker", "--name", name, "--threads", 1, "--memory", "1GiB") for name in names]
+        eventually("the workers join", lambda: {w["name"] for w in status(self.store)["workers"]} >= {*names})
+        return started
+
+    def submit(self, job: str, program: str, edges, *options):
+        places = ["--store", self.store, "--input", edges, "--output", self.folder / job]
+        lockstep("submit", program, "--job-id", job, *places, *options)
+
+    def await_checkpoint(self, job: str, superstep: int):
+        """Returns once the job has a checkpoint, and has reached that superstep."""
+
+        def is_there():
+            now = status(self.store, job)
+            return now["checkpoint_superstep"] and now["superstep"] >= superstep
+
+        eventually(f"{job} has a checkpoint and reaches superstep {superstep}", is_there)
+
+
+def pause(process: subprocess.Popen):
+    os.killpg(process.pid, signal.SIGSTOP)
+
+
+def kill(process: subprocess.Popen):
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+    process.wait()
