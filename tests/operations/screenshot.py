@@ -1,8 +1,8 @@
 """Makes the README's picture of a job that has lost one worker and is waiting for another.
 
-After `scripts/test-operations --install` and `cargo build --release`:
+After `scripts/test-operations --install`, which builds and installs all that it needs:
 
-    export PATH=target/release:$PATH
+    export PATH=target/debug:$PATH
     target/operations-venv/bin/python tests/operations/screenshot.py docs/job-page.png
 """
 
@@ -18,7 +18,7 @@ with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder)) as cluster, 
     port = free_port()
     cluster.coordinator(port)
     workers = cluster.workers(*(f"worker-{number}" for number in range(1, 10)))
-    cluster.submit(JOB, "pagerank", "generated:web?scale=24", "--iterations", 80, "--checkpoint-every", 15)
+    cluster.submit(JOB, "pagerank", "generated:web?scale=23", "--iterations", 80, "--checkpoint-every", 15)
     cluster.await_checkpoint(JOB, 35)
     kill(workers[2])
     cluster.await_checkpoint(JOB, 62)

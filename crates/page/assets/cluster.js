@@ -19,7 +19,7 @@ export const clusterPage = {
 const JOB = ["Job", (job) => jobLink(job.job), "name job"];
 const PROGRAM = ["Program", (job) => job.program, "name program minor"];
 const STATE = ["State", badge, "state"];
-const WORKERS = ["Workers", (job) => exact(job.workers.length), "number minor"];
+const WORKERS = ["Workers", (job) => exact(job.worker_count), "number minor"];
 const EDGES = ["Edges", (job) => count(job.edges), "number minor"];
 const ROLLBACKS = ["Rollbacks", (job) => Math.max(job.attempt - 1, 0), "number minor"];
 const ENDED = ["Ended", (job) => moment(job.ended_unix_seconds), "number minor"];

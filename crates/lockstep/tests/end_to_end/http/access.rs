@@ -52,8 +52,15 @@ fn off_loopback_all_but_the_probes_need_the_token_which_is_in_no_log() {
     let coordinator = Caller::of(&cluster.coordinators[0]);
 
     assert_eq!(coordinator.get("/healthz").json(200)["leading"], true);
-    let paths =
-        ["/", "/jobs/endless", "/api/cluster", "/api/jobs/endless", "/api/jobs/endless/history", "/metrics"];
+    let paths = [
+        "/",
+        "/jobs/endless",
+        "/jobs/endless/charts?width=800",
+        "/api/cluster",
+        "/api/jobs/endless",
+        "/api/jobs/endless/history",
+        "/metrics",
+    ];
     let token = token_of(&cluster);
     for (caller, path) in paths.map(|path| (&coordinator, path)).into_iter().chain([(&worker, "/metrics")]) {
         let refusal = caller.with("Host: localhost").get(path);
