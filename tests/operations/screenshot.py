@@ -17,7 +17,7 @@ JOB = "nightly-rank"
 with tempfile.TemporaryDirectory() as folder, Cluster(Path(folder)) as cluster, chromium() as browser:
     port = free_port()
     cluster.coordinator(port)
-    workers = cluster.workers(*(f"worker-{number}" for number in range(1, 10)))
+    workers = cluster.workers(*(f"crawl-{number}" for number in range(1, 10)))
     cluster.submit(JOB, "pagerank", "generated:web?scale=23", "--iterations", 80, "--checkpoint-every", 15)
     cluster.await_checkpoint(JOB, 35)
     kill(workers[2])

@@ -42,11 +42,15 @@ const aggregators = (column, names) => column.aggregators.map((value, index) => 
 function describe(column, aggregatorNames) {
   const [first, last] = [exact(column.first), exact(column.first + column.count - 1)];
   const which = column.count === 1 ? `Superstep ${first}` : `Mean of supersteps ${first} to ${last}`;
-  return [
-    `${which}, attempt ${column.attempt}${column.is_undone ? ", undone" : ""}`,
+  const times = [
     `computing ${duration(column.computing_seconds)}`,
     `network ${duration(column.network_seconds)}, for ${bytes(column.network_bytes)}`,
     `waiting ${duration(column.waiting_seconds)}`,
+  ];
+  return [
+    `${which}, attempt ${column.attempt}${column.is_undone ? ", undone" : ""}`,
+    // A superstep's times are told at the next barrier.
+    ...(column.computing_seconds > 0 ? times : ["times not reported"]),
     `${count(column.active_vertices)} active vertices`,
     `${count(column.messages)} messages`,
     ...aggregators(column, aggregatorNames),

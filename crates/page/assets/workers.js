@@ -7,10 +7,11 @@ import { bytes, count, duration, percent, plural } from "./format.js";
 import { card, note, someOf, sum } from "./parts.js";
 
 const SHADES = 8;
+/** Up to so many workers, cells hold their names, or are at least large. */
+const [FEW, SOME] = [24, 200];
 /** A worker stands out at this many times the median. */
 const OUTLIER_RATIO = 1.5;
 const NEARLY_FULL = 0.9;
-const FULLEST_SHOWN = 8;
 
 const MEASURES = {
   Computing: ["computing_seconds", duration],
@@ -29,7 +30,7 @@ export function heatMapCard(workers, measure, awaited) {
   const top = Math.max(most, OUTLIER_RATIO * median);
   const shade = (worker) => Math.round(((SHADES - 1) * worker[field]) / (top || 1));
   const mark = (worker) => (worker.is_lost ? "lost" : awaited.has(worker.name) ? "awaited" : "");
-  const isFew = workers.length <= 24;
+  const isFew = workers.length <= FEW;
 
   const cell = (worker) =>
     el(
@@ -51,7 +52,7 @@ export function heatMapCard(workers, measure, awaited) {
     el("div", { class: "choices" }, Object.keys(MEASURES).map(choice)),
     el(
       "div",
-      { class: `heat ${isFew ? "few" : workers.length <= 200 ? "some" : "many"}` },
+      { class: `heat ${isFew ? "few" : workers.length <= SOME ? "some" : "many"}` },
       workers.map(cell),
     ),
     el(
@@ -75,7 +76,7 @@ function describe(worker, mark) {
 export function memoryCard(members) {
   const workers = members.filter((worker) => !worker.is_lost);
   const share = (worker) => worker.peak_memory_bytes / (worker.memory_limit_bytes || Infinity);
-  const fullest = workers.toSorted((a, b) => share(b) - share(a)).slice(0, FULLEST_SHOWN);
+  const fullest = workers.toSorted((a, b) => share(b) - share(a)).slice(0, workers.length > SOME ? 12 : 5);
   const row = (worker) => [
     el("span", {}, worker.name),
     el("progress", { value: share(worker), class: share(worker) >= NEARLY_FULL && "full" }),
