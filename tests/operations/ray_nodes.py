@@ -7,12 +7,13 @@ import os
 import secrets
 import subprocess
 import tempfile
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-HEAD = "198.51.100.1"
-DIES_WITH_THE_TESTS = ["setpriv", "--pdeathsig", "KILL"]
+from network import SUBNET, own_network
+
+HEAD = f"{SUBNET}.1"
 
 
 @dataclass(frozen=True)
@@ -26,28 +27,18 @@ class Process:
 class RayNodes:
     def __init__(self, stack: ExitStack):
         self._stack, self._nodes = stack, {}
-        # Ray's sockets go here, and their paths must be short.
-        self._folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="ray-"))
-        self._env = {
-            **os.environ,
+        self._network = stack.enter_context(own_network())
+        self.start, self.run = self._network.start, self._network.run
+        self._network.env |= {
             "RAY_ADDRESS": f"{HEAD}:6379",
             "RAY_AUTH_MODE": "token",
             "RAY_AUTH_TOKEN": secrets.token_hex(),
-            "RAY_TMPDIR": self._folder,
+            # Ray's sockets go here, and their paths must be short.
+            "RAY_TMPDIR": stack.enter_context(tempfile.TemporaryDirectory(prefix="ray-")),
             "RAY_USAGE_STATS_ENABLED": "0",
             "RAY_memory_monitor_refresh_ms": "0",
         }
-        hold = "ip link set lo up && ip address add 198.51.100.0/24 dev lo && echo && exec cat"
-        holder = stack.enter_context(
-            subprocess.Popen(
-                ["unshare", "--map-root-user", "--net", "sh", "-c", hold],
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-            )
-        )
-        assert holder.stdout.readline(), "no network namespace could be made"
-        self._network = os.readlink(f"/proc/{holder.pid}/ns/net")
-        self._enter = ["nsenter", f"--target={holder.pid}", "--user", "--net", "--preserve-credentials"]
+        self.run("ip", "route", "add", "local", f"{SUBNET}.0/24", "dev", "lo")
         self.add(HEAD, "--head", "--include-dashboard=false", "--num-cpus=0", "--memory=1000000")
 
     def add(self, address, *options, env=None):
@@ -59,7 +50,7 @@ class RayNodes:
         node = self._nodes[address] = self._stack.enter_context(
             self.start(
                 [*own_processes, *start, *role, *ports, *options],
-                env={"TEST_NODE": address, "PYTHONUNBUFFERED": "1", **(env or {})},
+                env={**self._network.env, "TEST_NODE": address, "PYTHONUNBUFFERED": "1", **(env or {})},
                 stdout=subprocess.PIPE,
             )
         )
@@ -68,27 +59,11 @@ class RayNodes:
     def kill(self, address):
         self._nodes.pop(address).kill()
 
-    @contextmanager
-    def start(self, words, env=None, **pipes):
-        words = [*self._enter, *DIES_WITH_THE_TESTS, *words]
-        with subprocess.Popen(words, env={**self._env, **(env or {})}, text=True, **pipes) as process:
-            try:
-                yield process
-            finally:
-                process.kill()
-
-    def run(self, *words):
-        """Gives the standard output of a command that must succeed."""
-        with self.start(words, stdout=subprocess.PIPE) as process:
-            output = process.communicate(timeout=100)[0]
-            assert process.returncode == 0, words
-            return output
-
     def processes(self):
-        found = []
+        found, network = [], os.readlink(f"/proc/{self._network.holder_pid}/ns/net")
         for folder in Path("/proc").glob("[0-9]*"):
             with suppress(OSError):
-                if os.readlink(folder / "ns/net") == self._network:
+                if os.readlink(folder / "ns/net") == network:
                     env = dict(it.partition("=")[::2] for it in _strings(folder / "environ"))
                     parent_pid = int((folder / "stat").read_text().rpartition(")")[2].split()[1])
                     words = _strings(folder / "cmdline")

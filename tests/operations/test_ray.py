@@ -23,8 +23,6 @@ SECRET = "a-secret-of-the-bucket"
 
 @pytest.fixture(scope="module")
 def shared_nodes():
-    if subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0:
-        pytest.skip("needs user namespaces, which this system forbids")
     with ExitStack() as stack:
         nodes = RayNodes(stack)
         for address in NODES:
