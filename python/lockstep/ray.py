@@ -84,7 +84,7 @@ class RayCluster(RunningCluster):
         self._actors: list[Any] = []
         self._worker_names: set[str] = set()
         self._worker_size = ""
-        # Unlike the spreading of single actors, a group's counts where the others are.
+        # A group of their own keeps the coordinators apart, wherever the workers go.
         bundles = [{"memory": float(COORDINATOR_MEMORY_BYTES)}] * COORDINATORS
         self._coordinator_places = ray.util.placement_group(bundles, strategy="SPREAD")
 
