@@ -5,6 +5,8 @@ metadata:
   name: lockstep-coordinator
 spec:
   replicas: 2
+  # A new standby answers its probes before it has read the log, and the other must not go until it has.
+  minReadySeconds: 15
   strategy:
     # A third pod could share a node with the one that stays.
     rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
