@@ -46,7 +46,10 @@ impl Spill {
     }
 
     fn unfit(&self, error: std::io::Error) -> Error {
-        Error::Trouble(Trouble::Unfit(format!("cannot spill messages to {}: {error}", self.folder.display())))
+        Error::Trouble(Trouble::Unfit(format!(
+            "cannot spill messages to {}: {error}; make room, or give it another --scratch",
+            self.folder.display()
+        )))
     }
 }
 

@@ -24,7 +24,7 @@ impl Error {
         use lockstep_store::Error::{Changed, NotFound, Unavailable};
         const ADVICE: &str = "leave the input alone while a job runs, and submit the job again";
         match error {
-            Unavailable(_) => Error::Unavailable(format!("cannot read {url}: {error}")),
+            Unavailable(why) => Error::Unavailable(why),
             Changed(_) => Error::BadInput(format!("{url} has changed since the job listed it; {ADVICE}")),
             NotFound(_) => Error::BadInput(format!(
                 "{url} has vanished since the job listed it; check that every worker can see it, {ADVICE}"

@@ -96,10 +96,10 @@ impl Diagnosis {
         context: &Context,
     ) -> Health {
         self.note_progress(record, attempt);
-        if let Some((_, Trouble::Fatal(reason))) =
+        if let Some((rank, Trouble::Fatal(reason))) =
             attempt.troubles().find(|(_, it)| matches!(it, Trouble::Fatal(_)))
         {
-            return Health::Hopeless(reason.clone());
+            return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
         }
         if let Some(verdict) = &self.verdict {
             return verdict.clone();
@@ -227,7 +227,8 @@ impl Diagnosis {
         setbacks.breakdowns += u32::from(evidence.has_breakdown);
         if setbacks.breakdowns >= MOST_BREAKDOWNS_WITHOUT_PROGRESS {
             return Health::Hopeless(format!(
-                "{} attempts broke down without progress: {reason}",
+                "{} attempts broke down without progress: {reason}; look in that worker's log, and if its \
+                 machine ran out of memory, lower its --memory",
                 setbacks.breakdowns
             ));
         }

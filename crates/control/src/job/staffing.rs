@@ -246,7 +246,10 @@ fn explain(
 ) -> Staffing {
     let need = match shortage {
         Shortage::Workers { have } => {
-            format!("the job needs at least {} workers, and has {have}", start.min_workers)
+            format!(
+                "the job needs at least {} workers, and has {have}; it will resume when more join",
+                start.min_workers
+            )
         }
         Shortage::Memory { footprint, room } => {
             let mut memories = known_memories(attempt, context);

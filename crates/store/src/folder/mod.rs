@@ -189,9 +189,10 @@ fn io_error(action: &str, file: &Path, error: io::Error) -> Error {
             "{message}; results are linked into place from beside their folder, so that folder cannot \
              be a mount point or a link to another disk: try a folder inside it"
         )),
-        ErrorKind::PermissionDenied
-        | ErrorKind::ReadOnlyFilesystem
-        | ErrorKind::NotADirectory
+        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
+            Error::Refused(format!("{message}; check the rights of the user that runs Lockstep there"))
+        }
+        ErrorKind::NotADirectory
         | ErrorKind::IsADirectory
         | ErrorKind::InvalidFilename
         | ErrorKind::InvalidInput
