@@ -40,3 +40,13 @@ The store's own races were tried against a create that looks and then renames, o
 Ten rounds of 32 racers caught it 20 times when they took turns and 15 when they overlapped, so on a folder
 they take turns. The start-up check caught it 15 times as 16 pairs, and 11 as four rounds of 16. On 16 cores,
 or with a window as long as a write, every form caught it every time.
+
+## Two silent waits
+
+**A worker that alone cannot reach the input or the output** held its job for ever: with opening those files made to fail on one worker of three,
+both jobs were still paused after 180 s. The rule for the store cannot simply be extended, since members that have finished reading or writing
+do not complain in an outage either. So the coordinator tries the same storage, and evicts only those that still wait twelve failure timeouts after it got
+through. That is 60 s by default, chosen because a request sent into an outage may hang for 45. A full disk never counts, since a rollback stages the parts again.
+
+**A full store stopped checkpoints** with one line in a worker's log. The status now has `saving.obstacle`, and the coordinator warns every minute.
+The state stays `running`, because the job is advancing.
