@@ -10,7 +10,8 @@ use crate::{Attempt, JobState, Span};
 pub struct JobHistory {
     /// `None` before the first superstep.
     pub engine: Option<Engine>,
-    /// `None` unless some worker is waiting for another right now.
+    /// `None` unless the latest reports show one worker waiting for another. They are a tenth of a second old,
+    /// or up to a second among a thousand workers, so short waits are only sampled.
     pub barrier: Option<BarrierStatus>,
     /// The first thing that made the job roll back, pause or fail.
     pub first_error: Option<JobError>,

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lockstep_net::Routes;
 use lockstep_protocol::{
     Assignment, CheckpointId, Duty, Incarnation, JobSetup, Orders, Permit, Phase, Progress, Rank, Trouble,
     Wait, Work,
@@ -39,6 +40,7 @@ pub(crate) struct LiveAttempt {
 
 struct Heard {
     work: Work,
+    at: Tick,
     moved_at: Tick,
     /// For how long it had not moved when it last reported as sound, or first reported trouble.
     stalled_for: Duration,
@@ -100,6 +102,7 @@ impl LiveAttempt {
         let Some(heard) = &mut self.heard[rank.index()] else {
             self.heard[rank.index()] = Some(Heard {
                 work,
+                at: now,
                 moved_at: now,
                 stalled_for: Duration::ZERO,
                 wait_changed_at: now,
@@ -127,7 +130,7 @@ impl LiveAttempt {
         if work.calls_for_a_decision(&heard.work) {
             self.io.step_shortly();
         }
-        heard.work = work;
+        (heard.work, heard.at) = (work, now);
     }
 
     pub fn seats(&self) -> &[Seat] {
@@ -208,6 +211,14 @@ impl LiveAttempt {
 
     pub(super) fn progress(&self, rank: Rank) -> Option<&Progress> {
         self.work(rank).map(|work| &work.progress)
+    }
+
+    pub(super) fn routes(&self) -> Routes {
+        self.briefing.routes
+    }
+
+    pub(super) fn heard_at(&self, rank: Rank) -> Option<Tick> {
+        self.heard[rank.index()].as_ref().map(|heard| heard.at)
     }
 
     /// What a member was blocked on, and when that was news.

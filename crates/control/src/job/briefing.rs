@@ -10,7 +10,7 @@ use crate::ledger::{Plan, Seat};
 
 pub(super) struct Briefing {
     plan: Arc<Plan>,
-    routes: Routes,
+    pub routes: Routes,
     graph: Readers,
     checkpoint: Readers,
 }

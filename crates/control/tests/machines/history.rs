@@ -5,7 +5,8 @@ use std::time::Duration;
 use lockstep_protocol::EventKind::{Checkpoint, Rollback, State, Takeover};
 use lockstep_protocol::JobState::{Done, Failed, Loading, Queued, Recovering, Running, Writing};
 use lockstep_protocol::{
-    Engine, EventKind, HistoryEvent, JobHistory, Rank, Reply, Request, Series, Span, Trouble, Wait,
+    Engine, EventKind, Exchange, HistoryEvent, JobHistory, JobSpec, Rank, Reply, Request, Series, Span,
+    Trouble, Wait,
 };
 
 use crate::world::*;
@@ -172,6 +173,18 @@ fn the_barrier_waits_for_whoever_is_slow_or_stopped_and_not_for_its_relays() {
     world.executor(1).is_frozen = true;
     assert_eq!(awaited(&mut world, &[(0, &[1]), (2, &[0]), (3, &[1, 2])]), ["w1"]);
     world.assert_job(Running, 1, "");
+}
+
+#[test]
+fn a_relay_is_not_blamed_before_it_could_say_that_it_waits_too() {
+    // The rows are `0 2` and `1 3`.
+    let mut world = World::running(4, JobSpec { exchange: Some(Exchange::Relayed), ..spec("out", 4) });
+    world.workers[1].is_frozen = true;
+    world.run(SECOND / 2);
+    world.executor(0).progress.wait = Some(Wait { peers: vec![Rank(1)], lasted: SECOND / 10 });
+    world.run(SECOND / 10);
+    assert_eq!(history(&mut world).barrier, None);
+    assert_eq!(awaited(&mut world, &[(0, &[1])]), ["w1"]);
 }
 
 #[test]

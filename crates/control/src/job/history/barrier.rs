@@ -7,7 +7,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{BarrierStatus, Rank, Wait};
+use lockstep_net::Leg;
+use lockstep_protocol::{BarrierStatus, Rank};
 
 use crate::Tick;
 use crate::job::LiveAttempt;
@@ -16,30 +17,48 @@ use crate::time::report_gap;
 /// Beyond the gap between a member's reports: a few of the executor's own.
 const REPORT_SLACK: Duration = Duration::from_millis(400);
 
+/// One member is blocked on another.
+struct Block {
+    member: Rank,
+    peer: Rank,
+    lasted: Duration,
+    /// When that was reported.
+    heard_at: Tick,
+}
+
 pub fn status(attempt: &LiveAttempt, now: Tick) -> Option<BarrierStatus> {
     let trust = report_gap(attempt.seats().len() as u32) + REPORT_SLACK;
     let superstep = |rank| attempt.progress(rank).map_or(0, |progress| progress.superstep);
     let furthest = attempt.furthest().map_or(0, |progress| progress.superstep);
-    let wait = |rank| -> Option<&Wait> {
-        let (wait, heard_at) = attempt.wait(rank)?;
-        (now - heard_at <= trust && superstep(rank) + 1 >= furthest).then_some(wait)
+    let wait = |rank| {
+        attempt.wait(rank).filter(|&(_, heard_at)| now - heard_at <= trust && superstep(rank) + 1 >= furthest)
     };
-    // Reports are of different moments. A peer that is known to be past the superstep holds it up no more.
-    let blocks: Vec<(Rank, Rank, Duration)> = attempt
-        .ranks()
-        .filter_map(|rank| Some((rank, wait(rank)?)))
-        .flat_map(|(rank, wait)| wait.peers.iter().map(move |&peer| (rank, peer, wait.lasted)))
-        .filter(|&(rank, peer, _)| peer.index() < attempt.seats().len() && superstep(peer) <= superstep(rank))
-        .collect();
-    let mut causes = Vec::from_iter(blocks.iter().filter(|(_, peer, _)| wait(*peer).is_none()));
+    let mut blocks = Vec::new();
+    for (member, (wait, heard_at)) in attempt.ranks().filter_map(|rank| Some((rank, wait(rank)?))) {
+        // Reports are of different moments. A peer that is known to be past the superstep holds it up no more.
+        let is_behind =
+            |peer: &&Rank| peer.index() < attempt.seats().len() && superstep(**peer) <= superstep(member);
+        let block = |&peer| Block { member, peer, lasted: wait.lasted, heard_at };
+        blocks.extend(wait.peers.iter().filter(is_behind).map(block));
+    }
+
+    // A relay may be blocked without having said so yet.
+    let has_had_its_say = |block: &Block| {
+        attempt.routes().leg(block.member, block.peer) == Some(Leg::Along)
+            || block.lasted > trust
+            || attempt.heard_at(block.peer).is_some_and(|at| at + block.lasted >= block.heard_at)
+    };
+    let mut causes =
+        Vec::from_iter(blocks.iter().filter(|it| wait(it.peer).is_none() && has_had_its_say(it)));
     if causes.is_empty() {
         // Two that have long waited for each other have a link that does not deliver.
-        let is_mutual =
-            |rank, peer| wait(peer).is_some_and(|it| it.lasted > trust && it.peers.contains(&rank));
-        causes.extend(blocks.iter().filter(|&&(rank, peer, lasted)| lasted > trust && is_mutual(rank, peer)));
+        let has_long_waited = |member, peer| {
+            wait(member).is_some_and(|(wait, _)| wait.lasted > trust && wait.peers.contains(&peer))
+        };
+        causes.extend(blocks.iter().filter(|it| it.lasted > trust && has_long_waited(it.peer, it.member)));
     }
-    let longest = causes.iter().map(|(.., lasted)| *lasted).max()?;
-    let ranks = BTreeSet::from_iter(causes.iter().map(|(_, peer, _)| *peer));
+    let longest = causes.iter().map(|block| block.lasted).max()?;
+    let ranks = BTreeSet::from_iter(causes.iter().map(|block| block.peer));
     let waiting_for = ranks.into_iter().map(|rank| attempt.name(rank).to_owned()).collect();
     Some(BarrierStatus { waiting_for, seconds: longest.as_secs_f64() })
 }
