@@ -60,7 +60,10 @@ fn await_nothing_left(site: &Site, store: &str) {
     eventually(|| {
         let mut objects = site.store(store).list("").unwrap();
         objects.retain(|object| {
-            !["log/", "coordinators/", "secret"].iter().any(|kept| object.path.starts_with(kept))
+            // An ordinary job beside the checkup leaves its history.
+            !["log/", "coordinators/", "secret", "history/job-"]
+                .iter()
+                .any(|kept| object.path.starts_with(kept))
         });
         objects.is_empty().then_some(()).ok_or(format!("{objects:?}"))
     });

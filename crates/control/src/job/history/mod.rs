@@ -33,6 +33,8 @@ pub(crate) struct Historian {
     io: Io,
     shelf: Shelf,
     term: Term,
+    /// A checkup leaves nothing in the store.
+    is_kept: bool,
     /// Its supersteps and workers lag behind a live attempt's.
     history: JobHistory,
     /// Nothing is saved until this is read, as it would hide what earlier leaders saved.
@@ -65,6 +67,7 @@ impl Historian {
             inheritance: is_inherited.then(|| Task::start(io, inherit)),
             shelf,
             term,
+            is_kept: record.spec.checkup.is_none(),
             history: JobHistory::default(),
             has_takeover_to_note: is_inherited,
             noted_state: None,
@@ -121,7 +124,7 @@ impl Historian {
             self.save();
         }
         let has_given_up = self.ending_since.is_none_or(|since| self.io.now() - since > SAVE_PATIENCE);
-        (self.has_news || self.saving.is_some()) && !has_given_up
+        self.is_kept && (self.has_news || self.saving.is_some()) && !has_given_up
     }
 
     fn note_status(&mut self, record: &JobRecord, attempt: Option<&LiveAttempt>, meter: &Meter) {
@@ -187,7 +190,8 @@ impl Historian {
         }
         // A coordinator may end together with its job, so the last news does not wait, unless the store is failing.
         let is_urgent = self.ending_since.is_some() && self.has_news && self.saved_checksum.is_some();
-        self.inheritance.is_none() && self.saving.is_none() && (is_urgent || self.io.now() >= self.next_save)
+        let is_free = self.inheritance.is_none() && self.saving.is_none();
+        self.is_kept && is_free && (is_urgent || self.io.now() >= self.next_save)
     }
 
     fn go_on_from(&mut self, earlier: JobHistory) {

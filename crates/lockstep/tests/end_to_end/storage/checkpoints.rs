@@ -107,8 +107,11 @@ fn a_job_finishes_while_its_uploads_are_held_and_leaves_nothing_behind() {
         rig.worker_tap.await_struck(held);
         let report = rig.finish(&job);
         assert_eq!((report.attempt.0, report.checkpoint_superstep), (1, None));
-        let lasting =
-            |path: &String| path.starts_with("log/") || path.starts_with("coordinators/") || path == "secret";
+        let lasting = |path: &String| {
+            path.starts_with("log/")
+                || path.starts_with("coordinators/")
+                || ["secret", "history/job/0000000001"].contains(&path.as_str())
+        };
         assert!(rig.paths_in("store").iter().all(lasting));
         assert!(rig.paths_in("results").iter().all(|path| path.starts_with("out/")));
     });
