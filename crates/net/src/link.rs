@@ -11,6 +11,8 @@ use crate::frame::{Frame, HEADER_BYTES, Path};
 
 /// Small frames, of which a relay sees many, share a system call up to this size.
 const READ_AHEAD_BYTES: usize = 8 << 10;
+/// A frame is given memory at most this far ahead of its bytes, whatever length it announces.
+const GROWTH_BYTES: usize = 16 << 20;
 
 /// Frames that the kernel has not yet taken.
 #[derive(Default)]
@@ -82,7 +84,7 @@ impl Incoming {
         while self.begun.is_none() {
             if let Some((header, rest)) = self.ahead[self.used_bytes..].split_first_chunk() {
                 let (header, path, length) = Header::decode(header).ok_or(ErrorKind::InvalidData)?;
-                let mut payload = Vec::with_capacity(length);
+                let mut payload = Vec::with_capacity(length.min(GROWTH_BYTES));
                 payload.extend_from_slice(&rest[..length.min(rest.len())]);
                 self.used_bytes += HEADER_BYTES + payload.len();
                 self.begun = Some((Frame { header, path, payload }, length));
@@ -95,7 +97,8 @@ impl Incoming {
         }
         let (frame, length) = self.begun.as_mut().expect("the loop ends on one");
         while frame.payload.len() < *length {
-            if !fill(stream, &mut frame.payload, *length)? {
+            let step_end = (frame.payload.len() + 1).next_multiple_of(GROWTH_BYTES);
+            if !fill(stream, &mut frame.payload, step_end.min(*length))? {
                 return Ok(None);
             }
         }
@@ -115,5 +118,30 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
         Ok(bytes) => Ok(Some(bytes)),
         Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(None),
         Err(error) => Err(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use lockstep_protocol::{Attempt, Rank};
+
+    use super::*;
+    use crate::Kind;
+
+    #[test]
+    fn a_frame_takes_memory_as_its_bytes_arrive_whatever_length_it_announces() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (near, mut incoming) = (Stream::clear(listener.accept().unwrap().0), Incoming::default());
+        std::thread::spawn(move || {
+            let header = Header { kind: Kind::Data, attempt: Attempt(1), round: 0, sequence: 0, messages: 0 };
+            far.write_all(&header.encode(Path { from: Rank(0), to: Rank(1) }, u32::MAX as usize))?;
+            far.write_all(&vec![7; GROWTH_BYTES + 9])
+        });
+        assert!(incoming.read(&near).is_err());
+        let payload = incoming.begun.unwrap().0.payload;
+        assert!(payload == vec![7; GROWTH_BYTES + 9] && payload.capacity() <= 2 * GROWTH_BYTES);
     }
 }
