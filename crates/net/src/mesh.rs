@@ -117,6 +117,11 @@ impl Mesh {
         let _dropped = thread::Builder::new().spawn(move || connect::answer(&shared, call, socket));
     }
 
+    /// Takes a link that was made elsewhere, as by a fuzzer that plays the peer.
+    pub fn adopt(&self, peer: Rank, stream: Stream) -> io::Result<()> {
+        self.0.install(peer, stream)
+    }
+
     /// Returns once every link is made. Gives up when, for the failure timeout, none has been added and no
     /// neighbour has asked for patience.
     pub fn wait_until_linked(&self) -> Result<(), Error> {

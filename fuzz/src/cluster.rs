@@ -1,0 +1,130 @@
+//! Small jobs on the real engine, between them using every kind of frame and of saved state.
+
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use lockstep_engine::{AnyProgram, Computation, InitialValues, Plan, Result, Settings, Spill, erase};
+use lockstep_graph::{Alone, Chunk, Cuts, Partition};
+use lockstep_net::{Mesh, MeshOptions};
+use lockstep_program::{Edges, Parameters, Program, Weights};
+use lockstep_programs::{Clustering, Components, PageRank, ShortestPaths};
+use lockstep_protocol::{Attempt, Credentials, Exchange, JobKey, PartitionId, Rank, Tls};
+use lockstep_security::{Identity, Stream};
+use socket2::SockRef;
+
+pub const PARTITIONS: u32 = 4;
+const SUPERSTEPS: usize = 5;
+
+pub static IDENTITY: LazyLock<Identity> =
+    LazyLock::new(|| Identity::new(Credentials { key_seed: [1; 32], tls: Tls::Auto }));
+
+pub struct Job {
+    program: Arc<dyn AnyProgram>,
+    combine: bool,
+    settle: bool,
+    pub cuts: Arc<Cuts>,
+    pub partitions: Vec<Arc<Partition>>,
+}
+
+/// The last one settles.
+pub static JOBS: LazyLock<[Job; 6]> = LazyLock::new(|| {
+    let source = [("source", "3")];
+    [
+        Job::new::<PageRank>(&[]),
+        Job { combine: false, ..Job::new::<PageRank>(&[]) },
+        Job::new::<Components>(&[]),
+        Job::new::<Clustering>(&[]),
+        Job::new::<ShortestPaths>(&source),
+        Job { settle: true, ..Job::new::<ShortestPaths>(&source) },
+    ]
+});
+
+/// A ring with chords, a hub, and a vertex that very many point to.
+pub fn graph() -> Chunk {
+    let ring = (0..24).flat_map(|id| [(id, (id + 1) % 24), (id, id * 7 % 24), (id, 5)]);
+    let edges = ring.chain((0..120).map(|edge| (3, edge % 30)));
+    let (sources, targets, weights) = edges.map(|(from, to)| (from, to, (from + to) as f64 / 2.0)).collect();
+    Chunk { sources, targets, weights, vertices: vec![300] }
+}
+
+impl Job {
+    fn new<P: Program>(options: &[(&str, &str)]) -> Job {
+        let options = options.iter().map(|&(name, value)| (name.into(), value.into()));
+        let (program, mut graph) = (erase(Parameters::build::<P>(options.collect()).unwrap()), graph());
+        let traits = program.traits();
+        graph.weights.retain(|_| traits.weights != Weights::Ignored);
+        if traits.edges == Edges::Both {
+            graph.add_reversed();
+        }
+        let cuts = Alone::cut(&graph, 1, PARTITIONS, traits.edges != Edges::Own);
+        let partitions = Alone::build(&graph, &cuts).into_iter().map(Arc::new).collect();
+        Job { program, combine: traits.has_combiner, settle: false, cuts: Arc::new(cuts), partitions }
+    }
+
+    /// With the first partition replaced.
+    pub fn with_partition(&self, partition: Partition) -> Job {
+        let partitions = [&[Arc::new(partition)], &self.partitions[1..]].concat();
+        Job { program: self.program.clone(), cuts: self.cuts.clone(), partitions, ..*self }
+    }
+
+    pub fn start(&self, mesh: &Mesh) -> Result<Box<dyn Computation>> {
+        let Job { combine, settle, .. } = *self;
+        let owners: Vec<Rank> = (0..PARTITIONS).map(|id| Rank(id % mesh.members() as u32)).collect();
+        let all = (0..).map(PartitionId).zip(self.partitions.iter().cloned());
+        let own = all.filter(|(id, _)| owners[id.index()] == mesh.rank()).collect();
+        let plan = Plan::agree(mesh, self.cuts.clone(), owners, own, combine && !settle, 1 << 30)?;
+        let spill = Arc::new(Spill::new(std::env::temp_dir()));
+        spill.allow(1 << 20);
+        let settings = Settings { settle, combine, index: Ok(()), spill, initial: InitialValues::default() };
+        Ok(self.program.clone().start(Arc::new(plan), settings))
+    }
+
+    pub fn run(&self, mesh: &Mesh) -> Result<()> {
+        run_on(&mut *self.start(mesh)?, mesh)
+    }
+}
+
+pub fn run_on(computation: &mut dyn Computation, mesh: &Mesh) -> Result<()> {
+    for _ in 0..SUPERSTEPS {
+        if !computation.position().finished {
+            computation.step(mesh, &|| false)?;
+        }
+    }
+    computation.snapshot(mesh).map(drop)
+}
+
+/// It makes no call, sends no ping, and times nobody out.
+pub fn mesh(rank: Rank, members: usize, links: Vec<(Rank, TcpStream)>) -> Mesh {
+    let options = MeshOptions {
+        job: JobKey(1),
+        attempt: Attempt(1),
+        rank,
+        members,
+        addresses: Default::default(),
+        exchange: Some(Exchange::Relayed),
+        failure_timeout: Duration::from_secs(1 << 20),
+        identity: IDENTITY.clone(),
+        is_ready: false,
+    };
+    let mesh = Mesh::start(options).unwrap();
+    links.into_iter().for_each(|(peer, socket)| mesh.adopt(peer, Stream::clear(socket)).unwrap());
+    mesh
+}
+
+/// Of a member that has the whole graph.
+pub fn lone_mesh() -> &'static Mesh {
+    static MESH: LazyLock<Mesh> = LazyLock::new(|| mesh(Rank(0), 1, Vec::new()));
+    &MESH
+}
+
+/// They close with a reset, or thousands a second would use up the machine's ports.
+pub fn socket_pair() -> [TcpStream; 2] {
+    static LISTENER: LazyLock<TcpListener> = LazyLock::new(|| TcpListener::bind("127.0.0.1:0").unwrap());
+    let pair = [TcpStream::connect(LISTENER.local_addr().unwrap()).unwrap(), LISTENER.accept().unwrap().0];
+    for socket in &pair {
+        socket.set_nodelay(true).unwrap();
+        SockRef::from(socket).set_linger(Some(Duration::ZERO)).unwrap();
+    }
+    pair
+}

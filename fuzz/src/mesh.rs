@@ -1,0 +1,152 @@
+//! What members send each other. The fuzzer plays all neighbours of one real member, over real sockets.
+//! The seeds are what that member heard in a real run.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::thread;
+
+use lockstep_engine::Result;
+use lockstep_graph::{Alone, Builder, Chunk, Cuts};
+use lockstep_net::{Mesh, Routes};
+use lockstep_protocol::{Exchange, Rank};
+
+use crate::Seeds;
+use crate::cluster::{self, JOBS, PARTITIONS, socket_pair};
+use crate::pieces::{choose, join, split, tagged};
+
+/// In two rows, so that the member under test has one neighbour on each leg, and is a relay.
+const MEMBERS: usize = 4;
+const TESTED: Rank = Rank(0);
+const HEADER_BYTES: usize = 33;
+const LENGTH_AT: usize = 21;
+
+type Member<'a> = &'a (dyn Fn(&Mesh) -> Result<()> + Sync);
+
+fn neighbours(rank: Rank) -> Vec<Rank> {
+    Routes::new(MEMBERS, Some(Exchange::Relayed)).neighbours(rank).collect()
+}
+
+/// Runs all members, and gives the bytes that the tested one got from each neighbour.
+fn record(member: Member) -> Vec<Vec<u8>> {
+    let (mut links, mut taps) = (BTreeMap::<Rank, Vec<_>>::new(), Vec::new());
+    for low in (0..MEMBERS as u32).map(Rank) {
+        for high in neighbours(low).into_iter().filter(|&high| low < high) {
+            let [mut near, far] = socket_pair();
+            if low == TESTED {
+                let [tested, tap] = socket_pair();
+                taps.push((std::mem::replace(&mut near, tested), tap));
+            }
+            links.entry(low).or_default().push((high, near));
+            links.entry(high).or_default().push((low, far));
+        }
+    }
+    let meshes: Vec<Mesh> = links.into_iter().map(|(rank, own)| cluster::mesh(rank, MEMBERS, own)).collect();
+    thread::scope(|scope| {
+        let mut copiers = Vec::new();
+        for (peer, tested) in &taps {
+            scope.spawn(move || io::copy(&mut &*tested, &mut &*peer));
+            copiers.push(scope.spawn(move || copy_and_keep(peer, tested)));
+        }
+        let pool = || rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+        let members = meshes.iter().map(|mesh| scope.spawn(move || pool().install(|| member(mesh))));
+        members.collect::<Vec<_>>().into_iter().for_each(|member| member.join().unwrap().unwrap());
+        taps.iter()
+            .flat_map(|(peer, tested)| [peer, tested])
+            .for_each(|it| it.shutdown(Shutdown::Read).unwrap());
+        copiers.into_iter().map(|copier| copier.join().unwrap()).collect()
+    })
+}
+
+fn copy_and_keep(mut from: &TcpStream, mut to: &TcpStream) -> Vec<u8> {
+    let (mut kept, mut buffer) = (Vec::new(), [0; 4096]);
+    while let bytes @ 1.. = from.read(&mut buffer).unwrap() {
+        to.write_all(&buffer[..bytes]).unwrap();
+        kept.extend(&buffer[..bytes]);
+    }
+    kept
+}
+
+/// Runs the tested member on links that hold these bytes and then end.
+fn replay(member: Member, streams: &[impl AsRef<[u8]>]) -> Option<()> {
+    let (mut links, mut far_ends) = (Vec::new(), Vec::new());
+    for (index, rank) in neighbours(TESTED).into_iter().enumerate() {
+        let [near, mut far] = socket_pair();
+        far.write_all(streams.get(index).map_or(&[], AsRef::as_ref)).unwrap();
+        far.shutdown(Shutdown::Write).unwrap();
+        links.push((rank, near));
+        far_ends.push(far);
+    }
+    member(&cluster::mesh(TESTED, MEMBERS, links)).ok()
+}
+
+fn exchange_greetings(mesh: &Mesh) -> Result<()> {
+    let round = mesh.round(&|_, _, _| Result::<()>::Ok(()));
+    (0..MEMBERS as u32).try_for_each(|to| round.send(Rank(to), 1, b"hello".to_vec()))?;
+    round.finish()?;
+    Ok(mesh.all_gather(format!("from {}", mesh.rank())).map(drop)?)
+}
+
+pub fn frame_seeds() -> Seeds {
+    vec![join(record(&exchange_greetings))]
+}
+
+/// Each piece is all the bytes of one link.
+pub fn frames(input: &[u8]) -> Option<()> {
+    replay(&exchange_greetings, &split(input))
+}
+
+pub fn superstep_seeds() -> Seeds {
+    let seed = |number: usize| {
+        let mut pieces = Vec::new();
+        for (link, stream) in record(&|mesh| JOBS[number].run(mesh)).iter().enumerate() {
+            let mut stream = &stream[..];
+            while let Some(length) = stream.get(LENGTH_AT..).and_then(<[u8]>::first_chunk) {
+                let frame = stream.split_off(..HEADER_BYTES + u32::from_le_bytes(*length) as usize).unwrap();
+                pieces.push(tagged(link, frame));
+            }
+        }
+        tagged(number, &join(pieces))
+    };
+    (0..JOBS.len()).map(seed).collect()
+}
+
+/// Plans, values, requests and notes. Each piece is a link's number and a frame, whose length is put right.
+pub fn supersteps(input: &[u8]) -> Option<()> {
+    let (job, input) = choose(&*JOBS, input)?;
+    let mut streams = [Vec::new(), Vec::new()];
+    for piece in split(input) {
+        let (&link, frame) = choose(&[0, 1], piece)?;
+        let (length, stream) = (frame.len().checked_sub(HEADER_BYTES)? as u32, &mut streams[link]);
+        stream.extend([&frame[..LENGTH_AT], &length.to_le_bytes(), &frame[LENGTH_AT + 4..]].concat());
+    }
+    replay(&|mesh| job.run(mesh), &streams)
+}
+
+pub fn shuffle_seeds() -> Seeds {
+    let seed = |graph: Chunk| {
+        let (cuts, mut own, mut from_hubs) =
+            (Alone::cut(&graph, 1, PARTITIONS, true), Vec::new(), Vec::new());
+        graph.put(&mut own);
+        Chunk { sources: vec![0; 3], targets: vec![1, 2, 2], ..Chunk::default() }.put(&mut from_hubs);
+        join([cuts.to_bytes(), own, from_hubs])
+    };
+    vec![seed(cluster::graph()), seed(Chunk { weights: Vec::new(), ..cluster::graph() })]
+}
+
+/// The cuts, and then the chunks of a partition's two bins.
+pub fn shuffle(input: &[u8]) -> Option<()> {
+    let [cuts, own, from_hubs] = split(input).try_into().ok()?;
+    let cuts = Cuts::from_bytes(cuts)?;
+    assert_eq!(Cuts::from_bytes(&cuts.to_bytes()).as_ref(), Some(&cuts));
+    let partition = Builder::default().build(&cuts, [vec![own.to_vec()], vec![from_hubs.to_vec()]]).ok()?;
+    crate::saved::assert_is_saved_whole(&partition);
+    for id in partition.senders.iter() {
+        let home = cuts.partition_of(id);
+        assert!(cuts.start_of(home) <= id && cuts.end_of(home).is_none_or(|end| id < end));
+        let mut number = Vec::new();
+        cuts.hubs().number(&[id], &mut number);
+        assert_eq!(cuts.hubs().ids().get(number[0] as usize) == Some(&id), cuts.hubs().ids().contains(&id));
+    }
+    Some(())
+}
