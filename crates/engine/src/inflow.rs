@@ -49,11 +49,11 @@ impl Inflows {
     /// reached to `mail`. Gives `None` if one does not fit the plan.
     pub fn fold<P: Program>(
         &self,
-        Parcels(mut parcels): Parcels,
+        parcels: Parcels,
         combined: &mut [P::Message],
         mail: &mut Set,
     ) -> Option<Folded> {
-        parcels.sort_by_key(|&(from, ..)| from);
+        let parcels = parcels.by_rank();
         let all_full = parcels.len() == self.0.len()
             && parcels
                 .iter()
@@ -90,5 +90,11 @@ impl Parcels {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Not generic, since a sort is a lot to compile again for each program.
+    fn by_rank(mut self) -> Vec<(Rank, Parcel, Arc<Vec<u8>>)> {
+        self.0.sort_by_key(|&(from, ..)| from);
+        self.0
     }
 }

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::{Caller, Result};
+use crate::{Caller, Error, Result};
 
 /// Maps `items` on all threads, taking them in order, with one working memory for each thread.
 /// After an error no more items are begun.
@@ -31,24 +31,31 @@ pub fn parallel_map_on<T: Send, U: Send, W: Default>(
             match Caller::chore(|| map(&mut memory, item)) {
                 Ok(result) => done.push((index, result)),
                 Err(error) => {
-                    failure.get_or_init(|| error);
+                    let _only_the_first_counts = failure.set(error);
                     return queue.lock().by_ref().for_each(drop);
                 }
             }
         }
-        let mut results = results.lock();
-        for (index, result) in done {
-            if results.len() <= index {
-                results.resize_with(index + 1, || None);
-            }
-            results[index] = Some(result);
-        }
+        put_in_place(done, &mut results.lock());
     });
+    gather(results.into_inner(), failure)
+}
+
+/// This and what follows are apart from [`parallel_map_on`] so as to be compiled once for each type of
+/// result, and not for each caller in each program.
+fn put_in_place<U>(done: Vec<(usize, U)>, results: &mut Vec<Option<U>>) {
+    for (index, result) in done {
+        if results.len() <= index {
+            results.resize_with(index + 1, || None);
+        }
+        results[index] = Some(result);
+    }
+}
+
+fn gather<U>(results: Vec<Option<U>>, failure: OnceLock<Error>) -> Result<Vec<U>> {
     match failure.into_inner() {
         Some(error) => Err(error),
-        None => {
-            Ok(results.into_inner().into_iter().map(|result| result.expect("each item was mapped")).collect())
-        }
+        None => Ok(results.into_iter().map(|result| result.expect("each item was mapped")).collect()),
     }
 }
 

@@ -109,7 +109,7 @@ impl<'a, P: Program> Outbox<'a, P> {
     }
 
     fn send_batch(&mut self) -> Result<()> {
-        self.batch.sort_by_key(|&(id, _)| id);
+        sort_by_id(&mut self.batch);
         let cuts = &self.plan.cuts;
         let (mut ids, mut messages) = (Vec::new(), Vec::new());
         let mut rest = &mut self.batch[..];
@@ -179,4 +179,9 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
             self.send_along_edges(&[outlet.place as usize], |_| &message);
         }
     }
+}
+
+/// Apart from the outbox, so that programs with the same type of message share one compiled sort.
+fn sort_by_id<M>(batch: &mut [(VertexId, M)]) {
+    batch.sort_by_key(|&(id, _)| id);
 }

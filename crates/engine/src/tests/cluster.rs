@@ -10,7 +10,7 @@ use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Number, Program, Weights};
 use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
 
-use crate::{InitialValues, Plan, Result, Settings, Shard, Snapshot, Spill, erase};
+use crate::{AnyProgram, InitialValues, Plan, Result, Settings, Shard, Snapshot, Spill, Traits, erase};
 
 const PARTITIONS: u32 = 12;
 
@@ -62,8 +62,12 @@ pub struct Outcome {
 impl Cluster<'_> {
     /// The error, if any, is one that did not merely follow from another member's.
     pub fn run<P: Program>(self, program: P, edges: &[Edge]) -> Result<Outcome> {
-        let (cuts, partitions) = partition::<P>(edges, self.renumbering);
-        let program = erase(program);
+        self.run_erased(erase(program), edges)
+    }
+
+    /// Not generic, or it would be compiled again for each of the tests' programs.
+    fn run_erased(self, program: Arc<dyn AnyProgram>, edges: &[Edge]) -> Result<Outcome> {
+        let (cuts, partitions) = partition_for(&program.traits(), edges, self.renumbering);
         let combine = self.combine && program.traits().has_combiner;
         let settle = combine && !self.strict && program.traits().any_order;
         let owners: Vec<Rank> =
@@ -143,13 +147,21 @@ pub fn partition<P: Program>(
     edges: &[Edge],
     renumbering: fn(PartitionId) -> Option<Renumbering>,
 ) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Partition>)>) {
+    partition_for(&Traits::of::<P>(), edges, renumbering)
+}
+
+fn partition_for(
+    traits: &Traits,
+    edges: &[Edge],
+    renumbering: fn(PartitionId) -> Option<Renumbering>,
+) -> (Arc<Cuts>, Vec<(PartitionId, Arc<Partition>)>) {
     let (sources, targets, weights) = edges.iter().copied().collect();
     let mut chunk = Chunk { sources, targets, weights, vertices: Vec::new() };
-    chunk.weights.retain(|_| P::WEIGHTS != Weights::Ignored);
-    if P::EDGES == Edges::Both {
+    chunk.weights.retain(|_| traits.weights != Weights::Ignored);
+    if traits.edges == Edges::Both {
         chunk.add_reversed();
     }
-    let cuts = Alone::cut(&chunk, 1, PARTITIONS, P::EDGES != Edges::Own);
+    let cuts = Alone::cut(&chunk, 1, PARTITIONS, traits.edges != Edges::Own);
     let ids: BTreeSet<u64> = chunk.sources.iter().chain(&chunk.targets).copied().collect();
     let name = |(id, mut partition): (PartitionId, Partition)| {
         partition.names = renumbering(id).map(|renumbering| {
