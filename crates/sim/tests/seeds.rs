@@ -9,6 +9,20 @@ use lockstep_sim::{Measure, Scale, Seen, run, run_all};
 use xxhash_rust::xxh3::Xxh3;
 
 #[test]
+fn every_promise_holds_in_five_hundred_runs() {
+    let failures =
+        Vec::from_iter(run_all(10_000..10_500, Scale::Small).failures.iter().map(ToString::to_string));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn a_hundred_and_fifty_workers_come_through_their_faults() {
+    let summary = run(0, Scale::Wide(150), None);
+    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+    assert!(summary.coverage.count(Seen::Rollback) > 0 && summary.coverage.count(Seen::Done) > 0);
+}
+
+#[test]
 fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     let summary = run_all(0..10_000, Scale::Small);
     println!("{}", summary.coverage);

@@ -28,6 +28,25 @@ fn check_programs(cluster: &Cluster, source: u64, input: &str, how: &str) {
     }
 }
 
+/// Each also has a test of its own below, on every number of workers, which is among the long ones.
+#[test]
+fn graphs_of_every_odd_shape_on_three_workers() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 3);
+    for (name, graph) in [
+        ("sparse", graphs::random(5_000, 2_000)),
+        ("star-out", graphs::star(5_000)),
+        ("star-in", graphs::star(5_000).reversed()),
+        ("jumping-chain", graphs::chain(100).renamed(|id| (id * 37 + 50) % 101)),
+        ("self-loops", graphs::random(100, 150).and(graphs::self_loops(200)).and(graphs::self_loops(50))),
+        ("duplicates", graphs::random(12, 5_000)),
+        ("one-edge", graphs::chain(1)),
+    ] {
+        site.write(name, graph.tsv());
+        check_programs(&cluster, graph.source(), &format!("--input {name}"), "");
+    }
+}
+
 #[test]
 fn a_dense_random_graph() {
     check_everywhere(graphs::random(2_000, 30_000));

@@ -73,6 +73,28 @@ fn a_store_that_is_down_for_a_minute_in_any_phase_costs_only_time() {
     });
 }
 
+/// The test above in short: the store is down only until the job has shown what it does about that.
+#[test]
+fn a_job_waits_for_a_store_that_is_down_in_any_phase() {
+    use Moment::*;
+    let cases = [Loading, Iterating, Recovering, Writing, Publishing].into_iter().enumerate();
+    side_by_side(cases.map(|(nth, moment)| ([FOLDER, BUCKET][nth % 2], moment)), |rig, moment| {
+        let job = bring_to(moment, rig);
+        let before = rig.cluster.status(&job.id);
+        rig.taps().iter().for_each(|tap| tap.take_down(Outage::Loud));
+        job.statuses.until(|status| match moment {
+            Iterating => status.state == JobState::Running && status.superstep > before.superstep + 3,
+            _ => {
+                status.state == JobState::Paused
+                    && status.reason.as_ref().is_some_and(|reason| reason.contains(rig.volume.url()))
+            }
+        });
+        rig.taps().iter().for_each(|tap| tap.heal());
+        assert_eq!(rig.finish(&job).attempt.0, if moment == Recovering { 2 } else { 1 });
+        rig.cluster.await_workers(rig.cluster.workers.len());
+    });
+}
+
 #[test]
 fn a_slow_store_evicts_nobody_and_deposes_nobody() {
     let delay = Duration::from_millis(300);
