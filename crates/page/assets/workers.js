@@ -45,7 +45,7 @@ export function heatMapCard(workers, measure, awaited) {
     el("button", { "data-measure": name, "aria-pressed": `${name === measure}` }, name);
   const shades = Array.from({ length: SHADES }, (_, index) => el("i", { class: `shade-${index}` }));
   const outliers = ranked.filter((worker) => worker[field] > OUTLIER_RATIO * median);
-  const named = outliers.map((worker) => `${worker.name} (${format(worker[field])})`);
+  const named = outliers.map((worker) => `${worker.name} (${format(worker[field]).replace(" ", "\u00a0")})`);
   return card(
     "workers",
     `${plural(workers.length, "worker")}, in this attempt`,
