@@ -1,13 +1,13 @@
 //! The bytes of an authenticated connection, encrypted or not.
 //!
 //! A stream blocks, or times out, exactly as its socket does. One thread may read while another writes:
-//! they share the TLS session, but neither holds it during a system call.
+//! they share the TLS session, but neither holds it while it waits.
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::TcpStream;
 
 use parking_lot::Mutex;
-use rustix::net::{RecvFlags, recv};
+use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg};
 
 /// Enough for most control messages.
 const DEFAULT_BUFFER_BYTES: usize = 4 << 10;
@@ -126,10 +126,30 @@ impl Cipher {
         send(socket, &mut unsent)?;
         let (mut session, records) = (self.session.lock(), unsent.emptied());
         let taken_bytes = session.writer().write_vectored(plaintext)?;
+        // Only what the kernel does not take at once is copied. An error will come again when that is sent.
+        let _or_later = session.write_tls(&mut WithoutWaiting(socket));
         while session.wants_write() {
             session.write_tls(records)?;
         }
         Ok(taken_bytes)
+    }
+}
+
+/// Even if the socket is one that blocks.
+struct WithoutWaiting<'a>(&'a TcpStream);
+
+impl Write for WithoutWaiting<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+        Ok(sendmsg(self.0, slices, &mut SendAncillaryBuffer::default(), flags)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
