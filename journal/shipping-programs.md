@@ -13,6 +13,7 @@ link within the failure timeout is reported by its peers and evicted, and a stor
 3. *The ordinary executor joins the attempt, fetches, and calls `exec`.* Chosen. The binary inherits the worker's channel and the
    links. That is safe because nothing is read from a link before the first round, and only whole pings are written.
    Neither the worker nor the coordinator knows that it happened, and waiting for the store is the same code as for any other file.
+   Since links have had TLS, [the binary makes them itself](authentication.md).
 
 On a graph of two edges, four workers and a folder, loading took 13 to 24 ms with a built-in program and 76 to 155 ms with a binary of
 29 MB (five runs each, on a busy machine). In 40 jobs on 12 workers with relayed exchange, 67 executors were killed within 160 ms or so of the
