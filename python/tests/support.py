@@ -25,6 +25,14 @@ def endless_job(client="lockstep"):
             python.kill()
 
 
+def await_progress(python, text):
+    shown = b""
+    while text.encode() not in shown:
+        more = os.read(python.stderr.fileno(), 4096)
+        assert more, shown
+        shown += more
+
+
 def interrupt(python, temporary):
     """Presses Ctrl-C, and checks that nothing is left by the time that the call raises."""
     os.killpg(python.pid, signal.SIGINT)

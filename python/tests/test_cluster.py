@@ -6,7 +6,7 @@ import sys
 import polars
 import pytest
 from pyarrow import fs
-from support import endless_job, interrupt, wait_until
+from support import await_progress, endless_job, interrupt, wait_until
 
 import lockstep
 from lockstep import Messages, Vertex, VertexId
@@ -63,6 +63,7 @@ def test_a_result_is_removed_when_python_exits(store):
 def test_ctrl_c_cancels_the_job(store, temporary):
     with lockstep.connect(store) as cluster, endless_job(f"lockstep.connect({store!r})") as python:
         wait_until(lambda: state_of("endless", cluster) == "running")
+        await_progress(python, "/jobs/endless")
         interrupt(python, temporary)
         assert state_of("endless", cluster) == "cancelled"
     assert files_of_clients(store) == []

@@ -7,17 +7,9 @@ import subprocess
 import sys
 
 import pytest
-from support import endless_job, interrupt, processes_using, wait_until
+from support import await_progress, endless_job, interrupt, processes_using, wait_until
 
 import lockstep
-
-
-def await_progress(python, text):
-    shown = b""
-    while text.encode() not in shown:
-        more = os.read(python.stderr.fileno(), 4096)
-        assert more, shown
-        shown += more
 
 
 def test_ctrl_c_leaves_nothing_of_a_local_cluster(temporary):
