@@ -40,6 +40,8 @@ tests:
       - {series: 'lockstep_job_superstep{job_id="well"}', values: 0+1x20}
       - {series: 'lockstep_job_rollbacks_total{job_id="well"}', values: 0x10 2x9}
       - {series: 'lockstep_job_peak_memory_ratio{job_id="well"}', values: 0.8x20}
+      - {series: 'lockstep_job_checkpoints_blocked{job_id="well"}', values: 0x18 1 1}
+      - {series: 'lockstep_job_checkpoints_blocked{job_id="unsaved"}', values: 1x20}
       - {series: 'lockstep_job_state{job_id="paused", state="paused"}', values: 1x20}
       - {series: 'lockstep_job_state{job_id="stalled", state="running"}', values: 1x20}
       - {series: 'lockstep_job_superstep{job_id="stalled"}', values: 0 1 2x18}
@@ -52,4 +54,5 @@ tests:
           - {labels: '{alertname="LockstepJobPaused", job_id="paused"}', value: 1}
           - {labels: '{alertname="LockstepJobStalled", job_id="stalled"}', value: 1}
           - {labels: '{alertname="LockstepJobKeepsRollingBack", job_id="flapping"}', value: 1}
+          - {labels: '{alertname="LockstepJobCannotCheckpoint", job_id="unsaved"}', value: 1}
           - {labels: '{alertname="LockstepJobNearMemoryLimit", job_id="full"}', value: 1}

@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: Job {{ $labels.job_id }} has been in one superstep for 15 minutes.
 
+      - alert: LockstepJobCannotCheckpoint
+        expr: max by (cluster, job_id) (lockstep_job_checkpoints_blocked) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Job {{ $labels.job_id }} cannot save checkpoints, so a failure would cost more and more.
+
       - alert: LockstepJobNearMemoryLimit
         expr: max by (cluster, job_id) (lockstep_job_peak_memory_ratio) > 0.9
         for: 1m

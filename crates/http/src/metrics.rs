@@ -46,6 +46,7 @@ const JOB_METRICS: &[JobMetric] = &[
     ("recovery_seconds_total", "Time spent recovering or paused.", |job| job.seconds.recovery),
     ("checkpoints_total", "Complete checkpoints.", |job| job.saving.checkpoints.into()),
     ("checkpoint_bytes_total", "The size of those checkpoints.", |job| job.saving.checkpoint_bytes as f64),
+    ("checkpoints_blocked", "1 while none can be saved.", |job| job.saving.obstacle.is_some().into()),
     ("checkpoint_age_supersteps", "Supersteps that a rollback would lose now.", |job| {
         job.superstep.saturating_sub(job.checkpoint_superstep.unwrap_or(0)) as f64
     }),

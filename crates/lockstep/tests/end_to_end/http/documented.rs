@@ -84,6 +84,7 @@ fn every_field_is_documented_and_every_route_and_example_works() {
     let outcome = shell(&site, &(settings + example)).finish().succeeded();
     assert!(outcome.stdout.contains(r#""state":"cancelled""#), "{}", outcome.stdout);
     for route in documented("Routes", "Route") {
-        assert_eq!(leader.request(&route.replace("ID", "endless")).code, 200, "{route}");
+        let line = route.replace("ID", "endless").replace("NAME", "job.js").replace("PIXELS", "800");
+        assert_eq!(leader.request(&line).code, 200, "{route}");
     }
 }
