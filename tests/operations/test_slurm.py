@@ -7,8 +7,7 @@ from pathlib import Path
 
 import pytest
 import slurm_cluster
-from conftest import ROOT
-from support import eventually, lockstep, status
+from support import ROOT, eventually, lockstep, status
 
 pytestmark = pytest.mark.needs(*slurm_cluster.COMMANDS)
 
