@@ -17,6 +17,9 @@ it signals a requeue, so the script cancels only if that count has not moved. Th
 **How many workers.** Submitting with `--workers` set to the number of nodes would fail a job whose node is lost before it starts, and would make a
 requeue onto another number of nodes a different job. So the script waits for the workers, and the job takes those that are there.
 
+**Under load.** PageRank of 268 million edges on four nodes of one machine, with a task killed and later a requeue, matched the reference in three attempts.
+The requeue's SIGTERM reached the workers, so the job resumed at superstep 37 and not at its regular checkpoint of 30.
+
 **What failed.** The script first ignored SIGTERM while it cancelled. The coordinator that it starts for that inherited this, and outlived the batch job;
 the test's search for processes that are left found it. With `--mem 0` Slurm names no amount, so the worker finds its own limit.
 
