@@ -20,7 +20,7 @@ use crate::recorder::Recorder;
 use crate::save::{self, Saver};
 use crate::stopwatch::Stopwatch;
 use crate::strings::{self, Spellings};
-use crate::{Cadence, failure, initial, output};
+use crate::{Cadence, failure, initial, output, whereabouts};
 
 /// How long writing waits for the final checkpoint, however little is at stake.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
@@ -292,6 +292,7 @@ impl Executor {
                 (progress.phase, progress.superstep) = (Phase::Halted, superstep - 1);
                 progress.last_superstep = Some(superstep - 1);
             }
+            whereabouts::enter_superstep(progress.superstep);
         });
     }
 }

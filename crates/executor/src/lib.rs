@@ -24,6 +24,7 @@ mod regions;
 mod save;
 mod stopwatch;
 mod strings;
+mod whereabouts;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -36,8 +37,9 @@ pub use cadence::Cadence;
 pub use lockstep_engine::{AnyProgram, Traits};
 use lockstep_engine::{Error, erase};
 use lockstep_program::{Parameters, Program};
-use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, ToExecutor, Trouble, channel};
+use lockstep_protocol::{CodeKind, ProgramSpec, ToExecutor, Trouble, channel};
 use lockstep_store::Store;
+pub use whereabouts::Whereabouts;
 
 use crate::assignment::Assignment;
 use crate::attempt::Executor;
@@ -72,6 +74,7 @@ pub fn serve(
             _ => return Err(io::Error::other("the worker did not begin with the job's setup")),
         },
     };
+    whereabouts::enter_job(&job, &resources);
     line.open(worker, job.clone())?;
     // A store that cannot be opened is reported below, with the first attempt.
     if let Ok(store) = Store::open(&resources.store_url) {
@@ -82,17 +85,15 @@ pub fn serve(
         .use_current_thread();
     pool.build_global().map_err(io::Error::other)?;
     if let Some(spec) = &job.spec.checkup {
-        run_attempts(&line, &job, |assignment| checkup::run(assignment, &job, spec, &resources.store_url));
+        run_attempts(&line, |assignment| checkup::run(assignment, &job, spec, &resources.store_url));
     }
     if let Some(layout) = job.spec.prepare {
         let mut preparer = Preparer::new(job.clone(), resources, layout);
-        run_attempts(&line, &job, |assignment| {
-            preparer.as_mut().map_err(|error| error.clone())?.run(assignment)
-        });
+        run_attempts(&line, |assignment| preparer.as_mut().map_err(|error| error.clone())?.run(assignment));
     }
     if let Some(code) = handover::binary_of(&job).filter(|_| !is_users_binary) {
         let mut fetched = None;
-        run_attempts(&line, &job, |assignment| {
+        run_attempts(&line, |assignment| {
             let binary = match &fetched {
                 Some(binary) => binary,
                 None => fetched.insert(CodeFile::fetch(assignment, &resources.store_url, &job.folder, code)?),
@@ -109,7 +110,7 @@ pub fn serve(
         find_program(spec, library.as_ref().map(CodeFile::path).as_deref()).map_err(Error::fatal)
     };
     let mut executor = None;
-    run_attempts(&line, &job, |assignment| {
+    run_attempts(&line, |assignment| {
         let build = &|spec: &ProgramSpec| build_program(assignment, spec);
         match &mut executor {
             Some(executor) => Executor::run(executor, assignment, build),
@@ -120,15 +121,10 @@ pub fn serve(
     })
 }
 
-fn run_attempts(
-    line: &Line,
-    job: &JobSetup,
-    mut run: impl FnMut(&Arc<Assignment>) -> Result<(), Error>,
-) -> ! {
+fn run_attempts(line: &Line, mut run: impl FnMut(&Arc<Assignment>) -> Result<(), Error>) -> ! {
     loop {
         let assignment = line.next_assignment();
-        let _span =
-            tracing::info_span!("executor", job = %job.id, attempt = %assignment.plan.attempt).entered();
+        whereabouts::enter_attempt(&assignment.plan);
         let panicked = |panic: Box<_>| Err(Error::unwound(&line.place(), &*panic));
         let outcome = catch_unwind(AssertUnwindSafe(|| run(&assignment))).unwrap_or_else(panicked);
         assignment.turn_to(None);

@@ -14,6 +14,8 @@ use lockstep_protocol::ProgramSpec;
 
 use crate::display;
 
+pub const NAMES: [&str; 7] = ["pagerank", "sssp", "bfs", "wcc", "cdlp", "lcc", "checksum"];
+
 struct Builtin {
     build: fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>, String>,
     traits: Traits,
@@ -33,9 +35,7 @@ impl Builtin {
             "lcc" => Ok(Builtin::of::<Clustering>()),
             "wcc" => Ok(Builtin::of::<Components>()),
             "checksum" => Ok(Builtin::of::<Checksum>()),
-            other => Err(format!(
-                "there is no program {other:?}; try pagerank, sssp, bfs, wcc, cdlp, lcc or checksum"
-            )),
+            other => Err(format!("there is no program {other:?}; try one of {}", NAMES.join(", "))),
         }
     }
 }
@@ -77,6 +77,6 @@ pub fn execute() -> ExitCode {
         Some(path) => Library::open(path)?.into_program(spec.parameters.clone()),
         None => find(spec),
     });
-    display::note(format_args!("error: `lockstep execute` is for a worker to start: {error}"));
+    display::error(format_args!("`lockstep execute` is for a worker to start: {error}"));
     ExitCode::FAILURE
 }

@@ -6,7 +6,7 @@
 use std::process::ExitCode;
 
 use crate::args::{self, Command, UsageError};
-use crate::commands::{demo, doctor, graphs, job, prepare, run, serve};
+use crate::commands::{completions, demo, doctor, graphs, job, prepare, run, serve};
 use crate::{builtin, display, local, logging};
 
 /// The whole of the `lockstep` binary.
@@ -29,6 +29,7 @@ pub fn command() -> ExitCode {
         Command::Doctor(args) => doctor::doctor(args),
         Command::Generate(args) => graphs::generate(args),
         Command::Verify(args) => graphs::verify(args),
+        Command::Completions(args) => completions::print(args),
         Command::Execute => return builtin::execute(),
         Command::Sweep => local::sweep(),
     };
@@ -37,7 +38,7 @@ pub fn command() -> ExitCode {
 
 pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
     let Err(error) = outcome else { return ExitCode::SUCCESS };
-    display::note(format_args!("error: {error:#}"));
+    display::error(format_args!("{error:#}"));
     if error.is::<UsageError>() {
         display::note("\nFor more information, try '--help'.");
         return ExitCode::from(2);

@@ -74,6 +74,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         memory_bytes: options.memory_bytes.unwrap_or_else(host::machine_memory_bytes),
         scratch,
     };
+    let _span = tracing::error_span!("worker", worker = config.name).entered();
     tracing::info!("worker {} is listening at {}", config.name, config.address);
 
     let (inputs, inbox) = mpsc::channel();

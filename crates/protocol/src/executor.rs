@@ -66,6 +66,8 @@ impl JobSetup {
 /// What a worker lends its executor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resources {
+    /// Its name, for log lines.
+    pub worker: String,
     pub store_url: String,
     pub threads: u32,
     /// The limit for the worker and its executor together.

@@ -21,6 +21,7 @@ mod backend;
 mod bucket;
 pub mod bundle;
 pub mod code;
+mod credentials;
 mod error;
 mod folder;
 mod pace;
@@ -30,6 +31,7 @@ mod writer;
 
 pub use bucket::BUCKET_WRITER_BYTES;
 pub use bytes::Bytes;
+pub use credentials::mask_credentials;
 pub use error::{Error, Result};
 pub use pace::Pace;
 pub use store::{Object, Store};

@@ -15,7 +15,7 @@ use super::retention::Retention;
 use super::{Config, Outbox};
 use crate::io::Io;
 use crate::job::history::Historian;
-use crate::job::{Context, Job};
+use crate::job::{Context, Job, narrator};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
 use crate::{ConnectionId, Tick};
@@ -115,9 +115,9 @@ impl Leader {
     fn follow_ledger(&mut self, config: &Config, ledger: &Ledger) {
         for job in self.jobs.extract_if(.., |job| ledger.jobs[job.id()].stage == Stage::Ended) {
             let record = &ledger.jobs[job.id()];
-            tracing::info!("job {} has ended: {:?}", record.id, record.tally.status.state);
+            let _span = narrator::span(&record.tally.status).entered();
             self.retention.clean_up_after(config, record, job.output().clone());
-            self.historians.push(job.into_historian());
+            self.historians.push(job.end(&record.tally.status));
         }
         let submitted = ledger.open_records().skip(self.jobs.len());
         self.jobs.extend(submitted.map(|record| open(&self.io, config, ledger, record, false)));
@@ -178,5 +178,10 @@ impl Leader {
 }
 
 fn open(io: &Io, config: &Config, ledger: &Ledger, record: &JobRecord, is_inherited: bool) -> Job {
-    Job::new(io, record, Historian::new(io, &config.store_url, ledger.term(), record, is_inherited))
+    Job::new(
+        io,
+        record,
+        Historian::new(io, &config.store_url, ledger.term(), record, is_inherited),
+        is_inherited,
+    )
 }

@@ -12,6 +12,7 @@ use lockstep_protocol::{
 };
 use rustc_hash::FxHashMap;
 
+use super::register::Register;
 use super::{Action, Outbox};
 use crate::io::Io;
 use crate::ledger::Ledger;
@@ -52,6 +53,7 @@ pub(crate) struct Membership {
     last_arrival: Tick,
     wave_began: Tick,
     most_workers: u32,
+    register: Register,
 }
 
 struct Link {
@@ -99,6 +101,7 @@ impl Membership {
             last_arrival: io.now(),
             wave_began: io.now(),
             most_workers: 0,
+            register: Register::default(),
         }
     }
 
@@ -166,7 +169,11 @@ impl Membership {
         link.heard_at = self.io.now();
         self.term?;
         if !std::mem::replace(&mut link.has_joined, true) {
-            tracing::info!("worker {} joined, at {}", link.worker.name, link.worker.address);
+            self.register.note(
+                self.io.now(),
+                &link.worker.name,
+                format_args!("joined, at {}", link.worker.address),
+            );
             if self.expected.remove(&link.worker.name).is_some() {
                 self.returns_end = self.io.now() + 2 * beat_interval(self.failure_timeout);
             }
@@ -188,7 +195,7 @@ impl Membership {
 
     pub fn closed(&mut self, connection: ConnectionId) {
         let Some(link) = self.remove(connection).filter(|link| link.has_joined) else { return };
-        tracing::info!("worker {} left: its connection closed", link.worker.name);
+        self.register.note(self.io.now(), &link.worker.name, format_args!("left: its connection closed"));
         // Workers give up on a connection that is silent for long, and dial again.
         if self.io.clock().just_woke_from(self.failure_timeout) {
             self.expect(&link.worker);
@@ -202,7 +209,7 @@ impl Membership {
             self.links.iter().filter(|(_, link)| is_silent(link)).map(|(id, _)| *id).collect();
         for connection in silent {
             if let Some(link) = self.remove(connection).filter(|link| link.has_joined) {
-                tracing::warn!("worker {} was silent for {:?}", link.worker.name, self.failure_timeout);
+                self.register.note_silence(self.io.now(), &link.worker.name, self.failure_timeout);
             }
             outbox.push_back(Action::Close(connection));
         }
@@ -211,6 +218,7 @@ impl Membership {
         self.expected.retain(|_, (_, deadline)| !self.io.has_reached(extended(*deadline)));
         self.io.leave_gap(step_gap(self.links.len() as u32));
         let workers = self.links.values().filter(|link| link.has_joined).count() as u32;
+        self.register.step(self.io.now(), workers);
         if workers > self.most_workers {
             (self.most_workers, self.wave_began) = (workers, self.io.now());
         }

@@ -9,6 +9,7 @@ mod leader;
 mod leadership;
 pub(crate) mod membership;
 pub(crate) mod permits;
+mod register;
 mod retention;
 
 use std::collections::VecDeque;

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Beacon, CoordinatorId, JobId, JobKey, JobSpec};
 use lockstep_store::{Error, Object};
+use tracing::Instrument;
 
 use super::Config;
 use crate::Tick;
@@ -74,7 +75,7 @@ impl Retention {
     }
 
     pub fn clean_up_after(&mut self, config: &Config, job: &JobRecord, output: Output) {
-        let clean_up = |io| clean_up(io, config.clone(), job.folder(), output, job.key);
+        let clean_up = |io| clean_up(io, config.clone(), job.folder(), output, job.key).in_current_span();
         self.cleanups.push(Task::start(&self.io, clean_up));
     }
 

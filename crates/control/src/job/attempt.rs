@@ -173,9 +173,8 @@ impl LiveAttempt {
         self.orders = Orders { complete, checkpoint_due, ..self.orders };
     }
 
-    /// Says whether this is news.
-    pub(super) fn halt(&mut self) -> bool {
-        !std::mem::replace(&mut self.orders.halt, true)
+    pub(super) fn halt(&mut self) {
+        self.orders.halt = true;
     }
 }
 

@@ -240,7 +240,7 @@ impl Diagnosis {
         let until = now + timeout * 2u32.saturating_pow(*evictions).min(LONGEST_BAR_TIMEOUTS);
         *evictions += 1;
         let reason = format!("worker {} {why}", seat.worker.name);
-        tracing::warn!("evicted: {reason}");
+        tracing::warn!(event = "evicted", worker = seat.worker.name, "evicted: {reason}");
         self.bars.insert(seat.worker.incarnation, Bar { until, reason });
     }
 }

@@ -44,7 +44,12 @@ impl Handover {
         if *self == Handover::NobodyLeaves
             && let Some(first) = attempt.seats().iter().find(is_leaving)
         {
-            tracing::info!("worker {} has been given notice, and hands over", first.worker.name);
+            let worker = &first.worker.name;
+            tracing::info!(
+                event = "handover",
+                worker,
+                "worker {worker} has been given notice, and hands over"
+            );
             let supersteps = attempt.furthest().map_or(0, |progress| progress.superstep);
             *self = Handover::Waiting { since: io.now(), supersteps };
         }

@@ -15,6 +15,7 @@ mod handover;
 pub(crate) mod history;
 mod input;
 mod interval;
+pub(crate) mod narrator;
 mod placement;
 mod staffing;
 mod status;
@@ -39,6 +40,7 @@ use self::ending::{Ending, Precommit};
 use self::handover::Handover;
 use self::history::Historian;
 use self::interval::Pacer;
+use self::narrator::Narrator;
 use self::staffing::{Staffing, Vacancies};
 use self::status::Meter;
 use self::stragglers::{Rollback, Stragglers};
@@ -82,6 +84,7 @@ pub(crate) struct Job {
     output: Output,
     meter: Meter,
     historian: Historian,
+    narrator: Narrator,
     is_cancelled: bool,
     preparation: Option<Preparation>,
     attempt: Option<LiveAttempt>,
@@ -102,7 +105,7 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    pub fn new(io: &Io, record: &JobRecord, historian: Historian) -> Job {
+    pub fn new(io: &Io, record: &JobRecord, historian: Historian, is_inherited: bool) -> Job {
         Job {
             io: io.clone(),
             id: record.id.clone(),
@@ -110,6 +113,7 @@ impl Job {
             output: Output::at(&record.spec.output).expect("a submission's output has been checked"),
             meter: Meter::new(io, record),
             historian,
+            narrator: Narrator::new(record, is_inherited),
             is_cancelled: false,
             preparation: None,
             attempt: None,
@@ -157,7 +161,8 @@ impl Job {
     }
 
     /// For a job that has ended, whose history may not be saved yet.
-    pub fn into_historian(self) -> Historian {
+    pub fn end(mut self, status: &JobStatus) -> Historian {
+        self.narrator.tell_state(status.state, status.reason.as_ref());
         self.historian
     }
 
@@ -181,7 +186,8 @@ impl Job {
 
     pub fn step(&mut self, record: &JobRecord, context: &mut Context) -> Option<Entry> {
         self.meter.advance();
-        self.follow(record, context);
+        self.meter.span().in_scope(|| self.follow(record, context));
+        let _span = self.meter.span().entered();
         let events = if record.stage != Stage::Active {
             Vec::from_iter(self.ending.step(&self.io, &self.output, record, context, &mut self.meter))
         } else if self.is_cancelled {
@@ -198,6 +204,8 @@ impl Job {
         {
             self.meter.obstruct(context.log_obstacle.clone());
         }
+        let (state, reason) = self.meter.state();
+        self.meter.span().in_scope(|| self.narrator.tell_state(state, reason));
         self.historian.step(record, self.attempt.as_ref(), &self.meter, context.membership);
         let last = events.last()?;
         let mut tally =
@@ -210,6 +218,7 @@ impl Job {
     /// Acts on whatever the log has decided since the last step, or before this leader's time.
     fn follow(&mut self, record: &JobRecord, context: &Context) {
         self.keeps_workers = !record.seats().is_empty();
+        self.narrator.tell_checkpoint(self.io.now(), record);
         if record.stage != Stage::Active {
             self.retire_attempt(context.membership);
             (self.preparation, self.precommit) = (None, None);
@@ -220,10 +229,10 @@ impl Job {
         if self.attempt.as_ref().is_some_and(|attempt| attempt.plan().attempt == logged.plan.attempt) {
             return;
         }
-        let (number, workers) = (logged.plan.attempt, logged.seats.len());
-        let reason = logged.reason.as_ref().map_or(String::new(), |reason| format!(", because {reason}"));
-        tracing::info!("job {}: attempt {number} on {workers} workers{reason}", self.id);
         let is_inherited = self.preparation.take().is_none() && self.attempt.is_none();
+        if !is_inherited {
+            self.narrator.tell_attempt(logged);
+        }
         self.retire_attempt(context.membership);
         self.attempt = Some(LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited));
         self.meter.begin_attempt(&logged.plan);
@@ -384,9 +393,7 @@ impl Job {
                 Some(JobEvent::Attempt { roster, reason: Some(reason) })
             }
             Staffing::Pause(need) => {
-                if attempt.halt() {
-                    tracing::warn!("job {} is paused: {reason}; {need}", self.id);
-                }
+                attempt.halt();
                 self.meter.show(JobState::Paused, Some(format!("{reason}; {need}")));
                 let is_in_the_way = std::mem::replace(&mut context.older_is_paused, true)
                     && self.keeps_workers

@@ -10,7 +10,7 @@ use lockstep_protocol::{
     Saving, Trouble, seconds,
 };
 
-use super::{LiveAttempt, history};
+use super::{LiveAttempt, history, narrator};
 use crate::Tick;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
@@ -51,6 +51,10 @@ impl Meter {
 
     pub fn footprint(&self) -> Option<Footprint> {
         self.tally.footprint
+    }
+
+    pub fn span(&self) -> tracing::Span {
+        narrator::span(&self.tally.status)
     }
 
     pub fn saving(&self) -> &Saving {

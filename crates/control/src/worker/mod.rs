@@ -85,10 +85,11 @@ impl Worker {
     pub fn new(config: Config, seed: u64, now: Tick) -> Worker {
         let io = Io::new(now, seed);
         let Config { store_url, name, address, threads, memory_bytes, scratch } = config;
+        let worker = name.clone();
         let info = WorkerInfo { incarnation: Incarnation(io.nonce()), name, address, threads, memory_bytes };
         Worker {
             coordinators: Coordinators::new(&io, &store_url, info),
-            resources: Resources { store_url, threads, memory_bytes, scratch },
+            resources: Resources { worker, store_url, threads, memory_bytes, scratch },
             post: None,
             noticed_at: None,
             outbox: Outbox::new(),
@@ -121,6 +122,7 @@ impl Worker {
             Some(post.job()) == job && directive.assignment.as_ref().is_none_or(|next| post.leads_up_to(next))
         };
         if let Some(post) = self.post.take_if(|post| !is_kept(post)) {
+            post.span().in_scope(|| tracing::info!("this worker's part in the job is over"));
             post.leave(&mut self.outbox);
             self.coordinators.report_soon();
         }
@@ -129,7 +131,7 @@ impl Worker {
                 return self.leave("its job has moved on");
             }
         } else if let Some(assignment) = directive.assignment {
-            let post = self.post.get_or_insert_with(|| Post::new(&self.io, assignment.setup.key));
+            let post = self.post.get_or_insert_with(|| Post::new(&self.io, &assignment.setup));
             post.begin(assignment, &self.resources, &mut self.outbox);
             self.coordinators.report_soon();
         }
@@ -164,6 +166,7 @@ impl Worker {
     }
 
     fn leave(&mut self, why: &str) {
+        let _span = self.post.as_ref().map(|post| post.span().entered());
         tracing::info!("this worker leaves: {why}");
         if let Some(post) = self.post.take() {
             post.leave(&mut self.outbox);
@@ -185,7 +188,8 @@ impl Machine for Worker {
                     self.obey(directive);
                 }
             }
-            (Event::Notice, _) => {
+            (Event::Notice, post) => {
+                let _span = post.as_ref().map(|post| post.span().entered());
                 tracing::info!("this worker has been given notice");
                 self.noticed_at.get_or_insert(self.io.clock().real);
                 self.coordinators.announce_leaving();

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Assignment, Duty, JobKey, Orders, Progress, Resources, Share, ToExecutor, Trouble, Work,
+    Assignment, Duty, JobId, JobKey, JobSetup, Orders, Progress, Resources, Share, ToExecutor, Trouble, Work,
 };
 
 use super::{Action, ExecutorId, Outbox};
@@ -23,6 +23,7 @@ const LOADING_MARKS: f64 = 4.0;
 
 pub(super) struct Post {
     io: Io,
+    job: JobId,
     work: Work,
     /// Whether `work` should be reported now.
     has_news: bool,
@@ -43,10 +44,11 @@ struct Executor {
 }
 
 impl Post {
-    pub fn new(io: &Io, job: JobKey) -> Post {
-        let work = Work { job, ..Work::default() };
+    pub fn new(io: &Io, setup: &JobSetup) -> Post {
+        let work = Work { job: setup.key, ..Work::default() };
         Post {
             io: io.clone(),
+            job: setup.id.clone(),
             work,
             has_news: false,
             last_news_at: io.now(),
@@ -67,6 +69,12 @@ impl Post {
 
     pub fn work(&self) -> Work {
         Work { attempt_age: self.io.clock().real - self.attempt_began, ..self.work.clone() }
+    }
+
+    /// For log lines. It is of the highest level, so that no filter strips a warning of it.
+    pub fn span(&self) -> tracing::Span {
+        let Progress { attempt, superstep, .. } = self.work.progress;
+        tracing::error_span!("job", job = %self.job, attempt = attempt.0, superstep)
     }
 
     pub fn take_news(&mut self) -> bool {
@@ -96,7 +104,9 @@ impl Post {
             return;
         }
         let Assignment { setup, plan, rank, .. } = assignment;
-        tracing::debug!("job {}: rank {rank} in attempt {}", setup.id, plan.attempt);
+        let superstep = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
+        let (attempt, members) = (plan.attempt.0, plan.members);
+        tracing::info!(job = %self.job, attempt, superstep, "this worker has rank {rank} of {members}");
         let Share { input_bytes_read, peak_memory_bytes, .. } = self.work.progress.own;
         let own = Share { input_bytes_read, peak_memory_bytes, ..Share::default() };
         let progress = Progress { attempt: plan.attempt, own, ..Progress::default() };
@@ -170,7 +180,7 @@ impl Post {
             return;
         }
         if let Trouble::Broken(what) | Trouble::Unfit(what) = &trouble {
-            tracing::warn!("this worker gives up attempt {}: {what}", self.work.progress.attempt);
+            self.span().in_scope(|| tracing::warn!("this worker gives the attempt up: {what}"));
         }
         outbox.push_back(Action::KillExecutor(id));
         let progress = &mut self.work.progress;

@@ -10,7 +10,7 @@ pub mod values;
 
 use std::fmt;
 
-use clap::Parser;
+use clap::{Args, Parser, ValueEnum};
 
 pub use cluster::*;
 pub use doctor::*;
@@ -63,12 +63,27 @@ pub enum Command {
     /// Compare a job's output with a single-machine reference run
     #[command(after_help = VERIFY_EXAMPLES)]
     Verify(VerifyArgs),
+    /// Print a script that makes a shell complete commands and options
+    #[command(after_help = COMPLETIONS_EXAMPLES)]
+    Completions(CompletionsArgs),
     /// Run one job for the worker on standard input
     #[command(hide = true)]
     Execute,
     /// Make a temporary folder, print its path, and remove it once standard input closes
     #[command(hide = true)]
     Sweep,
+}
+
+#[derive(Args)]
+pub struct CompletionsArgs {
+    pub shell: Shell,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Shell {
+    Bash,
+    Zsh,
+    Fish,
 }
 
 /// Options that make no sense, though each was well formed.
@@ -89,7 +104,8 @@ Examples:
   lockstep run pagerank --input links/ --output ranks/
 
 A URL is a folder, or s3://, gs:// or az:// with the usual environment variables.
-Sizes read like 512MiB and times like 30s. LOCKSTEP_LOG=debug shows more of the logs.
+Sizes read like 512MiB and times like 30s. LOCKSTEP_LOG=debug shows more of the logs,
+and LOCKSTEP_LOG_FORMAT=json makes each line an object.
 Exit codes: 0 done, 1 failed or cancelled, 2 wrong usage.";
 
 const RUN_EXAMPLES: &str = "\
@@ -126,6 +142,12 @@ const DOCTOR_EXAMPLES: &str = "\
 Examples:
   lockstep doctor --store s3://crawl/cluster
   lockstep doctor --store s3://crawl/cluster --workers 64 --exchange-bytes 2MB 200MB --json";
+
+const COMPLETIONS_EXAMPLES: &str = "\
+Examples:
+  source <(lockstep completions bash)
+  lockstep completions zsh > ~/.zfunc/_lockstep
+  lockstep completions fish > ~/.config/fish/completions/lockstep.fish";
 
 const GENERATE_EXAMPLES: &str = "\
 Examples:

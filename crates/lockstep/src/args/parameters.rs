@@ -7,6 +7,7 @@ use clap::{Args, Parser};
 use lockstep_protocol::Ids;
 
 use super::values;
+use crate::display;
 
 #[derive(Args)]
 #[command(next_help_heading = "Program")]
@@ -40,7 +41,15 @@ fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
 
 /// Parses the command line, taking the options that its command does not know for the program's.
 pub fn parse<C: Parser>() -> C {
-    C::parse_from(spell_out(&C::command(), std::env::args_os().collect()))
+    C::try_parse_from(spell_out(&C::command(), std::env::args_os().collect())).unwrap_or_else(|error| {
+        // It quotes the value that it refuses.
+        let complaint = error.to_string();
+        if error.use_stderr() && lockstep_store::mask_credentials(&complaint) != complaint {
+            display::note(complaint.trim_end());
+            std::process::exit(error.exit_code());
+        }
+        error.exit()
+    })
 }
 
 /// An option of ours that is named like one of the program's may have been meant for the program, which would

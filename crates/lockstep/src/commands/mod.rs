@@ -1,5 +1,6 @@
 //! What each command does, once its options are parsed.
 
+pub mod completions;
 pub mod demo;
 pub mod doctor;
 pub mod graphs;

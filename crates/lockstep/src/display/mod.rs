@@ -10,6 +10,9 @@ use anyhow::{Context, Result};
 use lockstep_node::Link;
 use lockstep_protocol::{JobState, JobStatus};
 use tabwriter::TabWriter;
+use tracing::Level;
+
+use crate::logging;
 
 pub use pages::{cluster_page, job_page, summary};
 pub use progress::Progress;
@@ -24,7 +27,11 @@ pub fn result(line: impl Display) -> Result<()> {
 
 /// Writes a line to standard error, in one piece, since other processes may share it.
 pub fn note(line: impl Display) {
-    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
+    logging::say(Level::INFO, line.to_string());
+}
+
+pub fn error(what: impl Display) {
+    logging::say(Level::ERROR, format!("error: {what}"));
 }
 
 /// Lines up cells that are separated by tabs.

@@ -21,6 +21,7 @@ mod http;
 mod initial;
 mod jobs;
 mod local_cluster;
+mod logs;
 mod operations;
 mod own_programs;
 mod partitions;

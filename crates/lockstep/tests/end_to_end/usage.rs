@@ -1,6 +1,6 @@
 //! Wrong usage is told apart from failure, and found before anything is started.
 
-use crate::support::Site;
+use crate::support::{Process, Site};
 
 #[test]
 fn wrong_usage_exits_with_2_and_names_the_mistake() {
@@ -64,4 +64,28 @@ fn help_has_examples_and_the_version_is_the_package_s() {
         site.lockstep("--version").succeeded().stdout,
         format!("lockstep {}\n", env!("CARGO_PKG_VERSION"))
     );
+}
+
+#[test]
+fn bash_completes_commands_programs_options_and_their_values() {
+    let site = Site::new();
+    site.write("completions", site.lockstep("completions bash").succeeded().stdout);
+    // As bash does on Tab: it calls the function that the script has registered.
+    let press_tab = r#"
+        source completions
+        COMP_WORDS=(lockstep "$@") COMP_CWORD=$#
+        function=$(complete -p lockstep | sed 's/.*-F \([^ ]*\).*/\1/')
+        $function lockstep "${COMP_WORDS[-1]}" "${COMP_WORDS[-2]}"
+        echo "${COMPREPLY[@]}""#;
+    for (typed, offered) in [
+        ("s", "submit status"),
+        ("run pa", "pagerank"),
+        ("worker --sc", "--scratch"),
+        ("run wcc --output-format t", "tsv"),
+        ("completions f", "fish"),
+    ] {
+        let mut bash = site.program("bash");
+        bash.args(["-c", press_tab, "bash"]).args(typed.split(' '));
+        assert_eq!(Process::spawn(bash).finish().succeeded().stdout.trim(), offered, "after {typed}");
+    }
 }

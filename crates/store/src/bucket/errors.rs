@@ -5,7 +5,7 @@
 
 use object_store::Error as Cause;
 
-use crate::Error;
+use crate::{Error, mask_credentials};
 
 /// Replies whose status misleads: a 409 that wrote nothing, and a 403 for a wrong clock.
 const PASSING: [&str; 2] = ["ConditionalRequestConflict", "RequestTimeTooSkewed"];
@@ -24,7 +24,7 @@ const REJECTED: [&str; 7] = [
 pub(super) fn sort(action: &str, url: &str, cause: Cause) -> Error {
     let detail = cause.to_string();
     let says = |codes: &[&str]| codes.iter().any(|code| detail.contains(code));
-    let message = format!("cannot {action} {url}: {detail}");
+    let message = format!("cannot {action} {url}: {}", mask_credentials(&detail));
     match cause {
         _ if says(&PASSING) => Error::Unavailable(message),
         _ if says(&NO_BUCKET) => {

@@ -142,6 +142,10 @@ impl Rig {
     }
 
     pub fn launch_with(&mut self, name: &str, options: &str) {
+        self.launch_in(name, options, &[]);
+    }
+
+    pub fn launch_in(&mut self, name: &str, options: &str, env: &[(&str, &str)]) {
         let (place, is_coordinator) = (&self.place, name.starts_with('c'));
         let node = self.nodes.entry(name.into()).or_insert_with(|| {
             let listen = private_address();
@@ -168,6 +172,7 @@ impl Rig {
             node.addresses,
             place.url("store")
         ));
+        command.envs(env.iter().copied());
         if let Some(proxy) = &node.store_proxy {
             command.envs(S3Server::shared().env_through(proxy.address()));
         }

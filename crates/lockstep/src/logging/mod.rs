@@ -1,0 +1,51 @@
+//! Logs go to standard error, filtered by `LOCKSTEP_LOG`: `debug`, say, or `warn,lockstep_node=debug`.
+//!
+//! With `LOCKSTEP_LOG_FORMAT=json` each line is an object, and so is whatever else the command has to say there.
+
+mod line;
+mod recorder;
+
+use std::sync::LazyLock;
+use std::{env, panic};
+
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use self::line::{Format, Line};
+use self::recorder::Recorder;
+use crate::driver;
+
+pub const FILTER_VARIABLE: &str = "LOCKSTEP_LOG";
+const FORMAT_VARIABLE: &str = "LOCKSTEP_LOG_FORMAT";
+/// Says nothing while all is well.
+pub const QUIET: &str = "warn";
+const SERVING: &str = "warn,lockstep=info";
+
+static FORMAT: LazyLock<Format> = LazyLock::new(|| match env::var(FORMAT_VARIABLE).as_deref() {
+    Ok("json") => Format::Json,
+    Ok("text" | "") | Err(_) => Format::Text,
+    Ok(other) => {
+        line::write(&format!("ignoring {FORMAT_VARIABLE}={other}; try text or json"));
+        Format::Text
+    }
+});
+
+pub fn start(is_server: bool) {
+    let ignore = |error: &_| say(Level::WARN, format!("ignoring {FILTER_VARIABLE}: {error}"));
+    let chosen = env::var(FILTER_VARIABLE).ok().and_then(|text| text.parse().inspect_err(ignore).ok());
+    let filter: Targets =
+        chosen.unwrap_or_else(|| if is_server { SERVING } else { QUIET }.parse().expect("a valid filter"));
+    tracing_subscriber::registry().with(Recorder(*FORMAT)).with(filter).init();
+    if *FORMAT == Format::Json {
+        panic::set_hook(Box::new(|panic| say(Level::ERROR, panic.to_string())));
+    }
+}
+
+/// Writes what is meant for a person, and so passes no filter. A driver reads it as it is, in any format.
+pub fn say(level: Level, message: String) {
+    match *FORMAT {
+        Format::Json if !driver::is_present() => Line::with_message(level, &message).write(Format::Json),
+        _ => line::write(&lockstep_store::mask_credentials(&message)),
+    }
+}
