@@ -51,7 +51,8 @@ def cluster(tmp_path):
 def test_a_name_that_is_rebound_to_loopback_reads_nothing(cluster, page):
     cluster.coordinator(port := free_port())
     assert page.goto(f"http://localhost:{port}/api/cluster").status == 200
-    assert page.goto(f"http://hostile.test:{port}/api/cluster").status == 403
+    page.goto(f"http://hostile.test:{port}/healthz")
+    assert page.evaluate("fetch('/api/cluster', {credentials: 'omit'}).then(reply => reply.status)") == 401
 
 
 # A browser tells loopback where a request comes from by Sec-Fetch-Site, and other hosts only by Origin.

@@ -51,8 +51,6 @@ pub(crate) struct Guard {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Refusal {
     NoToken,
-    /// A site may have made its own name resolve to loopback, so as to read from here as from itself.
-    ForeignHost,
     CrossSite,
 }
 
@@ -68,11 +66,9 @@ impl Guard {
         } else if is_cross_site(head) && !(is_reading && header(head, "sec-fetch-dest") == Some("document")) {
             // All that another site may do is to link here.
             Err(Refusal::CrossSite)
-        } else if header(head, "authorization").is_some_and(|offered| self.token.is_in(offered)) {
-            Ok(())
-        } else if self.is_on_loopback && !header(head, "host").is_none_or(names_loopback) {
-            Err(Refusal::ForeignHost)
-        } else if self.is_on_loopback && is_reading {
+        } else if (is_reading && self.is_on_loopback && is_from_this_machine(head))
+            || header(head, "authorization").is_some_and(|offered| self.token.is_in(offered))
+        {
             Ok(())
         } else {
             Err(Refusal::NoToken)
@@ -100,6 +96,12 @@ fn is_cross_site(head: &Head) -> bool {
     }
 }
 
+/// Loopback is also reached by a proxy for its callers, and by a site that has rebound its own name to it.
+fn is_from_this_machine(head: &Head) -> bool {
+    header(head, "host").is_none_or(names_loopback)
+        && !["forwarded", "x-forwarded-for"].iter().any(|name| head.headers.contains_key(*name))
+}
+
 /// The port does not matter, since a tunnel may have another.
 fn names_loopback(host: &str) -> bool {
     host.parse::<Authority>().is_ok_and(|authority| {
@@ -121,10 +123,6 @@ impl From<Refusal> for Response {
                 response.headers_mut().insert(WWW_AUTHENTICATE, challenge);
                 response
             }
-            Refusal::ForeignHost => respond::error(
-                StatusCode::FORBIDDEN,
-                "this port is on loopback; call it localhost or 127.0.0.1, or send the token",
-            ),
             Refusal::CrossSite => {
                 respond::error(StatusCode::FORBIDDEN, "requests from another site's pages are refused")
             }

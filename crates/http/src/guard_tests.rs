@@ -56,13 +56,16 @@ fn only_the_whole_token_will_do_as_a_bearer_token_or_a_password() {
 }
 
 #[test]
-fn loopback_is_not_read_under_another_name_without_the_token() {
+fn loopback_is_not_read_under_another_name_or_through_a_proxy_without_the_token() {
+    for name in ["forwarded", "x-forwarded-for"] {
+        assert_eq!(admit(LOOPBACK, READ, &[("host", "localhost"), (name, "192.0.2.1")]), Err(NoToken));
+    }
     for host in ["localhost", "localhost:9", "127.0.0.1:7080", "[::1]:7080"] {
         assert_eq!(admit(LOOPBACK, READ, &[("host", host)]), Ok(()), "{host}");
     }
     for host in ["evil.example:7080", "localhost.evil.example", "127.0.0.1.evil.example", "0.0.0.0", "", "é"]
     {
-        assert_eq!(admit(LOOPBACK, READ, &[("host", host)]), Err(ForeignHost), "{host}");
+        assert_eq!(admit(LOOPBACK, READ, &[("host", host)]), Err(NoToken), "{host}");
         assert_eq!(admit(LOOPBACK, READ, &[("host", host), ("authorization", &bearer())]), Ok(()), "{host}");
     }
 }

@@ -1,6 +1,6 @@
 //! What coordinators and workers serve over HTTP: the job page, the API, metrics and probes.
 //!
-//! A request passes the [`server`]'s limits, then the [`guard`], and only then reaches a route. All of that
+//! A request passes the `server`'s limits, then the `guard`, and only then reaches a route. All of that
 //! runs on one thread, which never blocks the process's machine and asks only a bounded amount of it.
 //! `docs/api.md` describes every route.
 

@@ -19,7 +19,7 @@ fn on_loopback_anyone_may_look_but_only_the_token_cancels() {
     assert_eq!(status.json(200)["state"], "running");
     assert!(status.head.contains("content-security-policy: default-src 'none'"), "{status:?}");
     assert!(status.head.contains("x-content-type-options: nosniff"), "{status:?}");
-    assert_eq!(stranger.with("Host: rebound.example").get("/api/cluster").code, 403);
+    assert_eq!(stranger.with("Host: rebound.example").get("/api/cluster").code, 401);
 
     let mut neighbour = Cluster::new(&site, "another-store");
     neighbour.add_coordinator("");

@@ -46,3 +46,15 @@ fn run_links_to_its_job_and_cluster_to_itself() {
     drop(run);
     assert_eq!(follow_link(&await_links(&site.spawn("cluster --store store --workers 1"), 1)), "/");
 }
+
+#[test]
+fn a_link_on_another_machines_loopback_comes_with_a_way_to_reach_it() {
+    let site = Site::new();
+    let mut cluster = Cluster::new(&site, "store");
+    // The resolver takes this for loopback, but to Lockstep it is some other machine's name.
+    cluster.add_coordinator("--advertise 127.1");
+    let address = Caller::of(&cluster.coordinators[0]).address;
+    let tunnel = format!("ssh -N -L {}:{address} 127.1", address.rsplit(':').next().unwrap());
+    site.write("edges.tsv", graphs::chain(10).tsv());
+    cluster.lockstep("submit wcc --input edges.tsv --output out").exited_with(0, &[&tunnel]);
+}
