@@ -128,6 +128,7 @@ impl<R: Routes> Server<R> {
             .timer(TokioTimer::new())
             .header_read_timeout(HEAD_PATIENCE)
             .max_buf_size(LONGEST_HEAD_BYTES)
+            .max_header_size(LONGEST_HEAD_BYTES)
             .serve_connection(TokioIo::new(stream), service_fn(respond))
             .await;
     }
