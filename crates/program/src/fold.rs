@@ -168,6 +168,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn nested_aggregators_are_described_one_by_one_and_a_long_list_by_its_start() {
+        type Aggregator = (Sum<f64>, (Max<(u64, u64)>, Broadcast<Vec<u32>>));
+        let mut values = Vec::new();
+        Aggregator::describe(&(1e-20, ((3, u64::MAX), (0..1000).collect())), &mut values);
+        assert_eq!(values, ["1e-20", "(3, 18446744073709551615)", "[0, 1, 2, 3, … 1000 in all]"]);
+    }
+
+    #[test]
     fn a_long_sum_of_equal_terms_does_not_drift() {
         let terms = std::iter::repeat_n(0.1, 20_000_000);
         assert!((terms.clone().sum::<f64>() / 2e6 - 1.0).abs() > 1e-10, "the plain sum is meant to drift");
