@@ -75,3 +75,35 @@ With Python, WebGraph and five more programs, a run from scratch took 15.7 minut
 One test failed in it, before its fault: the job had outrun its checkpoints, which the engine allows. The tests of settling now
 slow a job that is ahead of them.
 At `ab210e0`, on a machine that was quiet after the first two minutes, all passed from scratch in 13.7 minutes.
+
+## Room for operations
+
+The job page, security and the rest were about to add 1.5 minutes, so the aim was to win back 360 CPU seconds. At `a1e1a3f`, on a machine
+with a load of 50 to 160, the build took 880. The 222 end-to-end tests took 660 together, and 774 one at a time, each with its own S3 server.
+
+A profile of those tests showed no waste to speak of: 63% was in Lockstep's own main threads, 11% in Python and 7% in the S3 server, which they
+share already, and no function had over 3%. A process starts in 3 ms. So most of the gain is from moving heavy tests, unchanged, to
+`scripts/test --long`, which CI runs. `scripts/long-tests.txt` lists them, and a name there that matches no test is an error.
+
+| CPU seconds | Moved | Added in its place |
+|---|---|---|
+| The store that is down for a minute, on 15 clusters | 85 | 4: each phase once, until the job has paused or gone on |
+| The simulator's 10,000 runs | 62 | 4: 500 other seeds |
+| Its 2,000 workers | 35 | 1: 150 workers |
+| Eight graphs on five numbers of workers | 56 | about 7: the same graphs on three workers |
+| Generated graphs on workers of several threads | 15 | |
+| The benchmarks' schedule of faults, and their scripts for separate machines | 55 | |
+| The short campaign's second suite | 16 | |
+
+That saves 309. One run of `--long`, before the last 26 were moved to it, took 324.
+The first of them also kept the end-to-end tests going for 82 s after it began, and it began near their end.
+The benchmarks' scripts that deal faults are now tested only by `--long`.
+
+- **Sorts were compiled once for each program.** The engine's tests held 129 stable sorts, 13% of their code, because a closure inside
+  a generic function has a type for each instance. Two sorts, the end of `parallel_map` and the tests' cluster are now apart from the program's type.
+  The engine's tests built in 81 s in place of 103, the command in 41 in place of 50, and `native` in 21 in place of 25. The executor, which did not
+  change, went from 29 to 26, so about 20 of those 35 are real.
+- **pip runs beside the build,** where before it had two cores to itself for up to 21 s. This was not timed.
+
+The `webgraph` crate and what only it needs (`sux`, `combine`, `sysinfo`) take about 30 s to build. It stays, since the alternative is a decoder of our own.
+The whole was not timed again on two quiet cores.

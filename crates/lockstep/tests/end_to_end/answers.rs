@@ -34,6 +34,7 @@ fn graphs_of_every_odd_shape_on_three_workers() {
     let site = Site::new();
     let cluster = Cluster::start(&site, 3);
     for (name, graph) in [
+        ("dense", graphs::random(2_000, 30_000)),
         ("sparse", graphs::random(5_000, 2_000)),
         ("star-out", graphs::star(5_000)),
         ("star-in", graphs::star(5_000).reversed()),
