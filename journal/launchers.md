@@ -25,12 +25,15 @@ the test's search for processes that are left found it. With `--mem 0` Slurm nam
 
 ## Ray
 
-**Problem.** Ray restarts actors, not their children, and an actor's child survives a SIGKILL of the actor.
+**Problem.** Ray restarts actors, not their children, and a worker that is left behind would keep its memory and its place.
 
 **Choice.** One actor for each process. The kernel kills the child with the actor, and the actor exits a second after the
 child, so `max_restarts=-1` is all the supervision there is. Closing a pipe, as the Python client does to its commands, was
 not tried: a stopped process would not notice. Workers are placed singly, so that each comes back wherever there is room.
 A bucket's credentials are an argument of the actor, because Ray passes a `runtime_env` to its workers on a command line.
+
+**A wrong guess** was that a child always survives a SIGKILL of its actor. With our death signal taken out, that test still
+passed, as the raylet cleans up. So another test stops the raylet first, and that one fails without the signal.
 
 **Measured** on Ray 2.61, with the dev build on a busy machine, and each node a raylet in a process namespace:
 

@@ -113,6 +113,21 @@ def test_a_process_and_its_actor_die_together_come_back_and_end_with_the_driver(
         python.kill()
 
 
+def test_a_process_dies_with_its_actor_even_if_no_raylet_can_clean_up(nodes):
+    with driver(nodes, "workers=1, threads=1"):
+        (worker,) = ours(nodes, "worker")
+        (raylet,) = (
+            it for it in nodes.processes() if it.node == worker.node and it.words[0].endswith("/raylet")
+        )
+        os.kill(raylet.pid, signal.SIGSTOP)
+        try:
+            os.kill(worker.parent_pid, signal.SIGKILL)
+            # Any longer, and Ray would give the node up.
+            eventually("the worker is dead", lambda: not ours(nodes, "worker"), patience_seconds=10)
+        finally:
+            os.kill(raylet.pid, signal.SIGCONT)
+
+
 def test_workers_that_ray_cannot_place_are_an_error_with_the_sizes(nodes):
     error = refusal(nodes, "'store', workers=2, threads=3, memory='1GiB', timeout_seconds=3")
     assert "needs 3 CPUs and 1.0 GiB on one node, and the cluster has 6 CPUs" in error
