@@ -19,6 +19,7 @@ configMapGenerator:
       - STORE=s3://crawl/cluster
       - NIGHTLY_INPUT=s3://crawl/links
       - NIGHTLY_OUTPUTS=s3://crawl/ranks
+      - LOCKSTEP_LOG_FORMAT=json
 
 labels:
   - pairs:
