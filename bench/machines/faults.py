@@ -76,7 +76,7 @@ def play_victim(options, worker, gateway, job, scenario):
 
 def wait_for_own_writing(log, job):
     """On a wide cluster a part is written before any status shows it, so this goes by the executor's log."""
-    first_line = re.compile(rf"job={re.escape(job)} attempt=(\d+)}}: StageParts begins")
+    first_line = re.compile(rf"StageParts begins job={re.escape(job)} attempt=(\d+)")
     words = ["tail", "--follow", "--lines=0", f"--pid={os.getpid()}", log]
     tail = subprocess.Popen(words, stdout=subprocess.PIPE, text=True)
     found = next(filter(None, map(first_line.search, tail.stdout)))
