@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_protocol::{Call, PeerHello, Rank, channel};
+use lockstep_protocol::{Call, PeerHello, Rank};
 use lockstep_security::{Connection, Handshake, Stream};
 
 use crate::mesh::Shared;
@@ -61,7 +61,7 @@ fn keep_dialling(mesh: &Shared, peer: Rank) {
 pub(crate) fn ask_for_patience(mesh: &Shared) {
     let ask = |to| {
         let connection = connect(mesh, to, mesh.options.failure_timeout / 4)?;
-        channel::send(&connection.stream, &hello(mesh, to))
+        connection.greet(hello(mesh, to))
     };
     while !mesh.interrupt.wait(mesh.ping_interval()) {
         thread::scope(|scope| {

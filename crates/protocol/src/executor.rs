@@ -290,5 +290,6 @@ pub struct PeerHello {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Call {
     pub hello: PeerHello,
-    pub needs_encryption: bool,
+    /// Whether the executors have a TLS session of their own to begin.
+    pub needs_session: bool,
 }

@@ -1,40 +1,71 @@
 //! How a connection to a worker's port becomes a link between two executors.
 //!
 //! A TLS session cannot pass from one process to another, but a socket can. So the caller greets the worker
-//! in one session, which both then drop, and the worker hands the bare socket to its executor. If the link
-//! needs encryption the executors begin a second session on it. In that one the answering executor is the
-//! client and speaks first, so the worker never reads a byte of it.
+//! in one session, which both then drop, and the worker hands the bare socket to its executor. The executors
+//! begin a second session on it. In that one the answering executor is the client and speaks first, so the
+//! worker never reads a byte of it.
+//!
+//! All processes have the same key, so whoever is on the way can steer either session to any of them. Only
+//! the second names both ends, and so only it may turn encryption off. The exception is a direct connection,
+//! which has nobody on the way: if that is to be clear, it needs no second session.
 
 use std::io::{self, ErrorKind};
 use std::net::TcpStream;
 use std::time::Duration;
 
 use lockstep_protocol::{Call, PeerHello, channel};
+use serde::{Deserialize, Serialize};
 
 use crate::{Connection, Handshake, Identity, Stream};
 
+/// No step can pass for another, wherever it is steered to.
+#[derive(PartialEq, Serialize, Deserialize)]
+enum Step {
+    Greeting(PeerHello),
+    Answer(PeerHello),
+    /// The caller has read all of the second session, so clear bytes may follow.
+    GoingClear,
+}
+
 impl Connection {
+    /// At a caller that wants no link.
+    pub fn greet(&self, hello: PeerHello) -> io::Result<()> {
+        channel::send(&self.stream, &Step::Greeting(hello))
+    }
+
     /// At the caller: greets the worker, and gives the link to its executor.
     pub fn call(self, identity: &Identity, hello: PeerHello, patience: Duration) -> io::Result<Stream> {
-        channel::send(&self.stream, &hello)?;
-        let socket = self.stream.into_socket();
+        self.greet(hello)?;
+        let (needs_session, socket) = (self.needs_second_session(), self.stream.into_socket());
         socket.set_read_timeout(Some(patience))?;
-        if !self.needs_encryption {
+        if !needs_session {
             return Ok(Stream::clear(socket));
         }
-        let stream = Handshake::as_server(identity, socket)?.complete(patience)?.stream;
-        // Whoever is on the way could have swapped this socket for another between the two sessions.
-        if channel::receive::<PeerHello>(&stream)? != hello {
-            return Err(io::Error::new(ErrorKind::InvalidData, "another call was answered"));
+        let second = Handshake::as_server(identity, socket)?.complete(patience)?;
+        second.await_step(Step::Answer(hello))?;
+        if !second.needs_encryption {
+            channel::send(&second.stream, &Step::GoingClear)?;
         }
-        Ok(stream)
+        Ok(second.into_link())
     }
 
     /// At the worker: gives what its executor needs in order to answer.
     pub fn take_call(self, patience: Duration) -> io::Result<(Call, TcpStream)> {
         self.stream.socket().set_read_timeout(Some(patience))?;
-        let call = Call { hello: channel::receive(&self.stream)?, needs_encryption: self.needs_encryption };
-        Ok((call, self.stream.into_socket()))
+        let Step::Greeting(hello) = channel::receive(&self.stream)? else { return Err(astray()) };
+        Ok((Call { hello, needs_session: self.needs_second_session() }, self.stream.into_socket()))
+    }
+
+    fn needs_second_session(&self) -> bool {
+        self.needs_encryption || !self.is_direct
+    }
+
+    fn await_step(&self, step: Step) -> io::Result<()> {
+        if channel::receive::<Step>(&self.stream)? == step { Ok(()) } else { Err(astray()) }
+    }
+
+    fn into_link(self) -> Stream {
+        if self.needs_encryption { self.stream } else { Stream::clear(self.stream.into_socket()) }
     }
 }
 
@@ -47,11 +78,18 @@ impl Stream {
         patience: Duration,
     ) -> io::Result<Stream> {
         socket.set_read_timeout(Some(patience))?;
-        if !call.needs_encryption {
+        if !call.needs_session {
             return Ok(Stream::clear(socket));
         }
-        let stream = Handshake::as_client(identity, socket)?.complete(patience)?.stream;
-        channel::send(&stream, &call.hello)?;
-        Ok(stream)
+        let second = Handshake::as_client(identity, socket)?.complete(patience)?;
+        channel::send(&second.stream, &Step::Answer(call.hello))?;
+        if !second.needs_encryption {
+            second.await_step(Step::GoingClear)?;
+        }
+        Ok(second.into_link())
     }
+}
+
+fn astray() -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, "the connection has been steered to another end than was meant")
 }

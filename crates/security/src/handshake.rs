@@ -26,14 +26,16 @@ pub struct Handshake {
     /// As much of the peer's terms as has come.
     received: Vec<u8>,
     /// Known once all of them have.
-    needs_encryption: Option<bool>,
+    their_terms: Option<Box<Terms>>,
 }
 
 /// To a process of the same cluster and version. The stream is encrypted, and blocks.
 pub struct Connection {
     pub stream: Stream,
-    /// Whether a link between executors on this socket must be encrypted too.
-    pub needs_encryption: bool,
+    /// Whether either end wants a link between executors on this socket encrypted too.
+    pub(crate) needs_encryption: bool,
+    /// Whether nobody can be between the ends.
+    pub(crate) is_direct: bool,
 }
 
 impl Handshake {
@@ -57,14 +59,14 @@ impl Handshake {
             allowance_bytes: MOST_RECEIVED_BYTES,
             has_sent_terms: false,
             received: Vec::new(),
-            needs_encryption: None,
+            their_terms: None,
         })
     }
 
     /// Goes as far as it can without waiting. Tells whether it is complete; if not, call again when the
     /// socket is readable.
     pub fn advance(&mut self) -> Result<bool, Error> {
-        while self.needs_encryption.is_none() {
+        while self.their_terms.is_none() {
             self.send()?;
             if self.allowance_bytes == 0 {
                 return Err(Error::Garbage("its handshake is too long".into()));
@@ -93,16 +95,19 @@ impl Handshake {
             let _advancing_tells = poll(readable, Timespec::try_from(left).ok().as_ref());
         }
         self.socket.set_nonblocking(false)?;
-        let needs_encryption = self.needs_encryption == Some(true);
-        Ok(Connection { stream: Stream::encrypted(self.socket, *self.session), needs_encryption })
+        let theirs = self.their_terms.expect("the handshake is complete");
+        Ok(Connection {
+            stream: Stream::encrypted(self.socket, *self.session),
+            needs_encryption: self.own_terms.need_encryption(&theirs),
+            is_direct: self.own_terms.stay_in_one_kernel(&theirs),
+        })
     }
 
     fn digest(&mut self) -> Result<(), Error> {
         let before = self.received.len();
         self.received.resize(before + self.session.process_new_packets()?.plaintext_bytes_to_read(), 0);
         self.session.reader().read_exact(&mut self.received[before..])?;
-        let theirs = Terms::decode(&self.received)?;
-        self.needs_encryption = theirs.map(|theirs| self.own_terms.need_encryption(&theirs));
+        self.their_terms = Terms::decode(&self.received)?.map(Box::new);
         Ok(())
     }
 

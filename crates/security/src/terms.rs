@@ -56,7 +56,7 @@ impl Terms {
 
     /// Whether the two sockets are the ends of one connection. With a relay between them, which could take
     /// over once the handshake is done, they would be the ends of two.
-    fn stay_in_one_kernel(&self, theirs: &Terms) -> bool {
+    pub fn stay_in_one_kernel(&self, theirs: &Terms) -> bool {
         let (local, remote) = (self.local.ip(), self.remote.ip());
         self.network.is_some()
             && (&self.network, self.local, self.remote) == (&theirs.network, theirs.remote, theirs.local)

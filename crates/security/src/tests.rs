@@ -1,5 +1,5 @@
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ fn sockets() -> [TcpStream; 2] {
 fn relayed_sockets() -> [TcpStream; 2] {
     let ([caller, front], [back, callee]) = (sockets(), sockets());
     for (mut from, mut to) in [(front.try_clone().unwrap(), back.try_clone().unwrap()), (back, front)] {
-        thread::spawn(move || io::copy(&mut from, &mut to));
+        thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Write)));
     }
     [caller, callee]
 }
@@ -121,6 +121,33 @@ fn a_call_that_is_answered_as_another_is_dropped() {
             assert_eq!(link.join().unwrap().is_ok(), is_linked);
         });
     }
+}
+
+/// If it were, a worker with `--tls never` would give a relay, in the clear, the link of a caller that wants TLS.
+#[test]
+fn an_answer_that_is_reflected_to_its_own_worker_is_not_taken_for_a_call() {
+    let (ours, [executor, port]) = (identity(Tls::Never), relayed_sockets());
+    thread::scope(|scope| {
+        let call = Call { hello: HELLO, needs_session: true };
+        let ours = &ours;
+        let answer = scope.spawn(move || Stream::answer(ours, call, executor, PATIENCE));
+        let worker = Handshake::as_server(ours, port).unwrap().complete(PATIENCE).unwrap();
+        assert_eq!(worker.take_call(PATIENCE).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        assert!(answer.join().unwrap().is_err());
+    });
+}
+
+/// The peer that was meant may want TLS, whatever the caller and the worker that it reached think of it.
+#[test]
+fn a_call_that_is_steered_to_another_worker_gives_no_link() {
+    let ours = identity(Tls::Never);
+    let [caller, worker] = complete(begin(&ours, &ours, relayed_sockets())).map(Result::unwrap);
+    thread::scope(|scope| {
+        let link = scope.spawn(|| caller.call(&ours, HELLO, PATIENCE));
+        let (_, mut relay) = worker.take_call(PATIENCE).unwrap();
+        relay.write_all(b"in the clear").unwrap();
+        assert!(link.join().unwrap().is_err());
+    });
 }
 
 #[test]
