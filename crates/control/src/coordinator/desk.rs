@@ -14,7 +14,7 @@ use lockstep_protocol::{
 use lockstep_store::Error;
 
 use super::membership::Membership;
-use super::retention::Retention;
+use super::retention::{Retention, check_spared};
 use super::{Config, Outbox, reply};
 use crate::io::{Io, Task};
 use crate::job::Job;
@@ -175,7 +175,8 @@ fn rule_submission(
         let other = || Reply::Refused(format!("job {id} exists, with other {what}; choose another id"));
         return Ruling::Tell(if record.spec == *spec { Reply::Submitted } else { other() });
     }
-    let output = match id.check().and(check_worker_counts(spec)).and(Output::at(&spec.output)) {
+    let checked = id.check().and(check_worker_counts(spec)).and(check_spared(view.config, id, spec));
+    let output = match checked.and(Output::at(&spec.output)) {
         Ok(output) => output,
         Err(reason) => return Ruling::Tell(Reply::Refused(reason)),
     };

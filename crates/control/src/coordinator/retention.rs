@@ -20,6 +20,7 @@ use tracing::Instrument;
 use super::Config;
 use crate::Tick;
 use crate::io::{Io, Task};
+use crate::job::history;
 use crate::ledger::{JobRecord, Ledger};
 use crate::log::{self, Log, Ticket};
 use crate::output::{Output, claim};
@@ -115,7 +116,10 @@ impl Retention {
             let (kind, name) = path.split_once('/').expect("a surveyed folder lies in another");
             match (kind, ledger.jobs.get(&JobId(name.to_owned()))) {
                 (JobId::FOLDER, Some(job)) => folders.extend(job.ended_at_position.map(|_| path)),
-                (JobId::HISTORY_FOLDER, Some(job)) => folders.extend(self.has_expired(job).then_some(path)),
+                (JobId::HISTORY_FOLDER, Some(job)) => {
+                    let is_ours = folder.objects.iter().all(|object| history::is_saved_at(object));
+                    folders.extend((is_ours && self.has_expired(job)).then_some(path))
+                }
                 _ if folder.is_fresh || ledger.open_records().any(|job| mentions(&job.spec, &path)) => {}
                 _ if folder.objects.iter().all(|object| is_from_a_client(object)) => {
                     strays.insert(path, folder);
@@ -127,11 +131,28 @@ impl Retention {
     }
 }
 
+/// Refuses a job whose own input or output would go with its folders. A checkup's output is meant to.
+pub(super) fn check_spared(config: &Config, id: &JobId, spec: &JobSpec) -> Result<(), String> {
+    for folder in [id.folder(), id.history_folder()].iter().filter(|_| spec.checkup.is_none()) {
+        let folder = format!("{}/{folder}/", config.store_url.trim_end_matches('/'));
+        if let Some(url) = urls(spec).find(|url| format!("{url}/").starts_with(&folder)) {
+            return Err(format!(
+                "{url} would be removed with {folder}, where job {id} keeps its own files; choose another \
+                 id, or a place outside the store"
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn urls(spec: &JobSpec) -> impl Iterator<Item = &String> {
+    let input = &spec.input;
+    [&input.edges, &spec.output].into_iter().chain(&input.vertices).chain(&input.initial)
+}
+
 /// Goes by the folder's own random name, as a client may spell the store's URL in another way than we do.
 fn mentions(spec: &JobSpec, folder: &str) -> bool {
-    let input = &spec.input;
-    let mut urls = [&input.edges, &spec.output].into_iter().chain(&input.vertices).chain(&input.initial);
-    urls.any(|url| url.contains(folder))
+    urls(spec).any(|url| url.contains(folder))
 }
 
 /// A store may share its bucket with other things, such as somebody's `clients/acme`.

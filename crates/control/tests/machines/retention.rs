@@ -28,7 +28,7 @@ fn put(world: &mut World, path: &str) {
 #[test]
 fn a_job_expires_a_retention_after_its_end_but_keeps_its_id_status_and_output() {
     let mut world = World::running(2, spec("ranks", 2));
-    put(&mut world, "history/job/1");
+    put(&mut world, "history/job/0000000001");
     restart_after(&mut world, 40 * DAY);
     world.finish();
     let (last, output) = (world.status(), world.storage.under("/data/ranks"));
@@ -43,6 +43,30 @@ fn a_job_expires_a_retention_after_its_end_but_keeps_its_id_status_and_output() 
     assert_eq!(world.submit("job", spec("ranks", 2)), Reply::Submitted);
     assert_refused(world.submit("job", spec("elsewhere", 2)), "exists");
     assert_eq!((world.status(), world.storage.under("/data/ranks")), (last, output));
+}
+
+#[test]
+fn files_that_only_share_a_folder_with_an_expired_history_stay() {
+    let mut world = World::running(2, spec("ranks", 2));
+    world.finish();
+    put(&mut world, "history/job/memoirs.txt");
+    restart_after(&mut world, 31 * DAY);
+    assert!(listed(&mut world).is_empty());
+    assert!(world.storage.objects.contains_key("/store/history/job/memoirs.txt"));
+}
+
+#[test]
+fn a_job_is_refused_if_its_own_files_would_be_removed_with_its_folders() {
+    let mut world = World::running(2, spec("ranks", 2));
+    let mut job = spec("elsewhere", 2);
+    for output in ["/store/jobs/nightly/out", "/store/history/nightly"] {
+        job.output = output.into();
+        assert_refused(world.submit("nightly", job.clone()), "choose another id");
+    }
+    (job.input.edges, job.output) = ("/store/jobs/nightly/*.tsv".into(), "/store/jobs/nightly-2".into());
+    assert_refused(world.submit("nightly", job.clone()), "choose another id");
+    job.input.edges = "/store/jobs/nightly.tsv".into();
+    assert_eq!(world.submit("nightly", job), Reply::Submitted);
 }
 
 #[test]

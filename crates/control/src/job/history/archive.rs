@@ -10,6 +10,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::io::{Io, Pending};
 use crate::ledger::JobRecord;
 
+/// Padded to this, so that the order of names is that of terms.
+const TERM_DIGITS: usize = 10;
+
+/// Whether an object in a job's folder of histories is one. A store may share its bucket with other things.
+pub(crate) fn is_saved_at(path: &str) -> bool {
+    let is_term = |name: &str| name.len() == TERM_DIGITS && name.bytes().all(|it| it.is_ascii_digit());
+    path.splitn(3, '/').nth(2).is_some_and(is_term)
+}
+
 /// The place of one job's histories.
 #[derive(Clone)]
 pub(super) struct Shelf {
@@ -41,13 +50,14 @@ impl Shelf {
     }
 
     pub fn write(&self, io: &Io, term: Term, object: Vec<u8>) -> Pending {
-        // Padded, so that the order of names is that of terms.
-        io.store(&self.store_url).put(&format!("{}/{:010}", self.job.history_folder(), term.0), object)
+        let path = format!("{}/{:0TERM_DIGITS$}", self.job.history_folder(), term.0);
+        io.store(&self.store_url).put(&path, object)
     }
 
     pub async fn read(&self, io: &Io) -> Result<Option<JobHistory>, Error> {
         let store = io.store(&self.store_url);
         let mut objects = store.list(&self.job.history_folder()).await?;
+        objects.retain(|object| is_saved_at(&object.path));
         objects.sort_by(|a, b| b.path.cmp(&a.path));
         for object in objects {
             match store.get(&object.path).await.map(|bytes| self.decode(&bytes)) {

@@ -16,6 +16,7 @@ use lockstep_protocol::{
 use lockstep_store::Error;
 
 use self::archive::Shelf;
+pub(crate) use self::archive::is_saved_at;
 pub(super) use self::events::moment_of;
 use super::LiveAttempt;
 use super::status::Meter;
