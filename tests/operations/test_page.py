@@ -148,6 +148,7 @@ def test_the_queue_and_a_pause_give_their_reasons(cluster, port, visit):
     expect(overview.locator("#running .badge")).to_have_text("running")
     expect(overview.locator("#queue a")).to_have_text("second")
     expect(overview.locator("#queue .reason")).to_contain_text("waiting for 2 workers")
+    expect(overview.locator("#queue .reason")).to_have_text(status(cluster.store, "second")["reason"])
 
     page = visit(port, "/jobs/first")
     kill(workers[1])

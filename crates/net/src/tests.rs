@@ -37,13 +37,20 @@ fn frames_of_an_older_attempt_count_for_nothing() {
     assert_eq!(opens_after(&[frames(1), frames(2)].concat()), Ok(true));
 }
 
-/// Over encrypted links, which have more to get wrong. The engine's tests use clear ones.
+fn clear_and_encrypted(test: impl Fn(Tls) + Sync) {
+    thread::scope(|scope| {
+        scope.spawn(|| test(Tls::Auto));
+        test(Tls::Always);
+    });
+}
+
 fn on_each<T: Send>(
+    tls: Tls,
     (members, exchange): (usize, Exchange),
     failure_timeout: Duration,
     member: impl Fn(&Mesh) -> T + Sync,
 ) -> Vec<T> {
-    let meshes = Mesh::on_loopback_with(Tls::Always, members, exchange, failure_timeout).unwrap();
+    let meshes = Mesh::on_loopback_with(tls, members, exchange, failure_timeout).unwrap();
     thread::scope(|scope| {
         let threads: Vec<_> = meshes.iter().map(|mesh| scope.spawn(|| member(mesh))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
@@ -52,163 +59,181 @@ fn on_each<T: Send>(
 
 #[test]
 fn members_that_all_send_far_more_than_buffers_hold_do_not_deadlock() {
-    for (members, exchange) in [(3, Direct), (5, Relayed)] {
-        on_each((members, exchange), Duration::from_secs(60), |mesh| {
-            for round in 0..3u8 {
-                let received = AtomicU64::new(0);
-                let receive = |from: Rank, messages, payload: Vec<u8>| {
-                    assert_eq!(payload, vec![round * 10 + from.0 as u8; 300_001]);
-                    received.fetch_add(messages, Ordering::Relaxed);
-                    Ok::<_, Error>(())
-                };
-                let exchange = mesh.round(&receive);
-                for to in (0..members as u32).cycle().take(300) {
-                    exchange.send(Rank(to), 1, vec![round * 10 + mesh.rank().0 as u8; 300_001]).unwrap();
+    clear_and_encrypted(|tls| {
+        for (members, exchange) in [(3, Direct), (5, Relayed)] {
+            on_each(tls, (members, exchange), Duration::from_secs(60), |mesh| {
+                for round in 0..3u8 {
+                    let received = AtomicU64::new(0);
+                    let receive = |from: Rank, messages, payload: Vec<u8>| {
+                        assert_eq!(payload, vec![round * 10 + from.0 as u8; 300_001]);
+                        received.fetch_add(messages, Ordering::Relaxed);
+                        Ok::<_, Error>(())
+                    };
+                    let exchange = mesh.round(&receive);
+                    for to in (0..members as u32).cycle().take(300) {
+                        exchange.send(Rank(to), 1, vec![round * 10 + mesh.rank().0 as u8; 300_001]).unwrap();
+                    }
+                    let (crossing, row) = exchange.turn(mesh.rank()).unwrap();
+                    let routes = mesh.routes();
+                    let rows = Vec::from_iter((0..routes.rows()).map(|row| Vec::from_iter(routes.row(row))));
+                    assert_eq!(crossing.finish(row).unwrap().0, rows);
+                    assert_eq!(received.into_inner(), 300);
                 }
-                let (crossing, row) = exchange.turn(mesh.rank()).unwrap();
-                let routes = mesh.routes();
-                let rows = Vec::from_iter((0..routes.rows()).map(|row| Vec::from_iter(routes.row(row))));
-                assert_eq!(crossing.finish(row).unwrap().0, rows);
-                assert_eq!(received.into_inner(), 300);
-            }
-        });
-    }
+            });
+        }
+    });
 }
 
 #[test]
 fn relayed_frames_of_any_size_arrive_in_order_and_in_their_own_round() {
-    let payload = |from: Rank, to: Rank, round: usize, nth: usize| {
-        vec![(from.index() * 13 + to.index() + round) as u8; (nth * nth * 37 + round) % 9000]
-    };
-    for members in [2, 3, 7, 13] {
-        on_each((members, Relayed), Duration::from_secs(60), |mesh| {
-            for round in 0..10 {
-                let arrived: Vec<AtomicU64> = (0..members).map(|_| AtomicU64::new(0)).collect();
-                let receive = |from: Rank, nth, bytes: Vec<u8>| {
-                    assert_eq!(arrived[from.index()].fetch_add(1, Ordering::Relaxed), nth);
-                    assert_eq!(bytes, payload(from, mesh.rank(), round, nth as usize));
-                    Ok::<_, Error>(())
-                };
-                let exchange = mesh.round(&receive);
-                for (nth, to) in
-                    (0..3 * round).flat_map(|nth| (0..members as u32).map(move |to| (nth, Rank(to))))
-                {
-                    exchange.send(to, nth as u64, payload(mesh.rank(), to, round, nth)).unwrap();
+    clear_and_encrypted(|tls| {
+        let payload = |from: Rank, to: Rank, round: usize, nth: usize| {
+            vec![(from.index() * 13 + to.index() + round) as u8; (nth * nth * 37 + round) % 9000]
+        };
+        for members in [2, 3, 7, 13] {
+            on_each(tls, (members, Relayed), Duration::from_secs(60), |mesh| {
+                for round in 0..10 {
+                    let arrived: Vec<AtomicU64> = (0..members).map(|_| AtomicU64::new(0)).collect();
+                    let receive = |from: Rank, nth, bytes: Vec<u8>| {
+                        assert_eq!(arrived[from.index()].fetch_add(1, Ordering::Relaxed), nth);
+                        assert_eq!(bytes, payload(from, mesh.rank(), round, nth as usize));
+                        Ok::<_, Error>(())
+                    };
+                    let exchange = mesh.round(&receive);
+                    for (nth, to) in
+                        (0..3 * round).flat_map(|nth| (0..members as u32).map(move |to| (nth, Rank(to))))
+                    {
+                        exchange.send(to, nth as u64, payload(mesh.rank(), to, round, nth)).unwrap();
+                    }
+                    exchange.finish().unwrap();
+                    assert!(arrived.into_iter().all(|count| count.into_inner() == 3 * round as u64));
                 }
-                exchange.finish().unwrap();
-                assert!(arrived.into_iter().all(|count| count.into_inner() == 3 * round as u64));
-            }
-        });
-    }
+            });
+        }
+    });
 }
 
 #[test]
 fn every_member_hears_every_note_whatever_their_number() {
-    for members in 1..=13 {
-        on_each((members, Relayed), Duration::from_secs(60), |mesh| {
-            assert!(mesh.all_gather(mesh.rank().index()).unwrap().into_iter().eq(0..members));
-            assert_eq!(mesh.all_reduce(1 << mesh.rank().0, |a, b| a + b), Ok((1 << members) - 1));
-        });
-    }
+    clear_and_encrypted(|tls| {
+        for members in 1..=13 {
+            on_each(tls, (members, Relayed), Duration::from_secs(60), |mesh| {
+                assert!(mesh.all_gather(mesh.rank().index()).unwrap().into_iter().eq(0..members));
+                assert_eq!(mesh.all_reduce(1 << mesh.rank().0, |a, b| a + b), Ok((1 << members) - 1));
+            });
+        }
+    });
 }
 
 #[test]
 fn no_member_passes_a_barrier_before_the_last_has_come() {
-    for late in 0..7 {
-        let come = AtomicU64::new(0);
-        on_each((7, Relayed), Duration::from_secs(60), |mesh| {
-            thread::sleep(Duration::from_millis(50) * u32::from(mesh.rank() == Rank(late)));
-            come.fetch_add(1, Ordering::SeqCst);
-            mesh.barrier().unwrap();
-            assert_eq!(come.load(Ordering::SeqCst), 7);
-        });
-    }
+    clear_and_encrypted(|tls| {
+        for late in 0..7 {
+            let come = AtomicU64::new(0);
+            on_each(tls, (7, Relayed), Duration::from_secs(60), |mesh| {
+                thread::sleep(Duration::from_millis(50) * u32::from(mesh.rank() == Rank(late)));
+                come.fetch_add(1, Ordering::SeqCst);
+                mesh.barrier().unwrap();
+                assert_eq!(come.load(Ordering::SeqCst), 7);
+            });
+        }
+    });
 }
 
 #[test]
 fn a_stalled_receiver_stops_its_sender_and_its_relay_instead_of_making_them_grow() {
-    for (members, exchange) in [(2, Direct), (4, Relayed)] {
-        let (megabytes_sent, last) = (AtomicU64::new(0), Rank(members as u32 - 1));
-        on_each((members, exchange), Duration::from_secs(60), |mesh| {
-            let mut held_up_at = 0;
-            if mesh.rank() == last {
-                thread::sleep(Duration::from_secs(1));
-                // What has left the sender is in the relay's queue and the kernel's buffers.
-                held_up_at = megabytes_sent.load(Ordering::SeqCst);
-            }
-            let round = mesh.round(&|_, _, _| Ok::<_, Error>(()));
-            for _ in (0..300).filter(|_| mesh.rank() == A) {
-                round.send(last, 1, vec![0; 1 << 20]).unwrap();
-                megabytes_sent.fetch_add(1, Ordering::SeqCst);
-            }
-            (held_up_at, round.finish().is_ok())
-        })
-        .into_iter()
-        .for_each(|(held_up_at, finished)| {
-            assert!(finished && held_up_at < 64, "{held_up_at} MB were taken")
-        });
-    }
+    clear_and_encrypted(|tls| {
+        for (members, exchange) in [(2, Direct), (4, Relayed)] {
+            let (megabytes_sent, last) = (AtomicU64::new(0), Rank(members as u32 - 1));
+            on_each(tls, (members, exchange), Duration::from_secs(60), |mesh| {
+                let mut held_up_at = 0;
+                if mesh.rank() == last {
+                    thread::sleep(Duration::from_secs(1));
+                    // What has left the sender is in the relay's queue and the kernel's buffers.
+                    held_up_at = megabytes_sent.load(Ordering::SeqCst);
+                }
+                let round = mesh.round(&|_, _, _| Ok::<_, Error>(()));
+                for _ in (0..300).filter(|_| mesh.rank() == A) {
+                    round.send(last, 1, vec![0; 1 << 20]).unwrap();
+                    megabytes_sent.fetch_add(1, Ordering::SeqCst);
+                }
+                (held_up_at, round.finish().is_ok())
+            })
+            .into_iter()
+            .for_each(|(held_up_at, finished)| {
+                assert!(finished && held_up_at < 64, "{held_up_at} MB were taken")
+            });
+        }
+    });
 }
 
 #[test]
 fn a_peer_that_is_only_slow_is_waited_for() {
-    let gathered = on_each((2, Direct), Duration::from_secs(1), |mesh| {
-        thread::sleep(Duration::from_secs(3) * mesh.rank().0);
-        mesh.all_gather(mesh.rank().0)
+    clear_and_encrypted(|tls| {
+        let gathered = on_each(tls, (2, Direct), Duration::from_secs(1), |mesh| {
+            thread::sleep(Duration::from_secs(3) * mesh.rank().0);
+            mesh.all_gather(mesh.rank().0)
+        });
+        assert_eq!(gathered, [Ok(vec![0, 1]), Ok(vec![0, 1])]);
     });
-    assert_eq!(gathered, [Ok(vec![0, 1]), Ok(vec![0, 1])]);
 }
 
 #[test]
 fn a_peer_that_falls_silent_is_named() {
-    let gathered = on_each((2, Direct), Duration::from_secs(1), |mesh| {
-        if mesh.rank() != A {
-            mesh.abandon();
-        }
-        mesh.all_gather(())
+    clear_and_encrypted(|tls| {
+        let gathered = on_each(tls, (2, Direct), Duration::from_secs(1), |mesh| {
+            if mesh.rank() != A {
+                mesh.abandon();
+            }
+            mesh.all_gather(())
+        });
+        assert_eq!(gathered, [Err(Error::Unreachable(Rank(1))), Err(Error::Interrupted)]);
     });
-    assert_eq!(gathered, [Err(Error::Unreachable(Rank(1))), Err(Error::Interrupted)]);
 }
 
 #[test]
 fn a_relay_that_waits_for_a_silent_member_is_not_blamed_for_it() {
-    let passed = on_each((4, Relayed), Duration::from_secs(1), |mesh| {
-        match mesh.rank() {
-            Rank(3) => mesh.abandon(),
-            // It has no link to the silent member, and waits until it is told to stop.
-            A => {
-                return thread::scope(|scope| {
-                    let waiting = scope.spawn(|| mesh.barrier());
-                    thread::sleep(Duration::from_secs(3));
-                    mesh.abandon();
-                    waiting.join().unwrap()
-                });
+    clear_and_encrypted(|tls| {
+        let passed = on_each(tls, (4, Relayed), Duration::from_secs(1), |mesh| {
+            match mesh.rank() {
+                Rank(3) => mesh.abandon(),
+                // It has no link to the silent member, and waits until it is told to stop.
+                A => {
+                    return thread::scope(|scope| {
+                        let waiting = scope.spawn(|| mesh.barrier());
+                        thread::sleep(Duration::from_secs(3));
+                        mesh.abandon();
+                        waiting.join().unwrap()
+                    });
+                }
+                _ => {}
             }
-            _ => {}
-        }
-        mesh.barrier()
+            mesh.barrier()
+        });
+        let silent = || Err(Error::Unreachable(Rank(3)));
+        assert_eq!(passed, [Err(Error::Interrupted), silent(), silent(), Err(Error::Interrupted)]);
     });
-    let silent = || Err(Error::Unreachable(Rank(3)));
-    assert_eq!(passed, [Err(Error::Interrupted), silent(), silent(), Err(Error::Interrupted)]);
 }
 
 #[test]
 fn a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_blamed() {
-    let last = Rank(4);
-    let received = on_each((5, Relayed), Duration::from_secs(1), |mesh| {
-        thread::sleep(Duration::from_secs(3) * u32::from(mesh.rank() == last));
-        let received = AtomicU64::new(0);
-        let receive = |_, messages, _| {
-            received.fetch_add(messages, Ordering::Relaxed);
-            Ok::<_, Error>(())
-        };
-        let round = mesh.round(&receive);
-        thread::scope(|scope| {
-            for _ in 0..3 {
-                scope.spawn(|| (0..30).for_each(|_| round.send(last, 1, vec![0; 1 << 20]).unwrap()));
-            }
+    clear_and_encrypted(|tls| {
+        let last = Rank(4);
+        let received = on_each(tls, (5, Relayed), Duration::from_secs(1), |mesh| {
+            thread::sleep(Duration::from_secs(3) * u32::from(mesh.rank() == last));
+            let received = AtomicU64::new(0);
+            let receive = |_, messages, _| {
+                received.fetch_add(messages, Ordering::Relaxed);
+                Ok::<_, Error>(())
+            };
+            let round = mesh.round(&receive);
+            thread::scope(|scope| {
+                for _ in 0..3 {
+                    scope.spawn(|| (0..30).for_each(|_| round.send(last, 1, vec![0; 1 << 20]).unwrap()));
+                }
+            });
+            round.finish().map(|()| received.load(Ordering::Relaxed))
         });
-        round.finish().map(|()| received.load(Ordering::Relaxed))
+        assert_eq!(received, [0, 0, 0, 0, 5 * 3 * 30].map(Ok));
     });
-    assert_eq!(received, [0, 0, 0, 0, 5 * 3 * 30].map(Ok));
 }

@@ -61,9 +61,8 @@ fn await_nothing_left(site: &Site, store: &str) {
         let mut objects = site.store(store).list("").unwrap();
         objects.retain(|object| {
             // An ordinary job beside the checkup leaves its history.
-            !["log/", "coordinators/", "secret", "history/job-"]
-                .iter()
-                .any(|kept| object.path.starts_with(kept))
+            let kept_folders = ["log/", "coordinators/", "history/job-"];
+            object.path != "secret" && !kept_folders.iter().any(|kept| object.path.starts_with(kept))
         });
         objects.is_empty().then_some(()).ok_or(format!("{objects:?}"))
     });

@@ -73,12 +73,12 @@ impl<'a> Cluster<'a> {
         self.lockstep(&format!("status {job} --json")).json()
     }
 
-    /// Polls a job until `wanted` holds, and fails the test if the job ends without that.
     #[track_caller]
     pub fn history(&self, job: &str) -> JobHistory {
         Client::of(self.site.store(&self.store)).history(&JobId(job.into())).unwrap()
     }
 
+    /// Polls a job until `wanted` holds, and fails the test if the job ends without that.
     #[track_caller]
     pub fn await_status(&self, job: &str, mut wanted: impl FnMut(&JobStatus) -> bool) -> JobStatus {
         eventually(|| {
