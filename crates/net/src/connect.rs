@@ -4,19 +4,23 @@
 //! A member that is about to become another program makes no links, for their encryption would not survive
 //! that. Until then it calls its neighbours now and again, only to be waited for.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use lockstep_protocol::{Call, PeerHello, Rank};
 use lockstep_security::{Connection, Handshake, Stream};
+use parking_lot::Mutex;
 
 use crate::mesh::Shared;
 
-/// A call is up to six round trips, most of it spent waiting.
-const DIALLERS: usize = 16;
+/// Few, since a thousand members may share a machine, and each call takes a thread at its other end too.
+const FIRST_DIALLERS: usize = 4;
+const PATIENCE_ASKERS: usize = 8;
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const WELCOME: u8 = b'L';
 
 /// Each member dials about half of its neighbours, so that none has all the work.
@@ -26,35 +30,36 @@ fn dials(from: Rank, to: Rank) -> bool {
 
 /// Returns when all of this member's calls are answered, or the attempt is over.
 pub(crate) fn dial_all(mesh: &Shared) {
-    let peers: Vec<Rank> = mesh.unlinked().filter(|&peer| dials(mesh.options.rank, peer)).collect();
-    let next = AtomicUsize::new(0);
+    let peers = mesh.unlinked().filter(|&peer| dials(mesh.options.rank, peer));
+    let queue: Mutex<VecDeque<_>> = Mutex::new(peers.map(|peer| (peer, FIRST_PAUSE)).collect());
+    let (timeout, has_moved) = (mesh.options.failure_timeout, AtomicBool::new(false));
+    let next = || queue.lock().pop_front().filter(|_| mesh.is_wanted());
     let dial_some = || {
-        while let Some(&peer) = peers.get(next.fetch_add(1, Ordering::Relaxed)) {
-            // One that does not answer soon is left to a thread of its own, lest it hold up the rest
-            // and have them all reported as unreachable.
-            if dial(mesh, peer, mesh.options.failure_timeout / 8).is_err() {
-                return Some(peer);
+        while let Some((peer, pause)) = next() {
+            if dial(mesh, peer, timeout).is_err() {
+                // However many peers are not there yet, each has a turn about ten times in a timeout.
+                let turns = 1 + queue.lock().len() / FIRST_DIALLERS;
+                thread::sleep(pause.min(timeout / 10 / turns as u32));
+                queue.lock().push_back((peer, (pause * 2).min(timeout)));
+            }
+            has_moved.store(true, Ordering::Relaxed);
+        }
+    };
+    // Peers that do not answer must not hold up the rest, and have them all reported as unreachable. So
+    // the diallers are doubled whenever all are stuck. Giving up on slow calls would waste their handshakes.
+    thread::scope(|scope| {
+        let mut diallers = 0;
+        loop {
+            let waiting = queue.lock().len();
+            if !has_moved.swap(false, Ordering::Relaxed) {
+                let start = |_: &_| thread::Builder::new().spawn_scoped(scope, dial_some).is_ok();
+                diallers += (0..diallers.max(FIRST_DIALLERS).min(waiting)).filter(start).count();
+            }
+            if waiting == 0 || mesh.interrupt.wait(timeout / 8) {
+                break;
             }
         }
-        None
-    };
-    thread::scope(|scope| {
-        for _ in 0..DIALLERS.min(peers.len()) {
-            scope.spawn(|| {
-                while let Some(peer) = dial_some() {
-                    scope.spawn(move || keep_dialling(mesh, peer));
-                }
-            });
-        }
     });
-}
-
-fn keep_dialling(mesh: &Shared, peer: Rank) {
-    let mut pause = Duration::from_millis(1);
-    while mesh.is_wanted() && dial(mesh, peer, mesh.options.failure_timeout).is_err() {
-        thread::sleep(pause);
-        pause = (pause * 2).min(mesh.options.failure_timeout / 10);
-    }
 }
 
 /// Returns when the attempt is over.
@@ -65,7 +70,7 @@ pub(crate) fn ask_for_patience(mesh: &Shared) {
     };
     while !mesh.interrupt.wait(mesh.ping_interval()) {
         thread::scope(|scope| {
-            for share in mesh.neighbours.chunks(mesh.neighbours.len().div_ceil(DIALLERS).max(1)) {
+            for share in mesh.neighbours.chunks(mesh.neighbours.len().div_ceil(PATIENCE_ASKERS).max(1)) {
                 scope.spawn(|| share.iter().for_each(|neighbour| drop(ask(neighbour.rank))));
             }
         });

@@ -54,6 +54,8 @@ struct Guest {
 enum Stage {
     Silent(TcpStream),
     Speaking(Handshake),
+    /// A caller speaks first, and needs no thread until it has.
+    Proved(Connection),
 }
 
 impl Lobby {
@@ -103,7 +105,7 @@ impl Lobby {
         Ok(Guest { from, arrived_at: Instant::now(), stage: Stage::Silent(socket) })
     }
 
-    /// Gives the guest's connection if that completes its handshake.
+    /// Gives the guest's connection if it is proved, and has begun its first message.
     fn hear(&mut self, number: u64) -> Option<Connection> {
         let guest = self.guests.remove(&number)?;
         let from = guest.from;
@@ -118,18 +120,21 @@ impl Lobby {
 
     fn advance(&mut self, number: u64, guest: Guest) -> Result<Option<Connection>, Error> {
         let mut handshake = match (guest.stage, self.keyring.known()) {
-            (Stage::Speaking(handshake), _) => handshake,
             (Stage::Silent(socket), Some(identity)) => Handshake::as_server(&identity, socket)?,
             // No peer has business with a worker that has yet to meet a coordinator.
             (Stage::Silent(_), None) => return Ok(None),
+            (Stage::Speaking(handshake), _) => handshake,
+            (Stage::Proved(connection), _) => {
+                epoll::delete(&self.epoll, connection.stream.socket()).map_err(io::Error::from)?;
+                return Ok(Some(connection));
+            }
         };
-        if !handshake.advance()? {
-            self.guests.insert(number, Guest { stage: Stage::Speaking(handshake), ..guest });
-            return Ok(None);
-        }
-        let connection = handshake.complete(Duration::ZERO)?;
-        epoll::delete(&self.epoll, connection.stream.socket()).map_err(io::Error::from)?;
-        Ok(Some(connection))
+        let stage = match handshake.advance()? {
+            true => Stage::Proved(handshake.complete(Duration::ZERO)?),
+            false => Stage::Speaking(handshake),
+        };
+        self.guests.insert(number, Guest { stage, ..guest });
+        Ok(None)
     }
 
     fn turn_out(&mut self) {
