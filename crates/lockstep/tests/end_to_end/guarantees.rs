@@ -26,9 +26,18 @@ fn the_kept_records_pass_their_checker_and_one_made_without_fsync_fails() {
         ("power-cuts", 0, "12 of 12 jobs pass"),
         ("power-cuts-without-fsync", 1, "0 of 4 jobs pass"),
     ] {
-        let mut command = site.program(format!("{bench}/machines/check-record"));
+        let mut command = site.program(format!("{bench}/../audit/check"));
         command.arg(format!("{bench}/results/scale/{record}.jsonl.gz"));
         let outcome = Process::spawn(command).finish().exited_with(code, &[]);
         assert_eq!(outcome.stdout.lines().last(), Some(verdict), "{}", outcome.stdout);
     }
+}
+
+#[test]
+fn the_audits_checker_rejects_a_doctored_record_for_every_promise() {
+    let (site, audit) = (Site::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../audit"));
+    let mut command = site.program(format!("{audit}/check"));
+    command.arg(format!("{audit}/sample.jsonl.gz"));
+    let outcome = Process::spawn(command).finish().exited_with(0, &[]);
+    assert!(outcome.stdout.contains("lies that fitted no record: 0; believed: 0"), "{}", outcome.stdout);
 }

@@ -1,0 +1,96 @@
+"""What is promised of a cluster as a whole, as checks on its record. Each yields the evidence against."""
+
+import math
+
+SIGTERM_SECONDS = 20
+# The documents say 10 s. The rest is for a loaded machine, on both sides of the connection.
+SHUT_OUT_SECONDS = 15
+# An alert of TLS, and no more.
+MOST_BYTES_TO_A_STRANGER = 64
+# No document says how soon an expired job goes.
+SWEEP_SECONDS = 10
+
+
+def nothing_crashes(cluster):
+    yield from (f"{it['name']} exited with {it['code']} unasked" for it in cluster.of("crash"))
+
+
+def sigterm_ends_well(cluster):
+    for fault in cluster.of("fault"):
+        for name, (code, seconds) in fault.get("exits", {}).items():
+            if code != 0 or seconds > SIGTERM_SECONDS:
+                yield f"{name} exited with {code} after {seconds} s: {fault}"
+
+
+def no_orphans(cluster):
+    yield from (str(fault) for fault in cluster.of("fault") if fault.get("orphans"))
+
+
+def strangers_get_nothing(cluster):
+    for tried in cluster.of("stranger"):
+        is_let_in = (
+            tried.get("code") not in [0, 401, 403] if tried["tries"] == "http" else tried.get("code") == 0
+        )
+        if is_let_in or tried.get("stdout") or tried.get("received_bytes", 0) > MOST_BYTES_TO_A_STRANGER:
+            yield str(tried)
+    for view in cluster.of("cluster"):
+        if "stranger" in [*view["workers"], *view["jobs"]]:
+            yield f"a stranger is in {view}"
+
+
+def strangers_are_shut_out(cluster):
+    for tried in (it for it in cluster.of("stranger") if "was_closed" in it):
+        faults, host = cluster.faults_in(tried["asked"], tried["at"], 0), tried["address"].rpartition(":")[0]
+        is_excused = any(host in fault.get("addresses", [host]) for fault in faults)
+        if not is_excused and (not tried["was_closed"] or tried["at"] - tried["asked"] > SHUT_OUT_SECONDS):
+            yield str(tried)
+
+
+def logs_keep_secrets(cluster):
+    yield from (f"a secret is in {it['with_secrets']}" for it in cluster.of("logs") if it["with_secrets"])
+
+
+def queue_is_bounded(cluster):
+    bound = cluster.last("settings").get("max_queued_jobs", math.inf)
+    yield from (str(it) for it in cluster.of("cluster") if list(it["jobs"].values()).count("queued") > bound)
+
+
+def transfers_are_bounded(cluster):
+    bound = cluster.last("settings").get("max_store_transfers", math.inf)
+    yield from (str(it) for it in cluster.of("cluster") if it["peak_store_transfers"] > bound)
+
+
+def retention_is_kept(cluster):
+    retention = cluster.last("settings").get("retention_seconds", math.inf)
+    for end in cluster.of("end"):
+        for name, job in cluster.jobs.items():
+            ended = job.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
+            calm_since = max([ended + retention, *(fault["until"] for fault in cluster.of("fault"))])
+            has_history = any(file.startswith(f"history/{name}/") for file in end["store"])
+            if end["at"] < ended + retention and name not in end["jobs"]:
+                yield f"{name} was no longer listed {end['at'] - ended:.0f} s after its end"
+            if end["at"] > calm_since + SWEEP_SECONDS and (name in end["jobs"] or has_history):
+                yield f"{name} was still listed, or had its history, {end['at'] - ended:.0f} s after its end"
+
+
+def ended_jobs_leave_the_store(cluster):
+    """But a sleeper may leave a file."""
+    for end in cluster.of("end"):
+        for name, job in cluster.jobs.items():
+            had_sleeper = any(not it["what"].startswith(("kill", "SIGTERM")) for it in job.hits())
+            if (left := [it for it in end["store"] if it.startswith(f"jobs/{name}/")]) and not had_sleeper:
+                yield f"{name} left {left[:5]}"
+
+
+PROMISES = {
+    "no process dies unasked": nothing_crashes,
+    "SIGTERM ends a process with 0 within 20 s": sigterm_ends_well,
+    "no executor outlives its worker": no_orphans,
+    "a stranger gets nothing": strangers_get_nothing,
+    "a stranger is shut out": strangers_are_shut_out,
+    "no secret is in a log": logs_keep_secrets,
+    "the queue is bounded": queue_is_bounded,
+    "transfers are bounded": transfers_are_bounded,
+    "retention is kept": retention_is_kept,
+    "an ended job leaves the store": ended_jobs_leave_the_store,
+}

@@ -1,0 +1,80 @@
+"""Aims faults at running jobs, one on a machine at a time, and logs them. It never sees the record."""
+
+import contextlib
+import threading
+import time
+from dataclasses import dataclass
+
+from client import now
+
+PHASES = ["loading", "running", "running", "running", "running", "recovering", "writing"]
+AIM_SECONDS = 1
+
+
+@dataclass
+class Aim:
+    leader: str
+    members: list
+
+
+class Busy(Exception):
+    """A fault wanted a machine that another has."""
+
+
+class Dealer:
+    def __init__(self, cluster, log):
+        self.cluster, self.log = cluster, log
+        self.busy, self.lock = set(), threading.Lock()
+
+    def look(self):
+        cluster = self.cluster
+        for name, address in zip(cluster.coordinators, cluster.client.http_addresses, strict=True):
+            if name not in self.busy and (view := cluster.client.http(address, "/api/cluster", "GET", 1)[1]):
+                return name, view
+        return None, {"jobs": [], "workers": []}
+
+    def aim(self, random):
+        """At a job in a random phase, or failing that at any job that has workers."""
+        phase, deadline = random.choice(PHASES), time.monotonic() + AIM_SECONDS
+        while True:
+            leader, view = self.look()
+            is_late = time.monotonic() > deadline
+            jobs = [job["job"] for job in view["jobs"] if job["state"] == phase or is_late]
+            teams = [[it["name"] for it in view["workers"] if it["job"] == job] for job in jobs]
+            if teams := [team for team in teams if team]:
+                team = random.choice(teams)
+                return Aim(leader, random.sample(team, len(team)))
+            if is_late:
+                return None
+            time.sleep(0.05)
+
+    @contextlib.contextmanager
+    def fault(self, what, names, workers=None, **facts):
+        """Holds the machines. `workers` are those that a job may lose by it, if not just those machines."""
+        with self.lock:
+            if self.busy & set(names):
+                raise Busy
+            self.busy |= set(names)
+        cluster, at = self.cluster, now()
+        facts["workers"] = [it for it in names if it in cluster.workers] if workers is None else workers
+        facts["addresses"] = [cluster.network.host(name) for name in names]
+        facts["is_wide"] = any(name not in cluster.workers for name in names)
+        for name in names:
+            self.note_crash(name)
+        yield facts
+        self.log.note("fault", at=at, until=now(), what=what, **facts)
+        self.busy -= set(names)
+
+    def note_crash(self, name):
+        machine = self.cluster.machines.get(name)
+        if machine and (code := machine.process.poll()) is not None:
+            self.log.note("crash", name=name, code=code)
+            machine.start()
+
+    def deal(self, faults, random, seconds):
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            if aim := self.aim(random):
+                with contextlib.suppress(Busy):
+                    random.choice(faults)(self, aim, random)
+                time.sleep(random.uniform(0, 1))

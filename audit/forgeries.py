@@ -1,0 +1,164 @@
+"""For each promise, small lies to put into a sound record, which that promise's check must catch.
+
+A lie raises LookupError if the record has nothing for it to change.
+"""
+
+import copy
+
+from promises import SUCCESS
+
+
+def forge(record, lie):
+    """The doctored record, or None if the lie does not fit."""
+    forged = type(record)(record.name, copy.deepcopy(record.events))
+    try:
+        lie(forged)
+    except LookupError:
+        return None
+    return type(record)(record.name, forged.events)
+
+
+def having(record, kind, **facts):
+    return [event for event in record.of(kind) if facts.items() <= event.items()][-1]
+
+
+def with_field(record, kind, field):
+    return [event for event in record.of(kind) if event.get(field)][0]
+
+
+def after_a_checkpoint(job):
+    """The second status that shows one."""
+    return [status for status in job.of("status") if status["checkpoint_superstep"]][1]
+
+
+def lose_a_message(job):
+    having(job, "wait", code=0)["report"]["messages_received"] -= 1
+
+
+def mark_late(job):
+    having(job, "wait", code=0)
+    for listing in job.of("listing"):
+        listing["at"] += 60 * (SUCCESS in listing["files"])
+
+
+def add_a_late_part(job):
+    listing = job.last("listing")
+    files = {**listing["files"], "part-x.parquet": listing["files"][SUCCESS]}
+    job.events.append({**listing, "at": listing["at"] + 1, "files": files})
+
+
+def reopen(job):
+    status = job.last("status")
+    job.events.append({**status, "at": status["at"] + 1, "state": "running"})
+
+
+def reopen_by_http(job):
+    later = max(event.get("until", event["at"]) for event in job.events) + 60
+    job.events.append({**having(job, "http", state="running"), "asked": later, "at": later})
+
+
+def evict_a_bystander(job):
+    statuses = [it for it in job.of("status") if it["state"] not in ["done", "cancelled"]]
+    statuses[-2]["workers"] = [*statuses[-2]["workers"], "bystander"]
+
+
+def blame_no_worker(job):
+    having(job, "status", attempt=1), having(job, "status", attempt=2)
+    for fault in job.of("fault"):
+        fault["workers"] = []
+
+
+def lose_the_marker(job):
+    job.events.append({**job.last("fault"), "kind": "power", "lost": ["canaries/0", f"output/{SUCCESS}"]})
+
+
+def cancel_in_vain(job):
+    having(job, "wait", code=0)
+    job.events.append({"at": job.last("wait")["at"], "job": job.name, "kind": "cancel", "code": 0})
+
+
+def lose_the_history(job):
+    job.of("history")[0].update(code=404, at=job.last("wait")["report"]["ended_unix_seconds"])
+
+
+def add_to(kind, **facts):
+    return lambda cluster: cluster.events.append({"at": 0, "job": None, "kind": kind, **facts})
+
+
+def overfill_the_queue(cluster):
+    jobs = range(cluster.last("settings")["max_queued_jobs"] + 1)
+    cluster.of("cluster")[0]["jobs"] = dict.fromkeys(jobs, "queued")
+
+
+def forget_all_at_once(cluster):
+    cluster.of("end")[0].update(jobs=[], at=cluster.of("wait")[0]["at"])
+
+
+def never_expire(cluster):
+    cluster.of("end")[0].update(jobs=list(cluster.jobs), at=cluster.of("end")[0]["at"] + 1e7)
+
+
+def leave_checkpoints(cluster):
+    cluster.of("end")[0]["store"] += [f"jobs/{name}/checkpoints/1-5/0" for name in cluster.jobs]
+    for fault in cluster.of("fault"):
+        fault["what"] = "kill"
+
+
+LIES = {
+    "it finishes": [lambda job: job.last("wait").update(code=None)],
+    "the answer is right": [
+        lambda job: having(job, "wait", code=0) and job.events.append({"at": 0, "kind": "verify", "code": 1}),
+        lambda job: having(job, "answer", program="checksum")["values"].append("another"),
+        lambda job: having(job, "answer")["ids"].append("another"),
+        lambda job: having(job, "answer", program="pagerank").update(worst_relative_error=2e-9),
+        lambda job: having(job, "answer", program="pagerank").update(sum=1 - 2e-9),
+    ],
+    "no message is lost or doubled": [lose_a_message],
+    "done means written": [mark_late, lambda job: having(job, "http", state="done").update(files=[])],
+    "the output only grows, until _SUCCESS": [add_a_late_part],
+    "it resumes from its last checkpoint": [lambda job: after_a_checkpoint(job).update(superstep=0)],
+    "history is not rewritten": [reopen],
+    "the API agrees with the command": [reopen_by_http],
+    "too few workers do not advance": [
+        lambda job: after_a_checkpoint(job).update(state="running", workers=[])
+    ],
+    "a wait has a reason": [lambda job: after_a_checkpoint(job).update(state="paused", reason=None)],
+    "a retried submit is one job": [lambda job: job.last("submit").update(stdout="another")],
+    "a job keeps its id and its folder": [
+        lambda job: having(job, "clash", over="id").update(code=0),
+        lambda job: having(job, "clash", over="output").update(code=0, wait_code=0),
+    ],
+    "cancel tells the truth": [
+        cancel_in_vain,
+        lambda job: (
+            having(job, "status", state="cancelled") and job.last("listing").update(files={"part": 1})
+        ),
+    ],
+    "only a fault's victims leave the job": [evict_a_bystander],
+    "only a worker's fault rolls a job back": [blame_no_worker],
+    "a job has its history": [lose_the_history],
+    "the report's times add up": [lambda job: job.last("wait")["report"]["seconds"].update(total=1e6)],
+    "a power cut loses no confirmed file": [lose_the_marker],
+    "every fault hit": [lambda job: job.last("fault").update(at=0, job=job.name)],
+    "no process dies unasked": [add_to("crash", name="w0", code=101)],
+    "SIGTERM ends a process with 0 within 20 s": [
+        lambda cluster: with_field(cluster, "fault", "exits")["exits"].update(w0=[143, 0.1]),
+        lambda cluster: with_field(cluster, "fault", "exits")["exits"].update(w0=[0, 21]),
+    ],
+    "no executor outlives its worker": [lambda cluster: having(cluster, "fault").update(orphans=1)],
+    "a stranger gets nothing": [
+        lambda cluster: having(cluster, "stranger", tries="http").update(code=200),
+        lambda cluster: having(cluster, "stranger", tries="garbage").update(received_bytes=1000),
+        lambda cluster: having(cluster, "cluster")["workers"].append("stranger"),
+    ],
+    "a stranger is shut out": [add_to("stranger", asked=-30, address="a:1", tries="idle", was_closed=False)],
+    "no secret is in a log": [lambda cluster: having(cluster, "logs").update(with_secrets=["c0.log"])],
+    "the queue is bounded": [overfill_the_queue],
+    "transfers are bounded": [
+        lambda it: having(it, "cluster").update(
+            peak_store_transfers=it.last("settings")["max_store_transfers"] + 1
+        )
+    ],
+    "retention is kept": [forget_all_at_once, never_expire],
+    "an ended job leaves the store": [leave_checkpoints],
+}

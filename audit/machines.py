@@ -1,0 +1,109 @@
+"""A cluster whose machines are network namespaces on one bridge. Start it in namespaces of its own."""
+
+import collections
+import contextlib
+import os
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+SUBNET = "198.51.100"
+LISTEN_PORT, HTTP_PORT = 7000, 7080
+NOBODY = "02:00:00:00:01:00"
+
+
+def enter(machine):
+    return [] if machine == "client" else ["nsenter", f"--net=/run/netns/{machine}"]
+
+
+def ip(commands, machine="client"):
+    subprocess.run([*enter(machine), "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+class Network:
+    """`client` is the caller's own machine. A link is cut by sending its packets to nobody."""
+
+    def __init__(self, names):
+        self.numbers = {name: number for number, name in enumerate(["client", *names], 1)}
+        self.cuts, self.lock = collections.Counter(), threading.Lock()
+        subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
+        ip([f"link add wire address {self.hardware('client')} type bridge"])
+        for name in names:
+            peer = f"peer name wire address {self.hardware(name)} netns {name}"
+            ip([f"netns add {name}", f"link add to-{name} up master wire type veth {peer}"])
+        for name in self.numbers:
+            setup = ["link set lo up", "link set wire up", f"address add {self.host(name)}/24 dev wire"]
+            ip([*setup, *(self.route(name, other) for other in self.numbers if other != name)], name)
+
+    def throttle(self, name, megabits_per_second):
+        """What a machine sends. It makes a small job last, and spares the cores."""
+        bucket = ["tbf", "rate", f"{megabits_per_second}mbit", "burst", "16k", "latency", "100ms"]
+        subprocess.run([*enter(name), "tc", "qdisc", "add", "dev", "wire", "root", *bucket], check=True)
+
+    def host(self, name):
+        return f"{SUBNET}.{self.numbers[name]}"
+
+    def hardware(self, name):
+        return f"02:00:00:00:00:{self.numbers[name]:02x}"
+
+    def route(self, sender, receiver):
+        hardware = NOBODY if self.cuts[sender, receiver] else self.hardware(receiver)
+        return f"neighbour replace {self.host(receiver)} lladdr {hardware} dev wire nud permanent"
+
+    def change(self, links, step):
+        with self.lock:
+            for link in links:
+                self.cuts[link] += step
+            for sender in {sender for sender, _ in links}:
+                ip([self.route(*link) for link in links if link[0] == sender], sender)
+
+    @contextlib.contextmanager
+    def cut(self, links):
+        """Loses all packets of each (sender, receiver)."""
+        self.change(links, 1)
+        yield
+        self.change(links, -1)
+
+
+class Machine:
+    """It runs one process, which leads a group."""
+
+    def __init__(self, name, words, log):
+        self.name, self.log, self.scratch = name, log, None
+        self.words = [*enter(name), *map(str, words)]
+
+    def start(self):
+        self.started_at = time.time()
+        with open(self.log, "a") as log:
+            self.process = subprocess.Popen(self.words, stdout=log, stderr=log, start_new_session=True)
+
+    def send(self, number, to_group=True):
+        with contextlib.suppress(ProcessLookupError):
+            (os.killpg if to_group else os.kill)(self.process.pid, number)
+
+    def signal_all(self, number):
+        """Its children too, whatever their group."""
+        for pid in [self.process.pid, *self.children()]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def kill(self):
+        self.signal_all(signal.SIGKILL)
+        self.process.wait()
+
+    def children(self):
+        pids = []
+        with contextlib.suppress(OSError):
+            for file in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
+                with contextlib.suppress(OSError):
+                    pids += map(int, file.read_text().split())
+        return pids
+
+
+def is_alive(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+    except OSError:
+        return False

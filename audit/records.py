@@ -1,0 +1,79 @@
+"""A record as the checker sees it: one cluster's events, and each job's among them."""
+
+import collections
+import gzip
+import itertools
+import json
+import math
+
+ENDED = {"done", "failed", "cancelled"}
+# A fault that has been undone can still be the reason for a verdict: three failure timeouts, and a margin.
+VERDICT_SECONDS = 20
+
+
+class Events:
+    def __init__(self, events):
+        self.events, self.by_kind = sorted(events, key=lambda event: event["at"]), {}
+        for event in self.events:
+            self.by_kind.setdefault(event["kind"], []).append(event)
+
+    def of(self, kind):
+        return self.by_kind.get(kind, [])
+
+    def last(self, kind):
+        return (self.of(kind) or [{}])[-1]
+
+    def changes(self, kind):
+        return itertools.pairwise(self.of(kind))
+
+    def faults_in(self, start, end, lasting_seconds=VERDICT_SECONDS):
+        return [it for it in self.of("fault") if it["at"] <= end and start <= it["until"] + lasting_seconds]
+
+
+class Job(Events):
+    """One job's events, with its cluster's faults and settings. Every status has its workers."""
+
+    def __init__(self, name, events):
+        super().__init__(events)
+        self.name, workers = name, []
+        for status in self.of("status"):
+            workers = status.setdefault("workers", workers)
+
+    def status_at(self, moment):
+        return next((status for status in reversed(self.of("status")) if status["at"] <= moment), {})
+
+    def hits(self):
+        """The faults that came while it had workers, to one of those, to a coordinator or to the store."""
+        ended = self.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
+
+        def is_hit(fault):
+            status = self.status_at(fault["at"])
+            if not status or status["state"] in ENDED or not status["workers"] or fault["at"] > ended:
+                return False
+            return fault["job"] or fault.get("is_wide") or set(fault["workers"]) & set(status["workers"])
+
+        return list(filter(is_hit, self.of("fault")))
+
+
+class Cluster(Events):
+    def __init__(self, name, events):
+        super().__init__(events)
+        by_job = collections.defaultdict(list)
+        for event in self.events:
+            by_job[event.setdefault("job", None)].append(event)
+        shared = [event for event in by_job.pop(None, []) if event["kind"] in ["fault", "settings"]]
+        self.name, self.jobs = name, {job: Job(job, its + shared) for job, its in by_job.items()}
+
+
+def read(paths):
+    """A folder holds one cluster's record. The files that are named are together another's."""
+
+    def events(files):
+        for file in files:
+            with (gzip.open if file.suffix == ".gz" else open)(file, "rt") as lines:
+                yield from map(json.loads, lines)
+
+    groups = {str(path): sorted(path.rglob("*.jsonl*")) for path in paths if path.is_dir()}
+    if files := [path for path in paths if not path.is_dir()]:
+        groups[str(files[0])] = files
+    return [Cluster(name, events(its)) for name, its in groups.items()]

@@ -1,0 +1,123 @@
+"""Graphs, and each program's answer from its definition. Nothing here comes from the engine."""
+
+import heapq
+from functools import cached_property
+
+import numpy as np
+
+FILES_A_GRAPH = 4
+
+
+class Graph:
+    def __init__(self, sources, targets, weights=None):
+        self.ids, ends = np.unique(np.concatenate([sources, targets]).astype(np.uint64), return_inverse=True)
+        by_target = np.argsort(ends[len(sources) :], kind="stable")
+        self.sources, self.targets = ends[: len(sources)][by_target], ends[len(sources) :][by_target]
+        self.weights = None if weights is None else weights[by_target]
+
+    @cached_property
+    def runs_of_targets(self):
+        return np.unique(self.targets, return_index=True)
+
+    def sum_over_in_edges(self, values):
+        targets, starts = self.runs_of_targets
+        sums = np.zeros_like(values)
+        sums[targets] = np.add.reduceat(values[self.sources], starts)
+        return sums
+
+    def files(self):
+        columns = [self.ids[self.sources], self.ids[self.targets]]
+        columns += [] if self.weights is None else [self.weights]
+        lines = [
+            "\t".join(map(repr, row)) + "\n" for row in zip(*(it.tolist() for it in columns), strict=True)
+        ]
+        return {f"edges-{n}.tsv": "".join(lines[n::FILES_A_GRAPH]).encode() for n in range(FILES_A_GRAPH)}
+
+
+def web(vertices, edges):
+    """Ids from all 64 bits, hubs, dangling vertices, duplicates and self-loops."""
+    random = np.random.default_rng(1)
+    ids = random.integers(0, 2**64, vertices, np.uint64)
+    ids[:2] = 0, 2**64 - 1
+    targets = (vertices * random.random(edges) ** 4).astype(int)
+    return Graph(ids[random.integers(0, vertices * 0.9, edges)], ids[targets])
+
+
+def eightfold(vertices):
+    """Every out-degree is 8, so that Katz centrality with an alpha of 1/8 forgets no message."""
+    return Graph(np.arange(8 * vertices) // 8, np.random.default_rng(2).integers(0, vertices, 8 * vertices))
+
+
+def ribbon(width, length):
+    """A long grid with fractional weights and a twentieth of its arcs missing, and then many short pieces."""
+    random, cells = np.random.default_rng(3), np.arange(width * length).reshape(length, width)
+    near = np.concatenate([cells[:-1].ravel(), cells[:, :-1].ravel()])
+    far = np.concatenate([cells[1:].ravel(), cells[:, 1:].ravel()])
+    sources, targets = np.concatenate([near, far]), np.concatenate([far, near])
+    is_cut = (sources > cells.size * 0.9) & (sources // (7 * width) != targets // (7 * width))
+    kept = (random.random(len(sources)) > 0.05) & ~is_cut
+    return Graph(sources[kept], targets[kept], random.random(kept.sum()) * 100)
+
+
+def checksum(graph, iterations):
+    values = graph.ids
+    for _ in range(iterations):
+        z = values + graph.sum_over_in_edges(values) + np.uint64(0x9E3779B97F4A7C15)
+        z = (z ^ (z >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+        z = (z ^ (z >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+        values = z ^ (z >> np.uint64(31))
+    return values
+
+
+def pagerank(graph, iterations, damping):
+    count = len(graph.ids)
+    degrees, ranks = np.bincount(graph.sources, minlength=count), np.full(count, 1 / count)
+    for _ in range(iterations):
+        inflow = graph.sum_over_in_edges(ranks / np.maximum(degrees, 1))
+        ranks = (1 - damping) / count + damping * (inflow + ranks[degrees == 0].sum() / count)
+    return ranks
+
+
+def sssp(graph, source):
+    arcs = [[] for _ in graph.ids]
+    for start, end, weight in zip(
+        graph.sources.tolist(), graph.targets.tolist(), graph.weights.tolist(), strict=True
+    ):
+        arcs[start].append((end, weight))
+    distances, frontier = [np.inf] * len(arcs), [(0.0, graph.ids.tolist().index(source))]
+    while frontier:
+        distance, vertex = heapq.heappop(frontier)
+        if distance < distances[vertex]:
+            distances[vertex] = distance
+            for end, weight in arcs[vertex]:
+                heapq.heappush(frontier, (distance + weight, end))
+    return np.array(distances)
+
+
+def wcc(graph):
+    parents = list(range(len(graph.ids)))
+
+    def root(vertex):
+        while parents[vertex] != vertex:
+            parents[vertex] = vertex = parents[parents[vertex]]
+        return vertex
+
+    for ends in zip(graph.sources.tolist(), graph.targets.tolist(), strict=True):
+        least, other = sorted(map(root, ends))
+        parents[other] = least
+    return graph.ids[[root(vertex) for vertex in range(len(parents))]]
+
+
+def katz(graph, iterations, alpha):
+    values = np.ones(len(graph.ids))
+    for _ in range(iterations):
+        values = 1 + alpha * graph.sum_over_in_edges(values)
+    return values
+
+
+def stir(graph, rounds):
+    prime = 1_000_003
+    values = (graph.ids % np.uint64(prime)).astype(np.int64)
+    for _ in range(rounds):
+        values = (values * 31 + graph.sum_over_in_edges(values) + values.sum()) % prime
+    return values

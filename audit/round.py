@@ -1,0 +1,153 @@
+"""One seed's cluster, with `record` as its client, under faults. `run` starts it in namespaces."""
+
+import atexit
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+from random import Random
+
+import faults
+import storage
+from client import Client, Log, in_background, insist
+from dealer import Dealer
+from machines import HTTP_PORT, LISTEN_PORT, Machine, Network
+
+THEMES = ["mixed", "sigterm", "workers", "mixed", "network", "leaders", "mixed", "store"]
+WORKER_COUNT, WORKER_MEGABITS_PER_SECOND = 10, 20
+
+
+class Cluster:
+    def __init__(self, options, settings, folder, scratch):
+        self.coordinators, self.workers = ["c0", "c1"], [f"w{number}" for number in range(WORKER_COUNT)]
+        self.network = Network([*self.coordinators, *self.workers, "store"])
+        self.failure_timeout_seconds, self.folder, self.machines = (
+            settings["failure_timeout_seconds"],
+            folder,
+            {},
+        )
+        self.disk = scratch / "disk"
+        self.disk.mkdir()
+        (scratch / "loop").symlink_to("disk")
+        self.root = (
+            self.start_bucket(options["weed"], settings["seed"]) if settings["has_bucket"] else self.disk
+        )
+        http = [self.address(name, HTTP_PORT) for name in self.coordinators]
+        self.client = Client(options["binary"], f"{self.root}/store", http)
+        policy = ["--failure-timeout", f"{self.failure_timeout_seconds}s"]
+        policy += ["--retention", f"{settings['retention_seconds']}s"]
+        policy += ["--max-queued-jobs", settings["max_queued_jobs"]]
+        policy += ["--max-store-transfers", settings["max_store_transfers"]]
+        for name, address in zip(self.coordinators, http, strict=True):
+            self.start_lockstep(name, "coordinator", "--http", address, *policy)
+        for name in self.workers:
+            (scratch / name).mkdir()
+            self.network.throttle(name, WORKER_MEGABITS_PER_SECOND)
+            resources = ["--threads", 1, "--memory", "512MiB", "--scratch", scratch / name]
+            self.start_lockstep(name, "worker", "--name", name, "--tls", settings["tls"], *resources)
+            self.machines[name].scratch = scratch / name
+        self.client.fetch_token()
+        if not insist(self.is_whole):
+            sys.exit("the cluster did not form")
+
+    def address(self, name, port=LISTEN_PORT):
+        return f"{self.network.host(name)}:{port}"
+
+    def start(self, name, words):
+        self.machines[name] = Machine(name, words, self.folder / f"{name}.log")
+        self.machines[name].start()
+
+    def start_lockstep(self, name, *words):
+        self.start(
+            name, [self.client.binary, *words, "--store", self.client.store, "--listen", self.address(name)]
+        )
+
+    def start_bucket(self, weed, seed):
+        # SeaweedFS names sockets in /tmp after its ports, so those must differ even between namespaces.
+        ports = {
+            name: 2000 + seed % 1000 * 4 + n for n, name in enumerate(["master", "volume", "filer", "s3"])
+        }
+        for name, port in ports.items():
+            atexit.register(Path(f"/tmp/seaweedfs-{name}-grpc-{port + 10000}.sock").unlink, missing_ok=True)
+        keys = {"accessKey": "audit", "secretKey": "the-audits-own-key"}
+        identities = [{"name": "audit", "credentials": [keys]}, {"name": "anonymous"}]
+        config = self.disk / "identities.json"
+        config.write_text(json.dumps({"identities": [{**it, "actions": ["Admin"]} for it in identities]}))
+        os.environ.update(
+            AWS_ENDPOINT_URL=f"http://{self.address('store', ports['s3'])}", AWS_REGION="us-east-1"
+        )
+        os.environ.update(AWS_ACCESS_KEY_ID=keys["accessKey"], AWS_SECRET_ACCESS_KEY=keys["secretKey"])
+        words = [
+            "env",
+            "GOMAXPROCS=4",
+            weed,
+            "server",
+            f"-dir={self.disk}",
+            f"-ip={self.network.host('store')}",
+        ]
+        words += ["-s3", f"-s3.config={config}", "-master.telemetry=false", "-master.peers=none"]
+        words += [f"-filer.localSocket={self.disk}/filer.sock", f"-s3.localSocket={self.disk}/s3.sock"]
+        words += [f"-{name}.port={port}" for name, port in ports.items()]
+        self.start("store", [*words, "-volume.max=100", "-master.volumeSizeLimitMB=1024"])
+        insist(lambda: storage.s3("PUT", "audit"))
+        insist(lambda: storage.s3("PUT", "audit/ready", b"yes"))
+        return "s3://audit"
+
+    def is_whole(self):
+        _, view = self.client.ask_leader("/api/cluster") or (0, None)
+        return view and len(view["workers"]) == len(self.workers) or None
+
+    def logs_with_secrets(self):
+        secrets = [self.client.token, os.environ.get("AWS_SECRET_ACCESS_KEY")]
+        logs = [machine.log for name, machine in self.machines.items() if name != "store"]
+        return [log.name for log in logs if any(it and it in log.read_text() for it in secrets)]
+
+
+def draw_settings(seed):
+    random, theme = Random(seed), THEMES[seed % len(THEMES)]
+    return {
+        "seed": seed,
+        "theme": theme,
+        "has_bucket": random.random() < (0.7 if theme == "store" else 0.3),
+        "tls": random.choice(["always", "always", "always", "auto", "never"]),
+        "failure_timeout_seconds": 2,
+        "retention_seconds": random.choice([5, 86400]),
+        "max_queued_jobs": random.choice([1, 16]),
+        "max_store_transfers": random.choice([2, 32]),
+    }
+
+
+def main(options, seed):
+    folder, scratch = Path(options["results"], str(seed)), Path(options["scratch"], str(seed))
+    scratch.mkdir()
+    os.environ["TMPDIR"] = str(scratch)
+    settings, log = draw_settings(seed), Log(folder / "faults.jsonl")
+    cluster = Cluster(options, settings, folder, scratch)
+    log.note("settings", **settings)
+    words = [sys.executable, Path(__file__).with_name("record"), "--store", cluster.client.store]
+    words += ["--data", cluster.root, "--results", folder, "--seed", seed, "--users", 5]
+    words += [
+        word for name in ["binary", "katz", "answers", "seconds"] for word in (f"--{name}", options[name])
+    ]
+    words += ["--http", *cluster.client.http_addresses]
+    words += ["--ports", *map(cluster.address, cluster.coordinators + cluster.workers)]
+    recorder = subprocess.Popen(map(str, words), stdout=subprocess.PIPE)
+    recorder.stdout.readline()
+    dealer, deck = Dealer(cluster, log), faults.themes(settings["has_bucket"])[settings["theme"]]
+    hands = [Random(f"{seed} hand {n}") for n in range(1 if settings["theme"] in ["leaders", "store"] else 2)]
+    for hand in [in_background(dealer.deal, deck, it, options["seconds"]) for it in hands]:
+        hand.join()
+    code = recorder.wait()
+    for name in cluster.machines:
+        dealer.note_crash(name)
+    log.note("logs", with_secrets=cluster.logs_with_secrets())
+    for machine in cluster.machines.values():
+        machine.kill()
+    shutil.rmtree(scratch, ignore_errors=True)
+    sys.exit(code)
+
+
+if __name__ == "__main__":
+    main(json.loads(sys.argv[1]), int(sys.argv[2]))

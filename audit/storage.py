@@ -1,0 +1,79 @@
+"""Folders and buckets, seen without Lockstep's help.
+
+A bucket is at `AWS_ENDPOINT_URL`, and must serve unsigned requests. Storage that is away raises OSError.
+"""
+
+import contextlib
+import hashlib
+import http.client
+import os
+import urllib.parse
+from pathlib import Path
+from xml.etree import ElementTree
+
+
+def request(address, method, path, body=None, headers=None, timeout_seconds=10):
+    """The code and the body of the reply from HOST:PORT. The code is 0 if there was none."""
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=timeout_seconds)) as connection:
+        try:
+            connection.request(method, path, body, headers or {})
+            reply = connection.getresponse()
+            return reply.status, reply.read()
+        except (OSError, http.client.HTTPException) as error:
+            return 0, str(error).encode()
+
+
+def s3(method, path, body=None):
+    address = urllib.parse.urlsplit(os.environ["AWS_ENDPOINT_URL"]).netloc
+    code, reply = request(address, method, "/" + path.removeprefix("s3://"), body)
+    if code != 200:
+        raise OSError(f"{method} {path} gave {code}: {reply[:200]}")
+    return reply
+
+
+def read(url):
+    return s3("GET", url) if url.startswith("s3://") else Path(url).read_bytes()
+
+
+def write(url, content):
+    if url.startswith("s3://"):
+        s3("PUT", url, content)
+    else:
+        Path(url).parent.mkdir(parents=True, exist_ok=True)
+        Path(url).write_bytes(content)
+
+
+def digest(content):
+    return hashlib.sha256(content).hexdigest()[:12]
+
+
+def describe_files(url):
+    """The size and a version of each file under a URL, by name."""
+    return describe_objects(url) if url.startswith("s3://") else describe_folder(Path(url))
+
+
+def describe_folder(folder):
+    def raise_unless_missing(error):
+        if not isinstance(error, FileNotFoundError):
+            raise error
+
+    walk = os.walk(folder, onerror=raise_unless_missing)
+    contents = {
+        Path(parent, name): Path(parent, name).read_bytes() for parent, _, names in walk for name in names
+    }
+    return {str(file.relative_to(folder)): [len(it), digest(it)] for file, it in sorted(contents.items())}
+
+
+def describe_objects(url):
+    bucket, _, folder = url.removeprefix("s3://").partition("/")
+    query, files = {"list-type": 2, "prefix": f"{folder}/"}, {}
+    while True:
+        page = ElementTree.fromstring(s3("GET", f"{bucket}?{urllib.parse.urlencode(query)}"))
+        for entry in page.iterfind("{*}Contents"):
+            key, size, *version = (
+                entry.findtext("{*}" + it) for it in ["Key", "Size", "ETag", "LastModified"]
+            )
+            files[key.removeprefix(f"{folder}/")] = [int(size), digest("".join(version).encode())]
+        if not (token := page.findtext("{*}NextContinuationToken")):
+            return files
+        query["continuation-token"] = token
