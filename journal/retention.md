@@ -20,7 +20,8 @@ starts both afresh.
 
 It lay under its hash alone, shared by all jobs. Any rule for deleting it then races with a client that has just uploaded
 the same bytes for a new job. It now lies in the job's own folder, which no other job will ever use. That costs nothing,
-as each submission uploaded it anyway.
+as each submission uploaded it anyway. The audit noticed that a refused or repeated submission leaves its copy until a sweep.
+The client does not remove it, since another client may just have had the same job accepted.
 
 ## Whose clock
 
