@@ -7,7 +7,7 @@
 - **One raw public key, derived from the store's secret.** Certificates would bring in clocks and host names, and all who can
   read the store are equally trusted anyway.
 - **Connections to a coordinator are always encrypted.** They carry little, so only links have an option.
-- **Two sessions for an encrypted link.** The worker must authenticate a caller before its executor hears of it, and a session of rustls cannot
+- **Two sessions for a link,** unless it is clear and within one machine. The worker must authenticate a caller before its executor hears of it, and a session of rustls cannot
   move between processes. Extracting its keys would have meant a record layer of our own.
 - **A user's binary makes its own links,** for the same reason. While it is being fetched, the executor calls its neighbours only to be waited for.
 - **One thread conducts all handshakes** of a port, and a connection gets its own only once it is proved and has spoken.
@@ -29,3 +29,8 @@ A call now takes more round trips, so the first version dialled on 16 threads in
 With 1,000 workers on 32 cores the machine ran out of threads in four runs of six: they needed 2 to 5 attempts, and one was stopped after 35 s. Each repeated call was
 also a repeated handshake. Now four threads take peers from a queue, wait out a slow call, and double only when all are stuck. One run in the clear and one encrypted
 then took one attempt each, and 5.4 and 7.1 s against 5.3 to 6.9 s before authentication. The workers' peaks add up to 33 and 34 GiB against 27, which has not been explained.
+
+At first the session with the *worker* settled whether a link was encrypted, and all workers have one key. With one worker on `--tls always` and one on `never`, a
+relay without the secret was sent a running job's frames in the clear, in two ways. It steered the second's call to that worker's own port, where both ends said "never" (2 tries
+of 2). Or it fed the second's answer back to its own port, where it passed for a call (4 of 14). Now only the executors' session, which names both ends, turns encryption off,
+and each step has a tag. The same relays then got nothing in 12 and 18 tries.

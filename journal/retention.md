@@ -36,3 +36,6 @@ that has a `clients/acme` of its own. Now only names of the exact form that our 
 
 The simulator runs with a retention of 20 s, so sweeps meet all of its faults. It never reaches the day that strays need;
 the tests of the state machines cover those.
+
+A job's folders went whole, whatever was in them. A job named `n` with its input and output under the store's `jobs/n/` was reported done, and both were then deleted. Such
+a job is now refused, and a folder of histories goes only if it holds nothing else.
