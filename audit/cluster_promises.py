@@ -7,8 +7,14 @@ SIGTERM_SECONDS = 20
 SHUT_OUT_SECONDS = 15
 # An alert of TLS, and no more.
 MOST_BYTES_TO_A_STRANGER = 64
-# No document says how soon an expired job goes.
-SWEEP_SECONDS = 10
+# For a sweep that has begun to get through.
+SWEEPING_SECONDS = 2
+
+
+def sweep_seconds(cluster):
+    """A sweep comes every tenth of the retention, from a second to an hour."""
+    retention = cluster.last("settings").get("retention_seconds", math.inf)
+    return min(max(retention / 10, 1), 3600) + SWEEPING_SECONDS
 
 
 def nothing_crashes(cluster):
@@ -20,6 +26,21 @@ def sigterm_ends_well(cluster):
         for name, (code, seconds) in fault.get("exits", {}).items():
             if code != 0 or seconds > SIGTERM_SECONDS:
                 yield f"{name} exited with {code} after {seconds} s: {fault}"
+
+
+def standby_does_not_wait(cluster):
+    for fault in (it for it in cluster.of("fault") if it.get("takeover_seconds") is not None):
+        others = [it for it in cluster.faults_in(fault["at"], fault["until"], 0) if it is not fault]
+        if fault["takeover_seconds"] >= cluster.failure_timeout_seconds() and not others:
+            yield str(fault)
+
+
+def wires_are_encrypted(cluster):
+    """With `--tls never` the links must be seen to be clear, or the wiretap has shown nothing."""
+    for tap in cluster.of("wiretap"):
+        is_clear = cluster.last("settings")["tls"] == "never"
+        if tap["control"]["clear"] or not tap["links"]["packets"] or bool(tap["links"]["clear"]) != is_clear:
+            yield f"{tap}, with --tls {cluster.last('settings')['tls']}"
 
 
 def no_orphans(cluster):
@@ -69,22 +90,28 @@ def retention_is_kept(cluster):
             has_history = any(file.startswith(f"history/{name}/") for file in end["store"])
             if end["at"] < ended + retention and name not in end["jobs"]:
                 yield f"{name} was no longer listed {end['at'] - ended:.0f} s after its end"
-            if end["at"] > calm_since + SWEEP_SECONDS and (name in end["jobs"] or has_history):
+            if end["asked"] > calm_since + sweep_seconds(cluster) and (name in end["jobs"] or has_history):
                 yield f"{name} was still listed, or had its history, {end['at'] - ended:.0f} s after its end"
 
 
 def ended_jobs_leave_the_store(cluster):
-    """But a sleeper may leave a file."""
+    """But a sleeper may leave a file, and code that is sent after the end stays until the next sweep."""
     for end in cluster.of("end"):
         for name, job in cluster.jobs.items():
+            ended = job.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
+            sent = job.last("submit").get("at", 0)
+            may_have_code = ended < sent and end["asked"] < sent + sweep_seconds(cluster)
             had_sleeper = any(not it["what"].startswith(("kill", "SIGTERM")) for it in job.hits())
-            if (left := [it for it in end["store"] if it.startswith(f"jobs/{name}/")]) and not had_sleeper:
-                yield f"{name} left {left[:5]}"
+            for file in (it for it in end["store"] if it.startswith(f"jobs/{name}/")):
+                if not (may_have_code if file.startswith(f"jobs/{name}/code/") else had_sleeper):
+                    yield f"{name} left {file}"
 
 
 PROMISES = {
     "no process dies unasked": nothing_crashes,
     "SIGTERM ends a process with 0 within 20 s": sigterm_ends_well,
+    "a standby need not wait after SIGTERM": standby_does_not_wait,
+    "the wires are encrypted": wires_are_encrypted,
     "no executor outlives its worker": no_orphans,
     "a stranger gets nothing": strangers_get_nothing,
     "a stranger is shut out": strangers_are_shut_out,

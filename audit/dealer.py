@@ -5,6 +5,7 @@ import threading
 import time
 from dataclasses import dataclass
 
+import storage
 from client import now
 
 PHASES = ["loading", "running", "running", "running", "running", "recovering", "writing"]
@@ -13,6 +14,7 @@ AIM_SECONDS = 1
 
 @dataclass
 class Aim:
+    job: str
     leader: str
     members: list
 
@@ -22,8 +24,8 @@ class Busy(Exception):
 
 
 class Dealer:
-    def __init__(self, cluster, log):
-        self.cluster, self.log = cluster, log
+    def __init__(self, cluster, log, aims_at_commits):
+        self.cluster, self.log, self.aims_at_commits = cluster, log, aims_at_commits
         self.busy, self.lock = set(), threading.Lock()
 
     def look(self):
@@ -33,20 +35,33 @@ class Dealer:
                 return name, view
         return None, {"jobs": [], "workers": []}
 
-    def aim(self, random):
-        """At a job in a random phase, or failing that at any job that has workers."""
-        phase, deadline = random.choice(PHASES), time.monotonic() + AIM_SECONDS
+    def aim(self, random, phase):
+        """At a job in that phase, or failing that at any job that has workers."""
+        deadline = time.monotonic() + AIM_SECONDS
         while True:
             leader, view = self.look()
             is_late = time.monotonic() > deadline
             jobs = [job["job"] for job in view["jobs"] if job["state"] == phase or is_late]
-            teams = [[it["name"] for it in view["workers"] if it["job"] == job] for job in jobs]
-            if teams := [team for team in teams if team]:
-                team = random.choice(teams)
-                return Aim(leader, random.sample(team, len(team)))
+            if jobs := [job for job in jobs if any(it["job"] == job for it in view["workers"])]:
+                job = random.choice(jobs)
+                members = [it["name"] for it in view["workers"] if it["job"] == job]
+                return Aim(job, leader, random.sample(members, len(members)))
             if is_late:
                 return None
             time.sleep(0.05)
+
+    def aim_at_commit(self, random):
+        """At the moment that a job's first part appears."""
+        aim, deadline = self.aim(random, "writing"), time.monotonic() + AIM_SECONDS
+        while aim and time.monotonic() < deadline:
+            with contextlib.suppress(OSError):
+                if files := storage.describe_files(f"{self.cluster.root}/outputs/{aim.job}"):
+                    return None if "_SUCCESS" in files else aim
+            time.sleep(0.002)
+        return None
+
+    def outlast_timeout(self, random, times=1):
+        time.sleep(self.cluster.failure_timeout_seconds * random.uniform(1.2, 2.5) * times)
 
     @contextlib.contextmanager
     def fault(self, what, names, workers=None, **facts):
@@ -58,7 +73,7 @@ class Dealer:
         cluster, at = self.cluster, now()
         facts["workers"] = [it for it in names if it in cluster.workers] if workers is None else workers
         facts["addresses"] = [cluster.network.host(name) for name in names]
-        facts["is_wide"] = any(name not in cluster.workers for name in names)
+        facts.setdefault("is_wide", any(name not in cluster.workers for name in names))
         for name in names:
             self.note_crash(name)
         yield facts
@@ -74,7 +89,11 @@ class Dealer:
     def deal(self, faults, random, seconds):
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
-            if aim := self.aim(random):
+            if (
+                aim := self.aim_at_commit(random)
+                if self.aims_at_commits
+                else self.aim(random, random.choice(PHASES))
+            ):
                 with contextlib.suppress(Busy):
                     random.choice(faults)(self, aim, random)
                 time.sleep(random.uniform(0, 1))

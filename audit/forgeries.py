@@ -4,8 +4,10 @@ A lie raises LookupError if the record has nothing for it to change.
 """
 
 import copy
+import math
 
-from promises import SUCCESS
+from promises import SUCCESS, was_damaged
+from records import ENDED
 
 
 def forge(record, lie):
@@ -27,7 +29,9 @@ def with_field(record, kind, field):
 
 
 def after_a_checkpoint(job):
-    """The second status that shows one."""
+    """The second status that shows one, of a job whose checkpoints nobody damaged."""
+    if was_damaged(job, math.inf):
+        raise LookupError
     return [status for status in job.of("status") if status["checkpoint_superstep"]][1]
 
 
@@ -58,7 +62,7 @@ def reopen_by_http(job):
 
 
 def evict_a_bystander(job):
-    statuses = [it for it in job.of("status") if it["state"] not in ["done", "cancelled"]]
+    statuses = [it for it in job.of("status") if it["state"] not in ENDED]
     statuses[-2]["workers"] = [*statuses[-2]["workers"], "bystander"]
 
 
@@ -82,7 +86,7 @@ def lose_the_history(job):
 
 
 def add_to(kind, **facts):
-    return lambda cluster: cluster.events.append({"at": 0, "job": None, "kind": kind, **facts})
+    return lambda record: record.events.append({"at": 0, "job": None, "kind": kind, **facts})
 
 
 def overfill_the_queue(cluster):
@@ -95,7 +99,13 @@ def forget_all_at_once(cluster):
 
 
 def never_expire(cluster):
-    cluster.of("end")[0].update(jobs=list(cluster.jobs), at=cluster.of("end")[0]["at"] + 1e7)
+    later = cluster.of("end")[0]["at"] + cluster.last("settings")["retention_seconds"] + 7200
+    cluster.of("end")[0].update(jobs=list(cluster.jobs), asked=later, at=later)
+
+
+def leave_code(cluster):
+    end = cluster.of("end")[0]
+    end.update(store=[f"jobs/{name}/code/0" for name in cluster.jobs], asked=end["at"] + 7200)
 
 
 def leave_checkpoints(cluster):
@@ -106,6 +116,10 @@ def leave_checkpoints(cluster):
 
 LIES = {
     "it finishes": [lambda job: job.last("wait").update(code=None)],
+    "a program that raises says where": [
+        lambda job: having(job, "status", state="failed").update(reason="lost")
+    ],
+    "a sound cluster gives a status": [add_to("unanswered", asked=0, code=1)],
     "the answer is right": [
         lambda job: having(job, "wait", code=0) and job.events.append({"at": 0, "kind": "verify", "code": 1}),
         lambda job: having(job, "answer", program="checksum")["values"].append("another"),
@@ -145,6 +159,13 @@ LIES = {
         lambda cluster: with_field(cluster, "fault", "exits")["exits"].update(w0=[143, 0.1]),
         lambda cluster: with_field(cluster, "fault", "exits")["exits"].update(w0=[0, 21]),
     ],
+    "a standby need not wait after SIGTERM": [add_to("fault", until=0, what="SIGTERM", takeover_seconds=60)],
+    "the wires are encrypted": [
+        lambda cluster: having(cluster, "wiretap")["control"].update(clear=1),
+        lambda cluster: (
+            having(cluster, "settings", tls="always") and having(cluster, "wiretap")["links"].update(clear=1)
+        ),
+    ],
     "no executor outlives its worker": [lambda cluster: having(cluster, "fault").update(orphans=1)],
     "a stranger gets nothing": [
         lambda cluster: having(cluster, "stranger", tries="http").update(code=200),
@@ -160,5 +181,5 @@ LIES = {
         )
     ],
     "retention is kept": [forget_all_at_once, never_expire],
-    "an ended job leaves the store": [leave_checkpoints],
+    "an ended job leaves the store": [leave_checkpoints, leave_code],
 }

@@ -11,6 +11,8 @@ from recorder import Recorder
 
 CANCELLED_SHARE, CLASHING_SHARE = 0.1, 0.2
 SURVEY_EVERY_SECONDS = 0.5
+# Long enough, at a short retention, for the code that the last submissions sent to be due to go.
+LAST_SWEEP_SECONDS = 4
 
 
 class Load:
@@ -42,14 +44,18 @@ class Load:
         return words, random.choice([1, (workers + 1) // 2, workers])
 
     def use(self, user):
-        random, count = Random(f"{self.options.seed} user {user}"), 0
+        random, count, freed = Random(f"{self.options.seed} user {user}"), 0, None
         while self.is_submitting:
             count += 1
-            self.run_job(f"s{self.options.seed}-{user}-{count}", random.choice(self.questions), random)
+            job = f"s{self.options.seed}-{user}-{count}"
+            output = freed or f"{self.options.data}/outputs/{job}"
+            freed = self.run_job(
+                Recorder(self.client, self.log, job, output), random.choice(self.questions), random
+            )
 
-    def run_job(self, job, question, random):
+    def run_job(self, recorder, question, random):
+        """Gives the output folder if the job has left it free."""
         options = self.options
-        recorder = Recorder(self.client, self.log, job, f"{options.data}/outputs/{job}")
         where = ["--input", f"{options.data}/inputs/{question.graph}"] if question.graph else []
         words, min_workers = self.draw_options(random)
         binary = options.katz if question.program == "katz" else None
@@ -59,7 +65,7 @@ class Load:
             random.choice(["command", "http"]),
         )
         if not recorder.submit([*question.words, *where, *words], min_workers, binary):
-            return
+            return None
         self.recorders.append(recorder)
         rival = ["checksum", "--iterations", 1, "--input", "generated:chain?length=9", "--workers", 1]
 
@@ -67,7 +73,7 @@ class Load:
             recorder.has_ended.wait(delay_seconds)
             if fate < CANCELLED_SHARE:
                 recorder.cancel(way)
-            elif fate < CANCELLED_SHARE + CLASHING_SHARE:
+            elif fate < CANCELLED_SHARE + CLASHING_SHARE and "--doom" not in question.words:
                 recorder.clash("id", rival)
                 recorder.clash("output", rival)
 
@@ -79,6 +85,7 @@ class Load:
         elif code == 0:
             recorder.verify(question.words)
         recorder.look_at_history()
+        return recorder.leave_output() if code == 1 and not insist(recorder.look_at_output) else None
 
     def survey(self, address):
         last = None
@@ -126,12 +133,12 @@ class Load:
         """Once all is calm, and every sleeper has woken."""
         for recorder in self.recorders:
             recorder.submit_once()
-            status = insist(recorder.look_at_status) or {}
+            insist(recorder.look_at_status)
             recorder.look_at_history()
-            recorder.note(
-                "last", state=status.get("state"), files=list(insist(recorder.look_at_output) or {})
-            )
+            insist(recorder.look_at_output)
+        time.sleep(LAST_SWEEP_SECONDS)
+        asked = now()
         files = insist(lambda: storage.describe_files(self.client.store)) or {}
         cluster = (insist(lambda: self.client.ask_leader("/api/cluster")) or [0, None])[1] or {"jobs": []}
         kept = [name for name in files if not name.startswith("log/")]
-        self.log.note("end", store=kept, jobs=[job["job"] for job in cluster["jobs"]])
+        self.log.note("end", asked=asked, store=kept, jobs=[job["job"] for job in cluster["jobs"]])

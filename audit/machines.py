@@ -6,7 +6,6 @@ import os
 import signal
 import subprocess
 import threading
-import time
 from pathlib import Path
 
 SUBNET = "198.51.100"
@@ -68,14 +67,13 @@ class Network:
 
 
 class Machine:
-    """It runs one process, which leads a group."""
+    """It runs one process, which leads a group and has mounts of its own."""
 
     def __init__(self, name, words, log):
         self.name, self.log, self.scratch = name, log, None
-        self.words = [*enter(name), *map(str, words)]
+        self.words = [*enter(name), "unshare", "--mount", *map(str, words)]
 
     def start(self):
-        self.started_at = time.time()
         with open(self.log, "a") as log:
             self.process = subprocess.Popen(self.words, stdout=log, stderr=log, start_new_session=True)
 

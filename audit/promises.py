@@ -22,14 +22,39 @@ def is_cancelled(job):
     return job.last("status").get("state") == "cancelled" and job.of("cancel")
 
 
+def doom(job):
+    """The superstep in which its program was told to raise at vertex 0, unless it was cancelled first."""
+    found = re.search(r"--doom (\d+)", job.last("submit").get("words", ""))
+    return found and not is_cancelled(job) and found[1]
+
+
+def was_damaged(job, by):
+    """A checkpoint that is damaged gives way to the one before."""
+    return any(fault.get("damaged") == job.name and fault["at"] <= by for fault in job.of("fault"))
+
+
 def finishes(job):
     ends = job.last("wait").get("code"), job.last("status").get("state")
-    if ends != ((1, "cancelled") if is_cancelled(job) else (0, "done")):
+    if ends != ((1, "cancelled") if is_cancelled(job) else (1, "failed") if doom(job) else (0, "done")):
         yield f"wait gave {ends[0]} {job.last('wait').get('stderr', '')}, and then {job.last('status')}"
 
 
+def fails_clearly(job):
+    reason, files = job.last("status").get("reason") or "", job.last("listing").get("files")
+    if doom(job) and (
+        files or not all(it in reason for it in ["doomed", f"vertex 0 in superstep {doom(job)}"])
+    ):
+        yield f"its reason was {reason!r}, and its output held {files}"
+
+
+def status_is_given(job):
+    for reply in job.of("unanswered"):
+        if not any(it.get("is_wide") or it["job"] for it in job.faults_in(reply["asked"], reply["at"], 5)):
+            yield str(reply)
+
+
 def answer_is_right(job):
-    if not (job.of("verify") or job.of("answer") or is_cancelled(job)):
+    if not (job.of("verify") or job.of("answer") or is_cancelled(job) or doom(job)):
         yield "nobody looked at the answer"
     yield from (f"verify gave {it}" for it in job.of("verify") if it["code"] != 0)
     for answer in job.of("answer"):
@@ -48,7 +73,7 @@ def answer_is_right(job):
 
 def messages_add_up(job):
     """These programs send along every edge in every superstep but the last."""
-    if is_cancelled(job):
+    if is_cancelled(job) or doom(job):
         return
     report = job.last("wait").get("report", {})
     counts = [report.get("messages_sent"), report.get("messages_received")]
@@ -91,6 +116,8 @@ def output_only_grows(job):
 def resumes_from_checkpoint(job):
     for before, after in job.changes("status"):
         saved, saved_after = before["checkpoint_superstep"], after["checkpoint_superstep"]
+        if was_damaged(job, after["at"]):
+            continue
         if saved is not None and (saved_after is None or min(saved_after, after["superstep"]) < saved):
             yield f"{brief(before)}, then {brief(after)}"
 
@@ -117,6 +144,8 @@ def api_agrees(job):
             continue
         if reply["code"] != 200 or is_undone(before, reply):
             yield f"the command gave {brief(before)}, and then the API {reply}"
+        elif was_damaged(job, reply["at"]):
+            continue
         elif (reply["checkpoint_superstep"] or 0) < (before["checkpoint_superstep"] or 0):
             yield f"the command gave {brief(before)}, and then the API the older checkpoint of {reply}"
 
@@ -167,8 +196,13 @@ def keeps_its_id_and_folder(job):
 def cancel_tells_the_truth(job):
     state = job.last("status").get("state")
     for cancel in job.of("cancel"):
-        too_late = cancel["code"] == 409 or "its output is committed" in cancel.get("stderr", "")
-        if cancel["code"] in [0, 200] and state != "cancelled" or too_late and state != "done":
+        too_late = cancel["code"] == 409 or "cannot be cancelled" in cancel.get("stderr", "")
+        if (
+            cancel["code"] in [0, 200]
+            and state != "cancelled"
+            or too_late
+            and state not in ["done", "failed"]
+        ):
             yield f"{cancel}, and in the end the job was {state}"
         if (
             cancel["code"] not in [0, 200]
@@ -210,7 +244,7 @@ def has_its_history(job):
         if history["code"] != 200 or history["spans"] > MOST_SPANS:
             yield f"its history was {history}"
             continue
-        for attempt, to_superstep in history["rollbacks"]:
+        for attempt, to_superstep in [] if was_damaged(job, history["at"]) else history["rollbacks"]:
             earlier = (it["checkpoint_superstep"] or 0 for it in job.of("status") if it["attempt"] < attempt)
             if (to_superstep or 0) < (saved := max(earlier, default=0)):
                 yield f"attempt {attempt} went back to {to_superstep}, past the checkpoint of {saved}"
@@ -249,6 +283,8 @@ def faults_hit(job):
 
 PROMISES = {
     "it finishes": finishes,
+    "a program that raises says where": fails_clearly,
+    "a sound cluster gives a status": status_is_given,
     "the answer is right": answer_is_right,
     "no message is lost or doubled": messages_add_up,
     "done means written": done_means_written,

@@ -64,6 +64,9 @@ def work_out():
     questions += [ask("pagerank", "ribbon", iterations=100, damping=0.999)]
     questions += [ask("sssp", "ribbon", source=0), ask("sssp", "ribbon", source=30_000), ask("wcc", "ribbon")]
     questions += [ask("katz", "eightfold", iterations=300, alpha=0.125), ask("stir", "web", rounds=200)]
+    questions += [ask("bfs", "ribbon", source=0), ask("cdlp", "web", iterations=15), ask("wcc", "web")]
+    questions += [ask("stir", "web", rounds=200, doom=150), ask("checksum", "web", iterations=25)]
+    questions[-1].words.append("--no-combiner")
     files = {f"{name}/{file}": text for name, graph in graphs.items() for file, text in graph.files().items()}
     return files, questions
 

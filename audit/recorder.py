@@ -23,6 +23,7 @@ class Recorder:
     def __init__(self, client, log, job, output):
         self.client, self.log, self.job, self.output = client, log, job, str(output)
         self.last, self.listing_lock, self.has_ended = {}, threading.Lock(), threading.Event()
+        self.has_left_output = False
 
     def note(self, kind, **facts):
         self.log.note(kind, self.job, **facts)
@@ -112,6 +113,8 @@ class Recorder:
     def look_at_output(self):
         """The files, or None if the storage is away."""
         with self.listing_lock:
+            if self.has_left_output:
+                return self.last["files"]
             try:
                 files = storage.describe_files(self.output)
                 # A listing takes time, so it can show a late file and miss an earlier one. A second cannot.
@@ -122,6 +125,12 @@ class Recorder:
             if self.has_changed("files", files):
                 self.note("listing", files=files)
             return files
+
+    def leave_output(self):
+        """To a later job, whose record has the listings from now on."""
+        with self.listing_lock:
+            self.has_left_output = True
+        return self.output
 
     def watch(self, look, *arguments):
         while not self.has_ended.is_set():

@@ -8,7 +8,8 @@ import math
 
 ENDED = {"done", "failed", "cancelled"}
 # A fault that has been undone can still be the reason for a verdict: three failure timeouts, and a margin.
-VERDICT_SECONDS = 20
+VERDICT_TIMEOUTS = 4
+DEFAULT_FAILURE_TIMEOUT_SECONDS = 5
 
 
 class Events:
@@ -26,7 +27,12 @@ class Events:
     def changes(self, kind):
         return itertools.pairwise(self.of(kind))
 
-    def faults_in(self, start, end, lasting_seconds=VERDICT_SECONDS):
+    def failure_timeout_seconds(self):
+        return self.last("settings").get("failure_timeout_seconds", DEFAULT_FAILURE_TIMEOUT_SECONDS)
+
+    def faults_in(self, start, end, lasting_seconds=None):
+        if lasting_seconds is None:
+            lasting_seconds = VERDICT_TIMEOUTS * self.failure_timeout_seconds()
         return [it for it in self.of("fault") if it["at"] <= end and start <= it["until"] + lasting_seconds]
 
 

@@ -1,6 +1,7 @@
 """Graphs, and each program's answer from its definition. Nothing here comes from the engine."""
 
 import heapq
+from collections import Counter
 from functools import cached_property
 
 import numpy as np
@@ -94,6 +95,24 @@ def sssp(graph, source):
     return np.array(distances)
 
 
+def bfs(graph, source):
+    distances = sssp(
+        Graph(graph.ids[graph.sources], graph.ids[graph.targets], np.ones(len(graph.sources))), source
+    )
+    return np.array([2**63 - 1 if it == np.inf else int(it) for it in distances], np.int64)
+
+
+def cdlp(graph, iterations):
+    neighbours, labels = [[] for _ in graph.ids], graph.ids.tolist()
+    for start, end in zip(graph.sources.tolist(), graph.targets.tolist(), strict=True):
+        neighbours[start].append(end)
+        neighbours[end].append(start)
+    for _ in range(iterations):
+        tallies = (Counter(labels[other] for other in its) for its in neighbours)
+        labels = [min(tally, key=lambda label: (-tally[label], label)) for tally in tallies]
+    return np.array(labels, np.uint64)
+
+
 def wcc(graph):
     parents = list(range(len(graph.ids)))
 
@@ -115,7 +134,9 @@ def katz(graph, iterations, alpha):
     return values
 
 
-def stir(graph, rounds):
+def stir(graph, rounds, doom=None):
+    if doom is not None:
+        return None
     prime = 1_000_003
     values = (graph.ids % np.uint64(prime)).astype(np.int64)
     for _ in range(rounds):

@@ -9,13 +9,28 @@ import sys
 from pathlib import Path
 from random import Random
 
-import faults
 import storage
+import themes
 from client import Client, Log, in_background, insist
 from dealer import Dealer
+from folder_faults import Disk
 from machines import HTTP_PORT, LISTEN_PORT, Machine, Network
+from wiretap import Wiretap
 
-THEMES = ["mixed", "sigterm", "workers", "mixed", "network", "leaders", "mixed", "store"]
+THEMES = [
+    "mixed",
+    "sigterm",
+    "workers",
+    "mixed",
+    "network",
+    "leaders",
+    "mixed",
+    "store",
+    "commit",
+    "workers",
+    "store",
+    "mixed",
+]
 WORKER_COUNT, WORKER_MEGABITS_PER_SECOND = 10, 20
 
 
@@ -28,11 +43,11 @@ class Cluster:
             folder,
             {},
         )
-        self.disk = scratch / "disk"
-        self.disk.mkdir()
-        (scratch / "loop").symlink_to("disk")
+        self.disk = Disk(scratch)
         self.root = (
-            self.start_bucket(options["weed"], settings["seed"]) if settings["has_bucket"] else self.disk
+            self.start_bucket(options["weed"], settings["seed"])
+            if settings["has_bucket"]
+            else self.disk.folder
         )
         http = [self.address(name, HTTP_PORT) for name in self.coordinators]
         self.client = Client(options["binary"], f"{self.root}/store", http)
@@ -73,7 +88,7 @@ class Cluster:
             atexit.register(Path(f"/tmp/seaweedfs-{name}-grpc-{port + 10000}.sock").unlink, missing_ok=True)
         keys = {"accessKey": "audit", "secretKey": "the-audits-own-key"}
         identities = [{"name": "audit", "credentials": [keys]}, {"name": "anonymous"}]
-        config = self.disk / "identities.json"
+        config = self.disk.folder / "identities.json"
         config.write_text(json.dumps({"identities": [{**it, "actions": ["Admin"]} for it in identities]}))
         os.environ.update(
             AWS_ENDPOINT_URL=f"http://{self.address('store', ports['s3'])}", AWS_REGION="us-east-1"
@@ -84,11 +99,14 @@ class Cluster:
             "GOMAXPROCS=4",
             weed,
             "server",
-            f"-dir={self.disk}",
+            f"-dir={self.disk.folder}",
             f"-ip={self.network.host('store')}",
         ]
         words += ["-s3", f"-s3.config={config}", "-master.telemetry=false", "-master.peers=none"]
-        words += [f"-filer.localSocket={self.disk}/filer.sock", f"-s3.localSocket={self.disk}/s3.sock"]
+        words += [
+            f"-filer.localSocket={self.disk.folder}/filer.sock",
+            f"-s3.localSocket={self.disk.folder}/s3.sock",
+        ]
         words += [f"-{name}.port={port}" for name, port in ports.items()]
         self.start("store", [*words, "-volume.max=100", "-master.volumeSizeLimitMB=1024"])
         insist(lambda: storage.s3("PUT", "audit"))
@@ -110,8 +128,8 @@ def draw_settings(seed):
     return {
         "seed": seed,
         "theme": theme,
-        "has_bucket": random.random() < (0.7 if theme == "store" else 0.3),
-        "tls": random.choice(["always", "always", "always", "auto", "never"]),
+        "has_bucket": random.random() < {"commit": 1, "store": 0.5}.get(theme, 0.25),
+        "tls": random.choice(["always"] * 4 + ["auto", "never"]),
         "failure_timeout_seconds": 2,
         "retention_seconds": random.choice([5, 86400]),
         "max_queued_jobs": random.choice([1, 16]),
@@ -126,6 +144,7 @@ def main(options, seed):
     settings, log = draw_settings(seed), Log(folder / "faults.jsonl")
     cluster = Cluster(options, settings, folder, scratch)
     log.note("settings", **settings)
+    wiretap = Wiretap(cluster, cluster.workers[0])
     words = [sys.executable, Path(__file__).with_name("record"), "--store", cluster.client.store]
     words += ["--data", cluster.root, "--results", folder, "--seed", seed, "--users", 5]
     words += [
@@ -135,13 +154,20 @@ def main(options, seed):
     words += ["--ports", *map(cluster.address, cluster.coordinators + cluster.workers)]
     recorder = subprocess.Popen(map(str, words), stdout=subprocess.PIPE)
     recorder.stdout.readline()
-    dealer, deck = Dealer(cluster, log), faults.themes(settings["has_bucket"])[settings["theme"]]
-    hands = [Random(f"{seed} hand {n}") for n in range(1 if settings["theme"] in ["leaders", "store"] else 2)]
+    dealer, deck = (
+        Dealer(cluster, log, settings["theme"] == "commit"),
+        themes.decks(settings["has_bucket"])[settings["theme"]],
+    )
+    hands = [
+        Random(f"{seed} hand {n}")
+        for n in range(1 if settings["theme"] in ["leaders", "store", "commit"] else 2)
+    ]
     for hand in [in_background(dealer.deal, deck, it, options["seconds"]) for it in hands]:
         hand.join()
     code = recorder.wait()
     for name in cluster.machines:
         dealer.note_crash(name)
+    log.note("wiretap", **wiretap.counts)
     log.note("logs", with_secrets=cluster.logs_with_secrets())
     for machine in cluster.machines.values():
         machine.kill()

@@ -71,4 +71,8 @@ def by_command(log, client, words):
         except OSError:
             return
         storage.write(f"{folder}/secret", secret)
-        log.note("stranger", tries=words[0], **stranger.call(*words, limit_seconds=5))
+        log.note(
+            "stranger",
+            tries=words[0],
+            **stranger.call(*words, limit_seconds=5 if words[0] == "worker" else 20),
+        )

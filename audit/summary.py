@@ -33,6 +33,8 @@ def count(clusters):
     yield tally("submissions by exit code", (str(submit["code"]) for submit in every("submit")))
     yield tally("cancels by code", (str(cancel["code"]) for cancel in every("cancel")))
     yield tally("strangers' attempts", (tried["tries"] for tried in every("stranger")))
+    partial = sum(bool(it["files"]) and "_SUCCESS" not in it["files"] for it in every("listing"))
+    yield f"listings in the middle of a commit: {partial}"
     kinds = {"statuses by HTTP": "http", "listings": "listing", "histories": "history", "clashes": "clash"}
     yield "; ".join(f"{name}: {len(every(kind))}" for name, kind in kinds.items())
 

@@ -7,7 +7,9 @@ total = Sum(int)
 
 
 @program(combiner=sum)
-def stir(vertex: Vertex[int, int], messages: Messages[int], rounds=20):
+def stir(vertex: Vertex[int, int], messages: Messages[int], rounds=20, doom=-1):
+    if vertex.superstep == doom and vertex.id == 0:
+        raise ValueError("doomed")
     if vertex.superstep == 0:
         vertex.value = vertex.id % PRIME
     else:

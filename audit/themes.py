@@ -1,0 +1,82 @@
+"""Which faults, and at whom, each kind of round draws from."""
+
+import signal
+
+import folder_faults
+from faults import (
+    freeze,
+    give_the_leader_notice,
+    kill,
+    kill_worker_alone,
+    partition,
+    signal_executor,
+    slow_store,
+    starve,
+    terminate,
+)
+
+
+def to(verb, act, whom, choose):
+    def fault(dealer, aim, random):
+        act(dealer, f"{verb} {whom}", choose(dealer.cluster, aim), random)
+
+    return fault
+
+
+def all_but(cluster, names):
+    return [name for name in cluster.machines if name not in names]
+
+
+def workers_but(cluster, names):
+    return [name for name in cluster.workers if name not in names]
+
+
+WORKERS = {"a worker": lambda _, aim: aim.members[:1], "all of a job's workers": lambda _, aim: aim.members}
+WORKERS["two workers"] = lambda _, aim: aim.members[:2]
+LEADER = {"the leader": lambda _, aim: [aim.leader]}
+CROWDS = {"both coordinators": lambda cluster, _: cluster.coordinators}
+CROWDS["everything"] = lambda cluster, _: cluster.coordinators + cluster.workers
+CROWDS["the leader and a worker"] = lambda _, aim: [aim.leader, aim.members[0]]
+ACTS = {"kill": kill, "SIGTERM": terminate, "freeze": freeze}
+
+
+def each(verbs, targets):
+    return [to(verb, ACTS[verb], whom, choose) for verb in verbs for whom, choose in targets.items()]
+
+
+EXECUTORS = [
+    kill_worker_alone,
+    signal_executor("kill", signal.SIGKILL),
+    signal_executor("freeze", signal.SIGSTOP),
+]
+EXECUTORS += [signal_executor("SIGTERM", signal.SIGTERM)]
+PARTITIONS = [
+    partition("a worker from all", lambda c, aim: (aim.members[:1], all_but(c, aim.members[:1]), None)),
+    partition(
+        "a worker from its peers",
+        lambda c, aim: (aim.members[:1], workers_but(c, aim.members[:1]), aim.members),
+    ),
+    partition("one link", lambda _, aim: (aim.members[:1], aim.members[1:2], aim.members[:2])),
+    partition("a worker from the coordinators", lambda c, aim: (aim.members[:1], c.coordinators, None)),
+    partition("the leader from all", lambda c, aim: ([aim.leader], all_but(c, [aim.leader]), c.workers)),
+]
+BUCKET = [
+    to("freeze", freeze, "the store", lambda *_: ["store"]),
+    slow_store,
+    partition("a worker from the store", lambda _, aim: (aim.members[:1], ["store"], None)),
+    partition("the leader from the store", lambda _, aim: ([aim.leader], ["store"], None)),
+]
+FOLDER = [folder_faults.take_away, folder_faults.fill]
+FOLDER += [folder_faults.hide_from_a_worker, folder_faults.hide_from_the_leader]
+
+
+def decks(has_bucket):
+    """The faults of each kind of round. One with few victims shows best whether anyone else suffers."""
+    kinds = {
+        "workers": each(ACTS, WORKERS) + EXECUTORS + [starve] + [folder_faults.damage] * 3 * (not has_bucket)
+    }
+    kinds["leaders"] = [*each(ACTS, LEADER), give_the_leader_notice]
+    kinds["sigterm"] = each(["SIGTERM"], WORKERS | LEADER | CROWDS)
+    kinds["network"], kinds["store"] = PARTITIONS, BUCKET if has_bucket else FOLDER
+    mixed = [fault for faults in kinds.values() for fault in faults] + 2 * each(ACTS, CROWDS)
+    return kinds | {"mixed": mixed, "commit": each(["kill", "freeze"], LEADER | CROWDS) + each(ACTS, LEADER)}
