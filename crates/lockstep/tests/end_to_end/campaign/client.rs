@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::plan::{Input, PlannedJob};
-use crate::python;
-use crate::rig::promises::{CleanRun, Record};
-use crate::rig::{Job, Order, Place};
+use crate::own_programs::python;
 use crate::support::graphs;
+use crate::support::network_rig::promises::{CleanRun, Record};
+use crate::support::network_rig::{Job, Order, Place};
 
 /// In a planned question, each of these stands for another vertex with an out-edge.
 pub const VERTEX: &str = "VERTEX";

@@ -8,8 +8,8 @@ use lockstep_protocol::JobStatus;
 use lockstep_testkit::{Direction, Proxy};
 use serde::Serialize;
 
-use crate::rig::{Rig, Storage, Target};
 use crate::support::Signal;
+use crate::support::network_rig::{Rig, Storage, Target};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub enum Kind {

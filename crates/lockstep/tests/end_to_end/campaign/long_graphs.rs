@@ -7,7 +7,7 @@ use fastrand::Rng;
 use lockstep_protocol::JobState;
 
 use super::plan::{Input, Plan, PlannedJob, Trigger, pick};
-use crate::rig::Order;
+use crate::support::network_rig::Order;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Program {

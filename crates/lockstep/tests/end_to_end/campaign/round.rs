@@ -11,9 +11,9 @@ use serde::Serialize;
 use super::client::{self, Errand};
 use super::fault::{Fault, Kind, Repair};
 use super::plan::{FAILURE_TIMEOUT, Plan, PlannedJob, Suite, Trigger};
-use crate::rig::Rig;
-use crate::rig::promises::{self, Record};
 use crate::support::StatusRecorder;
+use crate::support::network_rig::Rig;
+use crate::support::network_rig::promises::{self, Record};
 
 /// All that happened in a round.
 #[derive(Serialize)]

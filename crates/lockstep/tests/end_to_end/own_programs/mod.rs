@@ -1,7 +1,9 @@
-//! Users' own binaries, on clusters that have never heard of them.
+//! Users' own programs, in Rust and Python, on clusters that have never heard of them.
 
 mod faults;
 mod model;
+pub mod python;
+mod python_client;
 mod shipping;
 
 use std::path::{Path, PathBuf};

@@ -13,8 +13,8 @@ use lockstep_protocol::{JobState, JobStatus};
 
 use self::example::Routes;
 use super::{binary, spawn};
-use crate::rig::Storage::Folder;
-use crate::rig::{Rig, Target};
+use crate::support::network_rig::Storage::Folder;
+use crate::support::network_rig::{Rig, Target};
 use crate::support::{StatusRecorder, graphs};
 
 #[test]

@@ -12,11 +12,11 @@ use lockstep_protocol::{
 use lockstep_store::code;
 
 use super::{binary, spawn};
-use crate::crashes::names;
-use crate::readme::shell;
-use crate::rig::Storage::Bucket;
-use crate::rig::{FAILURE_TIMEOUT, Rig, Target};
+use crate::documents::readme::shell;
+use crate::recovery::crashes::names;
 use crate::support::graphs::{self, Graph};
+use crate::support::network_rig::Storage::Bucket;
+use crate::support::network_rig::{FAILURE_TIMEOUT, Rig, Target};
 use crate::support::{Cluster, Site, StatusRecorder, eventually};
 
 /// So near to diverging on [`graph`] that one lost message still shows at the end.

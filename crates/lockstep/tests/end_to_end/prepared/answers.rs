@@ -6,7 +6,7 @@ use lockstep_protocol::JobStatus;
 use lockstep_testkit::S3Server;
 
 use super::built_nothing;
-use crate::regions::scramble;
+use crate::recovery::regions::scramble;
 use crate::support::graphs::{self, Graph, programs};
 use crate::support::{Cluster, Site, side_by_side};
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use lockstep_protocol::{Attempt, JobState};
 
 use super::built_nothing;
-use crate::crashes::names;
-use crate::regions;
-use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{CHECKSUM, FAILURE_TIMEOUT, Job, Order, PAGERANK, Rig, SSSP, Target};
+use crate::recovery::crashes::names;
+use crate::recovery::regions;
+use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::network_rig::{CHECKSUM, FAILURE_TIMEOUT, Job, Order, PAGERANK, Rig, SSSP, Target};
 use crate::support::{OutputWatcher, Process, StatusRecorder, side_by_side};
 
 fn start_preparing(rig: &Rig, output: &str) -> Process {

@@ -1,9 +1,9 @@
 //! Programs without a combiner have all their messages in a checkpoint, and those of `lcc` vary in size.
 
-use crate::crashes::names;
-use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{FAILURE_TIMEOUT, Rig, Storage, Target};
+use crate::recovery::crashes::names;
 use crate::support::graphs::{self, Graph};
+use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::network_rig::{FAILURE_TIMEOUT, Rig, Storage, Target};
 use crate::support::side_by_side;
 
 fn start(storage: Storage, graph: Graph) -> Rig {

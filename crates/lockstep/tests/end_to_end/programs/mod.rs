@@ -1,9 +1,13 @@
-//! The built-in programs beside other people's answers, at their corners, and through the loss of a worker.
+//! The built-in programs beside the reference's and other people's answers, on awkward graphs, and through
+//! the loss of a worker.
 
+mod answers;
 mod corners;
 mod faults;
 mod graphalytics;
 mod networkx;
+mod paths;
+mod skew;
 
 use std::collections::BTreeMap;
 use std::fs;

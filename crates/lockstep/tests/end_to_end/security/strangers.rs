@@ -11,7 +11,7 @@ use lockstep_protocol::{
 use lockstep_security::Secret;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::rig::{CHECKSUM, Job, Rig, Storage};
+use crate::support::network_rig::{CHECKSUM, Job, Rig, Storage};
 use crate::support::{eventually, graphs};
 
 const NODES: [&str; 2] = ["c0", "w0"];

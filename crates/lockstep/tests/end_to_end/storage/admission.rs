@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::rig::*;
 use crate::support::graphs;
+use crate::support::storage_rig::*;
 
 /// The `--memory` option that a reason advises.
 fn advised_memory(status: &JobStatus) -> String {

@@ -2,7 +2,7 @@
 
 use lockstep_protocol::JobState::{self, *};
 
-use super::rig::*;
+use crate::support::storage_rig::*;
 
 /// Gives a job that cannot leave `state` by itself.
 fn hold_in(state: JobState, rig: &mut Rig) -> Job {

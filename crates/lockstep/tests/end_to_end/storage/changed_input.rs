@@ -3,7 +3,7 @@
 use lockstep_protocol::JobState;
 
 use super::damage::{Damage, Loss, damage, lose, start_and_freeze};
-use super::rig::*;
+use crate::support::storage_rig::*;
 
 /// Keeps the size, and leaves a sound file.
 fn change_one_edge(rig: &Rig) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use lockstep_protocol::JobState;
 use lockstep_testkit::Direction;
 
-use super::rig::*;
+use crate::support::storage_rig::*;
 use crate::support::{eventually, graphs};
 
 #[track_caller]

@@ -5,7 +5,7 @@ use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use lockstep_protocol::JobState;
 
-use super::rig::*;
+use crate::support::storage_rig::*;
 
 /// Sets a clock, and checks that a process behind the tap sees it.
 fn set_clock_ahead(tap: &Tap, hours: i64) {

@@ -2,8 +2,8 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::rig::*;
 use crate::support::graphs;
+use crate::support::storage_rig::*;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use lockstep_protocol::JobState;
 
 use super::admission::least_memory;
-use super::rig::*;
+use crate::support::storage_rig::*;
 use crate::support::{Process, eventually, graphs};
 
 const NO_SPACE: &str = "No space left on device";

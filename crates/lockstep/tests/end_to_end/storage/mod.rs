@@ -10,4 +10,3 @@ mod clocks;
 mod damage;
 mod full_disks;
 mod outages;
-mod rig;

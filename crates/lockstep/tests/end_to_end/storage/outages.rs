@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::rig::*;
+use crate::support::storage_rig::*;
 
 const OUTAGE: Duration = Duration::from_secs(60);
 

@@ -4,10 +4,12 @@
 
 mod cluster;
 pub mod graphs;
+pub mod network_rig;
 mod poller;
 mod process;
 mod recorder;
 mod site;
+pub mod storage_rig;
 pub mod watcher;
 
 use std::hash::{BuildHasher, RandomState};

@@ -5,9 +5,9 @@ use std::fs;
 use lockstep_protocol::JobState;
 
 use crate::prepared::built_nothing;
-use crate::regions::scramble;
-use crate::rig::Storage::Folder;
-use crate::rig::{Rig, Target};
+use crate::recovery::regions::scramble;
+use crate::support::network_rig::Storage::Folder;
+use crate::support::network_rig::{Rig, Target};
 use crate::support::{Cluster, Site, graphs, side_by_side};
 
 #[test]

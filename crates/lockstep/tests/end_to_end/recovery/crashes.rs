@@ -5,8 +5,8 @@ use std::fs;
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 use rustix::process::{Resource, Rlimit, prlimit};
 
-use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{
+use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::network_rig::{
     CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, Job, PAGERANK, Rig, SSSP, SUPERSTEPS, Target, WCC,
 };
 use crate::support::{Signal, graphs, side_by_side};

@@ -6,9 +6,9 @@ use std::process::Command;
 
 use lockstep_protocol::{Attempt, ClusterStatus, JobState};
 
-use crate::crashes::names;
-use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{Rig, Target};
+use crate::recovery::crashes::names;
+use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::network_rig::{Rig, Target};
 use crate::support::{Cluster, ENDLESS, Outcome, Process, Site, graphs, side_by_side};
 
 fn in_repository(path: &str) -> PathBuf {

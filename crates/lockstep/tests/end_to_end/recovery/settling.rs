@@ -2,9 +2,9 @@
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
-use crate::crashes::names;
-use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{FAILURE_TIMEOUT, Job, Rig, Storage, Target};
+use crate::recovery::crashes::names;
+use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::network_rig::{FAILURE_TIMEOUT, Job, Rig, Storage, Target};
 use crate::support::{Signal, graphs, side_by_side};
 
 const DISTANCES: (&str, &str) = ("sssp --source 0", "");

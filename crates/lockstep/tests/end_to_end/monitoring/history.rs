@@ -5,8 +5,8 @@ use lockstep_protocol::{
     Attempt, Engine, EventKind, HistoryEvent, JobHistory, JobId, JobState, MOST_SPANS, Span,
 };
 
-use crate::rig::Storage::Folder;
-use crate::rig::{PAGERANK, Rig, Target};
+use crate::support::network_rig::Storage::Folder;
+use crate::support::network_rig::{PAGERANK, Rig, Target};
 use crate::support::{Cluster, ENDLESS, Signal, Site, eventually, graphs};
 
 fn sum<'a>(spans: impl IntoIterator<Item = &'a Span>) -> Span {

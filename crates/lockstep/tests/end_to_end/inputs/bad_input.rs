@@ -4,7 +4,7 @@ use std::fs;
 
 use lockstep_protocol::JobState;
 
-use crate::formats::{gzip, zstd};
+use crate::inputs::formats::{gzip, zstd};
 use crate::support::{Cluster, ENDLESS, Site, graphs};
 
 const GOOD_JOB: &str = "checksum --input good.tsv";

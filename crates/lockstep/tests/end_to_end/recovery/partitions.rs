@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use lockstep_protocol::{Attempt, JobState};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
-use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, PAGERANK, Rig, SSSP};
+use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, PAGERANK, Rig, SSSP};
 use crate::support::{Cluster, ENDLESS, Site, StatusRecorder, graphs, side_by_side};
 
 const OFTEN: &str = "--checkpoint-every 10";

@@ -11,9 +11,9 @@ use std::{fs, thread};
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 use rustix::process::{Pid, getpgid};
 
-use crate::crashes::{hold_while_loading, names};
-use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, SSSP, Target};
+use crate::recovery::crashes::{hold_while_loading, names};
+use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, SSSP, Target};
 use crate::support::{Cluster, ENDLESS, Signal, Site, eventually, graphs, side_by_side};
 
 const RELAYED: &str = "--exchange relayed --checkpoint-every 10";

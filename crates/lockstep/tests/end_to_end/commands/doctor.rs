@@ -4,7 +4,7 @@ use lockstep_protocol::{Exchange, JobState, Measurements, Problem};
 use lockstep_testkit::{Direction, Proxy, S3Server};
 use serde::Deserialize;
 
-use crate::rig::{Rig, Storage, Target};
+use crate::support::network_rig::{Rig, Storage, Target};
 use crate::support::{
     Cluster, ENDLESS, Process, Signal, Site, eventually, graphs, private_address, side_by_side, signal,
 };

@@ -19,7 +19,7 @@ use crate::support::eventually;
 static SHIM: LazyLock<PathBuf> = LazyLock::new(|| {
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR"));
     let built = NamedTempFile::new_in(folder).unwrap().into_temp_path();
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/storage/rig/shim.c");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/support/storage_rig/shim.c");
     let mut cc = Command::new("cc");
     assert!(
         cc.args(["-shared", "-fPIC", "-O1", source, "-ldl", "-o"]).arg(&built).status().unwrap().success()

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
-use crate::crashes::{hold_while_loading, names};
-use crate::rig::Storage::{self, Bucket, Folder};
-use crate::rig::{CHECKSUM, Job, PAGERANK, Rig, Target};
+use crate::recovery::crashes::{hold_while_loading, names};
+use crate::support::network_rig::Storage::{self, Bucket, Folder};
+use crate::support::network_rig::{CHECKSUM, Job, PAGERANK, Rig, Target};
 use crate::support::{Signal, eventually, side_by_side};
 
 /// So any checkpoint but the last is a hand-over's.

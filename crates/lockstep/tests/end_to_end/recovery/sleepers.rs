@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
-use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, Target};
+use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, Target};
 use crate::support::{Signal, eventually, side_by_side};
 
 const OFTEN: &str = "--checkpoint-every 10";

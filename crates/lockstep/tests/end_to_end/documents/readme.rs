@@ -4,7 +4,8 @@ use lockstep_testkit::S3Server;
 
 use crate::support::{Process, Site, graphs};
 
-const PAGES: [&str; 2] = [include_str!("../../../../README.md"), include_str!("../../../../docs/prepare.md")];
+const PAGES: [&str; 2] =
+    [include_str!("../../../../../README.md"), include_str!("../../../../../docs/prepare.md")];
 
 /// The lines of the first fenced block that has `phrase`.
 fn example(phrase: &str) -> impl Iterator<Item = &'static str> {

@@ -2,8 +2,8 @@
 
 use serde_json::Value;
 
-use crate::rig::Storage::Folder;
-use crate::rig::{CHECKSUM, Rig, SUPERSTEPS, Target};
+use crate::support::network_rig::Storage::Folder;
+use crate::support::network_rig::{CHECKSUM, Rig, SUPERSTEPS, Target};
 use crate::support::{Process, Site, eventually, graphs, private_address};
 
 const JSON: (&str, &str) = ("LOCKSTEP_LOG_FORMAT", "json");

@@ -3,8 +3,8 @@
 
 use lockstep_protocol::{Attempt, JobState};
 
-use crate::rig::Storage::{Bucket, Folder};
-use crate::rig::{CHECKSUM, CHECKSUM_UNCOMBINED, CLIENT, PAGERANK, Rig, Target};
+use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, CLIENT, PAGERANK, Rig, Target};
 use crate::support::{Signal, eventually, side_by_side};
 
 const OFTEN: &str = "--checkpoint-every 10";

@@ -2,10 +2,10 @@
 
 use lockstep_store::{Store, absolute_url};
 
-use crate::readme::shell;
+use crate::documents::readme::shell;
 use crate::support::{Cluster, Site, graphs};
 
-const PAGE: &str = include_str!("../../../../docs/operations.md");
+const PAGE: &str = include_str!("../../../../../docs/operations.md");
 
 #[test]
 fn the_nightly_script_gives_one_job_however_often_it_is_run_and_a_second_under_a_new_name() {

@@ -2,9 +2,9 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use crate::rig::Storage::Folder;
-use crate::rig::{FAILURE_TIMEOUT, Job, Rig, Target};
 use crate::support::graphs::{self, Graph};
+use crate::support::network_rig::Storage::Folder;
+use crate::support::network_rig::{FAILURE_TIMEOUT, Job, Rig, Target};
 use crate::support::{Cluster, Site, side_by_side};
 
 const SSSP: (&str, &str) = ("sssp --source 0", "");

@@ -1,0 +1,7 @@
+//! The commands that start clusters, run jobs on them and keep them in order.
+
+mod doctor;
+mod jobs;
+mod local_cluster;
+mod retention;
+mod usage;

@@ -1,0 +1,6 @@
+//! The documents and the benchmarks' scripts stay true to the code.
+
+mod benchmark;
+mod guarantees;
+mod operations;
+pub mod readme;

@@ -1,0 +1,9 @@
+//! What a job can read and write, and what it says of input that is bad.
+
+mod bad_input;
+mod buckets;
+mod bvgraph;
+pub mod formats;
+mod generated;
+mod initial;
+mod string_ids;
