@@ -13,14 +13,15 @@ use lockstep_protocol::{
 };
 use lockstep_store::Store;
 
-use crate::assignment::Assignment;
-use crate::load::Loader;
+use crate::compute::recorder::Recorder;
+use crate::compute::stopwatch::Stopwatch;
+use crate::load::{Loader, initial};
+use crate::member::{Assignment, whereabouts};
 use crate::memory::{self, Budget, Room};
-use crate::recorder::Recorder;
-use crate::save::{self, Saver};
-use crate::stopwatch::Stopwatch;
+use crate::output;
+use crate::save::{self, Cadence, Saver};
+use crate::storage::failure;
 use crate::strings::{self, Spellings};
-use crate::{Cadence, failure, initial, output, whereabouts};
 
 /// How long writing waits for the final checkpoint, however little is at stake.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);

@@ -4,27 +4,19 @@
 //! run supersteps, write. `attempt.rs` has that story in one place. Whatever goes wrong, it reports,
 //! keeps what it has, and waits for the next attempt; only the coordinator decides what happens next.
 
-mod assignment;
 mod attempt;
-mod cadence;
 mod checkup;
 mod code;
-mod failure;
-mod guard;
-mod initial;
-mod line;
+mod compute;
 mod load;
+mod member;
 mod memory;
 mod output;
-mod overlap;
+mod post;
 mod prepare;
-mod probe;
-mod recorder;
-mod regions;
 mod save;
-mod stopwatch;
+mod storage;
 mod strings;
-mod whereabouts;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -33,19 +25,19 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 
-pub use cadence::Cadence;
 pub use lockstep_engine::{AnyProgram, Traits};
 use lockstep_engine::{Error, erase};
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{CodeKind, ProgramSpec, ToExecutor, Trouble, channel};
 use lockstep_store::Store;
-pub use whereabouts::Whereabouts;
+pub use member::whereabouts::Whereabouts;
+pub use save::Cadence;
 
-use crate::assignment::Assignment;
 use crate::attempt::Executor;
-use crate::code::{CodeFile, handover};
-use crate::line::Line;
+use crate::code::{CodeFile, guard, handover};
+use crate::member::{Assignment, Line, whereabouts};
 use crate::prepare::Preparer;
+use crate::storage::probe;
 
 /// Builds program `P` from a job's options.
 pub fn build<P: Program>(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {

@@ -9,9 +9,9 @@ use lockstep_program::{Column, NamedColumn};
 use lockstep_protocol::OutputFormat;
 use lockstep_store::{Store, Writer};
 
-use crate::assignment::{Assignment, Need};
-use crate::failure;
+use crate::member::{Assignment, Need};
 use crate::memory::{self, Room};
+use crate::storage::failure;
 use crate::strings::Spellings;
 
 /// Keeps a part far below the 5 GiB that a bucket copies in one request.

@@ -14,10 +14,10 @@ use lockstep_protocol::{
 };
 use lockstep_store::Store;
 
-use crate::assignment::{Assignment, Need};
-use crate::failure;
 use crate::load::{Loader, Survey};
+use crate::member::{Assignment, Need};
 use crate::memory::{self, Budget};
+use crate::storage::failure;
 
 /// About the most that goes in one file, and so is written again after an outage.
 const FILE_BYTES: u64 = 128 << 20;

@@ -12,7 +12,7 @@ use lockstep_protocol::{ExchangeTimes, Rank, Times};
 
 use super::watchdog::Watchdog;
 use super::{noise, note};
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 
 /// More than a packet on any network, to find a path that loses only large ones.
 const TEST_FRAME_BYTES: usize = 64 << 10;

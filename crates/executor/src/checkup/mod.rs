@@ -14,7 +14,7 @@ use lockstep_protocol::{CheckupSpec, Exchange, Findings, JobSetup, Measurements,
 
 use self::store::StoreTrial;
 use self::watchdog::Watchdog;
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 use crate::memory;
 
 pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_url: &str) -> Result<()> {

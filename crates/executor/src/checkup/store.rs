@@ -14,7 +14,7 @@ use lockstep_store::{Pace, Store};
 
 use super::watchdog::Watchdog;
 use super::{noise, note};
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 
 /// So few time small requests that they do not queue behind each other.
 const LATENCY_MEMBERS: usize = 4;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_protocol::Trouble;
 
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 
 /// What any step may take beyond its allowance.
 const SLACK_TIMEOUTS: u32 = 3;

@@ -17,8 +17,7 @@ use lockstep_protocol::{Code, CodeKind, Handover, JobSetup, Resources, channel};
 use rustix::io::{FdFlags, fcntl_setfd};
 
 use super::{CodeFile, in_memory};
-use crate::assignment::Assignment;
-use crate::line::Line;
+use crate::member::{Assignment, Line};
 
 /// Holds the number of an open file with the [`Handover`] in it.
 const VARIABLE: &str = "LOCKSTEP_HANDOVER";

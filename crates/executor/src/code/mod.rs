@@ -2,6 +2,7 @@
 //!
 //! The file lives in memory and has no name, so it needs no tidying, and no folder that allows execution.
 
+pub mod guard;
 pub mod handover;
 mod vet;
 
@@ -15,8 +16,8 @@ use lockstep_protocol::{Code, CodeKind, Trouble};
 use lockstep_store::Store;
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use crate::assignment::{Assignment, Need};
-use crate::failure;
+use crate::member::{Assignment, Need};
+use crate::storage::failure;
 
 pub struct CodeFile(File);
 

@@ -7,8 +7,10 @@
 //! are acquired all members have the same survey. Whatever is of another is dropped and built again.
 
 mod deal;
+pub mod initial;
 mod inventory;
 mod prepared;
+mod regions;
 mod renumber;
 mod shuffle;
 mod spool;
@@ -28,13 +30,13 @@ use parking_lot::Mutex;
 
 pub use self::deal::splits_for;
 use self::inventory::Inventory;
+use self::regions::{Renumbered, Share, TakeChunk};
 use self::shuffle::Pages;
 pub use self::spool::{Spools, read_listing};
 pub use self::survey::Survey;
 use self::survey::Surveyor;
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 use crate::memory::Budget;
-use crate::regions::{self, Renumbered, Share, TakeChunk};
 use crate::save::{self, Unsaved};
 
 pub type Partitions = Vec<(PartitionId, Arc<Partition>)>;

@@ -12,8 +12,8 @@ use lockstep_program::Weights;
 use lockstep_protocol::{InputWeights, PartitionId, PreparedGraph};
 
 use super::{Loader, Stage, Survey, spool};
-use crate::assignment::{Assignment, Need};
-use crate::{failure, overlap};
+use crate::member::{Assignment, Need};
+use crate::storage::{failure, overlap};
 
 const READING_PARTITIONS: (f64, f64) = (0.0, 0.6);
 

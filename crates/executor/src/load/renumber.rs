@@ -10,10 +10,11 @@ use lockstep_engine::{Error, Result};
 use lockstep_graph::Names;
 use lockstep_protocol::{Activity, PartitionId, Trouble};
 
+use super::regions::{self, Renumbered, Share};
 use super::survey::{self, Survey, Surveyor};
 use super::{RENUMBERING, Stage};
 use crate::memory;
-use crate::regions::{self, Post, Renumbered, Share, Stop};
+use crate::post::{Post, Stop};
 
 /// About how many records are sent in all, for the progress bar.
 const RECORDS_AN_EDGE: u64 = 8;

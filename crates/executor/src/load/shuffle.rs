@@ -11,10 +11,10 @@ use lockstep_net::Round;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
+use super::regions::Share;
 use super::{SHUFFLING, Stage};
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 use crate::memory::Budget;
-use crate::regions::Share;
 
 /// Large enough to go straight back to the system when the builder frees it, and for threads seldom to
 /// queue for the address space. What is not written takes no memory.

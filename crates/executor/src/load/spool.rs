@@ -23,10 +23,10 @@ use parking_lot::Mutex;
 
 use super::survey::Counts;
 use super::{READING, Stage};
-use crate::assignment::{Assignment, Need};
+use crate::member::{Assignment, Need};
 use crate::memory::Budget;
+use crate::storage::{failure, overlap};
 use crate::strings::{self, Sorted, Table};
-use crate::{failure, overlap};
 
 /// The most that a member samples before the size of the input is known.
 const MOST_GUESSED_SAMPLES: usize = 1 << 19;

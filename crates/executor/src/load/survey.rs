@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::regions::Share;
 use super::spool::Spools;
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 use crate::memory::Budget;
-use crate::regions::Share;
 
 #[derive(Clone)]
 pub struct Survey {

@@ -4,9 +4,11 @@
 //! survey in the graph's files, and the snapshot's header in a checkpoint's. So any one file is enough
 //! to take up the partitions in it.
 
+mod cadence;
 mod read;
 mod write;
 
+pub use cadence::Cadence;
 pub use read::{read_graph, restore};
 pub use write::{Saver, Unsaved};
 

@@ -9,10 +9,10 @@ use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
 
 use super::HEADER_KEY;
-use crate::assignment::{Assignment, Need};
 use crate::load::Survey;
+use crate::member::{Assignment, Need};
 use crate::memory::Budget;
-use crate::{failure, overlap};
+use crate::storage::{failure, overlap};
 
 type Found = Vec<(PartitionId, Partition)>;
 

@@ -14,9 +14,9 @@ use lockstep_store::Store;
 use lockstep_store::bundle::BundleWriter;
 
 use super::HEADER_KEY;
-use crate::assignment::{Assignment, Need};
-use crate::failure;
 use crate::load::{Held, Survey};
+use crate::member::{Assignment, Need};
+use crate::storage::failure;
 
 /// The graph is saved in files of about this size, so that an interrupted save keeps most of its work.
 const GRAPH_FILE_BYTES: usize = 64 << 20;

@@ -9,7 +9,7 @@ use lockstep_graph::{Packed, Strings};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 use crate::memory::Budget;
 
 /// Asking for room takes a system call, so it is asked for this much at a time.

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::exchange::{Letter, exchange};
 use super::{Bounds, Sorted, Table};
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 use crate::memory::Budget;
 
 /// Runs then differ by about a fifth, and members, who have several, by less.

@@ -8,7 +8,7 @@ use lockstep_program::Column;
 
 use super::exchange::{Letter, exchange};
 use super::{Bounds, runs};
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 use crate::memory::Budget;
 
 const IDS_A_LETTER: usize = 1 << 14;

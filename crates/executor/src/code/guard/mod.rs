@@ -15,7 +15,7 @@ use lockstep_engine::Caller;
 use lockstep_protocol::{JobSetup, Phase, Progress, Resources, Share, Trouble};
 
 use self::stay::Stay;
-use crate::line::Line;
+use crate::member::Line;
 use crate::memory;
 
 const TICK: Duration = Duration::from_millis(25);

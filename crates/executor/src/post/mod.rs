@@ -4,6 +4,9 @@
 //! Work goes in steps, each one round of the mesh. Memory is asked for before it is used, and if any
 //! member is refused, the step ends in [`Stop::NoRoom`] for all, with the mesh still in good order.
 
+mod hash;
+mod parcels;
+
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use lockstep_engine::{Error, Result, parallel_map};
@@ -12,8 +15,8 @@ use lockstep_net::{Mesh, Round};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
-use super::draw;
-use super::parcels::{self, Parcels};
+pub use self::hash::{draw, hash};
+pub use self::parcels::Parcels;
 
 /// Records that wait in all of an outbox's bins together, if homes are few enough.
 const WAITING_RECORDS: usize = 1 << 15;
@@ -36,10 +39,10 @@ impl<E: Into<Error>> From<E> for Stop {
 }
 
 pub struct Post<'a> {
-    pub(super) mesh: &'a Mesh,
+    pub mesh: &'a Mesh,
     owners: &'a [Rank],
     /// This member's homes, ascending. Whatever is kept by home is in this order.
-    pub(super) own: Vec<usize>,
+    pub own: Vec<usize>,
     has_room: &'a (dyn Fn(u64) -> bool + Sync),
     on_step: &'a (dyn Fn(u64) + Sync),
     unasked_bytes: AtomicU64,
@@ -69,12 +72,12 @@ impl<'a> Post<'a> {
         Post { mesh, owners, own, has_room, on_step, unasked_bytes, is_short }
     }
 
-    pub(super) fn homes(&self) -> usize {
+    pub fn homes(&self) -> usize {
         self.owners.len()
     }
 
     #[inline]
-    pub(super) fn home_of(&self, id: u64) -> usize {
+    pub fn home_of(&self, id: u64) -> usize {
         draw(id, HOME_SALT, self.homes() as u64) as usize
     }
 

@@ -8,6 +8,7 @@ use lockstep_protocol::Exchange::{self, Direct, Relayed};
 use lockstep_protocol::Rank;
 
 use super::*;
+use crate::post::{draw, hash};
 
 const PARTITIONS: u32 = 24;
 const SPLITS: usize = 10;

@@ -10,7 +10,7 @@ use lockstep_engine::{Error, Result};
 use lockstep_net::Mesh;
 use lockstep_protocol::{Activity, AttemptPlan, Orders, PartitionId, Permit, Progress};
 
-use crate::line::{Line, State};
+use super::line::{Line, State};
 
 /// An outage shorter than this is not worth showing as a pause.
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -8,9 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::cells::{Cells, Members};
 use super::index::Index;
-use super::parcels::Parcels;
-use super::post::{Post, Stop};
 use super::{MOST_NEIGHBOURS, Share};
+use crate::post::{Parcels, Post, Stop};
 
 /// For each link that arrives, at worst: two copies of it, and a node with its growing index.
 const LINK_BYTES: u64 = 64;

@@ -19,7 +19,7 @@ use lockstep_security::Identity;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 
-use crate::assignment::Assignment;
+use super::Assignment;
 use crate::code::handover;
 use crate::memory;
 

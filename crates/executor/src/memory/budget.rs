@@ -9,8 +9,9 @@ use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
 use lockstep_store::BUCKET_WRITER_BYTES;
 
-use crate::assignment::Assignment;
+use super::system::{free_eagerly, private_resident_bytes, resident_bytes};
 use crate::load::Survey;
+use crate::member::Assignment;
 
 const MIB: u64 = 1 << 20;
 /// The worker, the executor's code, and the queues of the mesh and of the store.
@@ -126,7 +127,7 @@ impl Budget {
 
     /// How many threads may read from a bucket at once, in half of the memory that is free just now.
     pub fn bucket_readers(&self) -> usize {
-        let free_bytes = self.limit_bytes.saturating_sub(BASE_BYTES + status_bytes(["VmRSS:"])[0]);
+        let free_bytes = self.limit_bytes.saturating_sub(BASE_BYTES + resident_bytes());
         (free_bytes / 2 / BUCKET_READER_BYTES).clamp(self.threads, self.threads * BUCKET_READERS_A_THREAD)
             as usize
     }
@@ -340,59 +341,5 @@ impl Sizes {
             sizes.hub_rows += partition.hub_rows();
         }
         sizes
-    }
-}
-
-pub fn resident_and_peak_bytes() -> [u64; 2] {
-    status_bytes(["VmRSS:", "VmHWM:"])
-}
-
-/// Without the pages of files, which the kernel can take back.
-pub fn private_resident_bytes() -> u64 {
-    status_bytes(["RssAnon:"])[0]
-}
-
-fn status_bytes<const N: usize>(labels: [&str; N]) -> [u64; N] {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    labels.map(|label| {
-        let kibibytes = status
-            .lines()
-            .find_map(|line| line.strip_prefix(label)?.split_whitespace().next()?.parse::<u64>().ok());
-        kibibytes.unwrap_or(0) << 10
-    })
-}
-
-/// Where the system hands out huge pages unasked, every half-filled buffer could hold 2 MiB more than
-/// is reckoned here. They made no measurable difference to busy supersteps.
-pub fn decline_huge_pages() {
-    let _not_supported = rustix::thread::disable_transparent_huge_pages(true);
-}
-
-/// For making arrays that are filled at once, and so can have huge pages at no cost in memory.
-pub fn allowing_huge_pages<T>(make: impl FnOnce() -> T) -> T {
-    let _not_supported = rustix::thread::disable_transparent_huge_pages(false);
-    let made = make();
-    decline_huge_pages();
-    made
-}
-
-/// For loading, which frees the raw edges bit by bit: they must leave the process as they go. And after a
-/// superstep that spilled, or each thread's arena would come to keep the most messages that it ever held.
-pub fn free_eagerly() {
-    tune_allocator(512 << 10, 4 << 20);
-}
-
-/// For supersteps, which each allocate the same frames again: fresh pages would cost a fault apiece.
-pub fn keep_freed_memory() {
-    tune_allocator(32 << 20, i32::MAX);
-}
-
-fn tune_allocator(map_from_bytes: i32, keep_bytes: i32) {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: these only set the allocator's policy and release free pages, under its own locks.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, map_from_bytes);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, keep_bytes);
-        libc::malloc_trim(0);
     }
 }

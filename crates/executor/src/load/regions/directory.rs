@@ -8,8 +8,8 @@ use lockstep_protocol::PartitionId;
 
 use super::index::Index;
 use super::level::{FirstIds, Level};
-use super::post::{Post, Stop};
-use super::{Share, TakeChunk, hash};
+use super::{Share, TakeChunk};
+use crate::post::{Post, Stop, hash};
 
 pub struct Directory {
     /// By home: names, and the new id of each.

@@ -6,7 +6,7 @@
 use lockstep_engine::{Computation, Step};
 use lockstep_protocol::{Engine, Rank, Series, Span};
 
-use crate::assignment::Assignment;
+use crate::member::Assignment;
 
 pub struct Recorder<'a>(&'a Assignment);
 

@@ -14,11 +14,12 @@ use lockstep_program::Number;
 use lockstep_protocol::{JobSetup, Trouble};
 use lockstep_store::Store;
 
-use crate::assignment::{Assignment, Need};
-use crate::load::{read_listing, splits_for};
+use super::{read_listing, splits_for};
+use crate::member::{Assignment, Need};
+use crate::memory;
 use crate::memory::Budget;
-use crate::regions::{Post, Stop};
-use crate::{failure, memory};
+use crate::post::{Post, Stop};
+use crate::storage::failure;
 
 /// A piece's bytes, its columns and its rows, for each byte that it has in its file.
 const READING_BYTES: u64 = 6;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use lockstep_protocol::JobSetup;
 use lockstep_store::{Error, Store};
 
-use crate::line::Line;
+use crate::member::Line;
 
 /// A mount that hangs never gives a thread back.
 const MOST_PROBES_AT_ONCE: usize = 16;

@@ -14,8 +14,6 @@ mod cells;
 mod directory;
 mod index;
 mod level;
-mod parcels;
-mod post;
 mod prospect;
 
 use lockstep_engine::Result;
@@ -23,8 +21,8 @@ use lockstep_graph::Chunk;
 
 pub use self::directory::{Directory, Renumbered};
 use self::level::Level;
-pub use self::post::{Post, Stop};
 pub use self::prospect::would_pay;
+use crate::post::{Post, Stop};
 
 /// Or one for each partition, if that is more. On a plane, a shortest path crosses a few times the square
 /// root of this many borders, whatever the size of the graph.
@@ -80,21 +78,6 @@ fn next_cell_vertices(level: &Level, region_vertices: u64) -> Option<u64> {
         1 => region_vertices,
         levels => node_vertices << bits.div_ceil(levels),
     })
-}
-
-/// Hashes with unlike `salt` are independent. This is the finaliser of MurmurHash3.
-#[inline]
-fn hash(id: u64, salt: u64) -> u64 {
-    let bits = id ^ salt.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let bits = (bits ^ (bits >> 33)).wrapping_mul(0xff51_afd7_ed55_8ccd);
-    let bits = (bits ^ (bits >> 33)).wrapping_mul(0xc4ce_b9fe_1a85_ec53);
-    bits ^ (bits >> 33)
-}
-
-/// Below `bound`, evenly.
-#[inline]
-fn draw(id: u64, salt: u64, bound: u64) -> u64 {
-    ((u128::from(hash(id, salt)) * u128::from(bound)) >> 64) as u64
 }
 
 #[cfg(test)]

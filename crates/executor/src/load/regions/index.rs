@@ -3,7 +3,7 @@
 use hashbrown::HashTable;
 use lockstep_engine::{Error, Result};
 
-use super::hash;
+use crate::post::hash;
 
 const TABLE_SALT: u64 = 2;
 

@@ -7,10 +7,8 @@
 
 use lockstep_engine::Error;
 
-use super::draw;
 use super::level::{Level, Links, Nodes};
-use super::parcels::Parcels;
-use super::post::{Outbox, Post, Stop};
+use crate::post::{Outbox, Parcels, Post, Stop, draw};
 
 /// Far enough that on a plane hardly any node is out of reach of the first seeds.
 const FIRST_WAVE_ROUNDS: u8 = 24;

@@ -1,0 +1,4 @@
+//! What is measured while supersteps run.
+
+pub mod recorder;
+pub mod stopwatch;
