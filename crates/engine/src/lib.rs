@@ -5,43 +5,36 @@
 //!
 //! There are two kinds. In *strict* supersteps (`strict/`) a message is read in the one after it was sent.
 //! A program that takes its messages in any order may *settle* instead (`settle/`). Both count messages and
-//! end a superstep alike (`tally.rs`), and are saved by partition (`snapshot.rs`).
+//! end a superstep alike (`barrier/`), and are saved by partition (`snapshot.rs`).
 
-mod account;
+mod barrier;
 mod bits;
 mod cache;
 mod calls;
 mod computation;
 mod error;
 mod frames;
-mod inflow;
 mod initial;
-mod note;
 mod parallel;
 mod plan;
-mod relay;
-mod rows;
-mod scratch;
 mod settle;
-mod shard;
+mod slots;
 mod snapshot;
-mod sorter;
+mod spill;
 mod strict;
-mod stripe;
-mod tally;
 
-pub use account::Spent;
+pub use barrier::Spent;
 pub use calls::{CallId, Caller};
 pub use computation::{AnyProgram, Computation, Position, Settings, Step, Traits, erase};
 pub use error::{Error, Result};
 pub use initial::InitialValues;
 pub use parallel::{parallel_map, parallel_map_on};
 pub use plan::Plan;
-pub use scratch::{Extent, Scratch};
+pub use plan::shard::Shard;
 pub use settle::settling_pays;
-pub use shard::Shard;
 pub use snapshot::{ReadPieces, Snapshot};
-pub use sorter::Spill;
+pub use spill::scratch::{Extent, Scratch};
+pub use spill::sorter::Spill;
 
 #[cfg(test)]
 mod tests;

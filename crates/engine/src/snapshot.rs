@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
 
-use crate::sorter::Run;
+use crate::spill::sorter::Run;
 use crate::{Error, Plan, Result, Shard, parallel_map};
 
 /// Hands each piece of a partition, in order, to the function given.

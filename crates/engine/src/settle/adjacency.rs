@@ -5,8 +5,8 @@ use std::ops::Range;
 use lockstep_graph::{BLOCK_SENDERS, Block, Numbering, Packed, RowShape};
 
 use crate::cache::scattered;
-use crate::rows::{Piece, RowMap};
-use crate::shard::HUB;
+use crate::plan::shard::HUB;
+use crate::slots::rows::{Piece, RowMap};
 use crate::{Plan, Shard};
 
 pub struct Adjacency {

@@ -26,9 +26,8 @@ use self::adjacency::Adjacency;
 use self::district::{District, Outcome, Scene};
 use self::limit::{Front, Limit};
 use self::queue::Key;
-use crate::note::Note;
-use crate::rows::Piece;
-use crate::tally::Tally;
+use crate::barrier::{Note, Tally};
+use crate::slots::rows::Piece;
 use crate::{
     Computation, Error, InitialValues, Plan, Position, ReadPieces, Result, Snapshot, Step, frames,
     parallel_map, snapshot,

@@ -8,8 +8,8 @@ use lockstep_program::{Combiner, Datum, Program};
 
 use super::inbox::Received;
 use crate::bits::Set;
-use crate::rows::{self, Broadcast, Piece, along};
-use crate::shard::Shard;
+use crate::plan::shard::Shard;
+use crate::slots::rows::{self, Broadcast, Piece, along};
 use crate::{Error, Result};
 
 /// Walking an edge costs about as much as passing over this many.

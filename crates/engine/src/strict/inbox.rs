@@ -17,9 +17,9 @@ use super::hubs::FromHubs;
 use super::requests::Asked;
 use crate::bits::Set;
 use crate::frames::{self, BY_SLOT, REQUESTS};
-use crate::inflow::Parcels;
-use crate::shard::Shard;
-use crate::sorter::{Merge, Run, Sorter};
+use crate::plan::shard::Shard;
+use crate::slots::inflow::Parcels;
+use crate::spill::sorter::{Merge, Run, Sorter};
 use crate::{Error, Plan, Result, Spill, bits, parallel_map};
 
 pub(super) struct Inbox<M> {

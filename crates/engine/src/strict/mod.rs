@@ -1,13 +1,13 @@
 //! A strict superstep: open the inboxes, compute, send, relay, meet at the barrier, respond to requests.
 //!
 //! A message takes one of three ways:
-//! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`../rows.rs`),
+//! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`../slots/rows.rs`),
 //!   and travel as arrays whose meaning the plan fixed. A relay on their way combines them again
-//!   (`../relay.rs`).
+//!   (`../slots/relay.rs`).
 //! - *From a hub.* The one message goes to everyone at the barrier, and is spread where it lands
 //!   (`hubs.rs`).
 //! - *Addressed.* All others travel with their target's id (`outbox.rs`), and are sorted on arrival
-//!   (`../sorter.rs`), on disk if need be.
+//!   (`../spill/sorter.rs`), on disk if need be.
 //!
 //! `neighbours.rs` chooses so that a superstep costs in proportion to its active vertices and messages.
 //! A vertex can also ask for another's value, which takes no message (`requests.rs`).
@@ -34,11 +34,10 @@ use self::hubs::FromHubs;
 use self::inbox::{Arrivals, Received, Trays};
 use self::outbox::{Outbox, Sent};
 use self::state::{Computed, State};
+use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
-use crate::note::Note;
-use crate::rows::Broadcast;
-use crate::stripe::Sending;
-use crate::tally::Tally;
+use crate::slots::rows::Broadcast;
+use crate::slots::stripe::Sending;
 use crate::{
     Computation, Error, InitialValues, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step,
     parallel_map, snapshot,

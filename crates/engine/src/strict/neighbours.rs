@@ -9,8 +9,8 @@ use lockstep_graph::BLOCK_SENDERS;
 use lockstep_program::Program;
 
 use super::outbox::Outbox;
-use crate::rows::Broadcast;
-use crate::shard::{HUB, Outlet, Shard};
+use crate::plan::shard::{HUB, Outlet, Shard};
+use crate::slots::rows::Broadcast;
 use crate::{Plan, Settings};
 
 /// Addressing a message costs about as much as passing over this many edges or slots.

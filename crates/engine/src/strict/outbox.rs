@@ -9,8 +9,8 @@ use lockstep_program::{Number, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
-use crate::rows::along;
-use crate::shard::{HUB, Hub, Shard};
+use crate::plan::shard::{HUB, Hub, Shard};
+use crate::slots::rows::along;
 use crate::{Caller, Error, Plan, Result, Settings, frames};
 
 /// Addressed messages leave in batches of this size. It is a constant because messages are combined

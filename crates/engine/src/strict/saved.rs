@@ -11,7 +11,7 @@ use super::requests::Responses;
 use super::state::State;
 use crate::bits::Set;
 use crate::snapshot::read_shard;
-use crate::sorter::{Run, Sorter};
+use crate::spill::sorter::{Run, Sorter};
 use crate::{Plan, ReadPieces, Result, Shard, Spill, parallel_map};
 
 /// The inbox must be open.

@@ -9,9 +9,9 @@ use super::outbox::Outbox;
 use super::requests::Responses;
 use crate::bits::Set;
 use crate::cache::prefetch_past;
-use crate::rows::Broadcast;
-use crate::shard::{HUB, Shard};
-use crate::sorter::Merge;
+use crate::plan::shard::{HUB, Shard};
+use crate::slots::rows::Broadcast;
+use crate::spill::sorter::Merge;
 use crate::{Caller, Result, bits};
 
 /// All that a checkpoint holds of a shard.

@@ -12,7 +12,7 @@ use lockstep_protocol::{PartitionId, Rank, Trouble};
 
 use super::cluster::partition;
 use super::{graph, program};
-use crate::note::Note;
+use crate::barrier::Note;
 use crate::{Error, InitialValues, Plan, Result, Settings, Spill, erase, frames};
 
 /// Member 0 has all of the graph.

@@ -7,7 +7,7 @@ use lockstep_protocol::Footprint;
 
 use super::cluster::{Cluster, Edge, THREE};
 use super::{scramble, serial};
-use crate::rows::{Piece, RowMap};
+use crate::slots::rows::{Piece, RowMap};
 
 const HUBS: u64 = 60;
 const SPEAKERS: u64 = 2 * HUBS;

@@ -13,9 +13,9 @@ use lockstep_net::{Round, Routes};
 use lockstep_program::{Combiner, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
+use super::rows::{self, Broadcast, Piece, RowMap};
 use crate::frames::{BY_SLOT, put_parcel};
-use crate::rows::{self, Broadcast, Piece, RowMap};
-use crate::shard::Shard;
+use crate::plan::shard::Shard;
 use crate::{Error, Result};
 
 /// With 8-byte messages, this many slots and one block's messages fill a 2 MiB cache. Fewer would mean

@@ -5,6 +5,8 @@
 //! what each peer's slots mean.
 //! A plan is cheap next to loading, so a new attempt makes a new one rather than patching the old.
 
+pub(crate) mod shard;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -14,10 +16,10 @@ use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
-use crate::inflow::{Inflows, SlotLists};
-use crate::relay::{Junctions, Key};
-use crate::rows::Piece;
-use crate::stripe::{Layout, Stripe};
+use crate::slots::inflow::{Inflows, SlotLists};
+use crate::slots::relay::{Junctions, Key};
+use crate::slots::rows::Piece;
+use crate::slots::stripe::{Layout, Stripe};
 use crate::{Error, Result, Shard, frames, parallel_map_on};
 
 /// The working memory for each id that is numbered, at worst.

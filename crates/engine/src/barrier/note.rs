@@ -6,7 +6,7 @@
 use lockstep_program::{Aggregate, Datum, Fold, Program};
 use serde::{Deserialize, Serialize};
 
-use crate::account::Account;
+use super::account::Account;
 use crate::{Error, Result};
 
 /// Of one member, one row, or all.

@@ -11,9 +11,9 @@ use lockstep_net::Crossing;
 use lockstep_program::{Combiner, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
+use super::inflow::{Inflows, Parcels, SlotLists};
 use crate::bits::Set;
 use crate::frames::{self, BY_SLOT, put_parcel};
-use crate::inflow::{Inflows, Parcels, SlotLists};
 use crate::{Error, Result, parallel_map, parallel_map_on};
 
 /// A frame leaves once it has this much, so that the network works while the rest is folded.

@@ -12,9 +12,9 @@ use lockstep_program::host::{Superstep, describe_aggregators};
 use lockstep_program::{Aggregate, Datum, Fold, Program};
 use lockstep_protocol::{Span, Totals};
 
-use crate::account::Account;
+use super::account::Account;
+use super::note::{Late, Note};
 use crate::calls::Stint;
-use crate::note::{Late, Note};
 use crate::{Error, Plan, Position, Result, Spent, Step};
 
 pub(crate) struct Tally<P: Program> {

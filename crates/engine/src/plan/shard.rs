@@ -7,8 +7,8 @@ use lockstep_graph::{Cuts, Numbering, Packed, Partition};
 use lockstep_protocol::PartitionId;
 
 use crate::bits;
-use crate::inflow::{Inflows, SlotLists};
-use crate::rows::{Piece, RowMap};
+use crate::slots::inflow::{Inflows, SlotLists};
+use crate::slots::rows::{Piece, RowMap};
 
 pub struct Shard {
     pub id: PartitionId,
