@@ -7,8 +7,8 @@
 
 use std::ops::Range;
 
+use super::by_sender::Index;
 use crate::Packed;
-use crate::by_sender::Index;
 use crate::bytes::{put_array, take_array};
 
 pub const BLOCK_SENDERS: usize = 1 << 16;

@@ -6,8 +6,9 @@
 
 use lockstep_protocol::PartitionId;
 
+use super::mix;
+use crate::Hubs;
 use crate::bytes::{put_array, take_array};
-use crate::{Hubs, mix};
 
 /// Of edges or of vertices. It leaves room for the arithmetic that is done with them.
 const MOST_COUNT: u64 = 1 << 56;

@@ -3,7 +3,7 @@
 //! Invariant: the result depends only on which edges there are, not on their order. Sums along its
 //! rows therefore have the same bits however the shuffle's frames were interleaved.
 
-use crate::partition::bounds_of;
+use super::partition::bounds_of;
 use crate::{BLOCK_SENDERS, Block, Chunk, Cuts, Numbering, Packed, Partition};
 
 #[derive(Debug, PartialEq)]

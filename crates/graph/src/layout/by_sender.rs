@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::partition::bounds_of;
+use super::partition::bounds_of;
 use crate::{BLOCK_SENDERS, Block, RowShape};
 
 /// Putting an edge with its sender's others costs as much as scanning this many.

@@ -7,7 +7,7 @@ use std::hint::select_unpredictable;
 
 use multiversion::multiversion;
 
-use crate::numbering::Word;
+use crate::compact::numbering::Word;
 
 /// Ascending. A hub's number is its index.
 #[derive(Clone, Debug, PartialEq)]

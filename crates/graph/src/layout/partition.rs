@@ -4,9 +4,10 @@
 //! changes once built. So it is valid on any worker and in any attempt of its job, and can be saved
 //! while supersteps read it.
 
-use crate::by_sender::{OutEdges, Side};
+use super::by_sender::{OutEdges, Side};
 use crate::bytes::{put_array, put_count, take_array, take_count};
-use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering, Strings, weights};
+use crate::compact::weights;
+use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering, Strings};
 
 #[derive(Debug, PartialEq)]
 pub struct Partition {

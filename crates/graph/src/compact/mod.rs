@@ -1,0 +1,7 @@
+//! Ids, weights and strings in few bytes, for all stages.
+
+pub mod bytes;
+pub mod numbering;
+pub mod packed;
+pub mod strings;
+pub mod weights;

@@ -1,0 +1,7 @@
+//! The third stage: a partition's chunks become blocks of rows, which is how supersteps read them.
+
+pub mod block;
+pub mod build;
+pub mod by_sender;
+pub mod names;
+pub mod partition;

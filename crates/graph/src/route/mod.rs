@@ -1,0 +1,4 @@
+//! The second stage: each edge goes in a chunk to the partition that the cuts give it.
+
+pub mod chunk;
+pub mod router;
