@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use lockstep_generate::{Graph, Lift};
 
-use crate::batch::{Batch, Content, Rows, Sink, Weights};
+use crate::reader::batch::{Batch, Content, Rows, Sink, Weights};
 use crate::{Error, Result, Split};
 
 /// The most work that is wasted after the sink has had enough.

@@ -7,9 +7,9 @@ use std::ops::Range;
 use lockstep_program::Number;
 use lockstep_store::{Object, Store};
 
-use crate::encoding::Encoding;
+use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
-use crate::find::{self, FileSet};
+use crate::listing::find::{self, FileSet};
 use crate::output::read_parquet_part;
 use crate::{Error, Listing, Result, Values};
 

@@ -12,31 +12,24 @@
 //! writes files that a `Reader` can read, and [`export`] writes a whole input as such files.
 //! An [`InitialReader`] reads an output as another job's initial values.
 
-mod batch;
 mod bvgraph;
-mod columns;
-mod encoding;
 mod error;
-mod export;
 mod file;
-mod find;
 mod generated;
 mod initial;
 mod listing;
-mod opened;
 mod output;
-mod panics;
 mod parquet;
 pub mod prepared;
 mod reader;
 mod text;
 
-pub use batch::{Batch, NumberOf, Weights};
 pub use error::{Error, Result};
-pub use export::{ExportError, Files, Share, export};
 pub use initial::{InitialReader, Piece};
 pub use listing::{Listing, Split};
+pub use output::export::{ExportError, Files, Share, export};
 pub use output::{
     Column, ColumnKind, EdgeWriter, Part, PartWriter, Values, read_part, read_part_with_strings,
 };
 pub use reader::Reader;
+pub use reader::batch::{Batch, NumberOf, Weights};

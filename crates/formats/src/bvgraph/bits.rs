@@ -13,7 +13,7 @@ use dsi_bitstream::traits::{BE, BitSeek, WordRead, WordSeek};
 
 use super::damaged;
 use crate::file::InputFile;
-use crate::panics::catch_quietly;
+use crate::file::panics::catch_quietly;
 use crate::{Error, Result};
 
 const WORD_BYTES: u64 = 4;

@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use self::marks::Mark;
 use self::properties::Properties;
-use crate::encoding::Encoding;
+use crate::file::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, InputFile};
-use crate::find::{self, FileSet};
+use crate::listing::find::{self, FileSet};
 use crate::{Error, Result};
 
 const GRAPH_SUFFIX: &str = ".graph";

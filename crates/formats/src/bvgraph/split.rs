@@ -10,8 +10,8 @@ use super::decoder::Decoder;
 use super::marks::Mark;
 use super::properties::Properties;
 use super::{BvGraph, damaged};
-use crate::batch::{Content, Rows, Sink};
 use crate::file::InputFile;
+use crate::reader::batch::{Content, Rows, Sink};
 use crate::{Result, Split};
 
 impl BvGraph {

@@ -3,6 +3,7 @@
 //! The bytes depend only on the rows, not on how they were divided among calls.
 
 mod delimited;
+pub(crate) mod export;
 mod read_back;
 mod row_groups;
 

@@ -10,10 +10,10 @@ use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
-use crate::batch::{BATCH_ROWS, NumberOf};
-use crate::encoding::Encoding;
 use crate::file::damaged;
+use crate::file::encoding::Encoding;
 use crate::parquet::{CheckedPages, Number, guarded};
+use crate::reader::batch::{BATCH_ROWS, NumberOf};
 use crate::{Error, Result};
 
 #[derive(Clone, Debug, PartialEq)]

@@ -9,7 +9,7 @@ use super::column::{Fault, Number, NumberColumn};
 use super::schema::{Chosen, IdKind, Leaf};
 use super::strings::StringColumn;
 use super::window::Window;
-use crate::batch::{BATCH_ROWS, Batch, Sink, Weights};
+use crate::reader::batch::{BATCH_ROWS, Batch, Sink, Weights};
 use crate::{Error, Result};
 
 /// All its rows count from the start of the file.

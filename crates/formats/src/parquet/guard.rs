@@ -1,6 +1,6 @@
 //! The Parquet library panics on some damaged files. Here such a panic becomes an error, and prints nothing.
 
-use crate::panics::catch_quietly;
+use crate::file::panics::catch_quietly;
 
 /// Runs `decode`, whose state the caller must drop after an error.
 pub(crate) fn guarded<T>(decode: impl FnOnce() -> parquet::errors::Result<T>) -> Result<T, String> {

@@ -22,9 +22,9 @@ pub(crate) use self::guard::guarded;
 pub(crate) use self::pages::CheckedPages;
 use self::schema::choose_columns;
 use self::window::Window;
-use crate::batch::{NumberOf, Sink};
-use crate::columns::Request;
 use crate::file::InputFile;
+use crate::reader::batch::{NumberOf, Sink};
+use crate::reader::columns::Request;
 use crate::{Error, Result, Split};
 
 /// A split ends at a row group's end instead of its exact share if that is within this part of a share.

@@ -7,8 +7,8 @@ use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::Number;
 use super::strings::holds_strings;
-use crate::batch::NumberOf;
-use crate::columns::Request;
+use crate::reader::batch::NumberOf;
+use crate::reader::columns::Request;
 
 /// A column that will be read.
 pub(super) struct Leaf<'a, Kind> {

@@ -13,7 +13,7 @@ use parquet::schema::types::ColumnDescriptor;
 
 use super::column::{Fault, expect_rows, null_id, read_rows};
 use super::{CheckedPages, guarded};
-use crate::batch::NumberOf;
+use crate::reader::batch::NumberOf;
 
 /// Some writers do not mark their strings as such, so bare bytes count too.
 pub(super) fn holds_strings(column: &ColumnDescriptor) -> bool {

@@ -4,7 +4,7 @@ use lockstep_graph::Chunk;
 use lockstep_store::Store;
 
 use super::{Folder, Holds};
-use crate::batch::{Batch, Sink, Weights};
+use crate::reader::batch::{Batch, Sink, Weights};
 use crate::{Error, Result, Split};
 
 impl Folder {

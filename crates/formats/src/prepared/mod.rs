@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::partitions::PartitionReader;
 pub use self::write::{Draft, EdgeCopier};
-use crate::find::{self, FileSet};
+use crate::listing::find::{self, FileSet};
 use crate::{Error, Result};
 
 /// Must rise with any change to what the bytes of a manifest, a survey, a partition or a chunk mean. The

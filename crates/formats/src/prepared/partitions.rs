@@ -9,7 +9,8 @@ use lockstep_store::Store;
 use lockstep_store::bundle::BundleReader;
 
 use super::{BODY_KEY, Folder, Holds};
-use crate::{Result, find};
+use crate::Result;
+use crate::listing::find;
 
 /// Reads some partitions, from any number of threads. Each `buffer` is working memory.
 pub struct PartitionReader<'a> {

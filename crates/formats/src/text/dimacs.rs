@@ -13,9 +13,9 @@ use super::lines::{Lines, Stop};
 use super::portable::number;
 use super::stream::Stream;
 use super::{explain, read_rows, skip_to};
-use crate::batch::{BATCH_ROWS, Batch, Content, Rows, Sink, Weights};
-use crate::encoding::Encoding;
 use crate::file::InputFile;
+use crate::file::encoding::Encoding;
+use crate::reader::batch::{BATCH_ROWS, Batch, Content, Rows, Sink, Weights};
 use crate::{Error, Result};
 
 /// Beyond this many vertices that no arc can name, N is taken for a mistake: listing them might never end.

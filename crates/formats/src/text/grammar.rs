@@ -1,8 +1,8 @@
 //! The general parser, which defines what every line means. Faster routes must agree with it.
 
 use super::fields::{Delimiter, as_text};
-use crate::batch::{Rows, Weights};
-use crate::columns::{Columns, Request};
+use crate::reader::batch::{Rows, Weights};
+use crate::reader::columns::{Columns, Request};
 
 pub(super) const MAX_LINE_BYTES: usize = 1 << 20;
 const MAX_EXCERPT_BYTES: usize = 60;

@@ -3,10 +3,6 @@
 //! A line belongs to the split that holds its first byte. Every split looks at the top of the file for
 //! a header, so all agree on where the rows begin and what their columns are.
 
-#[cfg(target_arch = "x86_64")]
-mod avx2;
-#[cfg(target_arch = "x86_64")]
-mod avx512;
 pub(crate) mod dimacs;
 mod fastest;
 mod fields;
@@ -22,10 +18,10 @@ use self::grammar::{BadLine, Grammar, Problem, significant};
 use self::lines::{Lines, Stop};
 use self::stream::Stream;
 use self::strings::StringGrammar;
-use crate::batch::{Content, NumberOf, Rows, Sink};
-use crate::columns::Request;
-use crate::encoding::Encoding;
 use crate::file::InputFile;
+use crate::file::encoding::Encoding;
+use crate::reader::batch::{Content, NumberOf, Rows, Sink};
+use crate::reader::columns::Request;
 use crate::{Error, Result};
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";

@@ -2,7 +2,7 @@
 //! every error, is left to the general parser.
 
 use super::grammar::{BadLine, Grammar};
-use crate::batch::Rows;
+use crate::reader::batch::Rows;
 
 /// As [`Grammar::parse_lines`], for rows in the leading columns.
 pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use flate2::bufread::MultiGzDecoder;
 
-use crate::encoding::Encoding;
+use crate::file::encoding::Encoding;
 use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
 use crate::{Error, Result};
 

@@ -11,8 +11,8 @@ use memchr::{memchr, memchr_iter};
 use super::fields::Delimiter;
 use super::grammar::{BadLine, MAX_LINE_BYTES, Problem, excerpt, parse_weight};
 use super::lines::{Lines, Stop};
-use crate::batch::{Content, NumberOf, Rows, Weights};
-use crate::columns::{Columns, Request, has_well_known_ends};
+use crate::reader::batch::{Content, NumberOf, Rows, Weights};
+use crate::reader::columns::{Columns, Request, has_well_known_ends};
 
 pub(super) struct StringGrammar {
     delimiter: Delimiter,

@@ -1,5 +1,9 @@
 //! From a split to batches, whatever its file turns out to hold.
 
+pub(crate) mod batch;
+pub(crate) mod columns;
+mod opened;
+
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -7,14 +11,14 @@ use lockstep_generate::{Graph, Lift};
 use lockstep_protocol::InputSpec;
 use lockstep_store::Store;
 
-use crate::batch::{Batch, Content, NumberOf, Sink, Weights};
+use self::batch::{Batch, Content, NumberOf, Sink, Weights};
+use self::columns::Request;
+use self::opened::{Opened, RecentFiles};
 use crate::bvgraph::BvGraph;
-use crate::columns::Request;
-use crate::encoding::Encoding;
+use crate::file::encoding::Encoding;
 use crate::file::{InputFile, damaged};
-use crate::find::{self, FileSet};
 use crate::listing::Edges;
-use crate::opened::{Opened, RecentFiles};
+use crate::listing::find::{self, FileSet};
 use crate::text::dimacs;
 use crate::{Error, Listing, Result, Split, generated, parquet, prepared, text};
 

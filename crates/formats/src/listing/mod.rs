@@ -1,5 +1,7 @@
 //! The input as it was when the job began, and its division into splits.
 
+pub(crate) mod find;
+
 use std::ops::Range;
 
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
@@ -8,11 +10,11 @@ use lockstep_store::Object;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::batch::Content;
+use self::find::FileSet;
 use crate::bvgraph::BvGraph;
-use crate::encoding::Encoding;
 use crate::file::damaged;
-use crate::find::FileSet;
+use crate::file::encoding::Encoding;
+use crate::reader::batch::Content;
 use crate::text::dimacs;
 use crate::{Error, Result, initial, prepared};
 

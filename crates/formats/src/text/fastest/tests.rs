@@ -6,8 +6,8 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
 use super::*;
-use crate::batch::{BATCH_ROWS, Batch, Content, Weights};
-use crate::columns::Request;
+use crate::reader::batch::{BATCH_ROWS, Batch, Content, Weights};
+use crate::reader::columns::Request;
 
 /// Bytes that mean something in a line, the digits' neighbours, and a digit with its top bit set.
 const DISTURBANCES: &[u8] = b"09 \t,\r\n.-e#\"/:\0\xb1";

@@ -8,8 +8,8 @@
 
 use std::arch::x86_64::*;
 
-use super::grammar::{BadLine, Grammar};
-use crate::batch::{Rows, set_weight};
+use crate::reader::batch::{Rows, set_weight};
+use crate::text::grammar::{BadLine, Grammar};
 
 /// The bytes that are searched for newlines at a time.
 const STRETCH_BYTES: usize = 4096;

@@ -8,7 +8,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::{cast, pod_read_unaligned};
 
-use crate::batch::{BATCH_ROWS, Rows};
+use crate::reader::batch::{BATCH_ROWS, Rows};
 
 /// The bytes that are searched for marks at a time.
 const STRETCH_BYTES: usize = 4096;

@@ -1,11 +1,14 @@
 //! One version of one input file. Every read checks that the file is still that version.
 
+pub(crate) mod encoding;
+pub(crate) mod panics;
+
 use std::fmt::Display;
 use std::ops::Range;
 
 use lockstep_store::{Object, Store};
 
-use crate::encoding::Encoding;
+use self::encoding::Encoding;
 use crate::{Error, Result};
 
 /// A read from a folder should still be in the cache when it is parsed.

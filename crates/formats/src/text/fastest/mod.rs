@@ -1,10 +1,13 @@
 //! Gives each line to the fastest parser that this processor has for it. All give the same rows.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+
 use super::grammar::{BadLine, Grammar};
 use super::portable;
-#[cfg(target_arch = "x86_64")]
-use super::{avx2, avx512};
-use crate::batch::Rows;
+use crate::reader::batch::Rows;
 
 /// Parses one or more of the whole lines in `text`, while `rows` has room, and returns their bytes.
 pub(super) fn parse_some_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
@@ -31,5 +34,4 @@ pub(super) fn parse_some_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) 
 }
 
 #[cfg(test)]
-#[path = "fastest_tests.rs"]
 mod tests;

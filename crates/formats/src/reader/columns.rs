@@ -1,6 +1,6 @@
 //! Which columns of a file hold the source, the target and the weight: one rule for text and Parquet.
 
-use crate::batch::{Content, Weights};
+use crate::reader::batch::{Content, Weights};
 
 const WELL_KNOWN_ENDS: [(&str, &str); 3] = [("src", "dst"), ("source", "target"), ("from", "to")];
 

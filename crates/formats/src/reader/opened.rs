@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 
 use crate::Result;
-use crate::encoding::Encoding;
+use crate::file::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, InputFile};
 use crate::parquet::Footer;
 
