@@ -264,6 +264,10 @@ impl JobRecord {
         self.id.folder()
     }
 
+    pub(crate) fn started(&self) -> &Start {
+        self.start.as_ref().expect("a job with an attempt has started")
+    }
+
     pub fn next_attempt(&self) -> Attempt {
         Attempt(self.attempt.as_ref().map_or(1, |attempt| attempt.plan.attempt.0 + 1))
     }

@@ -7,7 +7,7 @@
 //! | Module | Subject |
 //! |---|---|
 //! | [`coordinator`] | Leadership, membership, admission, permits, and answers to clients |
-//! | `job` | One job: its attempts, recovery, placement, checkpoints and status |
+//! | `job` | One job: its attempts, their health and staffing, checkpoints and status |
 //! | `output` | The claim on an output folder, and the commit |
 //! | [`log`], [`ledger`] | The create-only log of decisions, and what its entries add up to |
 //! | [`worker`] | Finding the leader, and minding the executor |

@@ -15,7 +15,8 @@ use super::retention::Retention;
 use super::{Config, Outbox};
 use crate::io::Io;
 use crate::job::history::Historian;
-use crate::job::{Context, Job, narrator};
+use crate::job::status::narrator;
+use crate::job::{Context, Job};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::Log;
 use crate::{ConnectionId, Tick};
@@ -39,7 +40,10 @@ impl Leader {
     pub fn new(io: &Io, config: &Config, id: CoordinatorId, ledger: &Ledger) -> Leader {
         Leader {
             io: io.clone(),
-            jobs: ledger.open_records().map(|record| open(io, config, ledger, record, true)).collect(),
+            jobs: ledger
+                .open_records()
+                .map(|record| Job::new(io, config, ledger.term(), record, true))
+                .collect(),
             historians: Vec::new(),
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
             desk: Desk::new(io),
@@ -120,7 +124,7 @@ impl Leader {
             self.historians.push(job.end(&record.tally.status));
         }
         let submitted = ledger.open_records().skip(self.jobs.len());
-        self.jobs.extend(submitted.map(|record| open(&self.io, config, ledger, record, false)));
+        self.jobs.extend(submitted.map(|record| Job::new(&self.io, config, ledger.term(), record, false)));
         self.historians.retain_mut(Historian::linger);
     }
 
@@ -175,13 +179,4 @@ impl Leader {
             outbox,
         );
     }
-}
-
-fn open(io: &Io, config: &Config, ledger: &Ledger, record: &JobRecord, is_inherited: bool) -> Job {
-    Job::new(
-        io,
-        record,
-        Historian::new(io, &config.store_url, ledger.term(), record, is_inherited),
-        is_inherited,
-    )
 }

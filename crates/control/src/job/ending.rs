@@ -8,13 +8,14 @@
 //! Invariant: a job that was ever committed ends only after its staging is gone. Each procedure may be
 //! repeated from its start, which is how a new leader finishes what it finds begun.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{JobKey, JobState};
 use lockstep_store::Error;
 
 use super::status::Meter;
-use super::{Context, failure, input};
+use super::{Context, LiveAttempt, failure, input};
 use crate::Tick;
 use crate::io::{Io, Task};
 use crate::ledger::{Commit, JobEvent, JobRecord, Stage};
@@ -38,29 +39,35 @@ impl Precommit {
         }
     }
 
-    /// For when the parts are durable: writing can take long, and the input may change meanwhile.
-    pub fn check_input(&mut self, io: &Io, store_url: &str, record: &JobRecord) {
-        let listing = &record.start.as_ref().expect("a job with an attempt has started").listing;
-        let check = |io| input::check_unchanged(io, store_url.to_owned(), listing.clone());
-        self.input.get_or_insert_with(|| Task::start(io, check));
-    }
-
-    /// Gives the staged marker's name, or why the job must fail.
-    pub fn poll(&mut self) -> Option<Result<String, String>> {
-        match (self.marker.poll(), self.input.as_mut().and_then(Task::poll)) {
-            (Some(Err(error)), _) | (_, Some(Err(error))) => Some(Err(error.to_string())),
-            (Some(Ok(marker)), Some(Ok(()))) => Some(Ok(marker.clone())),
-            _ => None,
+    /// Breaks once the attempt no longer matters, with what to log if that is known yet.
+    pub fn step(
+        &mut self,
+        io: &Io,
+        store_url: &str,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        meter: &mut Meter,
+    ) -> ControlFlow<Option<JobEvent>> {
+        let parts = attempt.finished_parts();
+        // Writing can take long, and the input may change meanwhile.
+        if parts.is_some() {
+            let check =
+                |io| input::check_unchanged(io, store_url.to_owned(), record.started().listing.clone());
+            self.input.get_or_insert_with(|| Task::start(io, check));
         }
+        let marker = match (self.marker.poll(), self.input.as_mut().and_then(Task::poll)) {
+            (Some(Err(error)), _) | (_, Some(Err(error))) => {
+                return ControlFlow::Break(Some(failure(error.to_string())));
+            }
+            (Some(Ok(marker)), Some(Ok(()))) => Some(marker.clone()),
+            _ => None,
+        };
+        // Durable parts need no worker, so no loss matters any more.
+        let Some(parts) = parts else { return ControlFlow::Continue(()) };
+        meter.show(JobState::Writing, None);
+        meter.obstruct(self.marker.obstacle().or(self.input.as_ref().and_then(Task::obstacle)));
+        ControlFlow::Break(marker.map(|marker| JobEvent::Committed(Commit { parts, marker })))
     }
-
-    pub fn obstacle(&self) -> Option<String> {
-        self.marker.obstacle().or(self.input.as_ref().and_then(Task::obstacle))
-    }
-}
-
-pub(super) fn commit(parts: Vec<String>, marker: String) -> JobEvent {
-    JobEvent::Committed(Commit { parts, marker })
 }
 
 #[derive(Default)]

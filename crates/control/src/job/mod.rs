@@ -3,49 +3,43 @@
 //! A step compares the job's record in the ledger with what members report, and gives the entry that
 //! should be logged next. It assumes nothing about that entry: if the log is busy the same is worked out
 //! again, and the job moves on only when the record has.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `admission`, `input` | When the job starts, on how many workers, and on which files |
+//! | `attempt` | What the members report, and what they are told |
+//! | `checkpoints` | When state is saved, when it is complete, and when it is deleted |
+//! | `health` | Whether the attempt can go on, and who is to blame |
+//! | `staffing` | The members of the next attempt, and their partitions |
+//! | `ending` | The commit, or the way out after a failure |
+//! | `status`, `history` | What users see, now and afterwards. These decide nothing |
 
 mod admission;
 mod attempt;
-mod briefing;
 mod checkpoints;
-mod checkup;
-mod diagnosis;
 mod ending;
-mod handover;
+mod health;
 pub(crate) mod history;
 mod input;
-mod interval;
-pub(crate) mod narrator;
-mod placement;
 mod staffing;
-mod status;
-mod stragglers;
-mod stranded;
-mod unsaved;
-mod vertex_cover;
+pub(crate) mod status;
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Work, WorkerInfo,
+    Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Term, Work, WorkerInfo,
 };
 
 use self::admission::{Admission, Preparation};
 pub(crate) use self::attempt::LiveAttempt;
-use self::checkpoints::Sweeper;
-use self::checkup::Checkup;
-use self::diagnosis::{Diagnosis, Health};
+use self::checkpoints::{Pacer, Sweeper};
 use self::ending::{Ending, Precommit};
-use self::handover::Handover;
+use self::health::{Health, Monitor};
 use self::history::Historian;
-use self::interval::Pacer;
-use self::narrator::Narrator;
-use self::staffing::{Staffing, Vacancies};
-use self::status::Meter;
-use self::stragglers::{Rollback, Stragglers};
-use self::stranded::Stranded;
-use self::unsaved::Unsaved;
+use self::staffing::{Prospects, Staffing, Vacancies};
+use self::status::{Meter, Narrator, Unsaved};
 use crate::coordinator::Config;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
@@ -89,13 +83,7 @@ pub(crate) struct Job {
     preparation: Option<Preparation>,
     attempt: Option<LiveAttempt>,
     keeps_workers: bool,
-    diagnosis: Diagnosis,
-    /// If the job is one, this judges it in place of the diagnosis.
-    checkup: Option<Checkup>,
-    stragglers: Stragglers,
-    stragglers_evicted: usize,
-    handover: Handover,
-    stranded: Stranded,
+    monitor: Monitor,
     unsaved: Unsaved,
     vacancies: Vacancies,
     pacer: Pacer,
@@ -105,25 +93,21 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    pub fn new(io: &Io, record: &JobRecord, historian: Historian, is_inherited: bool) -> Job {
+    /// A job is inherited if it was submitted to another leader.
+    pub fn new(io: &Io, config: &Config, term: Term, record: &JobRecord, is_inherited: bool) -> Job {
         Job {
             io: io.clone(),
             id: record.id.clone(),
             key: record.key,
             output: Output::at(&record.spec.output).expect("a submission's output has been checked"),
             meter: Meter::new(io, record),
-            historian,
+            historian: Historian::new(io, &config.store_url, term, record, is_inherited),
             narrator: Narrator::new(record, is_inherited),
             is_cancelled: false,
             preparation: None,
             attempt: None,
             keeps_workers: false,
-            diagnosis: Diagnosis::default(),
-            checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
-            stragglers: Stragglers::default(),
-            stragglers_evicted: 0,
-            handover: Handover::default(),
-            stranded: Stranded::default(),
+            monitor: Monitor::new(io, record),
             unsaved: Unsaved::default(),
             vacancies: Vacancies::default(),
             pacer: Pacer::default(),
@@ -236,11 +220,8 @@ impl Job {
         self.retire_attempt(context.membership);
         self.attempt = Some(LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited));
         self.meter.begin_attempt(&logged.plan);
-        self.diagnosis.begin_attempt(&logged.seats);
+        self.monitor.begin_attempt(&logged.seats);
         self.pacer.begin_attempt();
-        self.stragglers = Stragglers::default();
-        self.handover = Handover::default();
-        self.stranded.begin_attempt();
         self.vacancies = Vacancies::default();
         self.precommit = None;
     }
@@ -276,13 +257,9 @@ impl Job {
         let (timeout, log_obstacle) = (context.config.failure_timeout, context.log_obstacle.as_ref());
         self.unsaved.observe(&self.io, &self.id, attempt, timeout, log_obstacle);
         self.sweeper.step(&self.io, &context.config.store_url, record);
-        self.handover.step(&self.io, record, attempt, self.meter.saving(), context.membership);
-        let health = match &mut self.checkup {
-            Some(checkup) => checkup.examine(&self.io, attempt, context, &mut self.meter),
-            None => self.diagnosis.examine(&self.io, record, attempt, self.handover, context),
-        };
+        let health = self.monitor.examine(record, attempt, context, &mut self.meter);
         let is_due = self.pacer.is_due(&self.io, context.config, record, attempt, self.meter.age());
-        attempt.order(record.newest_checkpoint(), is_due || self.handover.wants_checkpoint());
+        attempt.order(record.newest_checkpoint(), is_due || self.monitor.wants_checkpoint());
         if let Health::Hopeless(reason) = health {
             return vec![failure(reason)];
         }
@@ -290,19 +267,11 @@ impl Job {
         if attempt.furthest_phase() >= Phase::Halted {
             let start = || Precommit::start(&self.io, record, &self.output);
             let precommit = self.precommit.get_or_insert_with(start);
-            let parts = attempt.finished_parts();
-            if parts.is_some() {
-                precommit.check_input(&self.io, &context.config.store_url, record);
-            }
-            let marker = match precommit.poll() {
-                Some(Err(reason)) => return vec![failure(reason)],
-                marker => marker.and_then(Result::ok),
-            };
-            // Durable parts need no worker, so no loss matters any more.
-            if let Some(parts) = parts {
-                self.meter.show(JobState::Writing, None);
-                self.meter.obstruct(precommit.obstacle());
-                return Vec::from_iter(marker.map(|marker| ending::commit(parts, marker)));
+            let store_url = &context.config.store_url;
+            if let ControlFlow::Break(event) =
+                precommit.step(&self.io, store_url, record, attempt, &mut self.meter)
+            {
+                return Vec::from_iter(event);
             }
         }
 
@@ -320,58 +289,10 @@ impl Job {
             Health::Over(reason) => events.extend(self.replace_attempt(record, reason, context)),
             _ => {
                 self.meter.show_progress(record, attempt);
-                self.shed_stragglers(record, context);
-                self.shed_stranded(record, context);
+                self.monitor.shed_members(record, attempt, self.meter.footprint(), &self.output, context);
             }
         }
         events
-    }
-
-    /// Only if the job can go on at once without them, and that is worth a rollback.
-    fn shed_stragglers(&mut self, record: &JobRecord, context: &Context) {
-        let attempt = self.attempt.as_ref().expect("the caller has checked");
-        let now = self.io.now();
-        let Some(suspicion) = self.stragglers.observe(now, || attempt.efforts()).cloned() else { return };
-        let Some(furthest) = attempt.furthest() else { return };
-        let saved = record.newest_checkpoint().map_or(0, |id| id.superstep);
-        // Only an attempt that began with a rollback shows what the next would take.
-        let is_rollback = attempt.plan().restore.is_some() && !attempt.is_inherited();
-        let rollback = Rollback {
-            members: attempt.seats().len() as u32,
-            last_took: self
-                .stragglers
-                .computing_since()
-                .filter(|_| is_rollback)
-                .map(|it| it - attempt.known_since()),
-            supersteps_to_redo: furthest.superstep.saturating_sub(saved),
-            supersteps_left: furthest.last_superstep.map(|last| last.saturating_sub(furthest.superstep)),
-        };
-        // If ever more members turn out slow, the cause is more likely in their partitions.
-        let evicted = self.stragglers_evicted + suspicion.ranks.len();
-        let (bars, footprint) = (self.diagnosis.bars(), self.meter.footprint());
-        if evicted <= attempt.seats().len().div_ceil(4)
-            && suspicion.is_worth(&rollback)
-            && staffing::can_do_without(&suspicion.ranks, record, attempt, bars, footprint, context)
-        {
-            let why = format!("is {:.1} times as slow as the others", suspicion.slowdown);
-            for rank in suspicion.ranks {
-                self.diagnosis.evict(&self.io, &attempt.seats()[rank.index()], &why, context);
-            }
-            self.stragglers_evicted = evicted;
-        }
-    }
-
-    fn shed_stranded(&mut self, record: &JobRecord, context: &Context) {
-        let attempt = self.attempt.as_ref().expect("the caller has checked");
-        let (bars, footprint) = (self.diagnosis.bars(), self.meter.footprint());
-        let can_spare =
-            |ranks: &[_]| staffing::can_do_without(ranks, record, attempt, bars, footprint, context);
-        let ranks = self.stranded.examine(&self.io, record, attempt, &self.output, context, can_spare);
-        for rank in ranks.unwrap_or_default() {
-            let why = attempt.progress(rank).and_then(|it| it.waiting_for.as_deref()).unwrap_or_default();
-            let why = format!("alone cannot reach the job's files: {why}");
-            self.diagnosis.evict(&self.io, &attempt.seats()[rank.index()], &why, context);
-        }
     }
 
     fn replace_attempt(
@@ -381,8 +302,8 @@ impl Job {
         context: &mut Context,
     ) -> Option<JobEvent> {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
-        let (bars, footprint) = (self.diagnosis.bars(), self.meter.footprint());
-        match self.vacancies.fill(&self.io, record, attempt, bars, footprint, context) {
+        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
+        match self.vacancies.fill(&self.io, &Prospects { record, attempt, bars, footprint, context }) {
             Staffing::Ready(roster) => {
                 context.take_workers(&roster);
                 // The job then shows as paused, and a member that only we have lost must not keep it going.

@@ -12,7 +12,7 @@ pub fn take_in(history: &mut JobHistory, attempt: &LiveAttempt, membership: &Mem
         extend(&mut history.supersteps, &series.spans);
     }
     let member = |rank: Rank| {
-        let worker = &attempt.seats()[rank.index()].worker;
+        let worker = attempt.worker(rank);
         let is_lost = attempt.is_lost(rank, membership);
         let saved =
             history.workers.get(rank.index()).filter(|it| attempt.is_inherited() && it.name == worker.name);

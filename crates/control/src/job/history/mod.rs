@@ -17,7 +17,6 @@ use lockstep_store::Error;
 
 use self::archive::Shelf;
 pub(crate) use self::archive::is_saved_at;
-pub(super) use self::events::moment_of;
 use super::LiveAttempt;
 use super::status::Meter;
 use crate::Tick;
@@ -56,7 +55,6 @@ pub(crate) struct Historian {
 }
 
 impl Historian {
-    /// A job is inherited if it was submitted to another leader.
     pub fn new(io: &Io, store_url: &str, term: Term, record: &JobRecord, is_inherited: bool) -> Historian {
         let shelf = Shelf::of(store_url, record);
         let inherit = |io: Io| {
@@ -134,7 +132,7 @@ impl Historian {
         if attempt.is_some_and(LiveAttempt::is_being_taken_over) && state != JobState::Paused {
             return;
         }
-        let now = meter.moment();
+        let now = events::moment_of(meter.counters());
         if std::mem::take(&mut self.has_takeover_to_note) {
             self.note(HistoryEvent { kind: EventKind::Takeover, ..now.clone() });
         }

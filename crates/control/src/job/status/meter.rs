@@ -1,22 +1,21 @@
 //! What users see of a job: its state, its counters, and where its time went.
 //!
-//! Nothing here decides anything. Each moment of the job's age goes to exactly one of load, compute,
-//! recovery and write.
+//! Each moment of the job's age goes to exactly one of load, compute, recovery and write.
 
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Checkpoint, CheckupStatus, Footprint, HistoryEvent, JobState, JobStatus, MemberStatus, Phase, Phases,
-    Saving, Trouble, seconds,
+    Checkpoint, CheckupStatus, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Trouble, seconds,
 };
 
-use super::{LiveAttempt, history, narrator};
+use super::narrator;
 use crate::Tick;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
+use crate::job::LiveAttempt;
 use crate::ledger::{JobEvent, JobRecord, Plan, Stage, Tally};
 
-pub(super) struct Meter {
+pub(crate) struct Meter {
     io: Io,
     tally: Tally,
     /// The real time up to which the job's age is counted; `None` once it has stopped.
@@ -55,10 +54,6 @@ impl Meter {
 
     pub fn span(&self) -> tracing::Span {
         narrator::span(&self.tally.status)
-    }
-
-    pub fn saving(&self) -> &Saving {
-        &self.tally.status.saving
     }
 
     pub fn checkup(&mut self) -> &mut CheckupStatus {
@@ -174,7 +169,7 @@ impl Meter {
             (_, Phase::Running | Phase::Halted) => self.show(JobState::Running, None),
             _ => self.show(JobState::Writing, None),
         }
-        self.make_up_for_handover(record, attempt);
+        self.make_up_for_takeover(record, attempt);
         // Nobody computes until all have loaded, so an older report from before then is out of date.
         let least_phase = attempt.furthest_phase().min(Phase::Running);
         let mut current = attempt.reports().filter(|(_, work)| work.progress.phase >= least_phase);
@@ -187,11 +182,11 @@ impl Meter {
     pub fn show_recovery(&mut self, record: &JobRecord, attempt: &LiveAttempt, reason: String) {
         self.tally.loaded |= attempt.furthest().is_some();
         self.show_waiting(attempt, reason);
-        self.make_up_for_handover(record, attempt);
+        self.make_up_for_takeover(record, attempt);
     }
 
     /// No clock spans two leaders, but the members know how long the attempt has lasted.
-    fn make_up_for_handover(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+    fn make_up_for_takeover(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         if let Some(logged) = record.attempt.as_ref().filter(|_| attempt.is_inherited()) {
             let attempt_age = attempt.reports().map(|(_, work)| work.attempt_age).max().unwrap_or_default();
             self.spend((logged.began_after + attempt_age).saturating_sub(self.age()));
@@ -234,9 +229,9 @@ impl Meter {
         }
     }
 
-    /// The time and the place of what happens now.
-    pub fn moment(&self) -> HistoryEvent {
-        history::moment_of(&self.tally.status)
+    /// Without its members, and whatever holds the job up.
+    pub fn counters(&self) -> &JobStatus {
+        &self.tally.status
     }
 
     /// The tally to log with an entry that ends in this event.

@@ -8,6 +8,8 @@ use std::collections::BinaryHeap;
 
 use lockstep_protocol::{Footprint, PartitionId, Rank};
 
+use crate::ledger::Start;
+
 /// A member of the attempt that is being planned.
 #[derive(Clone, Debug)]
 pub(super) struct Holder {
@@ -17,7 +19,7 @@ pub(super) struct Holder {
     pub capacity: u32,
 }
 
-pub(super) fn needed_bytes(footprint: Footprint, partitions: u32) -> u64 {
+pub(crate) fn needed_bytes(footprint: Footprint, partitions: u32) -> u64 {
     footprint.fixed_bytes.saturating_add(footprint.partition_bytes.saturating_mul(partitions.into()))
 }
 
@@ -27,8 +29,10 @@ pub(super) fn capacity(footprint: Option<Footprint>, memory_bytes: u64) -> u32 {
     u32::try_from(room_bytes / footprint.partition_bytes.max(1)).unwrap_or(u32::MAX)
 }
 
-pub(super) fn have_room(partitions: u32, capacities: impl IntoIterator<Item = u32>) -> bool {
-    capacities.into_iter().map(u64::from).sum::<u64>() >= partitions.into()
+/// A worker that has room for no partition is no member.
+pub(super) fn are_enough(start: &Start, capacities: impl Iterator<Item = u32> + Clone) -> bool {
+    capacities.clone().map(u64::from).sum::<u64>() >= start.partitions.into()
+        && capacities.filter(|capacity| *capacity > 0).count() >= start.min_workers as usize
 }
 
 /// Gives each partition's owner. The holders must have room, and be no more than the partitions.

@@ -6,11 +6,17 @@
 //! slow alike, or take turns. Among a thousand machines some are always slow, and the next slowest would
 //! take their place; so the delay is measured against the slowest member that would stay.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
-use lockstep_protocol::Rank;
+use lockstep_protocol::{Phase, Progress, Rank};
 
+use super::Eviction;
 use crate::Tick;
+use crate::job::LiveAttempt;
+use crate::job::staffing::Prospects;
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// A window lasts until every member has finished this many supersteps in it.
@@ -28,18 +34,18 @@ const RESTART_PER_MEMBER: Duration = Duration::from_millis(2);
 
 /// One member's counters for this attempt.
 #[derive(Clone, Copy)]
-pub(super) struct Effort {
-    pub superstep: u64,
-    pub busy: Duration,
-    pub work: u64,
+struct Effort {
+    superstep: u64,
+    busy: Duration,
+    work: u64,
 }
 
 #[derive(Clone)]
-pub(super) struct Suspicion {
+struct Suspicion {
     /// Those that were slow in every window, ascending.
-    pub ranks: Vec<Rank>,
+    ranks: Vec<Rank>,
     /// Of the least slow of them.
-    pub slowdown: f64,
+    slowdown: f64,
     /// Seconds that a superstep takes, and how many of them are the stragglers' doing.
     pace: f64,
     delay: f64,
@@ -49,18 +55,18 @@ pub(super) struct Suspicion {
 }
 
 /// What an eviction would set off.
-pub(super) struct Rollback {
-    pub members: u32,
+struct Rollback {
+    members: u32,
     /// From the last one's start until all members computed.
-    pub last_took: Option<Duration>,
-    pub supersteps_to_redo: u64,
+    last_took: Option<Duration>,
+    supersteps_to_redo: u64,
     /// If the program knows.
-    pub supersteps_left: Option<u64>,
+    supersteps_left: Option<u64>,
 }
 
 impl Suspicion {
     /// Once the stragglers have cost as much as the rollback would, and there is time to win that back.
-    pub fn is_worth(&self, rollback: &Rollback) -> bool {
+    fn is_worth(&self, rollback: &Rollback) -> bool {
         let restart = (RESTART_PER_MEMBER * rollback.members).max(rollback.last_took.unwrap_or_default());
         let cost = restart.as_secs_f64() + rollback.supersteps_to_redo as f64 * (self.pace - self.delay);
         self.lost_seconds >= cost
@@ -68,21 +74,45 @@ impl Suspicion {
     }
 }
 
-/// For one attempt.
 #[derive(Default)]
 pub(super) struct Stragglers {
     computing_since: Option<Tick>,
     window: Option<(Tick, Vec<Effort>)>,
     suspicion: Option<Suspicion>,
+    /// In all attempts. The other fields are of one.
+    evicted: usize,
 }
 
 impl Stragglers {
+    pub fn begin_attempt(&mut self) {
+        *self = Stragglers { evicted: self.evicted, ..Stragglers::default() };
+    }
+
+    pub fn examine(&mut self, now: Tick, prospects: &Prospects) -> Option<Vec<Eviction>> {
+        let Prospects { record, attempt, .. } = *prospects;
+        let suspicion = self.observe(now, || efforts(attempt))?.clone();
+        let furthest = attempt.furthest()?;
+        let saved = record.newest_checkpoint().map_or(0, |id| id.superstep);
+        // Only an attempt that began with a rollback shows what the next would take.
+        let is_rollback = attempt.plan().restore.is_some() && !attempt.is_inherited();
+        let rollback = Rollback {
+            members: attempt.seats().len() as u32,
+            last_took: self.computing_since.filter(|_| is_rollback).map(|it| it - attempt.known_since()),
+            supersteps_to_redo: furthest.superstep.saturating_sub(saved),
+            supersteps_left: furthest.last_superstep.map(|last| last.saturating_sub(furthest.superstep)),
+        };
+        // If ever more members turn out slow, the cause is more likely in their partitions.
+        let evicted = self.evicted + suspicion.ranks.len();
+        let are_few = evicted <= attempt.seats().len().div_ceil(4);
+        (are_few && suspicion.is_worth(&rollback) && prospects.can_spare(&suspicion.ranks)).then(|| {
+            self.evicted = evicted;
+            let why = format!("is {:.1} times as slow as the others", suspicion.slowdown);
+            suspicion.ranks.into_iter().map(|rank| (rank, why.clone())).collect()
+        })
+    }
+
     /// `efforts` gives every member's, by rank, or `None` unless all are computing.
-    pub fn observe(
-        &mut self,
-        now: Tick,
-        efforts: impl FnOnce() -> Option<Vec<Effort>>,
-    ) -> Option<&Suspicion> {
+    fn observe(&mut self, now: Tick, efforts: impl FnOnce() -> Option<Vec<Effort>>) -> Option<&Suspicion> {
         if self.window.as_ref().is_none_or(|(began, _)| now - *began >= WINDOW) {
             let efforts = efforts()?;
             self.computing_since.get_or_insert(now);
@@ -95,10 +125,16 @@ impl Stragglers {
         }
         self.suspicion.as_ref().filter(|suspicion| suspicion.windows >= WINDOWS_IN_A_ROW)
     }
+}
 
-    pub fn computing_since(&self) -> Option<Tick> {
-        self.computing_since
-    }
+/// Every member's, if all are computing.
+fn efforts(attempt: &LiveAttempt) -> Option<Vec<Effort>> {
+    let effort = |rank| {
+        let Progress { superstep, own, .. } =
+            attempt.progress(rank).filter(|it| it.phase == Phase::Running)?;
+        Some(Effort { superstep: *superstep, busy: own.busy, work: own.work })
+    };
+    attempt.ranks().map(effort).collect()
 }
 
 impl Effort {
@@ -162,88 +198,4 @@ impl Window {
 fn over_median(measures: &[f64]) -> impl Iterator<Item = f64> {
     let median = *measures.to_vec().select_nth_unstable_by((measures.len() - 1) / 2, f64::total_cmp).1;
     measures.iter().map(move |measure| measure / median)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Each second has five supersteps, and each member is busy for so many milliseconds with so much work.
-    fn first_suspicion<const N: usize>(seconds: impl Fn(u64) -> [(u64, u64); N]) -> Option<(u64, Suspicion)> {
-        let mut stragglers = Stragglers::default();
-        let mut efforts = vec![Effort { superstep: 0, busy: Duration::ZERO, work: 0 }; N];
-        (0..30).find_map(|second| {
-            let now = Tick::default() + Duration::from_secs(second);
-            let found = stragglers.observe(now, || Some(efforts.clone())).cloned();
-            for (effort, (milliseconds, work)) in efforts.iter_mut().zip(seconds(second)) {
-                effort.superstep += 5;
-                effort.busy += Duration::from_millis(milliseconds);
-                effort.work += work;
-            }
-            Some((second, found?))
-        })
-    }
-
-    fn first_straggler(seconds: impl Fn(u64) -> [(u64, u64); 4]) -> Option<(u64, Rank)> {
-        let (second, suspicion) = first_suspicion(seconds)?;
-        assert_eq!(suspicion.ranks.len(), 1);
-        Some((second, suspicion.ranks[0]))
-    }
-
-    /// A thousand machines, whose speeds differ by up to twice, of which some are `slow`.
-    fn thousand(slow: impl Fn(u64) -> Option<u64>) -> [(u64, u64); 1000] {
-        std::array::from_fn(|rank| (slow(rank as u64).unwrap_or(150 + rank as u64 * 37 % 150), 10))
-    }
-
-    #[test]
-    fn the_slowest_of_many_stays_if_the_next_is_nearly_as_slow() {
-        assert!(first_suspicion(|_| thousand(|rank| (rank < 40).then(|| 700 - 10 * rank))).is_none());
-    }
-
-    #[test]
-    fn several_that_are_far_slower_than_the_rest_are_found_together_but_not_passing_noise() {
-        let slow = |second| {
-            thousand(|rank| {
-                [7, 500, 900, 10 + second].contains(&rank).then_some(if rank % 100 == 0 || rank == 7 {
-                    950
-                } else {
-                    600
-                })
-            })
-        };
-        assert_eq!(first_suspicion(slow).unwrap().1.ranks, [7, 500, 900].map(Rank));
-    }
-
-    #[test]
-    fn an_eviction_must_have_been_paid_for_and_have_time_to_pay_back() {
-        let (_, suspicion) = first_suspicion(|_| thousand(|rank| (rank == 7).then_some(1000))).unwrap();
-        let cheap = Rollback { members: 1000, last_took: None, supersteps_to_redo: 1, supersteps_left: None };
-        assert!(suspicion.is_worth(&cheap));
-        assert!(!suspicion.is_worth(&Rollback { supersteps_to_redo: 10, ..cheap }));
-        assert!(!suspicion.is_worth(&Rollback { last_took: Some(Duration::from_secs(3)), ..cheap }));
-        assert!(!suspicion.is_worth(&Rollback { supersteps_left: Some(10), ..cheap }));
-    }
-
-    #[test]
-    fn a_member_that_stays_slow_is_found() {
-        assert_eq!(first_straggler(|_| [(190, 10), (200, 10), (950, 10), (180, 10)]), Some((3, Rank(2))));
-    }
-
-    #[test]
-    fn a_member_with_more_work_is_no_straggler() {
-        assert_eq!(first_straggler(|_| [(190, 10), (200, 10), (950, 40), (180, 10)]), None);
-    }
-
-    #[test]
-    fn a_slow_member_that_holds_nobody_up_is_left_alone() {
-        assert_eq!(first_straggler(|_| [(19, 10), (20, 10), (95, 10), (18, 10)]), None);
-        assert_eq!(first_straggler(|_| [(900, 100), (900, 100), (950, 10), (900, 100)]), None);
-    }
-
-    #[test]
-    fn members_that_take_turns_at_being_slow_are_left_alone() {
-        let slow_in_turn =
-            |second: u64| [0, 1, 2, 3].map(|rank| (if rank == second / 2 % 4 { 950 } else { 190 }, 10));
-        assert_eq!(first_straggler(slow_in_turn), None);
-    }
 }

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use lockstep_protocol::{CheckpointId, Phase};
 
-use super::LiveAttempt;
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::io::Io;
+use crate::job::LiveAttempt;
 use crate::ledger::JobRecord;
 
 const ASSUMED_FAILURES: u32 = 3;
@@ -26,7 +26,7 @@ const SHORTEST_INTERVAL: Duration = Duration::from_millis(500);
 const FRUITLESS_ATTEMPTS_BEFORE_HURRY: u32 = 2;
 
 #[derive(Default)]
-pub(super) struct Pacer {
+pub(crate) struct Pacer {
     /// The newest complete checkpoint, as of the last step.
     newest: Option<CheckpointId>,
     /// The time that the last checkpoint took from the computation.

@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Findings, Phase, Problem, Rank, Trouble};
 
-use super::diagnosis::Health;
-use super::status::Meter;
+use super::Health;
 use super::vertex_cover::vertex_cover;
-use super::{Context, LiveAttempt};
 use crate::Tick;
 use crate::io::Io;
+use crate::job::status::Meter;
+use crate::job::{Context, LiveAttempt};
 
 /// How long a verdict waits for members that are still trying the store.
 const LONGEST_INQUIRY_TIMEOUTS: u32 = 4;
@@ -112,8 +112,7 @@ impl Checkup {
 /// Names a worker that has several bad links, and both ends of a link that is the only bad one of either.
 fn blame(attempt: &LiveAttempt, complaints: impl Iterator<Item = (Rank, Rank)>, fault: &str) -> Vec<Problem> {
     let mut links: BTreeSet<(Rank, Rank)> = complaints.map(|(a, b)| (a.min(b), a.max(b))).collect();
-    let located =
-        |rank: Rank| format!("{} ({})", attempt.name(rank), attempt.seats()[rank.index()].worker.address);
+    let located = |rank: Rank| format!("{} ({})", attempt.name(rank), attempt.worker(rank).address);
     let culprits = vertex_cover(links.iter().copied().collect());
     abridged(culprits.into_iter().map(|culprit| {
         let own = links.extract_if(.., |&(a, b)| a == culprit || b == culprit);

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use lockstep_protocol::{Activity, Phase, Progress, Saving};
 
-use super::LiveAttempt;
 use crate::Tick;
 use crate::coordinator::membership::{Membership, Standing};
 use crate::io::Io;
+use crate::job::LiveAttempt;
 use crate::ledger::{JobRecord, Seat};
 
 /// Leaves enough of [`crate::GRACE`] to log the next attempt.

@@ -3,6 +3,8 @@
 //! Invariant: a report counts only if it names this attempt and comes from the very process that the
 //! log gave the rank to.
 
+mod briefing;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,12 +12,11 @@ use std::time::Duration;
 use lockstep_net::Routes;
 use lockstep_protocol::{
     Assignment, CheckpointId, Duty, Incarnation, JobSetup, Orders, Permit, Phase, Progress, Rank, Trouble,
-    Wait, Work,
+    Wait, Work, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
-use super::briefing::Briefing;
-use super::stragglers::Effort;
+use self::briefing::Briefing;
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::membership::{Membership, Standing};
@@ -165,7 +166,7 @@ impl LiveAttempt {
     }
 
     fn transfer(&self, rank: Rank, number: u32) -> Transfer {
-        let worker = self.seats[rank.index()].worker.incarnation;
+        let worker = self.worker(rank).incarnation;
         Transfer { worker, job: self.setup.key, attempt: self.plan.attempt, number }
     }
 
@@ -197,11 +198,15 @@ impl LiveAttempt {
     }
 
     pub(super) fn name(&self, rank: Rank) -> &str {
-        &self.seats[rank.index()].worker.name
+        &self.worker(rank).name
+    }
+
+    pub(super) fn worker(&self, rank: Rank) -> &WorkerInfo {
+        &self.seats[rank.index()].worker
     }
 
     pub(super) fn is_lost(&self, rank: Rank, membership: &Membership) -> bool {
-        membership.standing(&self.seats[rank.index()].worker) == Standing::Lost
+        membership.standing(self.worker(rank)) == Standing::Lost
     }
 
     pub(super) fn work(&self, rank: Rank) -> Option<&Work> {
@@ -245,6 +250,10 @@ impl LiveAttempt {
         self.reports().filter_map(|(rank, work)| Some((rank, work.progress.trouble.as_ref()?)))
     }
 
+    pub(super) fn ran_out_of_memory(&self) -> bool {
+        self.troubles().any(|(_, trouble)| matches!(trouble, Trouble::OutOfMemory(_)))
+    }
+
     /// Whether another leader began this attempt, and some member has yet to report to us.
     pub(super) fn is_being_taken_over(&self) -> bool {
         self.is_inherited && self.heard.iter().any(Option::is_none)
@@ -274,16 +283,6 @@ impl LiveAttempt {
         let computing =
             self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase >= Phase::Running);
         computing.max_by_key(|progress| (progress.phase, progress.superstep))
-    }
-
-    /// Every member's, if all are computing.
-    pub(super) fn efforts(&self) -> Option<Vec<Effort>> {
-        let effort = |rank| {
-            let Progress { superstep, own, .. } =
-                self.progress(rank).filter(|it| it.phase == Phase::Running)?;
-            Some(Effort { superstep: *superstep, busy: own.busy, work: own.work })
-        };
-        self.ranks().map(effort).collect()
     }
 
     /// A member that has finished, by its own account with more or fewer messages read than sent.

@@ -1,12 +1,12 @@
-//! Says why a job that computes on is saving no checkpoints, for as long as that lasts. It decides nothing.
+//! Says why a job that computes on is saving no checkpoints, for as long as that lasts.
 
 use std::time::Duration;
 
 use lockstep_protocol::{JobId, Progress};
 
-use super::LiveAttempt;
 use crate::Tick;
 use crate::io::Io;
+use crate::job::LiveAttempt;
 
 const REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -14,7 +14,7 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(60);
 const NOTABLE_SILENCE_TIMEOUTS: u32 = 2;
 
 #[derive(Default)]
-pub(super) struct Unsaved {
+pub(crate) struct Unsaved {
     obstacle: Option<String>,
     warned_at: Option<Tick>,
 }

@@ -1,16 +1,18 @@
-//! Which saved state goes in the log, and which is deleted.
+//! Which saved state goes in the log. `interval` says when a checkpoint is due, and `sweeper` when it may go.
 //!
 //! Invariant: a checkpoint is logged only when the files of one attempt and one superstep hold every
 //! partition's state, and the log, with that entry, names a saved graph file for every partition,
 //! unless the partitions are those of a prepared input.
 
-use std::collections::BTreeSet;
+mod interval;
+mod sweeper;
 
-use lockstep_protocol::{Attempt, Checkpoint, CheckpointId, SavedFile, Trouble};
+use lockstep_protocol::{Checkpoint, CheckpointId, SavedFile, Trouble};
 use rustc_hash::FxHashSet;
 
+pub(super) use self::interval::Pacer;
+pub(super) use self::sweeper::Sweeper;
 use super::LiveAttempt;
-use crate::io::{Io, Task};
 use crate::ledger::{JobEvent, JobRecord};
 
 /// What the members' reports add to the record. Graph files are logged together once they are all there,
@@ -61,56 +63,4 @@ fn hold_all<'a>(partitions: usize, files: impl IntoIterator<Item = &'a SavedFile
         }
     }
     !is_held.contains(&false)
-}
-
-/// Deletes old and abandoned checkpoints whenever the record changes.
-#[derive(Default)]
-pub(super) struct Sweeper {
-    swept: Option<Needed>,
-    task: Option<Task<()>>,
-}
-
-/// The checkpoints that are needed, or yet may be. The set only ever shrinks as the log grows, so a
-/// deposed coordinator that deletes by an old one deletes too little, never too much.
-#[derive(Clone, PartialEq)]
-struct Needed {
-    complete: Vec<CheckpointId>,
-    attempt: Attempt,
-}
-
-impl Needed {
-    fn contains(&self, id: CheckpointId) -> bool {
-        self.complete.contains(&id) || (id.attempt >= self.attempt && Some(&id) > self.complete.last())
-    }
-}
-
-impl Sweeper {
-    pub fn step(&mut self, io: &Io, store_url: &str, record: &JobRecord) {
-        Task::take_result(&mut self.task);
-        let Some(logged) = &record.attempt else { return };
-        let complete = record.checkpoints.iter().map(|checkpoint| checkpoint.id).collect();
-        let needed = Needed { complete, attempt: logged.plan.attempt };
-        if self.task.is_none() && self.swept.as_ref() != Some(&needed) {
-            self.swept = Some(needed.clone());
-            self.task = Some(Task::start(io, |io| sweep(io, store_url.to_owned(), record.folder(), needed)));
-        }
-    }
-}
-
-async fn sweep(io: Io, store_url: String, job_folder: String, needed: Needed) {
-    let (store, folder) = (io.store(&store_url), format!("{job_folder}/checkpoints"));
-    let files = io.persist(|| store.list(&folder)).await.unwrap_or_default();
-    let found: BTreeSet<_> =
-        files.iter().filter_map(|file| checkpoint_of(file.path.strip_prefix(&folder)?)).collect();
-    for id in found.into_iter().filter(|id| !needed.contains(*id)) {
-        if let Err(error) = io.persist(|| store.delete_folder(&id.folder(&job_folder))).await {
-            tracing::warn!("cannot delete an old checkpoint: {error}");
-        }
-    }
-}
-
-/// Reads `/<attempt>-<superstep>/<file>`.
-fn checkpoint_of(path: &str) -> Option<CheckpointId> {
-    let (attempt, superstep) = path.split('/').nth(1)?.split_once('-')?;
-    Some(CheckpointId { attempt: Attempt(attempt.parse().ok()?), superstep: superstep.parse().ok()? })
 }

@@ -22,7 +22,7 @@ pub(crate) fn span(status: &JobStatus) -> Span {
     tracing::error_span!("job", job = %status.job, attempt, superstep = status.superstep)
 }
 
-pub(super) struct Narrator {
+pub(crate) struct Narrator {
     state: JobState,
     checkpoint: Option<CheckpointId>,
     next_checkpoint_line: Tick,

@@ -6,9 +6,11 @@
 use lockstep_protocol::{Phase, Rank};
 use lockstep_store::Error;
 
-use super::{Context, LiveAttempt, input};
+use super::Eviction;
 use crate::Tick;
 use crate::io::{Io, Task};
+use crate::job::staffing::Prospects;
+use crate::job::{LiveAttempt, input};
 use crate::ledger::JobRecord;
 use crate::output::{Output, commit};
 
@@ -42,16 +44,8 @@ impl Stranded {
         self.inquiry = None;
     }
 
-    /// The members to go on without, if `can_spare` agrees.
-    pub fn examine(
-        &mut self,
-        io: &Io,
-        record: &JobRecord,
-        attempt: &LiveAttempt,
-        output: &Output,
-        context: &Context,
-        can_spare: impl FnOnce(&[Rank]) -> bool,
-    ) -> Option<Vec<Rank>> {
+    pub fn examine(&mut self, io: &Io, output: &Output, prospects: &Prospects) -> Option<Vec<Eviction>> {
+        let Prospects { record, attempt, context, .. } = *prospects;
         let waiting: Vec<Rank> = attempt.ranks().filter(|&rank| is_waiting(attempt, rank)).collect();
         self.inquiry.take_if(|inquiry| {
             inquiry.suspects.retain(|rank| waiting.contains(rank));
@@ -71,11 +65,16 @@ impl Stranded {
         let since = *inquiry.got_through_at.get_or_insert(io.now());
         let patience = context.config.failure_timeout * PATIENCE_TIMEOUTS;
         let is_proven = io.has_reached(since + patience) && context.store_contact > patience;
-        (is_proven && can_spare(&inquiry.suspects)).then(|| {
+        (is_proven && prospects.can_spare(&inquiry.suspects)).then(|| {
             self.verdicts += 1;
-            inquiry.suspects.clone()
+            inquiry.suspects.iter().map(|&rank| eviction(attempt, rank)).collect()
         })
     }
+}
+
+fn eviction(attempt: &LiveAttempt, rank: Rank) -> Eviction {
+    let why = attempt.progress(rank).and_then(|it| it.waiting_for.as_deref()).unwrap_or_default();
+    (rank, format!("alone cannot reach the job's files: {why}"))
 }
 
 fn is_waiting(attempt: &LiveAttempt, rank: Rank) -> bool {
@@ -92,7 +91,7 @@ fn try_storage(
     store_url: &str,
 ) -> Task<Result<(), Error>> {
     if attempt.furthest_phase() == Phase::Loading {
-        let listing = &record.start.as_ref().expect("a job with an attempt has started").listing;
+        let listing = &record.started().listing;
         return Task::start(io, |io| input::check_unchanged(io, store_url.to_owned(), listing.clone()));
     }
     let (output, key) = (output.clone(), record.key);

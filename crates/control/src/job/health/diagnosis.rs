@@ -1,0 +1,154 @@
+//! Whether an attempt is over, and who is to blame.
+//!
+//! One failure shows in many ways at slightly different times: a killed worker closes its connection, and
+//! its peers find it unreachable. So a verdict waits until the evidence is in, and blames a link only when
+//! nothing else explains it. Invariant: every symptom leads to a verdict within a failure timeout, and no
+//! cause is retried for ever unless the job advances in between.
+
+use std::time::Duration;
+
+use lockstep_protocol::Trouble;
+
+use super::Health;
+use super::evidence::Evidence;
+use super::handover::Handover;
+use super::links::BrokenLinks;
+use super::store_silence::StoreSilence;
+use crate::Tick;
+use crate::io::Io;
+use crate::job::staffing::Bars;
+use crate::job::{Context, LiveAttempt};
+use crate::ledger::JobRecord;
+
+/// Lets workers that were killed together be noticed together.
+const SETTLE: Duration = Duration::from_millis(2);
+
+/// The same, when the last verdict proved too hasty, and for a broken link's far end to be found dead.
+const LONG_SETTLE: Duration = Duration::from_millis(100);
+
+/// The more members there are, the more a hasty attempt costs, and the longer a wave of losses takes.
+const WAVE_GAP_PER_MEMBER: Duration = Duration::from_micros(500);
+
+const MOST_BREAKDOWNS_WITHOUT_PROGRESS: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Diagnosis {
+    failing_since: Option<Tick>,
+    /// How many members this attempt has lost, and since when it has been that many.
+    losses: (usize, Tick),
+    verdict: Option<Health>,
+    /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
+    frontier: (Option<u64>, Option<u64>),
+    /// This and the next are since the frontier last moved.
+    breakdowns: u32,
+    links: BrokenLinks,
+    store_silence: StoreSilence,
+}
+
+impl Diagnosis {
+    pub fn begin_attempt(&mut self) {
+        (self.failing_since, self.losses, self.verdict) = Default::default();
+    }
+
+    pub fn examine(
+        &mut self,
+        io: &Io,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        handover: Handover,
+        bars: &mut Bars,
+        context: &Context,
+    ) -> Health {
+        self.note_progress(record, attempt);
+        if let Some((rank, Trouble::Fatal(reason))) =
+            attempt.troubles().find(|(_, it)| matches!(it, Trouble::Fatal(_)))
+        {
+            return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
+        }
+        if let Some(verdict) = &self.verdict {
+            return verdict.clone();
+        }
+        if let Some(reason) = record.paused_for() {
+            return Health::Over(reason.clone());
+        }
+        let cut_off = self.store_silence.cut_off(io.now(), record, attempt, context);
+        let evidence = Evidence::gather(attempt, &cut_off, handover, context.membership);
+        let Some(reason) = evidence.symptom(attempt) else {
+            self.failing_since = None;
+            return Health::Sound;
+        };
+        let timeout = context.config.failure_timeout;
+        let links_persist = evidence.only_links && self.links.persist(&evidence.links, attempt, timeout);
+        if !io.has_reached(self.verdict_due(io.now(), &evidence, links_persist, attempt, timeout)) {
+            return Health::Failing(reason);
+        }
+        let mut evicted = evidence.unfit.clone();
+        if links_persist {
+            let cut_off = |rank| (rank, "cannot reach all of its peers".to_owned());
+            evicted.extend(self.links.blame(&evidence.links, attempt, bars).into_iter().map(cut_off));
+        }
+        for (rank, why) in evicted {
+            bars.impose(attempt.worker(rank), &why, io.now(), timeout);
+        }
+        let verdict = self.count_setback(&evidence, attempt, reason);
+        self.verdict.insert(verdict).clone()
+    }
+
+    /// For an attempt that has no symptom.
+    pub fn end_attempt(&mut self, reason: String) {
+        self.verdict = Some(Health::Over(reason));
+    }
+
+    fn note_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+        let reached = attempt.furthest().map(|progress| progress.superstep);
+        let saved = record.newest_checkpoint().map(|id| id.superstep);
+        let frontier = (reached.max(self.frontier.0), saved.max(self.frontier.1));
+        if std::mem::replace(&mut self.frontier, frontier) != frontier {
+            (self.breakdowns, self.links) = Default::default();
+        }
+    }
+
+    /// When the rest of the evidence should be in.
+    fn verdict_due(
+        &mut self,
+        now: Tick,
+        evidence: &Evidence,
+        links_persist: bool,
+        attempt: &LiveAttempt,
+        timeout: Duration,
+    ) -> Tick {
+        let since = *self.failing_since.get_or_insert(now);
+        if evidence.lost.len() != self.losses.0 {
+            self.losses = (evidence.lost.len(), now);
+        }
+        let wave_gap = LONG_SETTLE.max(WAVE_GAP_PER_MEMBER * attempt.seats().len() as u32);
+        let is_aftershock = attempt.plan().attempt.0 > 1 && since - attempt.known_since() < wave_gap;
+        let patience = if evidence.anyone_in_doubt {
+            timeout
+        } else if links_persist {
+            timeout / 5
+        } else if is_aftershock {
+            (self.losses.1 - since + wave_gap).min(timeout)
+        } else if evidence.only_links {
+            LONG_SETTLE
+        } else {
+            SETTLE
+        };
+        since + patience
+    }
+
+    fn count_setback(&mut self, evidence: &Evidence, attempt: &LiveAttempt, reason: String) -> Health {
+        if evidence.only_links {
+            self.links.count(&evidence.links, attempt);
+        }
+        self.breakdowns += u32::from(evidence.has_breakdown);
+        if self.breakdowns >= MOST_BREAKDOWNS_WITHOUT_PROGRESS {
+            return Health::Hopeless(format!(
+                "{} attempts broke down without progress: {reason}; look in that worker's log, and if its \
+                 machine ran out of memory, lower its --memory",
+                self.breakdowns
+            ));
+        }
+        Health::Over(reason)
+    }
+}

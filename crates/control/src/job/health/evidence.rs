@@ -1,0 +1,121 @@
+//! What is wrong with an attempt at one moment: its members' troubles, and their standing with the coordinator.
+
+use lockstep_protocol::{Phase, Rank, Trouble};
+
+use super::Eviction;
+use super::handover::Handover;
+use super::links::Complaint;
+use crate::coordinator::membership::{Membership, Standing};
+use crate::job::LiveAttempt;
+use crate::job::staffing::needed_bytes;
+
+#[derive(Default)]
+pub(super) struct Evidence {
+    /// Those that had finished are left out unless a peer misses them, as their parts are durable.
+    pub lost: Vec<Rank>,
+    /// How many of those are still there, but leaving.
+    leaving: usize,
+    /// The first trouble that a member has with itself rather than with a peer.
+    own_trouble: Option<String>,
+    pub unfit: Vec<Eviction>,
+    pub has_breakdown: bool,
+    pub links: Vec<Complaint>,
+    /// Whether there are broken links and nothing else to explain them.
+    pub only_links: bool,
+    was_halted: bool,
+    /// Whether some member may yet turn out to be lost.
+    pub anyone_in_doubt: bool,
+}
+
+impl Evidence {
+    pub fn gather(
+        attempt: &LiveAttempt,
+        cut_off_from_store: &[Rank],
+        handover: Handover,
+        membership: &Membership,
+    ) -> Evidence {
+        let mut evidence = Evidence::default();
+        for (rank, trouble) in attempt.troubles().filter(|(rank, _)| !attempt.is_lost(*rank, membership)) {
+            evidence.add_trouble(attempt, rank, trouble);
+        }
+        for &rank in cut_off_from_store {
+            evidence.add_trouble(attempt, rank, &Trouble::Unfit("it cannot reach the store".to_owned()));
+        }
+        if let Some((rank, progress)) = attempt.unreconciled() {
+            let (sent, received) = (progress.totals.messages_sent, progress.totals.messages_received);
+            let mismatch = format!("{sent} messages were sent, but {received} received");
+            evidence.add_trouble(attempt, rank, &Trouble::Broken(mismatch));
+        }
+        for (rank, seat) in attempt.ranks().zip(attempt.seats()) {
+            let has_finished =
+                attempt.progress(rank).is_some_and(|progress| progress.phase == Phase::Finished);
+            match membership.standing(&seat.worker) {
+                Standing::Lost if !has_finished || !evidence.links.is_empty() => evidence.lost.push(rank),
+                Standing::Leaving
+                    if (handover == Handover::Over && !has_finished) || !evidence.links.is_empty() =>
+                {
+                    evidence.lost.push(rank);
+                    evidence.leaving += 1;
+                }
+                Standing::Quiet | Standing::Expected => evidence.anyone_in_doubt = true,
+                Standing::Lost | Standing::Leaving | Standing::Present => {}
+            }
+        }
+        evidence.was_halted = attempt.reports().any(|(_, work)| work.halted);
+        evidence.only_links = !evidence.links.is_empty()
+            && evidence.lost.is_empty()
+            && evidence.own_trouble.is_none()
+            && !evidence.was_halted;
+        evidence
+    }
+
+    fn add_trouble(&mut self, attempt: &LiveAttempt, rank: Rank, trouble: &Trouble) {
+        let what = match trouble {
+            Trouble::Unreachable(peer) if peer.index() < attempt.seats().len() => {
+                return self.links.push((rank, *peer));
+            }
+            Trouble::Unreachable(peer) => {
+                self.has_breakdown = true;
+                format!("complains of rank {peer}, which does not exist")
+            }
+            Trouble::Fatal(why) | Trouble::Broken(why) => {
+                self.has_breakdown = true;
+                format!("broke down: {why}")
+            }
+            Trouble::CheckpointDamaged(why) => {
+                self.has_breakdown |= attempt.plan().restore.is_none();
+                format!("found the checkpoint damaged: {why}")
+            }
+            Trouble::OutOfMemory(footprint) => {
+                let held = attempt.plan().owners.iter().filter(|owner| **owner == rank).count() as u32;
+                // If by its own figures it has room, no other placement follows from them.
+                self.has_breakdown |= needed_bytes(*footprint, held) <= attempt.worker(rank).memory_bytes;
+                format!("has too little memory for {held} partitions")
+            }
+            Trouble::Unfit(why) => {
+                self.unfit.push((rank, format!("is unfit: {why}")));
+                format!("is unfit: {why}")
+            }
+        };
+        self.own_trouble.get_or_insert_with(|| format!("worker {} {what}", attempt.name(rank)));
+    }
+
+    /// The most telling thing that is wrong, if anything is.
+    pub fn symptom(&self, attempt: &LiveAttempt) -> Option<String> {
+        let [one, several] = if self.leaving == self.lost.len() {
+            ["is leaving", "are leaving"]
+        } else {
+            ["was lost", "were lost"]
+        };
+        let loss = self.lost.split_first().map(|(first, others)| match others.len() {
+            0 => format!("worker {} {one}", attempt.name(*first)),
+            others => format!("worker {} and {others} more {several}", attempt.name(*first)),
+        });
+        let link = |&(reporter, named): &Complaint| {
+            format!("worker {} cannot reach worker {}", attempt.name(reporter), attempt.name(named))
+        };
+        loss.or_else(|| self.own_trouble.clone())
+            .or_else(|| self.links.first().map(link))
+            .or_else(|| self.was_halted.then(|| "an earlier coordinator paused the job".to_owned()))
+    }
+}

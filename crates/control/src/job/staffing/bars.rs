@@ -1,0 +1,43 @@
+//! Keeps evicted workers out of a job, unless it cannot go on without them and they have served their time.
+//!
+//! That time doubles with each eviction of the same worker.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{Incarnation, WorkerInfo};
+
+use crate::Tick;
+
+const LONGEST_BAR_TIMEOUTS: u32 = 8;
+
+pub(super) struct Bar {
+    pub until: Tick,
+    pub reason: String,
+}
+
+#[derive(Default)]
+pub(crate) struct Bars {
+    standing: BTreeMap<Incarnation, Bar>,
+    evictions: BTreeMap<Incarnation, u32>,
+}
+
+impl Bars {
+    /// Every eviction comes through here. `why` follows the worker's name in a sentence.
+    pub fn impose(&mut self, worker: &WorkerInfo, why: &str, now: Tick, failure_timeout: Duration) {
+        let evictions = self.evictions.entry(worker.incarnation).or_default();
+        let until = now + failure_timeout * 2u32.saturating_pow(*evictions).min(LONGEST_BAR_TIMEOUTS);
+        *evictions += 1;
+        let reason = format!("worker {} {why}", worker.name);
+        tracing::warn!(event = "evicted", worker = worker.name, "evicted: {reason}");
+        self.standing.insert(worker.incarnation, Bar { until, reason });
+    }
+
+    pub fn lift(&mut self, worker: Incarnation) {
+        self.standing.remove(&worker);
+    }
+
+    pub(super) fn on(&self, worker: &WorkerInfo) -> Option<&Bar> {
+        self.standing.get(&worker.incarnation)
+    }
+}

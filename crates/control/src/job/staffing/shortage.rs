@@ -1,0 +1,88 @@
+//! What a job lacks for its next attempt, in words for its user, and whether it can come by that.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use lockstep_protocol::Footprint;
+
+use super::placement::{are_enough, capacity, needed_bytes};
+use super::{Prospects, Staffing};
+use crate::job::{Context, LiveAttempt};
+use crate::ledger::Start;
+use crate::time::beat_interval;
+
+pub(super) enum Shortage {
+    Workers {
+        have: usize,
+    },
+    /// The best team in sight has `room` for so many partitions.
+    Memory {
+        footprint: Footprint,
+        room: u64,
+    },
+}
+
+impl Shortage {
+    pub fn explain(self, prospects: &Prospects, is_patient: bool) -> Staffing {
+        let Prospects { record, attempt, bars, context, .. } = *prospects;
+        let start = record.started();
+        let need = match self {
+            Shortage::Workers { have } => {
+                format!(
+                    "the job needs at least {} workers, and has {have}; it will resume when more join",
+                    start.min_workers
+                )
+            }
+            Shortage::Memory { footprint, room } => {
+                let mut memories = known_memories(attempt, context);
+                // One that is restarting, or has yet to find a new leader, may be larger than all of these.
+                let membership = context.membership;
+                let awaits_absentees = is_patient
+                    && (memories.len() < membership.most_workers() as usize
+                        || !membership.arrivals_have_stopped(beat_interval(context.config.failure_timeout)));
+                // The best team that the job could hope for, if those that it lacks are as large as the largest.
+                memories.resize(start.workers as usize, memories[0]);
+                let need = memory_need(start, footprint, memories[0]);
+                let capacities = memories.iter().map(|bytes| capacity(Some(footprint), *bytes));
+                if attempt.ran_out_of_memory() && !are_enough(start, capacities) && !awaits_absentees {
+                    // Each stage of loading knows more than the last, and the first to find no room ends it.
+                    return Staffing::Impossible(format!(
+                        "the graph does not fit in memory: it needs {need}; that is the least, so allow half as much again"
+                    ));
+                }
+                let partitions = u64::from(start.partitions);
+                match room < partitions {
+                    true => format!(
+                        "the workers left have memory for {room} of {partitions} partitions; the job needs {need}"
+                    ),
+                    false => format!("too few workers have memory for any partition; the job needs {need}"),
+                }
+            }
+        };
+        let barred = context.membership.joined().find_map(|worker| bars.on(worker));
+        Staffing::Pause(match barred {
+            Some(bar) => format!("{need} ({}, and will be tried again)", bar.reason),
+            None => need,
+        })
+    }
+}
+
+/// Largest first. Busy workers and lost members count.
+fn known_memories(attempt: &LiveAttempt, context: &Context) -> Vec<u64> {
+    let known = attempt.seats().iter().map(|seat| &seat.worker).chain(context.membership.joined());
+    let by_name: BTreeMap<_, _> = known.map(|worker| (&worker.name, worker.memory_bytes)).collect();
+    let mut memories: Vec<u64> = by_name.into_values().collect();
+    memories.sort_by_key(|bytes| Reverse(*bytes));
+    memories
+}
+
+fn memory_need(start: &Start, footprint: Footprint, memory_bytes: u64) -> String {
+    let mebibytes = |bytes: u64| bytes.div_ceil(1 << 20);
+    let each = mebibytes(needed_bytes(footprint, start.partitions.div_ceil(start.workers)));
+    let more_memory = format!("{} workers with --memory {each}MiB", start.workers);
+    let capacity = capacity(Some(footprint), memory_bytes);
+    match start.partitions.div_ceil(capacity.max(1)).max(start.min_workers) {
+        workers if capacity == 0 || workers == start.workers => more_memory,
+        workers => format!("{more_memory}, or about {workers} with {}MiB", mebibytes(memory_bytes)),
+    }
+}

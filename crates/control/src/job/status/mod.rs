@@ -1,0 +1,9 @@
+//! What users are told of a job while it lasts. Nothing here decides anything.
+
+mod meter;
+pub(crate) mod narrator;
+mod unsaved;
+
+pub(super) use self::meter::Meter;
+pub(super) use self::narrator::Narrator;
+pub(super) use self::unsaved::Unsaved;
