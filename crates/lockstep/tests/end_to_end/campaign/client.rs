@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::plan::{Input, PlannedJob};
-use crate::own_programs::python;
-use crate::support::graphs;
 use crate::support::network_rig::promises::{CleanRun, Record};
 use crate::support::network_rig::{Job, Order, Place};
+use crate::support::{graphs, own_programs};
 
 /// In a planned question, each of these stands for another vertex with an out-edge.
 pub const VERTEX: &str = "VERTEX";
@@ -62,7 +61,7 @@ pub fn rehearse(place: &Place, most_threads: u32, jobs: &[PlannedJob]) -> Vec<Er
 fn make_ready(place: &Place, order: &Order, files: &EdgeFiles) -> String {
     let (site, ranks) = (&place.site, place.url(&format!("ranks-{}", order.id)));
     if let Some(example) = order.program().strip_suffix(".so") {
-        python::compile_example(site, example);
+        own_programs::compile_example(site, example);
     }
     if order.question.contains(EARLIER_RANKS) {
         let question = format!("pagerank --personalise {} --input {}", files.sources[0], files.url);

@@ -9,7 +9,7 @@ use lockstep_testkit::{Direction, Proxy};
 use serde::Serialize;
 
 use crate::support::Signal;
-use crate::support::network_rig::{Rig, Storage, Target};
+use crate::support::network_rig::{NetworkRig, Storage, Target};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub enum Kind {
@@ -84,7 +84,7 @@ pub enum Repair {
 
 impl Fault {
     /// Aims at the members of a job, or at the leader. `None` if there is nothing to hit just now.
-    pub fn strike(&self, rig: &mut Rig, job: &JobStatus) -> Option<Damage> {
+    pub fn strike(&self, rig: &mut NetworkRig, job: &JobStatus) -> Option<Damage> {
         let mut rng = Rng::with_seed(self.seed);
         let mut members: Vec<String> = job.workers.iter().map(|worker| worker.name.clone()).collect();
         members.retain(|name| rig.is_running(name));
@@ -109,7 +109,7 @@ impl Fault {
         Some(Damage { victims: victims.join(" "), repairs })
     }
 
-    fn inflict(&self, rig: &mut Rig, victims: &[String], rng: &mut Rng) -> Option<Vec<Repair>> {
+    fn inflict(&self, rig: &mut NetworkRig, victims: &[String], rng: &mut Rng) -> Option<Vec<Repair>> {
         let (victim, target) = (&victims[0], if rng.bool() { Target::Parent } else { Target::Both });
         let route = |from: usize, to: usize| [victims[from].clone(), victims[to].clone()];
         let freeze =
@@ -145,24 +145,24 @@ impl Fault {
     }
 }
 
-fn kill(rig: &mut Rig, victims: &[String], target: Target, rng: &mut Rng) -> Vec<Repair> {
+fn kill(rig: &mut NetworkRig, victims: &[String], target: Target, rng: &mut Rng) -> Vec<Repair> {
     let living: Vec<&String> = victims.iter().filter(|name| rig.is_running(name)).collect();
     living.iter().for_each(|name| rig.kill(name, target));
     living.into_iter().map(|name| Repair::Restart { name: name.clone(), empty_scratch: rng.bool() }).collect()
 }
 
-fn block(rig: &Rig, routes: Vec<[String; 2]>) -> Vec<Repair> {
+fn block(rig: &NetworkRig, routes: Vec<[String; 2]>) -> Vec<Repair> {
     routes.iter().for_each(|[from, to]| rig.network().block(from, to));
     routes.into_iter().map(Repair::Unblock).collect()
 }
 
-fn harm_store(rig: &Rig, victims: &[String], harm: impl Fn(&Proxy)) -> Vec<Repair> {
+fn harm_store(rig: &NetworkRig, victims: &[String], harm: impl Fn(&Proxy)) -> Vec<Repair> {
     victims.iter().for_each(|name| harm(rig.store_proxy(name)));
     victims.iter().cloned().map(Repair::HealStore).collect()
 }
 
 impl Repair {
-    pub fn make(self, rig: &mut Rig) {
+    pub fn make(self, rig: &mut NetworkRig) {
         match self {
             Repair::Restart { name, empty_scratch } => {
                 if empty_scratch {

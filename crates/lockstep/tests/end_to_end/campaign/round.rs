@@ -12,7 +12,7 @@ use super::client::{self, Errand};
 use super::fault::{Fault, Kind, Repair};
 use super::plan::{FAILURE_TIMEOUT, Plan, PlannedJob, Suite, Trigger};
 use crate::support::StatusRecorder;
-use crate::support::network_rig::Rig;
+use crate::support::network_rig::NetworkRig;
 use crate::support::network_rig::promises::{self, Record};
 
 /// All that happened in a round.
@@ -44,7 +44,7 @@ struct Quarry {
 }
 
 struct Saboteur {
-    rig: Rig,
+    rig: NetworkRig,
     strikes: Vec<Strike>,
     repairs: Vec<(Instant, Repair)>,
 }
@@ -52,7 +52,7 @@ struct Saboteur {
 pub fn play(suite: Suite, seed: u64) -> Round {
     let plan = Plan::draw(suite, seed);
     let (workers, Plan { storage, is_heavy, is_relayed, most_threads, clients }) = (plan.workers(), plan);
-    let mut rig = Rig::with_threads(storage, workers, FAILURE_TIMEOUT, most_threads);
+    let mut rig = NetworkRig::with_threads(storage, workers, FAILURE_TIMEOUT, most_threads);
     rig.launch("c1");
     rig.network().set_gate_open(is_heavy);
     let place = rig.place.clone();

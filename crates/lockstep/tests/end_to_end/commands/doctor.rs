@@ -4,7 +4,7 @@ use lockstep_protocol::{Exchange, JobState, Measurements, Problem};
 use lockstep_testkit::{Direction, Proxy, S3Server};
 use serde::Deserialize;
 
-use crate::support::network_rig::{Rig, Storage, Target};
+use crate::support::network_rig::{NetworkRig, Storage, Target};
 use crate::support::{
     Cluster, ENDLESS, Process, Signal, Site, eventually, graphs, private_address, side_by_side, signal,
 };
@@ -40,13 +40,13 @@ fn ailing(doctor: Process, expected: &[(&[&str], &str)]) -> Report {
     report
 }
 
-fn start(storage: Storage, workers: usize) -> Rig {
-    let rig = Rig::start(storage, workers);
+fn start(storage: Storage, workers: usize) -> NetworkRig {
+    let rig = NetworkRig::start(storage, workers);
     rig.network().set_gate_open(true);
     rig
 }
 
-fn await_measuring(rig: &Rig) {
+fn await_measuring(rig: &NetworkRig) {
     rig.place.await_cluster(|status| {
         status
             .jobs
@@ -144,7 +144,7 @@ fn a_worker_that_advertises_the_wrong_address_is_named_alone() {
 
 #[test]
 fn a_link_that_only_trickles_is_named() {
-    let rig = Rig::start(Storage::Folder, 2);
+    let rig = NetworkRig::start(Storage::Folder, 2);
     rig.network().set_gate_open(false);
     ailing(rig.place.spawn(BRIEF), &[(&["w0", "w1"], "too slow")]);
 }

@@ -3,4 +3,4 @@
 mod benchmark;
 mod guarantees;
 mod operations;
-pub mod readme;
+mod readme;

@@ -2,7 +2,7 @@
 
 use lockstep_store::{Store, absolute_url};
 
-use crate::documents::readme::shell;
+use crate::support::scripts::shell;
 use crate::support::{Cluster, Site, graphs};
 
 const PAGE: &str = include_str!("../../../../../docs/operations.md");

@@ -2,6 +2,7 @@
 
 use lockstep_testkit::S3Server;
 
+use crate::support::scripts::shell;
 use crate::support::{Process, Site, graphs};
 
 const PAGES: [&str; 2] =
@@ -15,14 +16,6 @@ fn example(phrase: &str) -> impl Iterator<Item = &'static str> {
         .find(|block| block.contains(phrase))
         .unwrap();
     block.lines().skip(1).map(|line| line.trim_start_matches("$ "))
-}
-
-pub fn shell(site: &Site, script: &str) -> Process {
-    let binaries = std::path::Path::new(env!("CARGO_BIN_EXE_lockstep")).parent().unwrap();
-    // Setting PATH on the command itself would have it started by a fork.
-    let mut command = site.program("env");
-    command.arg(format!("PATH={}:{}", binaries.display(), env!("PATH"))).args(["sh", "-ec", script]);
-    Process::spawn(command)
 }
 
 #[test]

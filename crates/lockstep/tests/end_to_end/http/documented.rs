@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde_json::Value;
 
 use super::{Caller, start_endless};
-use crate::documents::readme::shell;
+use crate::support::scripts::shell;
 use crate::support::{Cluster, Signal, Site, eventually};
 
 const PAGE: &str = include_str!("../../../../../docs/api.md");

@@ -4,8 +4,8 @@ use std::fs;
 
 use lockstep_protocol::JobState;
 
-use crate::inputs::formats::{gzip, zstd};
-use crate::support::{Cluster, ENDLESS, Site, graphs};
+use crate::support::graphs::{self, gzip, zstd};
+use crate::support::{Cluster, ENDLESS, Site};
 
 const GOOD_JOB: &str = "checksum --input good.tsv";
 

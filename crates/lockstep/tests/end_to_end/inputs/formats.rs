@@ -1,24 +1,8 @@
 //! One graph gives one answer in every input format, and other tools read every output format.
 
-use std::io::Write;
-
-use crate::support::{Cluster, Process, Site, graphs};
-
-pub fn gzip(text: &str) -> Vec<u8> {
-    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
-    encoder.write_all(text.as_bytes()).unwrap();
-    encoder.finish().unwrap()
-}
-
-pub fn zstd(text: &str) -> Vec<u8> {
-    zstd::encode_all(text.as_bytes(), 1).unwrap()
-}
-
-pub fn python(site: &Site, script: &str) {
-    let mut command = site.program(lockstep_testkit::python());
-    command.args(["-c", script]);
-    Process::spawn(command).finish().succeeded();
-}
+use crate::support::graphs::{self, gzip, zstd};
+use crate::support::scripts::python;
+use crate::support::{Cluster, Site};
 
 /// The reference reads files with the engine's readers, so it is given only the plainest form.
 #[test]

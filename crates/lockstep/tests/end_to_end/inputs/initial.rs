@@ -4,11 +4,10 @@ use std::fs;
 
 use lockstep_protocol::JobState;
 
-use crate::prepared::built_nothing;
-use crate::recovery::regions::scramble;
+use crate::support::graphs::{self, scramble};
 use crate::support::network_rig::Storage::Folder;
-use crate::support::network_rig::{Rig, Target};
-use crate::support::{Cluster, Site, graphs, side_by_side};
+use crate::support::network_rig::{NetworkRig, Target};
+use crate::support::{Cluster, Site, built_nothing, side_by_side};
 
 #[test]
 fn pagerank_starts_from_an_output_in_any_format_though_vertices_have_come_and_gone() {
@@ -72,13 +71,13 @@ fn initial_values_that_make_no_sense_are_refused() {
 /// Without damping, the ranks never forget how they started.
 const WARM: (&str, &str) = ("pagerank --iterations 200 --damping 1 --initial ranks.tsv", "");
 
-fn write_ranks(rig: &Rig, salt: u64) {
+fn write_ranks(rig: &NetworkRig, salt: u64) {
     let rows = (0..6_000).map(|id| format!("{id}\t{}\n", scramble(id + salt) % 10));
     rig.place.site.write("ranks.tsv", String::from_iter(rows));
 }
 
-fn start() -> Rig {
-    let rig = Rig::start(Folder, 3);
+fn start() -> NetworkRig {
+    let rig = NetworkRig::start(Folder, 3);
     let rings = graphs::random(5_000, 3_000).and(graphs::self_loops(5_000));
     rig.place.site.write("edges/edges.tsv", rings.tsv());
     write_ranks(&rig, 0);

@@ -3,7 +3,7 @@
 mod bad_input;
 mod buckets;
 mod bvgraph;
-pub mod formats;
+mod formats;
 mod generated;
 mod initial;
 mod string_ids;

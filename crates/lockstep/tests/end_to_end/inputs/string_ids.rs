@@ -2,10 +2,10 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use crate::inputs::formats::python;
 use crate::support::graphs::{self, Graph};
 use crate::support::network_rig::Storage::Folder;
-use crate::support::network_rig::{FAILURE_TIMEOUT, Rig, Target};
+use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Target};
+use crate::support::scripts::python;
 use crate::support::{Cluster, Site, side_by_side};
 
 /// Python numbers the strings for itself, and writes the graph both ways.
@@ -113,9 +113,9 @@ fn without_scratch_the_strings_are_read_from_the_input_again() {
     assert!(report.input_bytes_read > 2 * site.path("edges.tsv").metadata().unwrap().len());
 }
 
-fn start(graph: Graph, workers: usize) -> Rig {
-    let rig = Rig::with_timeout(Folder, workers, FAILURE_TIMEOUT);
-    let url = |id: u64| format!("https://example.org/é,{:x}", crate::recovery::regions::scramble(id));
+fn start(graph: Graph, workers: usize) -> NetworkRig {
+    let rig = NetworkRig::with_timeout(Folder, workers, FAILURE_TIMEOUT);
+    let url = |id: u64| format!("https://example.org/é,{:x}", graphs::scramble(id));
     let line =
         |&(source, target): &(u64, u64)| format!("{}\t{}\t0.{}\n", url(source), url(target), source % 9);
     rig.place.site.write("edges/edges.tsv", graph.0.iter().map(line).collect::<String>());

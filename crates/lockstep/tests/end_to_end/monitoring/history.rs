@@ -6,7 +6,7 @@ use lockstep_protocol::{
 };
 
 use crate::support::network_rig::Storage::Folder;
-use crate::support::network_rig::{PAGERANK, Rig, Target};
+use crate::support::network_rig::{NetworkRig, PAGERANK, Target};
 use crate::support::{Cluster, ENDLESS, Signal, Site, eventually, graphs};
 
 fn sum<'a>(spans: impl IntoIterator<Item = &'a Span>) -> Span {
@@ -22,7 +22,7 @@ fn events(history: &JobHistory, kind: EventKind) -> Vec<&HistoryEvent> {
 
 #[test]
 fn a_history_outlives_the_worker_that_reports_it_and_two_leaders() {
-    let mut rig = Rig::start(Folder, 3);
+    let mut rig = NetworkRig::start(Folder, 3);
     rig.add_standby();
     let store = rig.place.site.store(&rig.place.url("store"));
     let history = || Client::of(store.clone()).history(&JobId("job".into())).unwrap();

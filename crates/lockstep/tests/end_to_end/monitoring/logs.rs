@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use crate::support::network_rig::Storage::Folder;
-use crate::support::network_rig::{CHECKSUM, Rig, SUPERSTEPS, Target};
+use crate::support::network_rig::{CHECKSUM, NetworkRig, SUPERSTEPS, Target};
 use crate::support::{Process, Site, eventually, graphs, private_address};
 
 const JSON: (&str, &str) = ("LOCKSTEP_LOG_FORMAT", "json");
@@ -22,7 +22,7 @@ fn spawn(site: &Site, env: &[(&str, &str)], line: &str) -> Process {
 
 #[test]
 fn a_job_that_loses_a_worker_can_be_followed_in_a_few_lines_of_json() {
-    let mut rig = Rig::start(Folder, 0);
+    let mut rig = NetworkRig::start(Folder, 0);
     rig.kill("c0", Target::Parent);
     for node in ["c1", "w0", "w1", "w2"] {
         rig.launch_in(node, "", &[JSON]);

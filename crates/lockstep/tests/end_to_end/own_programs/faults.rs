@@ -6,8 +6,8 @@ use std::{fs, thread};
 use lockstep_protocol::{Attempt, JobState};
 use rustix::process::Pid;
 
-use super::{binary, spawn};
 use crate::support::graphs::{self, Graph};
+use crate::support::own_programs::{binary, spawn};
 use crate::support::{Cluster, Signal, Site, eventually, side_by_side, signal};
 
 const ENGINES: [&str; 2] = ["--strict", ""];

@@ -12,9 +12,9 @@ use lockstep::Harness;
 use lockstep_protocol::{JobState, JobStatus};
 
 use self::example::Routes;
-use super::{binary, spawn};
 use crate::support::network_rig::Storage::Folder;
-use crate::support::network_rig::{Rig, Target};
+use crate::support::network_rig::{NetworkRig, Target};
+use crate::support::own_programs::{binary, spawn};
 use crate::support::{StatusRecorder, graphs};
 
 #[test]
@@ -44,7 +44,7 @@ fn data_of_varying_size_outlive_a_lost_worker_and_the_master_ends_the_job_with_a
     let harness = Harness::<Routes>::from_options(&[("from", "0"), ("to", &to.to_string())]).unwrap();
     let expected = harness.edges(graph.0.clone()).run().unwrap();
 
-    let mut rig = Rig::start(Folder, 3);
+    let mut rig = NetworkRig::start(Folder, 3);
     rig.network().set_gate_open(false);
     rig.place.site.write("grid.tsv", graph.tsv());
     let line = format!(

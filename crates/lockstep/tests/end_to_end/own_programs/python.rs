@@ -1,36 +1,13 @@
 //! Programs written in Python, on clusters whose workers have no Python of ours.
 
 use std::fs;
-use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use lockstep_protocol::{Attempt, ClusterStatus, JobState};
 
-use crate::recovery::crashes::names;
 use crate::support::network_rig::Storage::{Bucket, Folder};
-use crate::support::network_rig::{Rig, Target};
-use crate::support::{Cluster, ENDLESS, Outcome, Process, Site, graphs, side_by_side};
-
-fn in_repository(path: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
-}
-
-#[track_caller]
-fn with_package(mut command: Command) -> Outcome {
-    command.env("LOCKSTEP_PYTHON", lockstep_testkit::python()).env("PYTHONPATH", in_repository("python"));
-    Process::spawn(command).finish()
-}
-
-/// Makes `NAME.so` in the site.
-fn compile(site: &Site, source: &Path, name: &str) {
-    let mut command = site.program(lockstep_testkit::python());
-    command.args(["-m", "lockstep.compile"]).arg(source).arg(format!("{name}.so"));
-    with_package(command).succeeded();
-}
-
-pub fn compile_example(site: &Site, name: &str) {
-    compile(site, &in_repository(&format!("examples/{name}.py")), name);
-}
+use crate::support::network_rig::{NetworkRig, Target};
+use crate::support::own_programs::{compile, compile_example, with_package};
+use crate::support::{Cluster, ENDLESS, Process, Site, graphs, names, side_by_side};
 
 #[test]
 fn a_python_program_reaches_a_running_cluster_and_survives_a_killed_worker() {
@@ -39,7 +16,7 @@ fn a_python_program_reaches_a_running_cluster_and_survives_a_killed_worker() {
         (Folder, "sssp", ("sssp.so --source 0", "--strict")),
     ];
     side_by_side(cases, |(storage, example, program)| {
-        let mut rig = Rig::start(storage, 3);
+        let mut rig = NetworkRig::start(storage, 3);
         compile_example(&rig.place.site, example);
         let mut job = rig.submit("job", program, [2, 3], "--checkpoint-every 10");
         let before = job.advance_past_checkpoint(10);

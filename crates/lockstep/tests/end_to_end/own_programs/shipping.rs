@@ -11,13 +11,12 @@ use lockstep_protocol::{
 };
 use lockstep_store::code;
 
-use super::{binary, spawn};
-use crate::documents::readme::shell;
-use crate::recovery::crashes::names;
 use crate::support::graphs::{self, Graph};
 use crate::support::network_rig::Storage::Bucket;
-use crate::support::network_rig::{FAILURE_TIMEOUT, Rig, Target};
-use crate::support::{Cluster, Site, StatusRecorder, eventually};
+use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Target};
+use crate::support::own_programs::{binary, spawn};
+use crate::support::scripts::shell;
+use crate::support::{Cluster, Site, StatusRecorder, eventually, names};
 
 /// So near to diverging on [`graph`] that one lost message still shows at the end.
 const ALPHA: f64 = 0.2;
@@ -45,7 +44,7 @@ fn assert_katz(site: &Site, output_url: &str, iterations: u64) {
     }
 }
 
-fn submit_katz(rig: &Rig, iterations: u64, how: &str) -> StatusRecorder {
+fn submit_katz(rig: &NetworkRig, iterations: u64, how: &str) -> StatusRecorder {
     let (site, [store, input, output]) =
         (&rig.place.site, ["store", "in", "out"].map(|it| rig.place.url(it)));
     site.store(&input).put("edges.tsv", graph().tsv().into()).unwrap();
@@ -84,7 +83,7 @@ fn the_guide_has_the_example_as_it_is_and_its_commands_work() {
 
 #[test]
 fn a_spare_that_is_slow_to_fetch_a_users_binary_resumes_from_the_checkpoint() {
-    let mut rig = Rig::start(Bucket, 4);
+    let mut rig = NetworkRig::start(Bucket, 4);
     rig.network().set_gate_open(false);
     let statuses = submit_katz(&rig, 300, "--workers 3 --checkpoint-every 10");
     let tick = |_: Option<&JobStatus>| {
@@ -112,7 +111,7 @@ fn a_spare_that_is_slow_to_fetch_a_users_binary_resumes_from_the_checkpoint() {
 
 #[test]
 fn a_store_that_is_down_while_code_is_fetched_is_waited_for() {
-    let rig = Rig::start(Bucket, 2);
+    let rig = NetworkRig::start(Bucket, 2);
     rig.network().set_gate_open(true);
     let proxies = ["w0", "w1"].map(|name| rig.store_proxy(name));
     proxies.iter().for_each(|proxy| proxy.refuse());

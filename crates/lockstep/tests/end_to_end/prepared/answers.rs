@@ -5,10 +5,8 @@ use std::fs;
 use lockstep_protocol::JobStatus;
 use lockstep_testkit::S3Server;
 
-use super::built_nothing;
-use crate::recovery::regions::scramble;
-use crate::support::graphs::{self, Graph, programs};
-use crate::support::{Cluster, Site, side_by_side};
+use crate::support::graphs::{self, Graph, programs, scramble};
+use crate::support::{Cluster, Site, built_nothing, side_by_side};
 
 const SOURCE: u64 = 2_500;
 

@@ -5,26 +5,25 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, JobState};
 
-use super::built_nothing;
-use crate::recovery::crashes::names;
-use crate::recovery::regions;
 use crate::support::network_rig::Storage::{Bucket, Folder};
-use crate::support::network_rig::{CHECKSUM, FAILURE_TIMEOUT, Job, Order, PAGERANK, Rig, SSSP, Target};
-use crate::support::{OutputWatcher, Process, StatusRecorder, side_by_side};
+use crate::support::network_rig::{
+    CHECKSUM, FAILURE_TIMEOUT, Job, NetworkRig, Order, PAGERANK, SSSP, Target,
+};
+use crate::support::{OutputWatcher, Process, StatusRecorder, built_nothing, graphs, names, side_by_side};
 
-fn start_preparing(rig: &Rig, output: &str) -> Process {
+fn start_preparing(rig: &NetworkRig, output: &str) -> Process {
     let [input, url] = ["edges", output].map(|name| rig.place.url(name));
     rig.place.spawn(&format!(
         "prepare --input {input} --output {url} --workers 3 --job-id {output} --report {output}.json"
     ))
 }
 
-fn prepare(rig: &Rig, output: &str) {
+fn prepare(rig: &NetworkRig, output: &str) {
     rig.network().set_gate_open(true);
     start_preparing(rig, output).finish().succeeded();
 }
 
-fn submit_on_prepared(rig: &Rig, (program, how): (&str, &str), workers: u32) -> Job {
+fn submit_on_prepared(rig: &NetworkRig, (program, how): (&str, &str), workers: u32) -> Job {
     let question = format!("{program} --input {}", rig.place.url("prepared"));
     let (id, output, how) = ("job".into(), "out".into(), format!("--checkpoint-every 10 {how}"));
     rig.network().set_gate_open(false);
@@ -32,7 +31,7 @@ fn submit_on_prepared(rig: &Rig, (program, how): (&str, &str), workers: u32) -> 
 }
 
 #[track_caller]
-fn verify_against_edge_files(rig: &Rig, (program, _): (&str, &str)) {
+fn verify_against_edge_files(rig: &NetworkRig, (program, _): (&str, &str)) {
     let [input, output] = ["edges", "out"].map(|name| rig.place.url(name));
     rig.place.site.lockstep(&format!("verify {program} --input {input} --output {output}")).succeeded();
 }
@@ -40,7 +39,7 @@ fn verify_against_edge_files(rig: &Rig, (program, _): (&str, &str)) {
 #[test]
 fn a_worker_is_killed_while_a_graph_is_prepared() {
     side_by_side([(Folder, JobState::Loading), (Bucket, JobState::Writing)], |(storage, state)| {
-        let mut rig = Rig::start(storage, 3);
+        let mut rig = NetworkRig::start(storage, 3);
         let place = rig.place.clone();
         let input_bytes = place.site.store(&place.url("edges")).head("edges.tsv").unwrap().bytes;
         let statuses = StatusRecorder::of(place.site.store(&place.url("store")), "prepared");
@@ -74,7 +73,7 @@ fn a_worker_is_killed_while_a_graph_is_prepared() {
 #[test]
 fn a_job_on_a_prepared_graph_resumes_from_a_checkpoint_and_leaves_the_graph_alone() {
     side_by_side([(Folder, 3, SSSP), (Bucket, 4, PAGERANK)], |(storage, machines, program)| {
-        let mut rig = Rig::start(storage, machines);
+        let mut rig = NetworkRig::start(storage, machines);
         prepare(&rig, "prepared");
         let folder = OutputWatcher::start(&rig.place.site, &rig.place.url("prepared"));
         let files = folder.now();
@@ -94,8 +93,8 @@ fn a_job_on_a_prepared_graph_resumes_from_a_checkpoint_and_leaves_the_graph_alon
 
 #[test]
 fn a_job_that_settles_on_a_renumbered_prepared_graph_loses_a_worker() {
-    let mut rig = Rig::with_timeout(Folder, 3, FAILURE_TIMEOUT);
-    rig.place.site.write("edges/edges.tsv", regions::long_road().tsv());
+    let mut rig = NetworkRig::with_timeout(Folder, 3, FAILURE_TIMEOUT);
+    rig.place.site.write("edges/edges.tsv", graphs::long_road().tsv());
     prepare(&rig, "prepared");
     assert!(rig.place.site.report("prepared.json").phases.regions > 0.0);
     let mut job = submit_on_prepared(&rig, (SSSP.0, ""), 3);
@@ -110,7 +109,7 @@ fn a_job_that_settles_on_a_renumbered_prepared_graph_loses_a_worker() {
 fn a_prepared_graph_that_is_deleted_or_replaced_under_a_job_fails_it() {
     let cases = [(Folder, false, true), (Bucket, true, true), (Folder, true, false)];
     side_by_side(cases, |(storage, is_replaced, loses_a_worker)| {
-        let mut rig = Rig::start(storage, 3);
+        let mut rig = NetworkRig::start(storage, 3);
         ["prepared", "twin"].iter().for_each(|output| prepare(&rig, output));
         let mut job = submit_on_prepared(&rig, CHECKSUM, 3);
         job.advance_past_checkpoint(10);

@@ -1,13 +1,12 @@
 //! Programs without a combiner have all their messages in a checkpoint, and those of `lcc` vary in size.
 
-use crate::recovery::crashes::names;
 use crate::support::graphs::{self, Graph};
 use crate::support::network_rig::Storage::{Bucket, Folder};
-use crate::support::network_rig::{FAILURE_TIMEOUT, Rig, Storage, Target};
-use crate::support::side_by_side;
+use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Storage, Target};
+use crate::support::{names, side_by_side};
 
-fn start(storage: Storage, graph: Graph) -> Rig {
-    let rig = Rig::with_timeout(storage, 3, FAILURE_TIMEOUT);
+fn start(storage: Storage, graph: Graph) -> NetworkRig {
+    let rig = NetworkRig::with_timeout(storage, 3, FAILURE_TIMEOUT);
     rig.place.site.store(&rig.place.url("edges")).put("edges.tsv", graph.tsv().into()).unwrap();
     rig
 }

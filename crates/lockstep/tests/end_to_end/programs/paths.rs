@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::inputs::formats::gzip;
+use crate::support::graphs::gzip;
 use crate::support::{Cluster, Site};
 
 /// By id: the distance and the predecessor.

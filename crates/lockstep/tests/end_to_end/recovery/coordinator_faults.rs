@@ -4,10 +4,10 @@
 use lockstep_protocol::{Attempt, JobState};
 
 use crate::support::network_rig::Storage::{Bucket, Folder};
-use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, CLIENT, PAGERANK, Rig, Target};
+use crate::support::network_rig::{
+    CHECKSUM, CHECKSUM_UNCOMBINED, CLIENT, NetworkRig, OFTEN, PAGERANK, Target,
+};
 use crate::support::{Signal, eventually, side_by_side};
-
-const OFTEN: &str = "--checkpoint-every 10";
 
 #[derive(Clone, Copy, Debug)]
 enum Loss {
@@ -27,7 +27,7 @@ fn a_standby_takes_over_a_running_job() {
         (Bucket, Loss::CutOff, CHECKSUM),
     ];
     side_by_side(cases, |(storage, loss, program)| {
-        let mut rig = Rig::start(storage, 2);
+        let mut rig = NetworkRig::start(storage, 2);
         rig.add_standby();
         let mut job = rig.submit("job", program, [2, 2], OFTEN);
         job.advance_past_checkpoint(10);
@@ -46,9 +46,9 @@ fn a_standby_takes_over_a_running_job() {
 #[test]
 fn a_restarted_coordinator_carries_on_while_loading_running_and_recovering() {
     side_by_side([Folder, Bucket], |storage| {
-        let mut rig = Rig::start(storage, 3);
+        let mut rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", CHECKSUM, [2, 3], OFTEN);
-        let restart = |rig: &mut Rig| {
+        let restart = |rig: &mut NetworkRig| {
             rig.kill("c0", Target::Parent);
             rig.launch("c0");
             rig.await_log("c0", "leading in term");
@@ -68,7 +68,7 @@ fn a_restarted_coordinator_carries_on_while_loading_running_and_recovering() {
 
 #[test]
 fn a_worker_that_dies_while_no_coordinator_lives_is_missed_by_the_next() {
-    let mut rig = Rig::start(Folder, 3);
+    let mut rig = NetworkRig::start(Folder, 3);
     let mut job = rig.submit("job", CHECKSUM, [2, 3], OFTEN);
     job.advance_past_checkpoint(10);
     rig.kill("c0", Target::Parent);
@@ -80,7 +80,7 @@ fn a_worker_that_dies_while_no_coordinator_lives_is_missed_by_the_next() {
 #[test]
 fn a_commit_that_one_coordinator_began_is_finished_by_the_next() {
     side_by_side(["/out/part-", "/out/_SUCCESS"], |held| {
-        let mut rig = Rig::start(Bucket, 2);
+        let mut rig = NetworkRig::start(Bucket, 2);
         rig.hold_writes("c0", held);
         let mut job = rig.submit("job", CHECKSUM, [2, 2], "");
         rig.network().set_gate_open(true);
@@ -96,7 +96,7 @@ fn a_commit_that_one_coordinator_began_is_finished_by_the_next() {
 #[test]
 fn a_submit_whose_reply_dies_with_the_coordinator_makes_one_job() {
     side_by_side([Folder, Bucket], |storage| {
-        let mut rig = Rig::start(storage, 2);
+        let mut rig = NetworkRig::start(storage, 2);
         rig.add_standby();
         rig.network().block("c0", CLIENT);
         let question =

@@ -2,44 +2,29 @@
 
 use std::fs;
 
-use lockstep_protocol::{Attempt, JobState, JobStatus};
+use lockstep_protocol::{Attempt, JobState};
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use crate::support::network_rig::Storage::{Bucket, Folder};
 use crate::support::network_rig::{
-    CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, Job, PAGERANK, Rig, SSSP, SUPERSTEPS, Target, WCC,
+    CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, NetworkRig, OFTEN, PAGERANK, SSSP, SUPERSTEPS, Target,
+    WCC,
 };
-use crate::support::{Signal, graphs, side_by_side};
-
-const OFTEN: &str = "--checkpoint-every 10";
-
-pub fn names(status: &JobStatus) -> Vec<&str> {
-    let mut names: Vec<&str> = status.workers.iter().map(|worker| &*worker.name).collect();
-    names.sort();
-    names
-}
-
-/// Stops the job when all of the input has been read, and too little has been sent to shuffle it.
-pub fn hold_while_loading(rig: &Rig, job: &Job) -> JobStatus {
-    let input_bytes = rig.place.site.store(&rig.place.url("edges")).head("edges.tsv").unwrap().bytes;
-    let status = job.creep_until(|_| 4, |status| status.input_bytes_read >= input_bytes);
-    assert_eq!(status.state, JobState::Loading);
-    status
-}
+use crate::support::{Signal, graphs, names, side_by_side};
 
 /// The kernel will kill the executor in the very write that takes any file of its past this size.
-fn kill_on_writing_beyond(rig: &Rig, worker: &str, bytes: u64) {
+fn kill_on_writing_beyond(rig: &NetworkRig, worker: &str, bytes: u64) {
     for (resource, limit) in [(Resource::Core, 0), (Resource::Fsize, bytes)] {
         let limit = Rlimit { current: Some(limit), maximum: Some(limit) };
         prlimit(Some(rig.executor(worker).unwrap()), resource, limit).unwrap();
     }
 }
 
-fn await_death_in_a_write(rig: &Rig, worker: &str) {
+fn await_death_in_a_write(rig: &NetworkRig, worker: &str) {
     rig.await_log(worker, &format!("killed by signal {}", Signal::XFSZ.as_raw()));
 }
 
-fn largest_checkpoint_file_bytes(rig: &Rig) -> u64 {
+fn largest_checkpoint_file_bytes(rig: &NetworkRig) -> u64 {
     let files = rig.place.site.store("store").list("jobs/job/checkpoints").unwrap();
     files.iter().map(|file| file.bytes).max().unwrap()
 }
@@ -54,7 +39,7 @@ fn a_killed_workers_part_is_spread_over_the_survivors() {
         (Bucket, Target::Both, WCC),
     ];
     side_by_side(cases, |(storage, target, program)| {
-        let mut rig = Rig::start(storage, 3);
+        let mut rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], OFTEN);
         let before = match program {
             // It has so few supersteps that each must take many ticks.
@@ -76,7 +61,7 @@ fn a_killed_workers_part_is_spread_over_the_survivors() {
 #[test]
 fn a_worker_outlives_its_executor_and_keeps_its_place() {
     side_by_side([(Folder, CHECKSUM_UNCOMBINED), (Bucket, PAGERANK)], |(storage, program)| {
-        let mut rig = Rig::start(storage, 3);
+        let mut rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], OFTEN);
         job.advance_past_checkpoint(10);
         rig.kill("w0", Target::Executor);
@@ -88,7 +73,7 @@ fn a_worker_outlives_its_executor_and_keeps_its_place() {
 #[test]
 fn a_spare_takes_over_and_pagerank_keeps_its_bits() {
     side_by_side([Folder, Bucket], |storage| {
-        let mut rig = Rig::start(storage, 4);
+        let mut rig = NetworkRig::start(storage, 4);
         let mut job = rig.submit("job", PAGERANK, [2, 3], OFTEN);
         let victim = job.advance_past_checkpoint(10).workers[0].name.clone();
         rig.kill(&victim, Target::Both);
@@ -101,9 +86,9 @@ fn a_spare_takes_over_and_pagerank_keeps_its_bits() {
 fn a_loss_while_loading_reads_only_the_lost_share_again() {
     side_by_side([(Folder, 4, PAGERANK), (Bucket, 4, PAGERANK), (Folder, 3, CHECKSUM)], |case| {
         let (storage, machines, program) = case;
-        let mut rig = Rig::start(storage, machines);
+        let mut rig = NetworkRig::start(storage, machines);
         let mut job = rig.submit("job", program, [2, 3], "");
-        let before = hold_while_loading(&rig, &job);
+        let before = job.hold_while_loading();
         rig.kill(&before.workers[1].name, Target::Both);
         let report = if machines == 4 { job.finish_with_the_same_bits() } else { job.finish() };
         let again =
@@ -115,7 +100,7 @@ fn a_loss_while_loading_reads_only_the_lost_share_again() {
 #[test]
 fn a_checkpoint_that_lacks_a_killed_workers_part_is_never_used() {
     side_by_side([Folder, Bucket], |storage| {
-        let mut rig = Rig::start(storage, 3);
+        let mut rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", CHECKSUM, [2, 3], "--checkpoint-every 100");
         job.advance_until(|status| status.superstep > 100);
         job.until(|status| status.checkpoint_superstep == Some(100));
@@ -139,7 +124,7 @@ fn a_checkpoint_that_lacks_a_killed_workers_part_is_never_used() {
 
 #[test]
 fn a_loss_while_writing_repeats_no_superstep_once_the_last_is_saved() {
-    let mut rig = Rig::start(Bucket, 3);
+    let mut rig = NetworkRig::start(Bucket, 3);
     rig.hold_writes("w1", "/staging-");
     let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
     rig.network().set_gate_open(true);
@@ -153,7 +138,7 @@ fn a_loss_while_writing_repeats_no_superstep_once_the_last_is_saved() {
 
 #[test]
 fn an_executor_that_dies_halfway_through_a_part_leaves_no_trace_in_the_output() {
-    let rig = Rig::start(Folder, 3);
+    let rig = NetworkRig::start(Folder, 3);
     let mut job = rig.submit("job", PAGERANK, [2, 3], "--checkpoint-every 10 --output-format tsv");
     let before = job.advance_past_checkpoint(100);
     // As text, a worker's ranks take more room than its part of a checkpoint.
@@ -167,7 +152,7 @@ fn an_executor_that_dies_halfway_through_a_part_leaves_no_trace_in_the_output() 
 #[test]
 fn two_are_killed_at_once_and_a_third_during_the_recovery() {
     side_by_side([(Folder, CHECKSUM_UNCOMBINED), (Bucket, CHECKSUM)], |(storage, program)| {
-        let mut rig = Rig::start(storage, 5);
+        let mut rig = NetworkRig::start(storage, 5);
         let mut job = rig.submit("job", program, [2, 5], OFTEN);
         job.advance_past_checkpoint(10);
         rig.kill("w0", Target::Both);
@@ -185,7 +170,7 @@ fn below_its_minimum_a_job_pauses_until_workers_return_with_old_or_empty_disks()
     let settings = [(Folder, CHECKSUM), (Bucket, PAGERANK)];
     let cases = settings.into_iter().flat_map(|setting| [(setting, false), (setting, true)]);
     side_by_side(cases, |((storage, program), at_once)| {
-        let mut rig = Rig::start(storage, 3);
+        let mut rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], OFTEN);
         job.advance_past_checkpoint(10);
         rig.kill("w0", Target::Both);
@@ -215,7 +200,7 @@ fn below_its_minimum_a_job_pauses_until_workers_return_with_old_or_empty_disks()
 #[test]
 fn failures_that_come_faster_than_checkpoints_bring_checkpoints_sooner() {
     const LIFE_SUPERSTEPS: u64 = 20;
-    let mut rig = Rig::start(Folder, 2);
+    let mut rig = NetworkRig::start(Folder, 2);
     let mut job = rig.submit("job", CHECKSUM, [2, 2], "--checkpoint-every 1000");
     let mut start = job.until(|status| status.state == JobState::Loading);
     // Without checkpoints, no attempt would get this far.
@@ -233,7 +218,7 @@ fn failures_that_come_faster_than_checkpoints_bring_checkpoints_sooner() {
 #[test]
 fn a_cluster_that_is_killed_whole_resumes_from_its_last_checkpoint() {
     side_by_side([(Folder, PAGERANK), (Bucket, CHECKSUM_UNCOMBINED)], |(storage, program)| {
-        let mut rig = Rig::start(storage, 3);
+        let mut rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", program, [3, 3], OFTEN);
         let before = job.advance_past_checkpoint(30);
         rig.names().iter().for_each(|name| rig.kill(name, Target::Both));
@@ -246,7 +231,7 @@ fn a_cluster_that_is_killed_whole_resumes_from_its_last_checkpoint() {
 /// Responses that were lost midway would leave the labels right, but change the count of messages.
 #[test]
 fn responses_to_requests_are_part_of_a_checkpoint() {
-    let mut rig = Rig::start(Folder, 3);
+    let mut rig = NetworkRig::start(Folder, 3);
     let edges = graphs::chain(3000).renamed(|place| place * 337 % 3001).tsv();
     rig.place.site.write("edges/edges.tsv", edges);
     let mut job = rig.submit("job", WCC, [2, 3], "--checkpoint-every 2");

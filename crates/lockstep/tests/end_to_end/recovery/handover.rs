@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
-use crate::recovery::crashes::{hold_while_loading, names};
 use crate::support::network_rig::Storage::{self, Bucket, Folder};
-use crate::support::network_rig::{CHECKSUM, Job, PAGERANK, Rig, Target};
-use crate::support::{Signal, eventually, side_by_side};
+use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, PAGERANK, Target};
+use crate::support::{Signal, eventually, names, side_by_side};
 
 /// So any checkpoint but the last is a hand-over's.
 const SELDOM: &str = "--checkpoint-every 1000";
@@ -15,8 +14,8 @@ const SELDOM: &str = "--checkpoint-every 1000";
 /// A job waits for a hand-over only as long as it has at stake, and this much is plenty on a busy machine.
 const STAKE_SECONDS: f64 = 8.0;
 
-pub fn patient_rig(storage: Storage, workers: usize) -> Rig {
-    Rig::with_timeout(storage, workers, Duration::from_secs(3600)).with_graph()
+fn patient_rig(storage: Storage, workers: usize) -> NetworkRig {
+    NetworkRig::with_timeout(storage, workers, Duration::from_secs(3600)).with_graph()
 }
 
 /// Brings a job to a standstill in mid-run, after a loading that was slow enough to be worth saving.
@@ -26,12 +25,12 @@ fn hold_with_much_at_stake(job: &Job) -> JobStatus {
     job.advance_until(|status| status.superstep >= 20)
 }
 
-fn give_notice(rig: &Rig, nodes: &[&str], target: Target) {
+fn give_notice(rig: &NetworkRig, nodes: &[&str], target: Target) {
     nodes.iter().for_each(|node| assert!(rig.signal(node, target, Signal::TERM)));
 }
 
 #[track_caller]
-fn await_leaving(rig: &mut Rig, nodes: &[&str]) {
+fn await_leaving(rig: &mut NetworkRig, nodes: &[&str]) {
     for node in nodes {
         let outcome = rig.await_exit(node).succeeded();
         assert!(!outcome.stderr.contains("its time is up"), "{}", outcome.stderr);
@@ -148,7 +147,7 @@ fn a_handover_that_is_cut_short_is_a_plain_loss(signal: Signal) {
 fn a_worker_that_is_loading_is_let_go_without_waiting_for_the_load() {
     let mut rig = patient_rig(Folder, 3);
     let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
-    hold_while_loading(&rig, &job);
+    job.hold_while_loading();
     give_notice(&rig, &["w1"], Target::Both);
     await_leaving(&mut rig, &["w1"]);
     let report = job.finish();

@@ -1,10 +1,10 @@
 //! Processes that die, freeze, leave or lose each other, each at one exact place in a job.
 
 mod coordinator_faults;
-pub mod crashes;
+mod crashes;
 mod handover;
 mod partitions;
-pub mod regions;
+mod regions;
 mod relays;
 mod settling;
 mod sleepers;

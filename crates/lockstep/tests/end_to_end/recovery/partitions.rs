@@ -6,15 +6,13 @@ use lockstep_protocol::{Attempt, JobState};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use crate::support::network_rig::Storage::{Bucket, Folder};
-use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, PAGERANK, Rig, SSSP};
+use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, NetworkRig, OFTEN, PAGERANK, SSSP};
 use crate::support::{Cluster, ENDLESS, Site, StatusRecorder, graphs, side_by_side};
-
-const OFTEN: &str = "--checkpoint-every 10";
 
 #[test]
 fn a_worker_that_is_cut_off_for_good_is_left_behind() {
     side_by_side([(Folder, CHECKSUM), (Bucket, PAGERANK)], |(storage, program)| {
-        let rig = Rig::start(storage, 3);
+        let rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], OFTEN);
         job.advance_past_checkpoint(10);
         rig.cut_off("w1");
@@ -34,7 +32,7 @@ fn a_partial_partition_that_never_heals_costs_one_worker() {
         (Folder, CHECKSUM, &[["c0", "w0"]]),
     ];
     side_by_side(cases, |(storage, program, routes)| {
-        let rig = Rig::start(storage, 4);
+        let rig = NetworkRig::start(storage, 4);
         let mut job = rig.submit("job", program, [2, 4], OFTEN);
         let before = job.advance_past_checkpoint(10);
         routes.iter().for_each(|[from, to]| rig.network().block(from, to));
@@ -47,14 +45,14 @@ fn a_partial_partition_that_never_heals_costs_one_worker() {
 
 #[test]
 fn workers_that_could_never_reach_each_other_do_not_hang_the_load() {
-    let rig = Rig::start(Folder, 3);
+    let rig = NetworkRig::start(Folder, 3);
     rig.network().block("w0", "w2");
     assert_eq!(rig.submit("job", CHECKSUM, [2, 3], "").finish().workers.len(), 2);
 }
 
 #[test]
 fn a_partition_that_leaves_too_few_pauses_the_job_until_it_heals() {
-    let rig = Rig::start(Folder, 2);
+    let rig = NetworkRig::start(Folder, 2);
     let mut job = rig.submit("job", PAGERANK, [2, 2], OFTEN);
     job.advance_past_checkpoint(10);
     rig.network().block("w0", "w1");
@@ -67,7 +65,7 @@ fn a_partition_that_leaves_too_few_pauses_the_job_until_it_heals() {
 
 #[test]
 fn a_connection_that_breaks_once_costs_a_rollback_but_no_worker() {
-    let rig = Rig::start(Folder, 3);
+    let rig = NetworkRig::start(Folder, 3);
     let mut job = rig.submit("job", CHECKSUM_UNCOMBINED, [2, 3], OFTEN);
     job.advance_past_checkpoint(10);
     assert!(rig.network().disconnect("w0", "w1") > 0);

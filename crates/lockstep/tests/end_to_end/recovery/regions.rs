@@ -2,32 +2,20 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use crate::support::graphs::{self, Graph};
+use crate::support::graphs::{self, Graph, long_road, scramble};
 use crate::support::network_rig::Storage::Folder;
-use crate::support::network_rig::{FAILURE_TIMEOUT, Job, Rig, Target};
+use crate::support::network_rig::{FAILURE_TIMEOUT, Job, NetworkRig, OFTEN, Target};
 use crate::support::{Cluster, Site, side_by_side};
 
 const SSSP: (&str, &str) = ("sssp --source 0", "");
-const OFTEN: &str = "--checkpoint-every 10";
 
-/// One to one, and leaves 0 as it is.
-pub fn scramble(id: u64) -> u64 {
-    let product = id.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    product ^ (product >> 32)
-}
-
-/// Two lanes, of which the paths from vertex 0 cross a region after another.
-pub fn long_road() -> Graph {
-    graphs::grid(2, 30_000).renamed(scramble)
-}
-
-fn start(graph: &Graph, workers: usize) -> Rig {
-    let rig = Rig::with_timeout(Folder, workers, FAILURE_TIMEOUT);
+fn start(graph: &Graph, workers: usize) -> NetworkRig {
+    let rig = NetworkRig::with_timeout(Folder, workers, FAILURE_TIMEOUT);
     rig.place.site.write("edges/edges.tsv", graph.tsv());
     rig
 }
 
-fn delete_saved_graph(rig: &Rig, files: usize) {
+fn delete_saved_graph(rig: &NetworkRig, files: usize) {
     let store = rig.place.site.store("store");
     store
         .list("jobs/job/graph")
@@ -103,7 +91,7 @@ fn a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph() {
 
 /// Runs a job until its graph is `saved`. Then one of the graph's three files is lost, and all workers come
 /// back with the memory to compute, but not to renumber.
-fn lose_a_file_and_memory(how: &str, saved: fn(&JobStatus) -> bool) -> (Rig, Job, JobStatus) {
+fn lose_a_file_and_memory(how: &str, saved: fn(&JobStatus) -> bool) -> (NetworkRig, Job, JobStatus) {
     // Loops at one vertex take far more memory to renumber than to compute on.
     let graph = graphs::grid(60, 1000).and(Graph(vec![(77, 77); 500_000])).renamed(scramble);
     let mut rig = start(&graph, 3);

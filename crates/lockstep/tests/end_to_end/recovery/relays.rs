@@ -11,10 +11,9 @@ use std::{fs, thread};
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 use rustix::process::{Pid, getpgid};
 
-use crate::recovery::crashes::{hold_while_loading, names};
 use crate::support::network_rig::Storage::{Bucket, Folder};
-use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, SSSP, Target};
-use crate::support::{Cluster, ENDLESS, Signal, Site, eventually, graphs, side_by_side};
+use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, NetworkRig, PAGERANK, SSSP, Target};
+use crate::support::{Cluster, ENDLESS, Signal, Site, eventually, graphs, names, side_by_side};
 
 const RELAYED: &str = "--exchange relayed --checkpoint-every 10";
 const MEMBERS: usize = 7;
@@ -29,10 +28,10 @@ enum Moment {
 use Moment::*;
 
 /// A job of all the rig's workers, held still at `moment`, and their names by rank.
-fn hold_at(moment: Moment, rig: &Rig, program: (&str, &str)) -> (Job, Vec<String>) {
+fn hold_at(moment: Moment, rig: &NetworkRig, program: (&str, &str)) -> (Job, Vec<String>) {
     let job = rig.submit("job", program, [2, MEMBERS as u32], RELAYED);
     let status = match moment {
-        Shuffle => hold_while_loading(rig, &job),
+        Shuffle => job.hold_while_loading(),
         Superstep => job.advance_past_checkpoint(10),
     };
     let members: Vec<String> = status.workers.into_iter().map(|worker| worker.name).collect();
@@ -53,7 +52,7 @@ fn a_killed_relay_is_the_only_worker_lost() {
     side_by_side(
         [(Shuffle, Folder, PAGERANK), (Superstep, Bucket, CHECKSUM)],
         |(moment, storage, program)| {
-            let mut rig = Rig::start(storage, MEMBERS);
+            let mut rig = NetworkRig::start(storage, MEMBERS);
             let (job, members) = hold_at(moment, &rig, program);
             rig.kill(&members[STAND_IN], Target::Both);
             assert_eq!(finish_without(job, &members), [&*members[STAND_IN]]);
@@ -64,7 +63,7 @@ fn a_killed_relay_is_the_only_worker_lost() {
 #[test]
 fn a_frozen_relay_is_the_only_worker_lost() {
     side_by_side([(Shuffle, CHECKSUM), (Superstep, CHECKSUM_UNCOMBINED)], |(moment, program)| {
-        let rig = Rig::start(Folder, MEMBERS);
+        let rig = NetworkRig::start(Folder, MEMBERS);
         let (job, members) = hold_at(moment, &rig, program);
         assert!(rig.signal(&members[STAND_IN], Target::Both, Signal::STOP));
         assert_eq!(finish_without(job, &members), [&*members[STAND_IN]]);
@@ -81,7 +80,7 @@ fn a_relays_link_that_fails_one_way_costs_one_of_its_ends() {
         (Superstep, CHECKSUM, [6, STAND_IN]),
     ];
     side_by_side(cases, |(moment, program, route)| {
-        let rig = Rig::start(Folder, MEMBERS);
+        let rig = NetworkRig::start(Folder, MEMBERS);
         let (job, members) = hold_at(moment, &rig, program);
         let [from, to] = route.map(|rank| &*members[rank]);
         rig.network().block(from, to);
@@ -92,7 +91,7 @@ fn a_relays_link_that_fails_one_way_costs_one_of_its_ends() {
 
 #[test]
 fn a_relay_that_hears_none_of_its_peers_is_the_only_worker_lost() {
-    let rig = Rig::start(Folder, MEMBERS);
+    let rig = NetworkRig::start(Folder, MEMBERS);
     let (job, members) = hold_at(Superstep, &rig, CHECKSUM);
     members.iter().for_each(|member| rig.network().block(member, &members[STAND_IN]));
     assert_eq!(finish_without(job, &members), [&*members[STAND_IN]]);
@@ -100,7 +99,7 @@ fn a_relay_that_hears_none_of_its_peers_is_the_only_worker_lost() {
 
 #[test]
 fn a_spare_takes_a_relays_place_and_pagerank_keeps_its_bits() {
-    let mut rig = Rig::start(Folder, MEMBERS + 1);
+    let mut rig = NetworkRig::start(Folder, MEMBERS + 1);
     let (mut job, members) = hold_at(Superstep, &rig, PAGERANK);
     rig.kill(&members[STAND_IN], Target::Both);
     assert_eq!(job.finish_with_the_same_bits().workers.len(), MEMBERS);

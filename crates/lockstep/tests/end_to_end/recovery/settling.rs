@@ -2,10 +2,9 @@
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
-use crate::recovery::crashes::names;
 use crate::support::network_rig::Storage::{Bucket, Folder};
-use crate::support::network_rig::{FAILURE_TIMEOUT, Job, Rig, Storage, Target};
-use crate::support::{Signal, graphs, side_by_side};
+use crate::support::network_rig::{FAILURE_TIMEOUT, Job, NetworkRig, Storage, Target};
+use crate::support::{Signal, graphs, names, side_by_side};
 
 const DISTANCES: (&str, &str) = ("sssp --source 0", "");
 const TREE: (&str, &str) = ("sssp --source 0 --predecessors", "");
@@ -15,8 +14,8 @@ const CROSSINGS: u64 = 100;
 
 /// From vertex 0, the only edge into a grid is far longer than the whole chain. So that one message is held
 /// back for tens of supersteps, and most of the answer hangs on it.
-fn start(storage: Storage, workers: usize) -> Rig {
-    let rig = Rig::with_threads(storage, workers, FAILURE_TIMEOUT, 2);
+fn start(storage: Storage, workers: usize) -> NetworkRig {
+    let rig = NetworkRig::with_threads(storage, workers, FAILURE_TIMEOUT, 2);
     let chain = graphs::chain(CROSSINGS).renamed(|place| place * 337 % 1000 * 10);
     let grid = graphs::grid(30, 30).renamed(|id| id * 10 + 1);
     let edges = chain.and(grid).tsv() + "0\t1\t1e300\n";

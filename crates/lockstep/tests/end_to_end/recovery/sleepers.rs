@@ -6,16 +6,14 @@ use std::time::{Duration, Instant};
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use crate::support::network_rig::Storage::{Bucket, Folder};
-use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, PAGERANK, Rig, Target};
+use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, NetworkRig, OFTEN, PAGERANK, Target};
 use crate::support::{Signal, eventually, side_by_side};
 
-const OFTEN: &str = "--checkpoint-every 10";
-
-fn freeze(rig: &Rig, name: &str, target: Target) {
+fn freeze(rig: &NetworkRig, name: &str, target: Target) {
     assert!(rig.signal(name, target, Signal::STOP));
 }
 
-fn wake(rig: &Rig, name: &str) {
+fn wake(rig: &NetworkRig, name: &str) {
     assert!(rig.signal(name, Target::Both, Signal::CONT));
 }
 
@@ -40,7 +38,7 @@ fn a_worker_that_sleeps_for_30_seconds_wakes_into_the_superstep_that_it_left() {
         (Folder, Target::Parent, PAGERANK),
     ];
     side_by_side(cases, |(storage, target, program)| {
-        let rig = Rig::start(storage, 3);
+        let rig = NetworkRig::start(storage, 3);
         let mut job = rig.submit("job", program, [2, 3], "--checkpoint-every 100");
         job.advance_until(|status| status.superstep > 100);
         job.until(|status| status.checkpoint_superstep == Some(100));
@@ -60,7 +58,7 @@ fn a_worker_that_sleeps_for_30_seconds_wakes_into_the_superstep_that_it_left() {
 
 #[test]
 fn a_frozen_executor_does_not_hang_the_job() {
-    let rig = Rig::start(Folder, 3);
+    let rig = NetworkRig::start(Folder, 3);
     let mut job = rig.submit("job", CHECKSUM, [2, 3], OFTEN);
     job.advance_past_checkpoint(10);
     freeze(&rig, "w1", Target::Executor);
@@ -75,7 +73,7 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
     side_by_side(
         [(Folder, false), (Folder, true), (Bucket, false), (Bucket, true)],
         |(storage, is_reused)| {
-            let rig = Rig::start(storage, 4);
+            let rig = NetworkRig::start(storage, 4);
             let mut job = rig.submit("job", CHECKSUM, [2, 2], OFTEN);
             let sleepers = job.advance_past_checkpoint(150).workers;
             for sleeper in &sleepers {
@@ -111,7 +109,7 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
 
 #[test]
 fn a_part_that_arrives_after_success_is_not_published() {
-    let rig = Rig::start(Bucket, 3);
+    let rig = NetworkRig::start(Bucket, 3);
     rig.hold_writes("w1", "/staging-");
     let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
     rig.network().set_gate_open(true);
@@ -129,7 +127,7 @@ fn a_coordinator_that_wakes_to_find_the_folder_reused_leaves_it_alone() {
     // With a bucket it falls asleep in the middle of publishing, and its copies arrive as it wakes.
     side_by_side([(Folder, None), (Bucket, Some("/out/part-")), (Bucket, Some("/out/_SUCCESS"))], |case| {
         let (storage, held) = case;
-        let mut rig = Rig::start(storage, 2);
+        let mut rig = NetworkRig::start(storage, 2);
         rig.add_standby();
         let mut job = rig.submit("job", CHECKSUM, [2, 2], OFTEN);
         job.advance_past_checkpoint(10);

@@ -11,7 +11,7 @@ use lockstep_protocol::{
 use lockstep_security::Secret;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::support::network_rig::{CHECKSUM, Job, Rig, Storage};
+use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, Storage};
 use crate::support::{eventually, graphs};
 
 const NODES: [&str; 2] = ["c0", "w0"];
@@ -19,20 +19,20 @@ const NODES: [&str; 2] = ["c0", "w0"];
 const ALERT_BYTES: usize = 7;
 
 /// Its failure timeout is so long that only a stranger could end the job's first attempt.
-fn running_job() -> (Rig, Job) {
-    let rig = Rig::with_timeout(Storage::Folder, 2, Duration::from_secs(60));
+fn running_job() -> (NetworkRig, Job) {
+    let rig = NetworkRig::with_timeout(Storage::Folder, 2, Duration::from_secs(60));
     rig.place.site.write("edges/edges.tsv", graphs::random(1000, 5000).tsv());
     let job = rig.submit("job", CHECKSUM, [2, 2], "");
     job.advance_until(|status| status.superstep > 0);
     (rig, job)
 }
 
-fn leader(rig: &Rig) -> Beacon {
+fn leader(rig: &NetworkRig) -> Beacon {
     let store = rig.place.site.store("store");
     Beacon::decode(&store.get(&store.list(Beacon::FOLDER).unwrap()[0].path).unwrap()).unwrap()
 }
 
-fn assert_undisturbed(rig: &Rig, mut job: Job) {
+fn assert_undisturbed(rig: &NetworkRig, mut job: Job) {
     let cluster = rig.place.await_cluster(|_| true);
     assert_eq!((cluster.workers.len(), cluster.jobs.len()), (2, 1));
     assert_eq!(job.finish().attempt, Attempt(1));

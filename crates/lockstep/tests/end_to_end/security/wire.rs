@@ -12,7 +12,7 @@ use crate::support::{Cluster, Site, graphs, private_address, side_by_side};
 
 /// Relays bytes without understanding them.
 #[derive(Clone, Default)]
-struct Tap(Arc<Mutex<Tapped>>);
+struct Wiretap(Arc<Mutex<Tapped>>);
 
 #[derive(Default)]
 struct Tapped {
@@ -21,7 +21,7 @@ struct Tapped {
     flip_at: Option<usize>,
 }
 
-impl Tap {
+impl Wiretap {
     /// The options of a process that others reach only through the tap.
     fn address_options(&self) -> String {
         let (tap, target, front) =
@@ -63,7 +63,12 @@ impl Tap {
     }
 }
 
-fn tapped_cluster<'a>(site: &'a Site, control: &Tap, links: &Tap, worker_options: [&str; 2]) -> Cluster<'a> {
+fn tapped_cluster<'a>(
+    site: &'a Site,
+    control: &Wiretap,
+    links: &Wiretap,
+    worker_options: [&str; 2],
+) -> Cluster<'a> {
     let mut cluster = Cluster::new(site, "store");
     cluster.add_coordinator(&control.address_options());
     for (name, options) in ["w0", "w1"].into_iter().zip(worker_options) {
@@ -77,7 +82,7 @@ fn tapped_cluster<'a>(site: &'a Site, control: &Tap, links: &Tap, worker_options
 fn a_tap_reads_links_only_if_both_workers_turn_tls_off_and_never_reads_control() {
     let cases = [(["", ""], false), (["--tls never", ""], false), (["--tls never", "--tls never"], true)];
     side_by_side(cases, |(worker_options, is_readable)| {
-        let (site, control, links) = (Site::new(), Tap::default(), Tap::default());
+        let (site, control, links) = (Site::new(), Wiretap::default(), Wiretap::default());
         let edge = |(source, target): &(u64, u64)| format!("confidential{source}\tconfidential{target}\n");
         site.write("edges.tsv", graphs::random(500, 2000).0.iter().map(edge).collect::<String>());
         let cluster = tapped_cluster(&site, &control, &links, worker_options);
@@ -93,9 +98,9 @@ fn a_tap_reads_links_only_if_both_workers_turn_tls_off_and_never_reads_control()
 fn a_bit_that_is_flipped_on_a_link_never_reaches_the_answer() {
     // In either handshake, where it costs a call; and in loading and computing, where it costs an attempt.
     side_by_side([(150, false), (900, false), (10_000, true), (300_000, true)], |(flip_at, is_in_use)| {
-        let (site, links) = (Site::new(), Tap::default());
+        let (site, links) = (Site::new(), Wiretap::default());
         site.write("edges.tsv", graphs::random(4000, 20_000).tsv());
-        let cluster = tapped_cluster(&site, &Tap::default(), &links, ["", ""]);
+        let cluster = tapped_cluster(&site, &Wiretap::default(), &links, ["", ""]);
         links.0.lock().flip_at = Some(flip_at);
         let report =
             cluster.check("checksum --iterations 50 --input edges.tsv", "--workers 2 --min-workers 1");

@@ -17,7 +17,7 @@ fn advised_memory(status: &JobStatus) -> String {
 
 /// Starts workers `w0`, `w1`... with too little memory, and follows the advice of each job that fails until
 /// one is done. Gives the option that sufficed.
-pub fn least_memory(rig: &mut Rig, workers: usize, options: &str) -> String {
+pub fn least_memory(rig: &mut StorageRig, workers: usize, options: &str) -> String {
     rig.release_brake();
     let mut memory = "--memory 20MiB".to_owned();
     // The need is worked out again after each of three stages of loading.

@@ -5,7 +5,7 @@ use lockstep_protocol::JobState::{self, *};
 use crate::support::storage_rig::*;
 
 /// Gives a job that cannot leave `state` by itself.
-fn hold_in(state: JobState, rig: &mut Rig) -> Job {
+fn hold_in(state: JobState, rig: &mut StorageRig) -> Job {
     rig.start("", if state == Queued { 0 } else { 2 });
     if state == Loading {
         rig.worker_tap.hold_reads(INPUT);
@@ -28,7 +28,7 @@ fn hold_in(state: JobState, rig: &mut Rig) -> Job {
 
 #[test]
 fn a_job_can_be_cancelled_in_every_state_and_its_folder_used_again() {
-    side_by_side(on_both_media([Queued, Loading, Running, Recovering, Paused, Writing]), |rig, state| {
+    in_each_case(on_both_media([Queued, Loading, Running, Recovering, Paused, Writing]), |rig, state| {
         let job = hold_in(state, rig);
         rig.cluster.lockstep("cancel job").succeeded();
         assert_eq!(rig.cluster.status("job").state, Cancelled);

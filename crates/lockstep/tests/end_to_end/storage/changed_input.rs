@@ -6,7 +6,7 @@ use super::damage::{Damage, Loss, damage, lose, start_and_freeze};
 use crate::support::storage_rig::*;
 
 /// Keeps the size, and leaves a sound file.
-fn change_one_edge(rig: &Rig) {
+fn change_one_edge(rig: &StorageRig) {
     let mut text = rig.volume.get(INPUT).unwrap().to_vec();
     text[0] = if text[0] == b'1' { b'2' } else { b'1' };
     rig.volume.put(INPUT, text.into()).unwrap();
@@ -27,7 +27,7 @@ fn an_input_that_changes_while_loading_fails_the_job() {
 
 #[test]
 fn an_input_that_changes_after_loading_fails_the_job() {
-    side_by_side(on_both_media(["while iterating", "while writing"]), |rig, when| {
+    in_each_case(on_both_media(["while iterating", "while writing"]), |rig, when| {
         rig.start("", 2);
         let job = rig.submit("--workers 2 --checkpoint-every 0");
         job.until_state(JobState::Running);
@@ -44,7 +44,7 @@ fn an_input_that_changes_after_loading_fails_the_job() {
 
 #[test]
 fn a_rebuild_from_an_input_that_has_changed_or_gone_fails_the_job_at_once() {
-    side_by_side(on_both_media(["changed", "vanished"]), |rig, fate| {
+    in_each_case(on_both_media(["changed", "vanished"]), |rig, fate| {
         let (job, _) = start_and_freeze(rig);
         damage(rig, "graph", Damage::Truncated);
         if fate == "changed" {

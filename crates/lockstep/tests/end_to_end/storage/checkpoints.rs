@@ -24,7 +24,7 @@ fn no_more_workers_than_the_bound_save_or_restore_at_once_in_all_jobs_together()
         rig.start(policy, 4);
         rig.worker_tap.hold_writes(GRAPH);
         let jobs = ["a", "b"].map(|name| rig.submit_as(name, name, "--workers 2 --checkpoint-every 2"));
-        let advance = |rig: &Rig| {
+        let advance = |rig: &StorageRig| {
             let reached = jobs.each_ref().map(|job| rig.cluster.status(&job.id).superstep);
             jobs.iter()
                 .zip(reached)
@@ -63,7 +63,7 @@ fn saving_and_restoring_keep_to_the_bound_on_bytes_a_second() {
         rig.put_input(&graphs::random(30_000, 30_000));
         rig.program = "checksum --iterations 200".into();
         let policy = format!("--store-bandwidth {BYTES_PER_SECOND}");
-        let meter = |rig: &Rig, direction| {
+        let meter = |rig: &StorageRig, direction| {
             let proxy = rig.worker_tap.proxy();
             proxy.bytes_carried(direction) as f64 - (proxy.requests().len() as u64 * OVERHEAD_BYTES) as f64
         };
@@ -100,7 +100,7 @@ fn saving_and_restoring_keep_to_the_bound_on_bytes_a_second() {
 
 #[test]
 fn a_job_finishes_while_its_uploads_are_held_and_leaves_nothing_behind() {
-    side_by_side(on_both_media([GRAPH, CHECKPOINTS]), |rig, held| {
+    in_each_case(on_both_media([GRAPH, CHECKPOINTS]), |rig, held| {
         rig.start("", 2);
         rig.worker_tap.hold_writes(held);
         let job = rig.submit("--workers 2 --checkpoint-every 1");

@@ -30,7 +30,7 @@ const CASES: [(Damage, Loss); 4] = [
 ];
 
 /// Damages the second file in a folder of the job's.
-pub fn damage(rig: &Rig, folder: &str, how: Damage) {
+pub fn damage(rig: &StorageRig, folder: &str, how: Damage) {
     let files = rig.volume.list(&format!("store/jobs/job/{folder}")).unwrap();
     let (path, content) = (&files[1].path, |nth: usize| rig.volume.get(&files[nth].path).unwrap().to_vec());
     let mut bytes = content(1);
@@ -45,7 +45,7 @@ pub fn damage(rig: &Rig, folder: &str, how: Damage) {
 }
 
 /// Starts a job on three workers, and keeps it at two checkpoints, whose supersteps it gives.
-pub fn start_and_freeze(rig: &mut Rig) -> (Job, [u64; 2]) {
+pub fn start_and_freeze(rig: &mut StorageRig) -> (Job, [u64; 2]) {
     rig.start("", 3);
     let job = rig.submit("--workers 3 --checkpoint-every 2");
     let checkpoints = rig.freeze_checkpoints(&job);
@@ -53,7 +53,7 @@ pub fn start_and_freeze(rig: &mut Rig) -> (Job, [u64; 2]) {
 }
 
 /// Gives the status from just before.
-pub fn lose(rig: &mut Rig, job: &Job, loss: Loss) -> JobStatus {
+pub fn lose(rig: &mut StorageRig, job: &Job, loss: Loss) -> JobStatus {
     let before = rig.cluster.status(&job.id);
     match loss {
         Loss::OneWorker => rig.kill_worker(&before.workers[1].name),
@@ -67,7 +67,7 @@ pub fn lose(rig: &mut Rig, job: &Job, loss: Loss) -> JobStatus {
 
 /// Checks from which checkpoint the job goes on, and then its answer.
 #[track_caller]
-fn assert_resumes_from(rig: &mut Rig, job: &Job, loss: Loss, checkpoint: Option<u64>) -> JobStatus {
+fn assert_resumes_from(rig: &mut StorageRig, job: &Job, loss: Loss, checkpoint: Option<u64>) -> JobStatus {
     let before = lose(rig, job, loss);
     let resumed = job.until_running_after(&before);
     assert_eq!(resumed.checkpoint_superstep, checkpoint);
@@ -81,7 +81,7 @@ fn assert_resumes_from(rig: &mut Rig, job: &Job, loss: Loss, checkpoint: Option<
 
 #[test]
 fn a_damaged_checkpoint_falls_back_to_the_one_before() {
-    side_by_side(on_both_media(CASES), |rig, (how, loss)| {
+    in_each_case(on_both_media(CASES), |rig, (how, loss)| {
         let (job, [older, newer]) = start_and_freeze(rig);
         damage(rig, &format!("checkpoints/1-{newer}"), how);
         assert_eq!(assert_resumes_from(rig, &job, loss, Some(older)).input_bytes_read, 0);
@@ -90,7 +90,7 @@ fn a_damaged_checkpoint_falls_back_to_the_one_before() {
 
 #[test]
 fn with_both_checkpoints_damaged_the_job_starts_over() {
-    side_by_side(on_both_media([CASES[3], CASES[1]]), |rig, (how, loss)| {
+    in_each_case(on_both_media([CASES[3], CASES[1]]), |rig, (how, loss)| {
         let (job, [older, newer]) = start_and_freeze(rig);
         damage(rig, &format!("checkpoints/1-{newer}"), how);
         damage(rig, &format!("checkpoints/1-{older}"), Damage::FlippedBit);
@@ -100,7 +100,7 @@ fn with_both_checkpoints_damaged_the_job_starts_over() {
 
 #[test]
 fn a_damaged_graph_file_is_rebuilt_from_the_input_and_the_checkpoint_is_kept() {
-    side_by_side(on_both_media(CASES), |rig, (how, loss)| {
+    in_each_case(on_both_media(CASES), |rig, (how, loss)| {
         let (job, [_, newer]) = start_and_freeze(rig);
         damage(rig, "graph", how);
         assert!(assert_resumes_from(rig, &job, loss, Some(newer)).input_bytes_read > 0);
@@ -120,7 +120,7 @@ fn a_checkpoint_still_fits_when_the_whole_saved_graph_is_lost() {
 
 #[test]
 fn a_damaged_or_missing_list_of_input_files_fails_a_rebuild_clearly() {
-    side_by_side([(FOLDER, Damage::FlippedBit), (FOLDER, Damage::Deleted)], |rig, how| {
+    in_each_case([(FOLDER, Damage::FlippedBit), (FOLDER, Damage::Deleted)], |rig, how| {
         let (job, _) = start_and_freeze(rig);
         let name =
             rig.paths_in("store/jobs/job").into_iter().find(|name| name.starts_with("input-")).unwrap();

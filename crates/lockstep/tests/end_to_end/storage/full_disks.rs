@@ -21,7 +21,7 @@ struct Disk {
 }
 
 impl Disk {
-    fn at(rig: &Rig, name: &str) -> Disk {
+    fn at(rig: &StorageRig, name: &str) -> Disk {
         let (site, folder) = (rig.cluster.site, format!("/volume/{name}"));
         fs::create_dir(site.path("mount")).unwrap();
         let mut unshare = site.program("sh");
@@ -40,7 +40,7 @@ impl Disk {
         Disk { folder, mount: Some((holder, root.join("filler"))) }
     }
 
-    fn fill(&self, rig: &Rig) {
+    fn fill(&self, rig: &StorageRig) {
         let Some((_, filler)) = &self.mount else {
             return rig.taps().iter().for_each(|tap| tap.refuse_space(&self.folder));
         };
@@ -48,7 +48,7 @@ impl Disk {
         assert_eq!(error.kind(), ErrorKind::StorageFull);
     }
 
-    fn free(&self, rig: &Rig) {
+    fn free(&self, rig: &StorageRig) {
         match &self.mount {
             Some((_, filler)) => fs::remove_file(filler).unwrap(),
             None => rig.taps().iter().for_each(|tap| tap.heal()),

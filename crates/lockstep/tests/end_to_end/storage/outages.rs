@@ -19,7 +19,7 @@ enum Moment {
 }
 
 /// Submits a job for two of three workers, and stops it at its first use of storage in that moment.
-fn bring_to(moment: Moment, rig: &mut Rig) -> Job {
+fn bring_to(moment: Moment, rig: &mut StorageRig) -> Job {
     rig.start("", 3);
     if moment == Moment::Loading {
         rig.worker_tap.hold_reads(INPUT);
@@ -45,7 +45,7 @@ fn a_store_that_is_down_for_a_minute_in_any_phase_costs_only_time() {
         let bucket = [0, 1].map(|turn| (SETTINGS[1 + (nth + turn) % 2 * 2], (moment, outages[turn])));
         [folder].into_iter().chain(bucket)
     });
-    side_by_side(cases, |rig, (moment, outage)| {
+    in_each_case(cases, |rig, (moment, outage)| {
         let job = bring_to(moment, rig);
         rig.set_brake(Duration::from_millis(500));
         let before = rig.cluster.status(&job.id);
@@ -78,7 +78,7 @@ fn a_store_that_is_down_for_a_minute_in_any_phase_costs_only_time() {
 fn a_job_waits_for_a_store_that_is_down_in_any_phase() {
     use Moment::*;
     let cases = [Loading, Iterating, Recovering, Writing, Publishing].into_iter().enumerate();
-    side_by_side(cases.map(|(nth, moment)| ([FOLDER, BUCKET][nth % 2], moment)), |rig, moment| {
+    in_each_case(cases.map(|(nth, moment)| ([FOLDER, BUCKET][nth % 2], moment)), |rig, moment| {
         let job = bring_to(moment, rig);
         let before = rig.cluster.status(&job.id);
         rig.taps().iter().for_each(|tap| tap.take_down(Outage::Loud));
@@ -140,7 +140,7 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_the_store() {
     use Moment::*;
     let cases =
         [Loading, Iterating, Writing].map(|moment| [(moment, Outage::Loud), (moment, Outage::Silent)]);
-    side_by_side(on_both_media(cases.concat()), |rig, (moment, outage)| {
+    in_each_case(on_both_media(cases.concat()), |rig, (moment, outage)| {
         let tap = Tap::new(rig.medium);
         rig.start("", 2);
         rig.add_worker_through(&tap, "lonely");
@@ -173,7 +173,7 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_the_store() {
 
 #[test]
 fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_its_input_or_output() {
-    side_by_side([(FOLDER, INPUT), (FOLDER, STAGING)], |rig, files| {
+    in_each_case([(FOLDER, INPUT), (FOLDER, STAGING)], |rig, files| {
         let tap = Tap::new(rig.medium);
         tap.break_files(files);
         rig.start("--failure-timeout 2s", 2);

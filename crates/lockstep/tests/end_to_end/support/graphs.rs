@@ -1,5 +1,7 @@
 //! Small graphs of awkward shapes. Larger and more lifelike ones come from `lockstep generate`.
 
+use std::io::Write;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub struct Graph(pub Vec<(u64, u64)>);
@@ -64,4 +66,25 @@ pub fn self_loops(vertices: u64) -> Graph {
 /// The four programs, each with the options it needs.
 pub fn programs(source: u64) -> [String; 4] {
     ["pagerank".into(), format!("sssp --source {source}"), "wcc".into(), "checksum".into()]
+}
+
+/// One to one, and leaves 0 as it is.
+pub fn scramble(id: u64) -> u64 {
+    let product = id.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    product ^ (product >> 32)
+}
+
+/// Two lanes, of which the paths from vertex 0 cross a region after another.
+pub fn long_road() -> Graph {
+    grid(2, 30_000).renamed(scramble)
+}
+
+pub fn gzip(text: &str) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(text.as_bytes()).unwrap();
+    encoder.finish().unwrap()
+}
+
+pub fn zstd(text: &str) -> Vec<u8> {
+    zstd::encode_all(text.as_bytes(), 1).unwrap()
 }

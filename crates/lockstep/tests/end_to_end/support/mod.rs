@@ -5,10 +5,13 @@
 mod cluster;
 pub mod graphs;
 pub mod network_rig;
+pub mod own_programs;
 mod poller;
 mod process;
 mod recorder;
+pub mod scripts;
 mod site;
+mod statuses;
 pub mod storage_rig;
 pub mod watcher;
 
@@ -22,6 +25,7 @@ pub use process::{Outcome, Process, signal};
 pub use recorder::StatusRecorder;
 pub use rustix::process::Signal;
 pub use site::Site;
+pub use statuses::{built_nothing, names};
 pub use watcher::OutputWatcher;
 
 /// Reaching this means a hang, not a slow machine.

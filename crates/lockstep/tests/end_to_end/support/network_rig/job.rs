@@ -8,9 +8,8 @@ use lockstep_protocol::{JobState, JobStatus};
 
 use super::promises::{self, CleanRun, Record};
 use super::{Place, rows};
-use crate::own_programs;
 use crate::support::graphs::{self, Graph};
-use crate::support::{OutputWatcher, Process, Site, StatusRecorder};
+use crate::support::{OutputWatcher, Process, Site, StatusRecorder, own_programs};
 
 /// Every program but `wcc` takes about this many on the rig's graph.
 pub const SUPERSTEPS: u64 = 300;
@@ -21,6 +20,9 @@ pub const CHECKSUM: (&str, &str) = ("checksum --iterations 300", "");
 pub const CHECKSUM_UNCOMBINED: (&str, &str) = (CHECKSUM.0, "--no-combiner");
 pub const SSSP: (&str, &str) = ("sssp --source 0", "--strict");
 pub const WCC: (&str, &str) = ("wcc", "");
+
+/// As [`Job::advance_past_checkpoint`] needs.
+pub const OFTEN: &str = "--checkpoint-every 10";
 
 const TICK: Duration = Duration::from_millis(8);
 
@@ -193,6 +195,15 @@ impl Job {
             thread::sleep(TICK);
         };
         self.statuses.until_while(tick, wanted)
+    }
+
+    /// Stops the job when all of the input has been read, and too little has been sent to shuffle it.
+    #[track_caller]
+    pub fn hold_while_loading(&self) -> JobStatus {
+        let input_bytes = self.place.site.store(&self.place.url("edges")).head("edges.tsv").unwrap().bytes;
+        let status = self.creep_until(|_| 4, |status| status.input_bytes_read >= input_bytes);
+        assert_eq!(status.state, JobState::Loading);
+        status
     }
 
     /// Brings the job to a standstill some way past a complete checkpoint of `superstep` or later.

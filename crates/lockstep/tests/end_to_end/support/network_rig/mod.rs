@@ -23,7 +23,7 @@ use lockstep_security::Secret;
 use lockstep_testkit::{Direction, Proxy, S3Server};
 use rustix::process::{self, Pid};
 
-pub use self::job::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, Order, PAGERANK, SSSP, SUPERSTEPS, WCC};
+pub use self::job::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, OFTEN, Order, PAGERANK, SSSP, SUPERSTEPS, WCC};
 pub use self::network::{CLIENT, Network};
 use crate::support::{Outcome, Process, Signal, Site, eventually, private_address};
 
@@ -52,7 +52,7 @@ pub struct Place {
     root: String,
 }
 
-pub struct Rig {
+pub struct NetworkRig {
     nodes: BTreeMap<String, Node>,
     failure_timeout: Duration,
     most_threads: u32,
@@ -95,19 +95,19 @@ impl Place {
     }
 }
 
-impl Rig {
-    /// A leading coordinator, workers that have all joined, and the graph that [`Rig::submit`] uses.
-    pub fn start(storage: Storage, workers: usize) -> Rig {
-        Rig::with_timeout(storage, workers, FAILURE_TIMEOUT).with_graph()
+impl NetworkRig {
+    /// A leading coordinator, workers that have all joined, and the graph that [`NetworkRig::submit`] uses.
+    pub fn start(storage: Storage, workers: usize) -> NetworkRig {
+        NetworkRig::with_timeout(storage, workers, FAILURE_TIMEOUT).with_graph()
     }
 
-    pub fn with_graph(self) -> Rig {
+    pub fn with_graph(self) -> NetworkRig {
         self.place.site.store(&self.place.url("edges")).put("edges.tsv", job::graph().tsv().into()).unwrap();
         self
     }
 
-    pub fn with_timeout(storage: Storage, workers: usize, failure_timeout: Duration) -> Rig {
-        Rig::with_threads(storage, workers, failure_timeout, 1)
+    pub fn with_timeout(storage: Storage, workers: usize, failure_timeout: Duration) -> NetworkRig {
+        NetworkRig::with_threads(storage, workers, failure_timeout, 1)
     }
 
     /// The workers have from one thread to `most_threads`, in turn.
@@ -116,7 +116,7 @@ impl Rig {
         workers: usize,
         failure_timeout: Duration,
         most_threads: u32,
-    ) -> Rig {
+    ) -> NetworkRig {
         let (env, root) = match storage {
             Storage::Folder => (Vec::new(), String::new()),
             Storage::Bucket => (S3Server::shared().env(), S3Server::shared().new_bucket_url() + "/"),
@@ -124,7 +124,7 @@ impl Rig {
         let site = Site::with_env(env);
         let secret = Secret::read_or_create(&site.store(&format!("{root}store"))).unwrap();
         let place = Arc::new(Place { site, network: Network::new(&secret).into(), root });
-        let mut rig = Rig { nodes: BTreeMap::new(), failure_timeout, most_threads, storage, place };
+        let mut rig = NetworkRig { nodes: BTreeMap::new(), failure_timeout, most_threads, storage, place };
         rig.launch("c0");
         (0..workers).for_each(|number| rig.launch(&format!("w{number}")));
         rig.await_workers(workers);
@@ -314,7 +314,7 @@ impl Rig {
     }
 }
 
-impl Drop for Rig {
+impl Drop for NetworkRig {
     fn drop(&mut self) {
         let living = self.nodes.values_mut().filter_map(|node| node.process.as_mut());
         let casualties = living.map(Process::has_exited).filter(|has_exited| *has_exited).count();

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use super::promises::{CleanRun, PROMISES, Record, check};
-use super::{CHECKSUM, Rig, SUPERSTEPS, Storage, Target};
+use super::{CHECKSUM, NetworkRig, SUPERSTEPS, Storage, Target};
 use crate::support::watcher::{File, SUCCESS};
 
 fn real_record() -> Record {
-    let mut rig = Rig::start(Storage::Folder, 2);
+    let mut rig = NetworkRig::start(Storage::Folder, 2);
     let mut job = rig.submit("job", CHECKSUM, [2, 2], "--checkpoint-every 10");
     let before = job.advance_past_checkpoint(10);
     rig.kill("w1", Target::Both);

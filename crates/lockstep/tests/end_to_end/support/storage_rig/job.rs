@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::{CHECKPOINTS, GRAPH, INPUT, Medium, OUTPUT, Rig, STAGING};
+use super::{CHECKPOINTS, GRAPH, INPUT, Medium, OUTPUT, STAGING, StorageRig};
 use crate::support::watcher::SUCCESS;
 use crate::support::{OutputWatcher, StatusRecorder, eventually};
 
@@ -40,7 +40,7 @@ impl Job {
     }
 }
 
-impl Rig<'_> {
+impl StorageRig<'_> {
     /// The program and the input, with an output of this name.
     pub fn question(&self, output: &str) -> String {
         format!("{} --input {1}/{INPUT} --output {1}/results/{output}", self.program, self.volume.url())

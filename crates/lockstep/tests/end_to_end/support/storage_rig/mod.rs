@@ -42,7 +42,7 @@ pub const BUCKET: Setting = (Medium::Bucket, "checksum");
 pub const SETTINGS: [Setting; 4] =
     [FOLDER, BUCKET, (Medium::Folder, "pagerank"), (Medium::Bucket, "pagerank")];
 
-pub struct Rig<'a> {
+pub struct StorageRig<'a> {
     pub cluster: Cluster<'a>,
     pub volume: Store,
     pub coordinator_tap: Tap,
@@ -55,9 +55,9 @@ pub struct Rig<'a> {
 }
 
 /// Runs all cases at once, each with a rig that has no processes yet.
-pub fn side_by_side<Case: Debug + Send>(
+pub fn in_each_case<Case: Debug + Send>(
     cases: impl IntoIterator<Item = (Setting, Case)>,
-    test: impl Fn(&mut Rig, Case) + Sync,
+    test: impl Fn(&mut StorageRig, Case) + Sync,
 ) {
     support::side_by_side(cases, |((medium, program), case)| {
         let (site, volume) = match medium {
@@ -65,7 +65,7 @@ pub fn side_by_side<Case: Debug + Send>(
             Medium::Bucket => (Site::with_env(S3Server::shared().env()), S3Server::shared().new_bucket_url()),
         };
         let volume = site.store(&volume);
-        let mut rig = Rig {
+        let mut rig = StorageRig {
             cluster: Cluster::new(&site, &format!("{}/store", volume.url())),
             coordinator_tap: Tap::new(medium),
             worker_tap: Tap::new(medium),
@@ -80,8 +80,8 @@ pub fn side_by_side<Case: Debug + Send>(
     });
 }
 
-pub fn in_each(settings: impl IntoIterator<Item = Setting>, test: impl Fn(&mut Rig) + Sync) {
-    side_by_side(settings.into_iter().map(|setting| (setting, ())), |rig, ()| test(rig));
+pub fn in_each(settings: impl IntoIterator<Item = Setting>, test: impl Fn(&mut StorageRig) + Sync) {
+    in_each_case(settings.into_iter().map(|setting| (setting, ())), |rig, ()| test(rig));
 }
 
 /// Each case on both media: `checksum` on one, and PageRank on the other, by turns.
@@ -90,7 +90,7 @@ pub fn on_both_media<Case: Copy>(cases: impl IntoIterator<Item = Case>) -> Vec<(
     turns.zip(cases).flat_map(|(settings, case)| settings.map(|setting| (setting, case))).collect()
 }
 
-impl Rig<'_> {
+impl StorageRig<'_> {
     pub fn put_input(&self, graph: &Graph) {
         self.volume.put(INPUT, graph.tsv().into()).unwrap();
     }
