@@ -2,6 +2,19 @@
 //!
 //! They are one test binary so that it is linked once and shares one S3 server. Each waits for what
 //! it needs to see, never for a length of time.
+//!
+//! Each folder is a subject, and takes its tools from [`support`] alone. Choose the plainest that will do:
+//!
+//! | To | use |
+//! |---|---|
+//! | run commands in a folder of their own | `Site` |
+//! | run jobs on a lasting cluster, and verify their answers | `Cluster` |
+//! | kill, freeze or part processes at an exact place in a job | `NetworkRig`: a job moves only when told to |
+//! | make storage or a clock fail under a job | `StorageRig`: a job runs by itself, but slowly |
+//!
+//! The rigs are two because their jobs must differ. One that stands still cannot outrun a fault, but only one
+//! that moves shows that checkpoints and outages hold up no superstep. The [`campaign`] deals random faults on
+//! a `NetworkRig`. `scripts/test recovery` runs one folder, and `docs/guarantees.md` says what each test protects.
 
 mod campaign;
 mod commands;

@@ -8,8 +8,8 @@ use lockstep_protocol::JobStatus;
 use lockstep_testkit::{Direction, Proxy};
 use serde::Serialize;
 
-use crate::support::Signal;
-use crate::support::network_rig::{NetworkRig, Storage, Target};
+use crate::support::network_rig::{NetworkRig, Target};
+use crate::support::{Signal, Storage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub enum Kind {

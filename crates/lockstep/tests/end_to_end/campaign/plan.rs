@@ -7,7 +7,8 @@ use lockstep_protocol::{JobState, JobStatus};
 
 use super::fault::{Fault, Kind};
 use super::{long_graphs, programs};
-use crate::support::network_rig::{Order, Storage};
+use crate::support::Storage;
+use crate::support::network_rig::Order;
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 

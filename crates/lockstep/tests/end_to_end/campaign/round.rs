@@ -60,7 +60,7 @@ pub fn play(suite: Suite, seed: u64) -> Round {
         clients.iter().map(|jobs| client::rehearse(&place, most_threads, jobs)).collect();
     let ids: Vec<String> = errands.iter().flatten().map(|errand| errand.order.id.clone()).collect();
     let stalk = |(PlannedJob { faults, .. }, Errand { order, clean, .. }): (PlannedJob, &Errand)| Quarry {
-        statuses: StatusRecorder::of(place.site.store(&place.url("store")), &order.id),
+        statuses: StatusRecorder::of(place.store("store"), &order.id),
         supersteps: clean.as_ref().map_or(0, |clean| clean.supersteps),
         faults,
     };

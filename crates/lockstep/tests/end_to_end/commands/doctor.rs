@@ -4,9 +4,10 @@ use lockstep_protocol::{Exchange, JobState, Measurements, Problem};
 use lockstep_testkit::{Direction, Proxy, S3Server};
 use serde::Deserialize;
 
-use crate::support::network_rig::{NetworkRig, Storage, Target};
+use crate::support::network_rig::{NetworkRig, Target};
 use crate::support::{
-    Cluster, ENDLESS, Process, Signal, Site, eventually, graphs, private_address, side_by_side, signal,
+    Cluster, ENDLESS, Process, Signal, Site, Storage, eventually, graphs, private_address, side_by_side,
+    signal,
 };
 
 const BRIEF: &str = "doctor --json --rounds 3 --exchange-bytes 100kB";

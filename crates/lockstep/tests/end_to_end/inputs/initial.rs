@@ -4,8 +4,8 @@ use std::fs;
 
 use lockstep_protocol::JobState;
 
+use crate::support::Storage::Folder;
 use crate::support::graphs::{self, scramble};
-use crate::support::network_rig::Storage::Folder;
 use crate::support::network_rig::{NetworkRig, Target};
 use crate::support::{Cluster, Site, built_nothing, side_by_side};
 
@@ -79,7 +79,7 @@ fn write_ranks(rig: &NetworkRig, salt: u64) {
 fn start() -> NetworkRig {
     let rig = NetworkRig::start(Folder, 3);
     let rings = graphs::random(5_000, 3_000).and(graphs::self_loops(5_000));
-    rig.place.site.write("edges/edges.tsv", rings.tsv());
+    rig.put_edges(rings.tsv());
     write_ranks(&rig, 0);
     rig
 }

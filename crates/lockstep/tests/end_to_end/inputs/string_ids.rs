@@ -2,8 +2,8 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
+use crate::support::Storage::Folder;
 use crate::support::graphs::{self, Graph};
-use crate::support::network_rig::Storage::Folder;
 use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Target};
 use crate::support::scripts::python;
 use crate::support::{Cluster, Site, side_by_side};
@@ -118,7 +118,7 @@ fn start(graph: Graph, workers: usize) -> NetworkRig {
     let url = |id: u64| format!("https://example.org/é,{:x}", graphs::scramble(id));
     let line =
         |&(source, target): &(u64, u64)| format!("{}\t{}\t0.{}\n", url(source), url(target), source % 9);
-    rig.place.site.write("edges/edges.tsv", graph.0.iter().map(line).collect::<String>());
+    rig.put_edges(graph.0.iter().map(line).collect::<String>());
     rig
 }
 

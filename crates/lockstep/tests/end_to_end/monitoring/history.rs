@@ -5,7 +5,7 @@ use lockstep_protocol::{
     Attempt, Engine, EventKind, HistoryEvent, JobHistory, JobId, JobState, MOST_SPANS, Span,
 };
 
-use crate::support::network_rig::Storage::Folder;
+use crate::support::Storage::Folder;
 use crate::support::network_rig::{NetworkRig, PAGERANK, Target};
 use crate::support::{Cluster, ENDLESS, Signal, Site, eventually, graphs};
 
@@ -24,7 +24,7 @@ fn events(history: &JobHistory, kind: EventKind) -> Vec<&HistoryEvent> {
 fn a_history_outlives_the_worker_that_reports_it_and_two_leaders() {
     let mut rig = NetworkRig::start(Folder, 3);
     rig.add_standby();
-    let store = rig.place.site.store(&rig.place.url("store"));
+    let store = rig.place.store("store");
     let history = || Client::of(store.clone()).history(&JobId("job".into())).unwrap();
     let await_saved = |term: u64, text: &str| {
         eventually(|| {

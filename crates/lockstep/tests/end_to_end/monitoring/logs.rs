@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::support::network_rig::Storage::Folder;
+use crate::support::Storage::Folder;
 use crate::support::network_rig::{CHECKSUM, NetworkRig, SUPERSTEPS, Target};
 use crate::support::{Process, Site, eventually, graphs, private_address};
 

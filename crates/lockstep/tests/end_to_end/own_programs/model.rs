@@ -12,7 +12,7 @@ use lockstep::Harness;
 use lockstep_protocol::{JobState, JobStatus};
 
 use self::example::Routes;
-use crate::support::network_rig::Storage::Folder;
+use crate::support::Storage::Folder;
 use crate::support::network_rig::{NetworkRig, Target};
 use crate::support::own_programs::{binary, spawn};
 use crate::support::{StatusRecorder, graphs};

@@ -4,7 +4,7 @@ use std::fs;
 
 use lockstep_protocol::{Attempt, ClusterStatus, JobState};
 
-use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{NetworkRig, Target};
 use crate::support::own_programs::{compile, compile_example, with_package};
 use crate::support::{Cluster, ENDLESS, Process, Site, graphs, names, side_by_side};

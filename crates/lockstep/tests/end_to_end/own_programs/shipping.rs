@@ -11,8 +11,8 @@ use lockstep_protocol::{
 };
 use lockstep_store::code;
 
+use crate::support::Storage::Bucket;
 use crate::support::graphs::{self, Graph};
-use crate::support::network_rig::Storage::Bucket;
 use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Target};
 use crate::support::own_programs::{binary, spawn};
 use crate::support::scripts::shell;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, JobState};
 
-use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{
     CHECKSUM, FAILURE_TIMEOUT, Job, NetworkRig, Order, PAGERANK, SSSP, Target,
 };
@@ -41,8 +41,8 @@ fn a_worker_is_killed_while_a_graph_is_prepared() {
     side_by_side([(Folder, JobState::Loading), (Bucket, JobState::Writing)], |(storage, state)| {
         let mut rig = NetworkRig::start(storage, 3);
         let place = rig.place.clone();
-        let input_bytes = place.site.store(&place.url("edges")).head("edges.tsv").unwrap().bytes;
-        let statuses = StatusRecorder::of(place.site.store(&place.url("store")), "prepared");
+        let input_bytes = place.store("edges").head("edges.tsv").unwrap().bytes;
+        let statuses = StatusRecorder::of(place.store("store"), "prepared");
         let folder = OutputWatcher::start(&place.site, &place.url("prepared"));
         rig.network().set_gate_open(state == JobState::Writing);
         if state == JobState::Writing {
@@ -94,7 +94,7 @@ fn a_job_on_a_prepared_graph_resumes_from_a_checkpoint_and_leaves_the_graph_alon
 #[test]
 fn a_job_that_settles_on_a_renumbered_prepared_graph_loses_a_worker() {
     let mut rig = NetworkRig::with_timeout(Folder, 3, FAILURE_TIMEOUT);
-    rig.place.site.write("edges/edges.tsv", graphs::long_road().tsv());
+    rig.put_edges(graphs::long_road().tsv());
     prepare(&rig, "prepared");
     assert!(rig.place.site.report("prepared.json").phases.regions > 0.0);
     let mut job = submit_on_prepared(&rig, (SSSP.0, ""), 3);
@@ -113,7 +113,7 @@ fn a_prepared_graph_that_is_deleted_or_replaced_under_a_job_fails_it() {
         ["prepared", "twin"].iter().for_each(|output| prepare(&rig, output));
         let mut job = submit_on_prepared(&rig, CHECKSUM, 3);
         job.advance_past_checkpoint(10);
-        let [folder, twin] = ["prepared", "twin"].map(|name| rig.place.site.store(&rig.place.url(name)));
+        let [folder, twin] = ["prepared", "twin"].map(|name| rig.place.store(name));
         for file in twin.list("").unwrap() {
             match is_replaced {
                 true => folder.put(&file.path, twin.get(&file.path).unwrap()).unwrap(),

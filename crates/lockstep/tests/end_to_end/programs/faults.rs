@@ -1,13 +1,13 @@
 //! Programs without a combiner have all their messages in a checkpoint, and those of `lcc` vary in size.
 
+use crate::support::Storage::{Bucket, Folder};
 use crate::support::graphs::{self, Graph};
-use crate::support::network_rig::Storage::{Bucket, Folder};
-use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Storage, Target};
-use crate::support::{names, side_by_side};
+use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Target};
+use crate::support::{Storage, names, side_by_side};
 
 fn start(storage: Storage, graph: Graph) -> NetworkRig {
     let rig = NetworkRig::with_timeout(storage, 3, FAILURE_TIMEOUT);
-    rig.place.site.store(&rig.place.url("edges")).put("edges.tsv", graph.tsv().into()).unwrap();
+    rig.put_edges(graph.tsv());
     rig
 }
 

@@ -3,7 +3,7 @@
 
 use lockstep_protocol::{Attempt, JobState};
 
-use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{
     CHECKSUM, CHECKSUM_UNCOMBINED, CLIENT, NetworkRig, OFTEN, PAGERANK, Target,
 };

@@ -5,7 +5,7 @@ use std::fs;
 use lockstep_protocol::{Attempt, JobState};
 use rustix::process::{Resource, Rlimit, prlimit};
 
-use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{
     CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, NetworkRig, OFTEN, PAGERANK, SSSP, SUPERSTEPS, Target,
     WCC,
@@ -233,7 +233,7 @@ fn a_cluster_that_is_killed_whole_resumes_from_its_last_checkpoint() {
 fn responses_to_requests_are_part_of_a_checkpoint() {
     let mut rig = NetworkRig::start(Folder, 3);
     let edges = graphs::chain(3000).renamed(|place| place * 337 % 3001).tsv();
-    rig.place.site.write("edges/edges.tsv", edges);
+    rig.put_edges(edges);
     let mut job = rig.submit("job", WCC, [2, 3], "--checkpoint-every 2");
     let before = job.advance_by(1024, |status| status.checkpoint_superstep >= Some(8));
     rig.kill("w1", Target::Both);

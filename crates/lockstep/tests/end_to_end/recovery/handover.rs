@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
-use crate::support::network_rig::Storage::{self, Bucket, Folder};
+use crate::support::Storage::{self, Bucket, Folder};
 use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, PAGERANK, Target};
 use crate::support::{Signal, eventually, names, side_by_side};
 

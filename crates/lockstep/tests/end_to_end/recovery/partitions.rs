@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use lockstep_protocol::{Attempt, JobState};
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
-use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, NetworkRig, OFTEN, PAGERANK, SSSP};
 use crate::support::{Cluster, ENDLESS, Site, StatusRecorder, graphs, side_by_side};
 

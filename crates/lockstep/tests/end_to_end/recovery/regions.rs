@@ -2,8 +2,8 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
+use crate::support::Storage::Folder;
 use crate::support::graphs::{self, Graph, long_road, scramble};
-use crate::support::network_rig::Storage::Folder;
 use crate::support::network_rig::{FAILURE_TIMEOUT, Job, NetworkRig, OFTEN, Target};
 use crate::support::{Cluster, Site, side_by_side};
 
@@ -11,7 +11,7 @@ const SSSP: (&str, &str) = ("sssp --source 0", "");
 
 fn start(graph: &Graph, workers: usize) -> NetworkRig {
     let rig = NetworkRig::with_timeout(Folder, workers, FAILURE_TIMEOUT);
-    rig.place.site.write("edges/edges.tsv", graph.tsv());
+    rig.put_edges(graph.tsv());
     rig
 }
 

@@ -11,7 +11,7 @@ use std::{fs, thread};
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 use rustix::process::{Pid, getpgid};
 
-use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, NetworkRig, PAGERANK, SSSP, Target};
 use crate::support::{Cluster, ENDLESS, Signal, Site, eventually, graphs, names, side_by_side};
 

@@ -2,9 +2,9 @@
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
-use crate::support::network_rig::Storage::{Bucket, Folder};
-use crate::support::network_rig::{FAILURE_TIMEOUT, Job, NetworkRig, Storage, Target};
-use crate::support::{Signal, graphs, names, side_by_side};
+use crate::support::Storage::{Bucket, Folder};
+use crate::support::network_rig::{FAILURE_TIMEOUT, Job, NetworkRig, Target};
+use crate::support::{Signal, Storage, graphs, names, side_by_side};
 
 const DISTANCES: (&str, &str) = ("sssp --source 0", "");
 const TREE: (&str, &str) = ("sssp --source 0 --predecessors", "");
@@ -19,7 +19,7 @@ fn start(storage: Storage, workers: usize) -> NetworkRig {
     let chain = graphs::chain(CROSSINGS).renamed(|place| place * 337 % 1000 * 10);
     let grid = graphs::grid(30, 30).renamed(|id| id * 10 + 1);
     let edges = chain.and(grid).tsv() + "0\t1\t1e300\n";
-    rig.place.site.store(&rig.place.url("edges")).put("edges.tsv", edges.into()).unwrap();
+    rig.put_edges(edges);
     rig
 }
 

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
-use crate::support::network_rig::Storage::{Bucket, Folder};
+use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, NetworkRig, OFTEN, PAGERANK, Target};
 use crate::support::{Signal, eventually, side_by_side};
 
@@ -81,7 +81,7 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
                 rig.network().block("c0", &sleeper.name);
             }
             assert!(job.finish().attempt > Attempt(1));
-            let beside_output = rig.place.site.store(&rig.place.url(".out.lockstep"));
+            let beside_output = rig.place.store(".out.lockstep");
             assert_eq!(beside_output.list("").unwrap(), []);
             let staged_parts =
                 || beside_output.list("").unwrap().iter().filter(|it| it.path.contains("/part-")).count();

@@ -11,8 +11,8 @@ use lockstep_protocol::{
 use lockstep_security::Secret;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, Storage};
-use crate::support::{eventually, graphs};
+use crate::support::network_rig::{CHECKSUM, Job, NetworkRig};
+use crate::support::{Storage, eventually, graphs};
 
 const NODES: [&str; 2] = ["c0", "w0"];
 /// A TLS alert: a header, a level and a reason.
@@ -21,7 +21,7 @@ const ALERT_BYTES: usize = 7;
 /// Its failure timeout is so long that only a stranger could end the job's first attempt.
 fn running_job() -> (NetworkRig, Job) {
     let rig = NetworkRig::with_timeout(Storage::Folder, 2, Duration::from_secs(60));
-    rig.place.site.write("edges/edges.tsv", graphs::random(1000, 5000).tsv());
+    rig.put_edges(graphs::random(1000, 5000).tsv());
     let job = rig.submit("job", CHECKSUM, [2, 2], "");
     job.advance_until(|status| status.superstep > 0);
     (rig, job)
@@ -89,7 +89,7 @@ fn another_clusters_processes_cannot_join_submit_cancel_or_look_and_both_sides_s
     let [worker, mut cancel, mut submit, status] =
         ["worker", "cancel job", "submit wcc --input edges --output theirs", "status job"]
             .map(|line| site.spawn(&format!("{line} --store other")));
-    eventually(|| worker.log().contains("another secret").then_some(()).ok_or(worker.log()));
+    worker.await_log("another secret");
     rig.await_log("c0", "another secret");
     assert_eq!(status.finish().exited_with(1, &["another secret"]).stdout, "");
     assert!(!cancel.has_exited() && !submit.has_exited(), "they try for longer");

@@ -28,7 +28,7 @@ fn hold_in(state: JobState, rig: &mut StorageRig) -> Job {
 
 #[test]
 fn a_job_can_be_cancelled_in_every_state_and_its_folder_used_again() {
-    in_each_case(on_both_media([Queued, Loading, Running, Recovering, Paused, Writing]), |rig, state| {
+    in_each_case(on_each_storage([Queued, Loading, Running, Recovering, Paused, Writing]), |rig, state| {
         let job = hold_in(state, rig);
         rig.cluster.lockstep("cancel job").succeeded();
         assert_eq!(rig.cluster.status("job").state, Cancelled);

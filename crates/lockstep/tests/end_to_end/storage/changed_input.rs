@@ -27,7 +27,7 @@ fn an_input_that_changes_while_loading_fails_the_job() {
 
 #[test]
 fn an_input_that_changes_after_loading_fails_the_job() {
-    in_each_case(on_both_media(["while iterating", "while writing"]), |rig, when| {
+    in_each_case(on_each_storage(["while iterating", "while writing"]), |rig, when| {
         rig.start("", 2);
         let job = rig.submit("--workers 2 --checkpoint-every 0");
         job.until_state(JobState::Running);
@@ -44,7 +44,7 @@ fn an_input_that_changes_after_loading_fails_the_job() {
 
 #[test]
 fn a_rebuild_from_an_input_that_has_changed_or_gone_fails_the_job_at_once() {
-    in_each_case(on_both_media(["changed", "vanished"]), |rig, fate| {
+    in_each_case(on_each_storage(["changed", "vanished"]), |rig, fate| {
         let (job, _) = start_and_freeze(rig);
         damage(rig, "graph", Damage::Truncated);
         if fate == "changed" {

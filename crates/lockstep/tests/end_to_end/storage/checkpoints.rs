@@ -100,7 +100,7 @@ fn saving_and_restoring_keep_to_the_bound_on_bytes_a_second() {
 
 #[test]
 fn a_job_finishes_while_its_uploads_are_held_and_leaves_nothing_behind() {
-    in_each_case(on_both_media([GRAPH, CHECKPOINTS]), |rig, held| {
+    in_each_case(on_each_storage([GRAPH, CHECKPOINTS]), |rig, held| {
         rig.start("", 2);
         rig.worker_tap.hold_writes(held);
         let job = rig.submit("--workers 2 --checkpoint-every 1");

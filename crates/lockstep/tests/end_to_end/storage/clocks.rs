@@ -20,7 +20,7 @@ fn set_clock_ahead(tap: &Tap, hours: i64) {
 #[test]
 fn clocks_that_are_hours_apart_and_jump_change_nothing() {
     in_each([SETTINGS[0], SETTINGS[2]], |rig| {
-        let (began, other) = (Instant::now(), Tap::new(rig.medium));
+        let (began, other) = (Instant::now(), Tap::new(rig.storage));
         set_clock_ahead(&rig.coordinator_tap, 7);
         set_clock_ahead(&rig.worker_tap, -9);
         rig.start("", 2);
@@ -49,7 +49,7 @@ fn clocks_that_are_hours_apart_and_jump_change_nothing() {
 #[test]
 fn a_wrong_clock_is_an_outage_of_a_bucket_and_not_the_end_of_the_job() {
     in_each([SETTINGS[1], SETTINGS[3]], |rig| {
-        let tap = Tap::new(rig.medium);
+        let tap = Tap::new(rig.storage);
         rig.start("", 2);
         let job = rig.submit("--workers 2 --checkpoint-every 3");
         let before = job.until_checkpoint();

@@ -81,7 +81,7 @@ fn assert_resumes_from(rig: &mut StorageRig, job: &Job, loss: Loss, checkpoint: 
 
 #[test]
 fn a_damaged_checkpoint_falls_back_to_the_one_before() {
-    in_each_case(on_both_media(CASES), |rig, (how, loss)| {
+    in_each_case(on_each_storage(CASES), |rig, (how, loss)| {
         let (job, [older, newer]) = start_and_freeze(rig);
         damage(rig, &format!("checkpoints/1-{newer}"), how);
         assert_eq!(assert_resumes_from(rig, &job, loss, Some(older)).input_bytes_read, 0);
@@ -90,7 +90,7 @@ fn a_damaged_checkpoint_falls_back_to_the_one_before() {
 
 #[test]
 fn with_both_checkpoints_damaged_the_job_starts_over() {
-    in_each_case(on_both_media([CASES[3], CASES[1]]), |rig, (how, loss)| {
+    in_each_case(on_each_storage([CASES[3], CASES[1]]), |rig, (how, loss)| {
         let (job, [older, newer]) = start_and_freeze(rig);
         damage(rig, &format!("checkpoints/1-{newer}"), how);
         damage(rig, &format!("checkpoints/1-{older}"), Damage::FlippedBit);
@@ -100,7 +100,7 @@ fn with_both_checkpoints_damaged_the_job_starts_over() {
 
 #[test]
 fn a_damaged_graph_file_is_rebuilt_from_the_input_and_the_checkpoint_is_kept() {
-    in_each_case(on_both_media(CASES), |rig, (how, loss)| {
+    in_each_case(on_each_storage(CASES), |rig, (how, loss)| {
         let (job, [_, newer]) = start_and_freeze(rig);
         damage(rig, "graph", how);
         assert!(assert_resumes_from(rig, &job, loss, Some(newer)).input_bytes_read > 0);

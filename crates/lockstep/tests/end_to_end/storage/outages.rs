@@ -140,8 +140,8 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_the_store() {
     use Moment::*;
     let cases =
         [Loading, Iterating, Writing].map(|moment| [(moment, Outage::Loud), (moment, Outage::Silent)]);
-    in_each_case(on_both_media(cases.concat()), |rig, (moment, outage)| {
-        let tap = Tap::new(rig.medium);
+    in_each_case(on_each_storage(cases.concat()), |rig, (moment, outage)| {
+        let tap = Tap::new(rig.storage);
         rig.start("", 2);
         rig.add_worker_through(&tap, "lonely");
         rig.cluster.await_workers(3);
@@ -174,7 +174,7 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_the_store() {
 #[test]
 fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_its_input_or_output() {
     in_each_case([(FOLDER, INPUT), (FOLDER, STAGING)], |rig, files| {
-        let tap = Tap::new(rig.medium);
+        let tap = Tap::new(rig.storage);
         tap.break_files(files);
         rig.start("--failure-timeout 2s", 2);
         rig.add_worker_through(&tap, "lonely");

@@ -1,5 +1,7 @@
-//! What the tests share: a [`Site`] to work in, a [`Cluster`] of separately started [`Process`]es,
-//! [`graphs`], an [`OutputWatcher`] and a [`StatusRecorder`].
+//! What the tests share: a [`Site`] to work in, [`Process`]es, [`graphs`] and
+//! [`own_programs`] to run, a [`Cluster`], an [`OutputWatcher`] and a [`StatusRecorder`] to observe its jobs,
+//! and for faults the [`network_rig`] and the [`storage_rig`].
+//!
 //! Command lines are written as one string, and split at spaces.
 
 mod cluster;
@@ -12,6 +14,7 @@ mod recorder;
 pub mod scripts;
 mod site;
 mod statuses;
+mod storage;
 pub mod storage_rig;
 pub mod watcher;
 
@@ -26,6 +29,7 @@ pub use recorder::StatusRecorder;
 pub use rustix::process::Signal;
 pub use site::Site;
 pub use statuses::{built_nothing, names};
+pub use storage::Storage;
 pub use watcher::OutputWatcher;
 
 /// Reaching this means a hang, not a slow machine.

@@ -49,6 +49,12 @@ impl Process {
         contents(&self.stderr)
     }
 
+    #[track_caller]
+    pub fn await_log(&self, phrase: &str) {
+        let why_not = || format!("no {phrase:?} from {}", self.description);
+        eventually(|| self.log().contains(phrase).then_some(()).ok_or_else(why_not));
+    }
+
     pub fn has_exited(&mut self) -> bool {
         self.child.try_wait().unwrap().is_some()
     }

@@ -132,7 +132,7 @@ impl Job {
     pub fn submit(place: &Arc<Place>, order: Order) -> Job {
         let (id, output_url) = (&order.id, place.url(&order.output));
         let output = OutputWatcher::start(&place.site, &output_url);
-        let statuses = StatusRecorder::of(place.site.store(&place.url("store")), id);
+        let statuses = StatusRecorder::of(place.store("store"), id);
         let line = format!("{} --job-id {id}", order.line(&output_url));
         let options = format!("--job-id {id} --store {}", place.url("store"));
         let submit =
@@ -200,7 +200,7 @@ impl Job {
     /// Stops the job when all of the input has been read, and too little has been sent to shuffle it.
     #[track_caller]
     pub fn hold_while_loading(&self) -> JobStatus {
-        let input_bytes = self.place.site.store(&self.place.url("edges")).head("edges.tsv").unwrap().bytes;
+        let input_bytes = self.place.store("edges").head("edges.tsv").unwrap().bytes;
         let status = self.creep_until(|_| 4, |status| status.input_bytes_read >= input_bytes);
         assert_eq!(status.state, JobState::Loading);
         status
@@ -291,7 +291,7 @@ impl Job {
 
     /// Empties the output folder, as whoever means to use it again does.
     pub fn empty_output(self) {
-        let folder = self.place.site.store(&self.place.url(&self.order.output));
+        let folder = self.place.store(&self.order.output);
         self.output.assert_sound().keys().for_each(|name| folder.delete(name).unwrap());
     }
 }

@@ -20,21 +20,15 @@ use std::time::Duration;
 use lockstep_node::Client;
 use lockstep_protocol::ClusterStatus;
 use lockstep_security::Secret;
+use lockstep_store::Store;
 use lockstep_testkit::{Direction, Proxy, S3Server};
 use rustix::process::{self, Pid};
 
 pub use self::job::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, OFTEN, Order, PAGERANK, SSSP, SUPERSTEPS, WCC};
 pub use self::network::{CLIENT, Network};
-use crate::support::{Outcome, Process, Signal, Site, eventually, private_address};
+use crate::support::{Outcome, Process, Signal, Site, Storage, eventually, private_address};
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Where the store, the input and the output lie.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Storage {
-    Folder,
-    Bucket,
-}
 
 /// Which of a node's processes a signal goes to.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -75,6 +69,11 @@ impl Place {
         format!("{}{name}", self.root)
     }
 
+    /// Opens a folder of this name, wherever the rig keeps them.
+    pub fn store(&self, name: &str) -> Store {
+        self.site.store(&self.url(name))
+    }
+
     /// Starts a command with the cluster's `--store`.
     pub fn spawn(&self, line: &str) -> Process {
         self.site.spawn(&format!("{line} --store {}", self.url("store")))
@@ -83,7 +82,7 @@ impl Place {
     /// Polls the cluster's status until `wanted` holds.
     #[track_caller]
     pub fn await_cluster(&self, wanted: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
-        let mut client = Client::of(self.site.store(&self.url("store")));
+        let mut client = Client::of(self.store("store"));
         eventually(|| {
             let status = client.cluster_status().map_err(|error| error.to_string())?;
             if wanted(&status) {
@@ -102,8 +101,13 @@ impl NetworkRig {
     }
 
     pub fn with_graph(self) -> NetworkRig {
-        self.place.site.store(&self.place.url("edges")).put("edges.tsv", job::graph().tsv().into()).unwrap();
+        self.put_edges(job::graph().tsv());
         self
+    }
+
+    /// Sets the input of [`NetworkRig::submit`].
+    pub fn put_edges(&self, tsv: String) {
+        self.place.store("edges").put("edges.tsv", tsv.into()).unwrap();
     }
 
     pub fn with_timeout(storage: Storage, workers: usize, failure_timeout: Duration) -> NetworkRig {
@@ -117,11 +121,8 @@ impl NetworkRig {
         failure_timeout: Duration,
         most_threads: u32,
     ) -> NetworkRig {
-        let (env, root) = match storage {
-            Storage::Folder => (Vec::new(), String::new()),
-            Storage::Bucket => (S3Server::shared().env(), S3Server::shared().new_bucket_url() + "/"),
-        };
-        let site = Site::with_env(env);
+        let (site, bucket) = storage.site();
+        let root = bucket.map(|url| url + "/").unwrap_or_default();
         let secret = Secret::read_or_create(&site.store(&format!("{root}store"))).unwrap();
         let place = Arc::new(Place { site, network: Network::new(&secret).into(), root });
         let mut rig = NetworkRig { nodes: BTreeMap::new(), failure_timeout, most_threads, storage, place };
@@ -150,12 +151,10 @@ impl NetworkRig {
         let node = self.nodes.entry(name.into()).or_insert_with(|| {
             let listen = private_address();
             let front = place.network.front(name, listen, is_coordinator);
-            let store_proxy =
-                (self.storage == Storage::Bucket).then(|| Proxy::to(S3Server::shared().address()));
             Node {
                 port: listen,
                 addresses: format!("--listen {listen} --advertise {front}"),
-                store_proxy,
+                store_proxy: self.storage.proxy(),
                 process: None,
                 dead: Vec::new(),
             }
@@ -296,10 +295,7 @@ impl NetworkRig {
     /// Waits until the node's present process has logged a phrase.
     #[track_caller]
     pub fn await_log(&self, name: &str, phrase: &str) {
-        let process = self.nodes[name].process.as_ref().unwrap();
-        eventually(|| {
-            process.log().contains(phrase).then_some(()).ok_or(format!("no {phrase:?} from {name}"))
-        });
+        self.nodes[name].process.as_ref().unwrap().await_log(phrase);
     }
 
     /// Runs a program on the rig's graph, into the folder `out`. `how` is more options.

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use super::promises::{CleanRun, PROMISES, Record, check};
-use super::{CHECKSUM, NetworkRig, SUPERSTEPS, Storage, Target};
+use super::{CHECKSUM, NetworkRig, SUPERSTEPS, Target};
+use crate::support::Storage;
 use crate::support::watcher::{File, SUCCESS};
 
 fn real_record() -> Record {

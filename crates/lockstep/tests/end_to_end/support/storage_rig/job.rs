@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::{CHECKPOINTS, GRAPH, INPUT, Medium, OUTPUT, STAGING, StorageRig};
+use super::{CHECKPOINTS, GRAPH, INPUT, OUTPUT, STAGING, StorageRig};
 use crate::support::watcher::SUCCESS;
-use crate::support::{OutputWatcher, StatusRecorder, eventually};
+use crate::support::{OutputWatcher, StatusRecorder, Storage, eventually};
 
 pub struct Job {
     pub id: String,
@@ -137,8 +137,8 @@ impl StorageRig<'_> {
         for folder in [format!("store/jobs/{}", job.id), format!("results/.{output}.lockstep")] {
             eventually(|| {
                 let left = self.paths_in(&folder);
-                let is_there =
-                    self.medium == Medium::Folder && self.cluster.site.path("volume").join(&folder).exists();
+                let is_there = self.storage == Storage::Folder
+                    && self.cluster.site.path("volume").join(&folder).exists();
                 (left.is_empty() && !is_there).then_some(()).ok_or(format!("{folder} is left, with {left:?}"))
             });
         }

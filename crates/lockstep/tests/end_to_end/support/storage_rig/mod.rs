@@ -11,12 +11,12 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use lockstep_store::Store;
-use lockstep_testkit::{Proxy, S3Server};
+use lockstep_testkit::Proxy;
 
 pub use self::job::Job;
 pub use self::tap::{Outage, Tap};
 use crate::support::graphs::{self, Graph};
-use crate::support::{self, Cluster, Process, Site, private_address};
+use crate::support::{self, Cluster, Process, Storage, private_address};
 
 const BRAKE: Duration = Duration::from_millis(150);
 const ITERATIONS: u32 = 400;
@@ -28,26 +28,20 @@ pub const CHECKPOINTS: &str = "/checkpoints/";
 pub const STAGING: &str = "/staging-";
 pub const OUTPUT: &str = "/results/out/";
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Medium {
-    Folder,
-    Bucket,
-}
+/// A kind of storage and a program.
+pub type Setting = (Storage, &'static str);
 
-/// A medium and a program.
-pub type Setting = (Medium, &'static str);
-
-pub const FOLDER: Setting = (Medium::Folder, "checksum");
-pub const BUCKET: Setting = (Medium::Bucket, "checksum");
+pub const FOLDER: Setting = (Storage::Folder, "checksum");
+pub const BUCKET: Setting = (Storage::Bucket, "checksum");
 pub const SETTINGS: [Setting; 4] =
-    [FOLDER, BUCKET, (Medium::Folder, "pagerank"), (Medium::Bucket, "pagerank")];
+    [FOLDER, BUCKET, (Storage::Folder, "pagerank"), (Storage::Bucket, "pagerank")];
 
 pub struct StorageRig<'a> {
     pub cluster: Cluster<'a>,
     pub volume: Store,
     pub coordinator_tap: Tap,
     pub worker_tap: Tap,
-    pub medium: Medium,
+    pub storage: Storage,
     /// With its options.
     pub program: String,
     links: Vec<Proxy>,
@@ -59,21 +53,18 @@ pub fn in_each_case<Case: Debug + Send>(
     cases: impl IntoIterator<Item = (Setting, Case)>,
     test: impl Fn(&mut StorageRig, Case) + Sync,
 ) {
-    support::side_by_side(cases, |((medium, program), case)| {
-        let (site, volume) = match medium {
-            Medium::Folder => (Site::new(), "volume".to_owned()),
-            Medium::Bucket => (Site::with_env(S3Server::shared().env()), S3Server::shared().new_bucket_url()),
-        };
-        let volume = site.store(&volume);
+    support::side_by_side(cases, |((storage, program), case)| {
+        let (site, bucket) = storage.site();
+        let volume = site.store(bucket.as_deref().unwrap_or("volume"));
         let mut rig = StorageRig {
             cluster: Cluster::new(&site, &format!("{}/store", volume.url())),
-            coordinator_tap: Tap::new(medium),
-            worker_tap: Tap::new(medium),
+            coordinator_tap: Tap::new(storage),
+            worker_tap: Tap::new(storage),
             program: format!("{program} --iterations {ITERATIONS}"),
             links: Vec::new(),
             brake: BRAKE,
             volume,
-            medium,
+            storage,
         };
         rig.put_input(&graphs::random(700, 3_000));
         test(&mut rig, case);
@@ -84,8 +75,8 @@ pub fn in_each(settings: impl IntoIterator<Item = Setting>, test: impl Fn(&mut S
     in_each_case(settings.into_iter().map(|setting| (setting, ())), |rig, ()| test(rig));
 }
 
-/// Each case on both media: `checksum` on one, and PageRank on the other, by turns.
-pub fn on_both_media<Case: Copy>(cases: impl IntoIterator<Item = Case>) -> Vec<(Setting, Case)> {
+/// Each case on both kinds of storage: `checksum` on one, and PageRank on the other, by turns.
+pub fn on_each_storage<Case: Copy>(cases: impl IntoIterator<Item = Case>) -> Vec<(Setting, Case)> {
     let turns = [[SETTINGS[0], SETTINGS[3]], [SETTINGS[1], SETTINGS[2]]].into_iter().cycle();
     turns.zip(cases).flat_map(|(settings, case)| settings.map(|setting| (setting, case))).collect()
 }

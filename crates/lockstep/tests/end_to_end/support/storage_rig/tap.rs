@@ -13,8 +13,8 @@ use lockstep_testkit::{Direction, Proxy, S3Server};
 use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempDir};
 
-use super::{Medium, STAGING};
-use crate::support::eventually;
+use super::STAGING;
+use crate::support::{Storage, eventually};
 
 static SHIM: LazyLock<PathBuf> = LazyLock::new(|| {
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR"));
@@ -44,9 +44,8 @@ pub enum Outage {
 }
 
 impl Tap {
-    pub fn new(medium: Medium) -> Tap {
-        let proxy = (medium == Medium::Bucket).then(|| Proxy::to(S3Server::shared().address()));
-        Tap { folder: tempfile::tempdir().unwrap(), proxy, struck_requests: Arc::default() }
+    pub fn new(storage: Storage) -> Tap {
+        Tap { folder: tempfile::tempdir().unwrap(), proxy: storage.proxy(), struck_requests: Arc::default() }
     }
 
     /// Sends a command and its children through this tap.
@@ -57,7 +56,7 @@ impl Tap {
     }
 
     pub fn proxy(&self) -> &Proxy {
-        self.proxy.as_ref().expect("the medium is a bucket")
+        self.proxy.as_ref().expect("the storage is a bucket")
     }
 
     /// Replaces any other hold.
