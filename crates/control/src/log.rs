@@ -4,15 +4,15 @@
 //! what is there before it goes on. So all agree on the log, and one that has been replaced cannot add to
 //! it: its successor's entry is in the way. Nothing is ever deleted, or a sleeper could write it again.
 //!
-//! An object is an 8-byte XXH3 checksum seeded with its position, then postcard of a nonce and entries.
+//! An object is a nonce and entries, sealed with its position.
 
 use std::time::Duration;
 
 use lockstep_store::{Bytes, Error};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::io::{Io, Task};
 use crate::ledger::{Entry, Ledger};
+use crate::sealed::{seal, unseal};
 use crate::time::Tick;
 
 const MOST_READS_AT_ONCE: u64 = 64;
@@ -27,16 +27,12 @@ pub fn path(position: u64) -> String {
 }
 
 fn encode(position: u64, nonce: u64, entries: &[Entry]) -> Bytes {
-    let body = postcard::to_stdvec(&(nonce, entries)).expect("entries are plain data");
-    [&xxh3_64_with_seed(&body, position).to_le_bytes(), &body[..]].concat().into()
+    seal(position, &(nonce, entries)).1.into()
 }
 
 /// The entries in the object at one position, or `None` if it is damaged.
 pub fn decode(position: u64, bytes: &[u8]) -> Option<Vec<Entry>> {
-    let (checksum, body) = bytes.split_first_chunk()?;
-    let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, position);
-    let (_nonce, entries): (u64, _) = is_intact.then(|| postcard::from_bytes(body).ok())??;
-    Some(entries)
+    unseal(position, bytes).map(|(_nonce, entries): (u64, _)| entries)
 }
 
 /// The entries at consecutive positions.

@@ -59,9 +59,7 @@ pub enum ToCoordinator {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FromCoordinator {
     /// A standby's sign of life to a worker. The connection stays open, ready for a takeover.
-    Standby {
-        failure_timeout: Duration,
-    },
+    Standby,
     /// Another live worker has this name. The newcomer tries again, and gets in once the other is gone.
     NameTaken,
     Directive(Directive),

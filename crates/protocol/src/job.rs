@@ -34,6 +34,17 @@ pub struct JobSpec {
     pub prepare: Option<Layout>,
 }
 
+/// Those of a [`JobSpec`]. The command checks them before it does anything, and the coordinator for any client.
+pub fn check_worker_counts(workers: Option<u32>, min_workers: Option<u32>) -> Result<(), String> {
+    match (workers, min_workers) {
+        (Some(0), _) | (_, Some(0)) => Err("--workers and --min-workers must be at least 1".to_owned()),
+        (Some(workers), Some(least)) if least > workers => {
+            Err(format!("--min-workers {least} is more than --workers {workers}"))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// How workers reach each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -8,8 +8,8 @@ use std::time::Duration;
 use lockstep_protocol::{CoordinatorId, Term};
 
 use super::Config;
-use super::leadership::say_farewell;
 use super::membership::Membership;
+use super::presence::say_farewell;
 use crate::io::{Io, Task};
 use crate::{GRACE, Tick};
 

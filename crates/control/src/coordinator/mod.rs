@@ -2,29 +2,38 @@
 //!
 //! Each step looks at the ledger and at what workers last reported, and works out afresh what to log,
 //! send and answer. So a new leader needs no procedure for taking over: it runs the same step.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `presence`, `departure` | Beacons, when a standby bids for the lead, and leaving on notice |
+//! | `membership` | Which workers are there, and what each is told |
+//! | `leader` | The leader's step, over all jobs |
+//! | `desk` | Answers to clients |
+//! | `permits` | Turns at the store |
+//! | `retention` | Removing what jobs leave behind |
 
 mod departure;
 mod desk;
 mod leader;
-mod leadership;
 pub(crate) mod membership;
 pub(crate) mod permits;
-mod register;
+mod presence;
 mod retention;
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Reply, Term, ToCoordinator};
 
 use self::departure::Departure;
 use self::leader::Leader;
-use self::leadership::Presence;
 use self::membership::Membership;
+use self::presence::Presence;
+use crate::cadence::beat_interval;
 use crate::io::{Io, Operation, OperationId, Outcome, ProcessName};
 use crate::ledger::{Entry, Leadership, Ledger};
 use crate::log::Log;
-use crate::time::beat_interval;
 use crate::{ConnectionId, Machine, Tick};
 
 #[derive(Clone, Debug)]
@@ -148,18 +157,7 @@ impl Coordinator {
     }
 
     fn step(&mut self) {
-        let is_busy = self.leader.as_ref().is_some_and(Leader::is_busy);
-        if let Some(departure) = &mut self.departure
-            && !(is_busy && departure.lingers(&self.membership))
-        {
-            let own_term = self.term.filter(|_| self.leader.is_some());
-            self.presence = None;
-            if let Some(leader) = self.leader.take() {
-                leader.resign(&mut self.outbox);
-            }
-            if departure.say_farewell(&self.config, self.id, own_term) {
-                self.outbox.push_back(Action::Leave);
-            }
+        if self.depart().is_break() {
             return;
         }
         if let Err(error) = self.log.poll() {
@@ -182,6 +180,22 @@ impl Coordinator {
             self.log.append(vec![Entry::Leader(leadership)]);
         }
         self.log.check();
+    }
+
+    /// Breaks once a coordinator that has been given notice has nothing to do but leave.
+    fn depart(&mut self) -> ControlFlow<()> {
+        let is_busy = self.leader.as_ref().is_some_and(Leader::is_busy);
+        let departure = self.departure.as_mut().filter(|it| !(is_busy && it.lingers(&self.membership)));
+        let Some(departure) = departure else { return ControlFlow::Continue(()) };
+        let own_term = self.term.filter(|_| self.leader.is_some());
+        self.presence = None;
+        if let Some(leader) = self.leader.take() {
+            leader.resign(&mut self.outbox);
+        }
+        if departure.say_farewell(&self.config, self.id, own_term) {
+            self.outbox.push_back(Action::Leave);
+        }
+        ControlFlow::Break(())
     }
 
     fn enter_term(&mut self) {

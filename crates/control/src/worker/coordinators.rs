@@ -13,8 +13,8 @@ use lockstep_protocol::{
 use lockstep_store::Error;
 
 use super::{Action, Outbox};
+use crate::cadence::{beat_interval, heartbeat_interval, search_spread};
 use crate::io::{Io, Task};
-use crate::time::{beat_interval, heartbeat_interval, search_spread};
 use crate::{ConnectionId, Tick};
 
 /// Holds until a coordinator says what the cluster's is.
@@ -43,8 +43,8 @@ pub(super) struct Coordinators {
     lookup_began: Tick,
     /// `None` while there is a sure leader.
     next_search: Option<Tick>,
-    links: BTreeMap<ConnectionId, Link>,
-    links_dialled: u64,
+    contacts: BTreeMap<ConnectionId, Contact>,
+    connections_dialled: u64,
     highest_term: Term,
     leader: Option<Leader>,
     /// Whether the leader should have a report now.
@@ -53,7 +53,8 @@ pub(super) struct Coordinators {
     last_complaint: Option<String>,
 }
 
-struct Link {
+/// One coordinator, on one connection.
+struct Contact {
     coordinator: CoordinatorId,
     /// Or when it was dialled, until it has answered.
     heard_at: Tick,
@@ -81,8 +82,8 @@ impl Coordinators {
             started_at: io.now(),
             lookup_began: io.now(),
             next_search: None,
-            links: BTreeMap::new(),
-            links_dialled: 0,
+            contacts: BTreeMap::new(),
+            connections_dialled: 0,
             highest_term: Term(0),
             leader: None,
             has_news: false,
@@ -101,7 +102,7 @@ impl Coordinators {
 
     fn lately_heard_leader(&self) -> Option<Leader> {
         self.leader.filter(|leader| {
-            !self.io.has_reached(self.links[&leader.connection].heard_at + self.failure_timeout / 2)
+            !self.io.has_reached(self.contacts[&leader.connection].heard_at + self.failure_timeout / 2)
         })
     }
 
@@ -116,8 +117,8 @@ impl Coordinators {
 
     /// Gives a directive only if it is to be obeyed.
     pub fn receive(&mut self, connection: ConnectionId, message: FromCoordinator) -> Option<Directive> {
-        let link = self.links.get_mut(&connection)?;
-        (link.heard_at, link.has_answered) = (self.io.now(), true);
+        let contact = self.contacts.get_mut(&connection)?;
+        (contact.heard_at, contact.has_answered) = (self.io.now(), true);
         match message {
             FromCoordinator::Directive(directive) if directive.term >= self.highest_term => {
                 let leader = Leader { connection, in_doubt: directive.in_doubt };
@@ -129,7 +130,7 @@ impl Coordinators {
                 self.workers = directive.workers;
                 return Some(directive);
             }
-            FromCoordinator::Standby { .. } => {
+            FromCoordinator::Standby => {
                 self.leader.take_if(|leader| leader.connection == connection);
             }
             FromCoordinator::NameTaken => {
@@ -141,13 +142,13 @@ impl Coordinators {
     }
 
     pub fn closed(&mut self, connection: ConnectionId) {
-        self.links.remove(&connection);
+        self.contacts.remove(&connection);
         self.leader.take_if(|leader| leader.connection == connection);
     }
 
     pub fn step(&mut self, work: impl FnOnce() -> Option<Work>, outbox: &mut Outbox) {
-        let deadline = |link: &Link| link.heard_at + 2 * self.failure_timeout;
-        let dead = self.links.iter().filter(|(_, link)| self.io.has_reached(deadline(link)));
+        let deadline = |contact: &Contact| contact.heard_at + 2 * self.failure_timeout;
+        let dead = self.contacts.iter().filter(|(_, contact)| self.io.has_reached(deadline(contact)));
         for connection in dead.map(|(connection, _)| *connection).collect::<Vec<_>>() {
             self.closed(connection);
             outbox.push_back(Action::Close(connection));
@@ -204,14 +205,14 @@ impl Coordinators {
 
     fn dial(&mut self, is_wanted: impl Fn(&str) -> bool, outbox: &mut Outbox) {
         for (path, Beacon { coordinator, address, .. }) in &self.beacons {
-            if !is_wanted(path) || self.links.values().any(|link| link.coordinator == *coordinator) {
+            if !is_wanted(path) || self.contacts.values().any(|contact| contact.coordinator == *coordinator) {
                 continue;
             }
-            self.links_dialled += 1;
-            let connection = ConnectionId(self.links_dialled);
-            self.links.insert(
+            self.connections_dialled += 1;
+            let connection = ConnectionId(self.connections_dialled);
+            self.contacts.insert(
                 connection,
-                Link {
+                Contact {
                     coordinator: *coordinator,
                     heard_at: self.io.now(),
                     has_answered: false,
@@ -227,13 +228,14 @@ impl Coordinators {
         let interval = heartbeat_interval(self.failure_timeout, self.workers);
         let leader = following.and(self.leader).map(|leader| leader.connection);
         let (has_news, mut work) = (std::mem::take(&mut self.has_news), Some(work));
-        for (&connection, link) in &mut self.links {
+        for (&connection, contact) in &mut self.contacts {
             let leads = Some(connection) == leader;
             let is_recent = |(at, claimed)| claimed == following && !self.io.has_reached(at + interval);
-            if (leads && has_news) || !link.reported.is_some_and(is_recent) {
-                link.reported = Some((self.io.now(), following));
+            if (leads && has_news) || !contact.reported.is_some_and(is_recent) {
+                contact.reported = Some((self.io.now(), following));
                 let work = work.take_if(|_| leads).and_then(|work| work()).map(Box::new);
-                let hears_you = link.has_answered && self.io.now() - link.heard_at < self.failure_timeout;
+                let hears_you =
+                    contact.has_answered && self.io.now() - contact.heard_at < self.failure_timeout;
                 let report = Report { following, hears_you, is_leaving: self.is_leaving, work };
                 outbox.push_back(Action::Send(connection, ToCoordinator::Report(report)));
             }

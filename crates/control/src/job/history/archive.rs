@@ -1,14 +1,14 @@
-//! Histories in the store: `history/JOB/TERM`, a checksum and then the history as that term's leader last had it.
+//! Histories in the store: `history/JOB/TERM`, as that term's leader last had it, sealed with the job's key.
 //!
 //! Invariant: a leader writes only under its own term, and a reader takes the highest term that is intact.
 //! So a deposed leader replaces nothing of its successor's, however late its write lands.
 
 use lockstep_protocol::{JobHistory, JobId, JobKey, Term};
 use lockstep_store::Error;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::io::{Io, Pending};
 use crate::ledger::JobRecord;
+use crate::sealed::{seal, unseal};
 
 /// Padded to this, so that the order of names is that of terms.
 const TERM_DIGITS: usize = 10;
@@ -38,15 +38,7 @@ impl Shelf {
 
     /// Gives the checksum, and the whole object.
     pub fn encode(&self, history: &JobHistory) -> (u64, Vec<u8>) {
-        let body = postcard::to_stdvec(history).expect("a history is plain data");
-        let checksum = xxh3_64_with_seed(&body, self.key.0);
-        (checksum, [&checksum.to_le_bytes(), &body[..]].concat())
-    }
-
-    fn decode(&self, object: &[u8]) -> Option<JobHistory> {
-        let (checksum, body) = object.split_first_chunk()?;
-        let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, self.key.0);
-        is_intact.then(|| postcard::from_bytes(body).ok())?
+        seal(self.key.0, history)
     }
 
     pub fn write(&self, io: &Io, term: Term, object: Vec<u8>) -> Pending {
@@ -60,7 +52,7 @@ impl Shelf {
         objects.retain(|object| is_saved_at(&object.path));
         objects.sort_by(|a, b| b.path.cmp(&a.path));
         for object in objects {
-            match store.get(&object.path).await.map(|bytes| self.decode(&bytes)) {
+            match store.get(&object.path).await.map(|bytes| unseal(self.key.0, &bytes)) {
                 Ok(Some(history)) => return Ok(Some(history)),
                 Err(error @ Error::Unavailable(_)) => return Err(error),
                 _ => tracing::warn!("{} is damaged or gone, and is passed over", object.path),

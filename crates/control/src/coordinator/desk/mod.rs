@@ -4,30 +4,28 @@
 //! be in a successor's, so "no such job" and "the queue is full" wait until the log has confirmed that
 //! we still lead. A running job's status is told even when the store is down, marked as in doubt.
 
+mod submission;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, ClusterStatus, JobHistory, JobId, JobKey, JobSpec, JobState, JobStatus, Reply, Request, Usage,
-    WorkerInfo, WorkerStatus,
+    Attempt, ClusterStatus, JobHistory, JobId, JobState, JobStatus, Reply, Request, Usage, WorkerInfo,
+    WorkerStatus,
 };
 use lockstep_store::Error;
 
 use super::membership::Membership;
-use super::retention::{Retention, check_spared};
+use super::retention::Retention;
 use super::{Config, Outbox, reply};
 use crate::io::{Io, Task};
 use crate::job::Job;
 use crate::job::history::{self, Historian};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::{Log, Ticket};
-use crate::output::{Output, claim};
 use crate::{ConnectionId, Tick};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
-
-/// If the output's store is too slow to vet, the job is accepted, and its claim has the last word.
-const VETTING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What the leader knows beyond the ledger.
 pub(super) struct View<'a> {
@@ -115,7 +113,7 @@ impl Caller {
     fn rule(&mut self, io: &Io, view: &View, ledger: &Ledger) -> Ruling {
         let id = match &self.request {
             Request::Submit(id, spec) => {
-                return rule_submission(io, view, ledger, id, spec, self.since, &mut self.vetting);
+                return submission::rule(io, view.config, ledger, id, spec, self.since, &mut self.vetting);
             }
             Request::Cluster => {
                 return Ruling::Tell(Reply::Cluster {
@@ -159,66 +157,6 @@ impl Caller {
             }
         }
     }
-}
-
-fn rule_submission(
-    io: &Io,
-    view: &View,
-    ledger: &Ledger,
-    id: &JobId,
-    spec: &JobSpec,
-    since: Tick,
-    vetting: &mut Option<Task<Result<(), Error>>>,
-) -> Ruling {
-    if let Some(record) = ledger.jobs.get(id) {
-        let what = if record.spec.program.code == spec.program.code { "options" } else { "code" };
-        let other = || Reply::Refused(format!("job {id} exists, with other {what}; choose another id"));
-        return Ruling::Tell(if record.spec == *spec { Reply::Submitted } else { other() });
-    }
-    let checked = id.check().and(check_worker_counts(spec)).and(check_spared(view.config, id, spec));
-    let output = match checked.and(Output::at(&spec.output)) {
-        Ok(output) => output,
-        Err(reason) => return Ruling::Tell(Reply::Refused(reason)),
-    };
-    if let Err(reason) = check_room(view.config, ledger, spec) {
-        return Ruling::TellIfStillLeading(Reply::Refused(reason));
-    }
-    match vetting.get_or_insert_with(|| Task::start(io, |io| claim::vet(io, output))).poll() {
-        Some(Err(error)) => Ruling::TellIfStillLeading(Reply::Refused(error.to_string())),
-        None if !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
-        _ => Ruling::Log(Entry::Submitted {
-            id: id.clone(),
-            key: JobKey(io.nonce()),
-            spec: Box::new(spec.clone()),
-            unix_seconds: view.config.unix_seconds(io),
-        }),
-    }
-}
-
-fn check_worker_counts(spec: &JobSpec) -> Result<(), String> {
-    match (spec.workers, spec.min_workers) {
-        (Some(0), _) | (_, Some(0)) => Err("--workers and --min-workers must be at least 1".to_owned()),
-        (Some(workers), Some(least)) if least > workers => {
-            Err(format!("--min-workers {least} is more than --workers {workers}"))
-        }
-        _ => Ok(()),
-    }
-}
-
-fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), String> {
-    if let Some(holder) = ledger.open_records().find(|job| job.spec.output == spec.output) {
-        return Err(format!(
-            "the output {} is in use: it is claimed by job {}; wait for that job, cancel it, or choose \
-             another folder",
-            spec.output, holder.id
-        ));
-    }
-    let queued =
-        ledger.open_records().filter(|job| job.stage == Stage::Active && job.start.is_none()).count();
-    if queued >= config.max_queued_jobs as usize && !ledger.open_jobs.is_empty() {
-        return Err(format!("the cluster is full, and so is its queue of {queued} jobs; try again later"));
-    }
-    Ok(())
 }
 
 impl View<'_> {

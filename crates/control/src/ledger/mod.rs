@@ -1,126 +1,22 @@
-//! The log's entries, and what they add up to.
+//! What the log's entries add up to.
 //!
 //! The ledger is a function of the log alone, so every coordinator that has read to the same position
 //! holds the same one. It is all that a leader may act on, and all that its successor starts from.
+
+mod entry;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState, JobStatus,
-    Phases, PreparedGraph, Rank, SavedFile, Term, WorkerInfo,
+    Attempt, Checkpoint, CheckpointId, JobId, JobKey, JobSpec, JobState, JobStatus, Phases, Rank, SavedFile,
+    Term,
 };
-use serde::{Deserialize, Serialize};
+
+pub use self::entry::*;
 
 const CHECKPOINTS_KEPT: usize = 2;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Entry {
-    /// All entries up to the next of this kind are this coordinator's.
-    Leader(Leadership),
-    Submitted {
-        id: JobId,
-        key: JobKey,
-        spec: Box<JobSpec>,
-        unix_seconds: f64,
-    },
-    Job {
-        id: JobId,
-        events: Vec<JobEvent>,
-        tally: Box<Tally>,
-    },
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Leadership {
-    pub term: Term,
-    pub coordinator: CoordinatorId,
-    pub address: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum JobEvent {
-    /// The output is claimed, the input is listed, and the job has its workers.
-    Started(Start),
-    /// The next attempt, from the newest checkpoint. It fences all before it.
-    Attempt {
-        roster: Roster,
-        reason: Option<String>,
-    },
-    /// The attempt is over for this reason, and the job lacks the workers for the next.
-    Paused(String),
-    /// The paused job lets its workers go, since an older job is paused too and they might otherwise
-    /// wait for each other for ever.
-    Yielded,
-    GraphSaved(Vec<SavedFile>),
-    CheckpointComplete(Checkpoint),
-    CheckpointDamaged(CheckpointId),
-    /// From here on the job cannot be cancelled, and any leader publishes exactly these files.
-    Committed(Commit),
-    /// `_SUCCESS` is in the output folder.
-    Published,
-    /// The job will end in this state, once its staging and its claim are gone.
-    Stopping {
-        state: JobState,
-        reason: Option<String>,
-    },
-    Ended,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Start {
-    /// The path in the store of the input's listing.
-    pub listing: String,
-    /// If the input is one.
-    pub prepared: Option<PreparedGraph>,
-    pub partitions: u32,
-    pub workers: u32,
-    pub min_workers: u32,
-    /// The most workers that the cluster had had at once.
-    pub cluster_workers: u32,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Roster {
-    /// Indexed by rank.
-    pub seats: Vec<Seat>,
-    /// Indexed by partition.
-    #[serde(with = "lockstep_protocol::runs")]
-    pub owners: Arc<[Rank]>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Seat {
-    pub worker: WorkerInfo,
-    /// The first of the unbroken run of attempts that this worker has been a member of.
-    pub since: Attempt,
-    /// The input that it had read in that run before this attempt.
-    pub input_bytes_before: u64,
-}
-
-/// Paths in the job's staging folder.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Commit {
-    pub parts: Vec<String>,
-    /// The empty file that becomes `_SUCCESS`.
-    pub marker: String,
-}
-
-/// What a leader has measured of a job. It rides along with each decision, for the next leader.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tally {
-    /// Its attempt is 0 before the first, and it lists workers only once the job is done with them.
-    pub status: JobStatus,
-    /// Whether the job has reached its first superstep.
-    pub loaded: bool,
-    /// The largest that any member has reported.
-    pub footprint: Option<Footprint>,
-    /// The newest that the status counts.
-    pub counted_checkpoint: Option<CheckpointId>,
-    /// What a committed job shows until its end, if it was halted there before all turned out to have finished.
-    pub halted_superstep: Option<u64>,
-}
 
 #[derive(Debug, Default)]
 pub struct Ledger {

@@ -1,0 +1,33 @@
+//! How often things recur. The larger the cluster the less often, so that the load on its coordinator and its
+//! store stays bounded.
+
+use std::time::Duration;
+
+/// How often signs of life cross each connection to a coordinator: less often where it would otherwise
+/// get over a thousand a second, but always five times in a failure timeout.
+pub(crate) fn heartbeat_interval(failure_timeout: Duration, workers: u32) -> Duration {
+    (Duration::from_millis(1) * workers).clamp(failure_timeout / 10, failure_timeout / 5)
+}
+
+/// How far apart most members' routine reports are, so that the coordinator hears about 1,000 a second from a
+/// job of any size.
+pub(crate) fn report_gap(members: u32) -> Duration {
+    Duration::from_millis(1) * members
+}
+
+/// Added to the pause between a worker's searches for a leader, so that a cluster of any size lists the
+/// store a few hundred times a second at most. A new leader waits this much longer for its workers.
+pub(crate) fn search_spread(failure_timeout: Duration, workers: u32) -> Duration {
+    (Duration::from_millis(3) * workers).saturating_sub(beat_interval(failure_timeout))
+}
+
+/// The least time from one step of a coordinator to the next that a report brings about. A step looks at
+/// every worker, and all of them report the same news at about the same time.
+pub(crate) fn step_gap(workers: u32) -> Duration {
+    Duration::from_micros(10) * workers.saturating_sub(100)
+}
+
+/// How often a coordinator writes its beacon and looks at the log.
+pub(crate) fn beat_interval(failure_timeout: Duration) -> Duration {
+    failure_timeout / 5
+}

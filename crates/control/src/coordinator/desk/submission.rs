@@ -1,0 +1,70 @@
+//! Whether a job is taken in. One that is submitted again with the same spec is the same job.
+
+use std::time::Duration;
+
+use lockstep_protocol::{JobId, JobKey, JobSpec, Reply, check_worker_counts};
+use lockstep_store::Error;
+
+use super::Ruling;
+use crate::Tick;
+use crate::coordinator::Config;
+use crate::coordinator::retention::check_spared;
+use crate::io::{Io, Task};
+use crate::ledger::{Entry, Ledger, Stage};
+use crate::output::{Output, claim};
+
+/// If the output's store is too slow to vet, the job is accepted, and its claim has the last word.
+const VETTING_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(super) fn rule(
+    io: &Io,
+    config: &Config,
+    ledger: &Ledger,
+    id: &JobId,
+    spec: &JobSpec,
+    since: Tick,
+    vetting: &mut Option<Task<Result<(), Error>>>,
+) -> Ruling {
+    if let Some(record) = ledger.jobs.get(id) {
+        let what = if record.spec.program.code == spec.program.code { "options" } else { "code" };
+        let other = || Reply::Refused(format!("job {id} exists, with other {what}; choose another id"));
+        return Ruling::Tell(if record.spec == *spec { Reply::Submitted } else { other() });
+    }
+    let checked = id
+        .check()
+        .and(check_worker_counts(spec.workers, spec.min_workers))
+        .and(check_spared(config, id, spec));
+    let output = match checked.and(Output::at(&spec.output)) {
+        Ok(output) => output,
+        Err(reason) => return Ruling::Tell(Reply::Refused(reason)),
+    };
+    if let Err(reason) = check_room(config, ledger, spec) {
+        return Ruling::TellIfStillLeading(Reply::Refused(reason));
+    }
+    match vetting.get_or_insert_with(|| Task::start(io, |io| claim::vet(io, output))).poll() {
+        Some(Err(error)) => Ruling::TellIfStillLeading(Reply::Refused(error.to_string())),
+        None if !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
+        _ => Ruling::Log(Entry::Submitted {
+            id: id.clone(),
+            key: JobKey(io.nonce()),
+            spec: Box::new(spec.clone()),
+            unix_seconds: config.unix_seconds(io),
+        }),
+    }
+}
+
+fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), String> {
+    if let Some(holder) = ledger.open_records().find(|job| job.spec.output == spec.output) {
+        return Err(format!(
+            "the output {} is in use: it is claimed by job {}; wait for that job, cancel it, or choose \
+             another folder",
+            spec.output, holder.id
+        ));
+    }
+    let queued =
+        ledger.open_records().filter(|job| job.stage == Stage::Active && job.start.is_none()).count();
+    if queued >= config.max_queued_jobs as usize && !ledger.open_jobs.is_empty() {
+        return Err(format!("the cluster is full, and so is its queue of {queued} jobs; try again later"));
+    }
+    Ok(())
+}
