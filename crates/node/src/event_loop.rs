@@ -15,7 +15,7 @@ const MOST_INPUTS_BETWEEN_STEPS: usize = 4096;
 /// Helper threads only move bytes, and a coordinator has two for each worker.
 const HELPER_STACK_BYTES: usize = 256 << 10;
 
-/// A machine's hands. Neither method may block.
+/// Turns what other threads have heard into a machine's events, and carries out its actions. Neither method may block.
 pub(crate) trait Driver<M: Machine> {
     type Input;
 

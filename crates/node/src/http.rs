@@ -8,7 +8,8 @@ use lockstep_protocol::Beacon;
 use lockstep_security::Secret;
 use lockstep_store::Store;
 
-use crate::{Error, port};
+use crate::Error;
+use crate::connection::port;
 
 /// Reads the token of the cluster that uses this store. It writes nothing, so a mistyped URL is an error.
 pub fn read_token(store_url: &str) -> Result<Token, Error> {

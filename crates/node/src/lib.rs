@@ -2,21 +2,24 @@
 //!
 //! Every decision is made in `lockstep-control`. This crate gives those machines sockets, stores, child
 //! processes and the time. One thread runs the machine, and whatever can block has a thread of its own.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `coordinator`, `worker` | Each process: how it starts, and the driver of its machine |
+//! | `client` | Finding the leader, and calling it |
+//! | `event_loop` | The loop between a machine and its driver |
+//! | `connection`, `http` | The process's two ports |
+//! | `operations`, `host`, `notice` | Stores and inputs, what Linux tells, and SIGTERM |
 
 mod client;
-mod complaints;
 mod connection;
 mod coordinator;
 mod error;
 mod event_loop;
-mod executor;
 mod host;
 mod http;
-mod keyring;
-mod lobby;
 mod notice;
 mod operations;
-mod port;
 mod worker;
 
 pub use client::{Client, Link};

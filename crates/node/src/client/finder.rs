@@ -7,7 +7,7 @@ use std::time::Duration;
 use lockstep_protocol::{Beacon, Tls};
 use lockstep_store::{Error, Store};
 
-use crate::keyring::Keyring;
+use crate::connection::Keyring;
 
 pub(super) struct Finder {
     store: Store,

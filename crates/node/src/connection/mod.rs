@@ -1,4 +1,12 @@
 //! Messages over TLS, with a thread for each direction, so that a slow peer holds up nobody else.
+//!
+//! A caller comes in at the `port`, and waits in the `lobby` until it has proved to have the `keyring`'s secret.
+
+mod complaints;
+mod keyring;
+mod lobby;
+mod outlets;
+pub(crate) mod port;
 
 use std::io;
 use std::net::{Shutdown, TcpStream, ToSocketAddrs};
@@ -11,6 +19,9 @@ use lockstep_security::{Error, Handshake, Identity, Stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::complaints::Complaints;
+pub(crate) use self::keyring::Keyring;
+pub(crate) use self::outlets::Outlets;
 use crate::event_loop::spawn;
 
 /// The machines give up on silent peers much sooner. This only frees the threads of a peer that is gone.

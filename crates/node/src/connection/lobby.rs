@@ -16,9 +16,7 @@ use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::process::{Resource, getrlimit};
 
-use crate::complaints::Complaints;
-use crate::connection::HANDSHAKE_PATIENCE;
-use crate::keyring::Keyring;
+use super::{Complaints, HANDSHAKE_PATIENCE, Keyring};
 
 /// And no more than a quarter of the descriptors that the process may have.
 const MOST_GUESTS: u64 = 2048;
@@ -34,7 +32,7 @@ const EXPIRY_INTERVAL: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// Guests are numbered from 1.
 const LISTENER: u64 = 0;
 
-pub(crate) struct Lobby {
+pub(super) struct Lobby {
     listener: TcpListener,
     keyring: Keyring,
     epoll: OwnedFd,

@@ -6,10 +6,10 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use lockstep_security::Connection;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use super::Keyring;
+use super::lobby::Lobby;
 use crate::Error;
 use crate::event_loop::spawn;
-use crate::keyring::Keyring;
-use crate::lobby::Lobby;
 
 /// A whole cluster may dial at once. The kernel lowers this to its own limit.
 const BACKLOG: i32 = 1 << 16;

@@ -18,7 +18,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::event_loop::spawn;
 
-pub(crate) struct Executor {
+pub(super) struct Executor {
     /// Taken by the thread that reaps it, so that no signal can go to a pid that is another's by then.
     child: Arc<Mutex<Option<Child>>>,
     outlet: Sender<(ToExecutor, Option<OwnedFd>)>,

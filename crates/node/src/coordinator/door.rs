@@ -1,0 +1,77 @@
+//! The way in to a coordinator's machine, for the threads of connections, of HTTP and of signals.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
+
+use lockstep_control::ConnectionId;
+use lockstep_control::coordinator::Event;
+use lockstep_http::{Answer, Role};
+use lockstep_protocol::{CoordinatorId, FromCoordinator, Reply, Request, ToCoordinator, Usage};
+use lockstep_security::Stream;
+
+use crate::{connection, host};
+
+pub(super) enum Input {
+    Opened(ConnectionId, Sender<FromCoordinator>),
+    /// Opens a connection within this process, for one request.
+    Called(ConnectionId, Answer<Reply>),
+    Probe(Answer<Role>),
+    Event(Event),
+}
+
+#[derive(Clone)]
+pub(super) struct Door {
+    coordinator: CoordinatorId,
+    inputs: Sender<Input>,
+    opened: Arc<AtomicU64>,
+}
+
+impl Door {
+    pub fn new(coordinator: CoordinatorId, inputs: Sender<Input>) -> Door {
+        Door { coordinator, inputs, opened: Arc::default() }
+    }
+
+    pub fn serve(&self, stream: Stream, idle: Duration) {
+        stream.socket().set_read_timeout(Some(idle)).ok();
+        let (id, (outlet, outgoing)) = (self.next_id(), mpsc::channel());
+        self.inputs.send(Input::Opened(id, outlet)).ok();
+        connection::serve(stream, outgoing, |message| self.tell(Event::Received(id, message)));
+        self.tell(Event::Closed(id));
+    }
+
+    fn next_id(&self) -> ConnectionId {
+        ConnectionId(self.opened.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn tell(&self, event: Event) {
+        self.inputs.send(Input::Event(event)).ok();
+    }
+}
+
+impl lockstep_http::Coordinator for Door {
+    fn probe(&self, answer: Answer<Role>) {
+        self.inputs.send(Input::Probe(answer)).ok();
+    }
+
+    fn call(&self, request: Request, answer: Answer<Reply>) -> Box<dyn Send> {
+        let id = self.next_id();
+        self.inputs.send(Input::Called(id, answer)).ok();
+        self.tell(Event::Received(id, ToCoordinator::Request(self.coordinator, Box::new(request))));
+        Box::new(Call(self.clone(), id))
+    }
+
+    fn usage(&self) -> Usage {
+        host::own_usage()
+    }
+}
+
+/// Hangs up when dropped.
+struct Call(Door, ConnectionId);
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.0.tell(Event::Closed(self.1));
+    }
+}

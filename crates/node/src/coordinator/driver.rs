@@ -1,0 +1,83 @@
+//! Carries out what a coordinator's machine decides.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use lockstep_control::ConnectionId;
+use lockstep_control::coordinator::{Action, Coordinator, Event};
+use lockstep_http::{Answer, Role};
+use lockstep_protocol::{FromCoordinator, Reply};
+
+use super::door::{Door, Input};
+use crate::connection::Outlets;
+use crate::event_loop::Driver;
+use crate::operations::Operations;
+use crate::{Error, host, http};
+
+pub(super) struct CoordinatorDriver {
+    door: Door,
+    operations: Operations,
+    outlets: Outlets<FromCoordinator>,
+    /// The connections within this process, which HTTP makes.
+    calls: HashMap<ConnectionId, Answer<Reply>>,
+}
+
+impl CoordinatorDriver {
+    pub fn new(door: Door, operations: Operations) -> CoordinatorDriver {
+        CoordinatorDriver { door, operations, outlets: Outlets::new(), calls: HashMap::new() }
+    }
+
+    fn send(&mut self, id: ConnectionId, mut message: FromCoordinator) {
+        if let FromCoordinator::Reply(reply) = &mut message
+            && let Reply::Cluster { status, .. } = &mut **reply
+        {
+            status.coordinator = host::own_usage();
+        }
+        match (self.calls.remove(&id), message) {
+            (Some(answer), FromCoordinator::Reply(reply)) => answer.give(*reply),
+            (_, message) => self.outlets.send(id, message),
+        }
+    }
+}
+
+impl Driver<Coordinator> for CoordinatorDriver {
+    type Input = Input;
+
+    fn receive(&mut self, input: Input, coordinator: &Coordinator) -> Option<Event> {
+        match input {
+            Input::Opened(id, outlet) => self.outlets.open(id, outlet),
+            Input::Called(id, answer) => drop(self.calls.insert(id, answer)),
+            Input::Probe(answer) => answer.give(role_of(coordinator)),
+            Input::Event(event) => {
+                if let Event::Closed(id) = event {
+                    self.outlets.close(id);
+                    self.calls.remove(&id);
+                }
+                return Some(event);
+            }
+        }
+        None
+    }
+
+    fn perform(&mut self, action: Action) -> ControlFlow<Result<(), Error>> {
+        match action {
+            Action::Send(id, message) => self.send(id, message),
+            Action::Close(id) => self.outlets.close(id),
+            Action::Perform(id, operation) => {
+                let door = self.door.clone();
+                self.operations.start(operation, move |outcome| door.tell(Event::Answered(id, outcome)));
+            }
+            Action::Exit(reason) => return ControlFlow::Break(Err(Error::Refused(reason))),
+            Action::Leave => return ControlFlow::Break(Ok(())),
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn role_of(coordinator: &Coordinator) -> Role {
+    if coordinator.is_leading() {
+        return Role::Leader;
+    }
+    let in_reach = coordinator.leader_beacon().filter(|beacon| http::confined_to(beacon).is_none());
+    Role::Standby { leader_url: in_reach.map(|beacon| beacon.url) }
+}

@@ -1,0 +1,84 @@
+//! How a coordinator's process starts.
+
+mod door;
+mod driver;
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use lockstep_control::Tick;
+use lockstep_control::coordinator::{Config, Coordinator, Event};
+use lockstep_protocol::Tls;
+use lockstep_security::Secret;
+
+use self::door::Door;
+use self::driver::CoordinatorDriver;
+use crate::connection::Keyring;
+use crate::connection::port::Port;
+use crate::http::HttpPort;
+use crate::notice::Notice;
+use crate::operations::{Operations, await_store};
+use crate::{Error, event_loop, host};
+
+/// A connection that says nothing for this long, or for the failure timeout if longer, is a vanished
+/// client's.
+const IDLE_CONNECTION: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorOptions {
+    pub store_url: String,
+    pub listen: String,
+    /// The address that workers and clients dial, if not the one listened on.
+    pub advertise: Option<String>,
+    /// Where to serve the job page, the API, metrics and probes.
+    pub http: String,
+    /// How long a process or a link may be silent before it is taken for lost.
+    pub failure_timeout: Duration,
+    pub max_queued_jobs: u32,
+    /// How many workers may save to or restore from the store at once.
+    pub max_store_transfers: u32,
+    /// For all of those together.
+    pub store_bytes_per_second: Option<u64>,
+    /// How long an ended job stays listed, with its history.
+    pub retention: Duration,
+    /// The cluster ends with this process, so its claims on outputs are void once the process is gone.
+    pub ephemeral: bool,
+}
+
+/// Runs a coordinator, as leader or standby, until SIGTERM or for as long as its store is usable.
+pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
+    let notice = Notice::listen()?;
+    let operations = Operations::default();
+    let store = operations.store(&options.store_url)?;
+    // The secret comes first, so that a folder that is new is made private.
+    let secret = await_store(|| Secret::read_or_create(&store))?;
+    await_store(|| store.check_atomic_create())?;
+    let port = Port::open(&options.listen, options.advertise)?;
+    let http_port = HttpPort::open(&options.http, &port.advertised)?;
+    let config = Config {
+        store_url: store.url().to_owned(),
+        address: port.advertised.clone(),
+        url: http_port.url.clone(),
+        failure_timeout: options.failure_timeout,
+        max_queued_jobs: options.max_queued_jobs,
+        max_store_transfers: options.max_store_transfers,
+        store_bytes_per_second: options.store_bytes_per_second,
+        retention: options.retention,
+        ephemeral: options.ephemeral.then(host::own_process).flatten(),
+        unix_time_at_zero: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+    };
+    let coordinator = Coordinator::new(config, host::random(), Tick::default());
+
+    let (inputs, inbox) = mpsc::channel();
+    let door = Door::new(coordinator.id(), inputs);
+    http_port
+        .serve(&secret, |listener, token| lockstep_http::serve_coordinator(listener, token, door.clone()))?;
+    let messenger = door.clone();
+    notice.pass_to(move || messenger.tell(Event::Notice));
+    let idle = IDLE_CONNECTION.max(2 * options.failure_timeout);
+    let keyring = Keyring::new(store.clone(), Tls::default());
+    keyring.adopt(&secret);
+    let driver = CoordinatorDriver::new(door.clone(), operations);
+    port.accept_all(keyring, move |connection| door.serve(connection.stream, idle))?;
+    event_loop::run(coordinator, driver, inbox)
+}

@@ -1,0 +1,170 @@
+//! Carries out what a worker's machine decides, and tells it when a connection or its executor ends.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::TcpStream;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
+
+use lockstep_control::ConnectionId;
+use lockstep_control::worker::{Action, Event, ExecutorId, Worker};
+use lockstep_http::{Answer, WorkerHealth};
+use lockstep_protocol::{Call, Progress, ToCoordinator, ToExecutor};
+use lockstep_security::Stream;
+use parking_lot::Mutex;
+
+use super::executor::Executor;
+use crate::connection::{self, Complaints, HANDSHAKE_PATIENCE, Keyring, Outlets};
+use crate::event_loop::{Driver, spawn};
+use crate::operations::Operations;
+use crate::{Error, host};
+
+const DIAL_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(super) enum Input {
+    Peer(Call, TcpStream),
+    Probe(Answer<WorkerHealth>),
+    Event(Event),
+}
+
+pub(super) struct WorkerDriver {
+    inputs: Sender<Input>,
+    operations: Operations,
+    keyring: Keyring,
+    complaints: Arc<Mutex<Complaints>>,
+    program: PathBuf,
+    outlets: Outlets<ToCoordinator>,
+    /// Dropping one kills it.
+    executors: HashMap<ExecutorId, Executor>,
+}
+
+impl WorkerDriver {
+    /// `program` is what executors are started from.
+    pub fn new(
+        inputs: Sender<Input>,
+        operations: Operations,
+        keyring: Keyring,
+        program: PathBuf,
+    ) -> WorkerDriver {
+        let (complaints, executors) = Default::default();
+        WorkerDriver { inputs, operations, keyring, complaints, program, outlets: Outlets::new(), executors }
+    }
+
+    pub fn teller(&self) -> impl Fn(Event) + Clone + Send + Sync + 'static {
+        let inputs = self.inputs.clone();
+        move |event| drop(inputs.send(Input::Event(event)))
+    }
+
+    fn dial(&mut self, id: ConnectionId, address: String) {
+        let (outlet, outgoing) = mpsc::channel();
+        self.outlets.open(id, outlet);
+        let (tell, keyring, complaints) = (self.teller(), self.keyring.clone(), self.complaints.clone());
+        let converse = move || {
+            let error = match connect(&address, &keyring, &complaints) {
+                Ok(stream) => {
+                    connection::serve(stream, outgoing, |message| tell(Event::Received(id, message)))
+                }
+                Err(error) => error,
+            };
+            tracing::debug!("no connection to the coordinator at {address}: {error}");
+            tell(Event::Closed(id));
+        };
+        if spawn("receive", converse).is_err() {
+            self.teller()(Event::Closed(id));
+        }
+    }
+
+    fn instruct(&self, id: ExecutorId, message: ToExecutor) {
+        let Some(executor) = self.executors.get(&id) else { return };
+        if let ToExecutor::Begin(..) = message {
+            let identity = self.keyring.known().expect("a coordinator has been met");
+            executor.send(ToExecutor::Credentials(identity.credentials().clone()), None);
+        }
+        executor.send(message, None);
+    }
+
+    fn start_executor(&mut self, id: ExecutorId) {
+        let (tell_progress, tell_exit) = (self.teller(), self.teller());
+        let on_progress = move |mut progress: Progress| {
+            let own_bytes = host::own_peak_memory_bytes();
+            progress.own.memory_bytes += own_bytes;
+            progress.own.peak_memory_bytes += own_bytes;
+            tell_progress(Event::Progress(id, Box::new(progress)));
+        };
+        match Executor::start(&self.program, on_progress, move |how| {
+            tell_exit(Event::ExecutorExited(id, how))
+        }) {
+            Ok(executor) => drop(self.executors.insert(id, executor)),
+            Err(error) => {
+                self.teller()(Event::ExecutorUnavailable(id, format!("{}: {error}", self.program.display())))
+            }
+        }
+    }
+}
+
+impl Driver<Worker> for WorkerDriver {
+    type Input = Input;
+
+    fn receive(&mut self, input: Input, worker: &Worker) -> Option<Event> {
+        match input {
+            // A peer that is ahead of us is hung up on, and dials again.
+            Input::Peer(call, socket) => {
+                let executor = self.executors.get(&worker.executor_for(call.hello.job)?)?;
+                executor.send(ToExecutor::Peer(call), Some(socket.into()));
+                None
+            }
+            Input::Probe(answer) => {
+                answer.give(WorkerHealth {
+                    following: worker.is_following(),
+                    threads: worker.resources().threads,
+                    memory_limit_bytes: worker.resources().memory_bytes,
+                    usage: host::own_usage(),
+                    progress: worker.progress(),
+                });
+                None
+            }
+            Input::Event(event) => {
+                if let Event::Closed(id) = event {
+                    self.outlets.close(id);
+                }
+                Some(event)
+            }
+        }
+    }
+
+    fn perform(&mut self, action: Action) -> ControlFlow<Result<(), Error>> {
+        match action {
+            Action::Dial(id, address) => self.dial(id, address),
+            Action::Send(id, message) => self.outlets.send(id, message),
+            Action::Close(id) => self.outlets.close(id),
+            Action::Perform(id, operation) => {
+                let tell = self.teller();
+                self.operations.start(operation, move |outcome| tell(Event::Answered(id, outcome)));
+            }
+            Action::StartExecutor(id) => self.start_executor(id),
+            Action::Instruct(id, message) => self.instruct(id, message),
+            Action::KillExecutor(id) => drop(self.executors.remove(&id)),
+            Action::Leave => return ControlFlow::Break(Ok(())),
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// A coordinator that is gone is no news, but one that cannot be talked to needs an operator.
+fn connect(address: &str, keyring: &Keyring, complaints: &Mutex<Complaints>) -> io::Result<Stream> {
+    let complain =
+        |why: &_| complaints.lock().make(format_args!("cannot join the coordinator at {address}"), why);
+    let identity = keyring.load().map_err(|error| io::Error::other(error).into());
+    let identity = identity.inspect_err(complain)?;
+    let secured =
+        connection::secure(connection::dial(address, DIAL_PATIENCE)?, &identity, HANDSHAKE_PATIENCE);
+    Ok(secured.inspect_err(|failure| {
+        keyring.heed(failure);
+        if failure.is_refusal() {
+            complain(failure);
+        }
+    })?)
+}

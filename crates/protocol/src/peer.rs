@@ -1,0 +1,24 @@
+//! From one executor to another's worker, to begin a link. `lockstep-net` has the frames that follow.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, JobKey, Rank};
+
+/// The first message on any connection to a worker's port.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerHello {
+    pub job: JobKey,
+    pub attempt: Attempt,
+    pub from: Rank,
+    pub to: Rank,
+    /// If not, the caller wants no link yet. It only says that it is alive, and should be waited for.
+    pub is_ready: bool,
+}
+
+/// A peer's greeting, with what the peer and the worker agreed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub hello: PeerHello,
+    /// Whether the executors have a TLS session of their own to begin.
+    pub needs_session: bool,
+}

@@ -1,0 +1,138 @@
+//! From an executor to the coordinator, by way of its worker.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, Findings, Rank, SavedFile, Series, Timing};
+
+/// All that an executor knows of its current attempt. It is sent at once when anything changes that
+/// the coordinator acts on, and otherwise ten times a second, as the executor's sign of life.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// 0 before the first [`crate::ToExecutor::Begin`].
+    pub attempt: Attempt,
+    pub phase: Phase,
+    /// The superstep being computed, which is also how many are behind.
+    pub superstep: u64,
+    pub last_superstep: Option<u64>,
+    /// Of this member's loading, from 0 to 1.
+    pub loaded_fraction: f64,
+    /// Of the whole job, as agreed at the last barrier.
+    pub totals: Totals,
+    pub own: Share,
+    pub wants_permit: bool,
+    /// The partitions that this executor has saved, in this attempt or an earlier one.
+    pub graph: Vec<SavedFile>,
+    /// The job's partitions are those of its prepared input, so all are durable and none will be saved.
+    pub uses_prepared_partitions: bool,
+    /// This member's file of the newest snapshot of this attempt, once it is durable.
+    pub checkpoint: Option<CheckpointPart>,
+    /// The names in the staging folder of this member's durable parts; set with [`Phase::Finished`].
+    pub parts: Vec<String>,
+    /// Set while work that the job cannot do without is retried: the store is down, a disk is full.
+    pub waiting_for: Option<String>,
+    /// Set while saving the graph or a snapshot is retried. The member computes on.
+    pub cannot_save: Option<String>,
+    /// For how long the store has not answered even a small read, while this member had work with storage.
+    pub store_silence: Duration,
+    /// Set when this member has given the attempt up. It then waits for the next.
+    pub trouble: Option<Trouble>,
+    /// Of a checkup.
+    pub findings: Option<Box<Findings>>,
+    /// Set if this member was blocked on its peers at the moment of the report.
+    pub wait: Option<Wait>,
+    /// Only from the first member.
+    pub series: Option<Box<Series>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Wait {
+    /// The neighbours that have yet to end this leg of the round, or to take what is queued for them.
+    pub peers: Vec<Rank>,
+    pub lasted: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Phase {
+    /// Connecting, and getting partitions and state from memory, the store or the input.
+    #[default]
+    Loading,
+    Running,
+    /// Every vertex has halted and no message is in flight. The final state is being checkpointed, so
+    /// that a loss while writing redoes no superstep.
+    Halted,
+    Writing,
+    Finished,
+}
+
+/// The counters go back with a rollback, so they describe the one history that gives the answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Totals {
+    pub vertices: u64,
+    pub edges: u64,
+    pub messages_sent: u64,
+    pub messages_received: u64,
+    pub network_bytes: u64,
+    pub spilled_bytes: u64,
+}
+
+/// One member's part of the job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    pub vertices: u64,
+    pub edges: u64,
+    /// Sent in this attempt's supersteps.
+    pub network_bytes: u64,
+    /// Over this executor's life.
+    pub input_bytes_read: u64,
+    /// Resident, now and at most. The executor's own; the worker adds its part on the way.
+    pub memory_bytes: u64,
+    pub peak_memory_bytes: u64,
+    /// Time in this attempt's supersteps that was not spent waiting for peers.
+    pub busy: Duration,
+    /// What that time was spent on, in units of about one edge, comparable between members.
+    pub work: u64,
+    /// The part of that time that went to writing to links and reading from them.
+    pub on_links: Duration,
+    /// The rest of the supersteps' time.
+    pub blocked: Duration,
+    /// The memory that this member needs for its partitions, once known.
+    pub footprint: Option<Footprint>,
+    pub links: u32,
+    pub timing: Timing,
+}
+
+/// A worker that holds `n` of a job's partitions needs `fixed_bytes + n * partition_bytes`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Footprint {
+    pub fixed_bytes: u64,
+    pub partition_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckpointPart {
+    pub superstep: u64,
+    pub file: SavedFile,
+    /// The time that copying and encoding took from the computation.
+    pub cost: Duration,
+}
+
+/// Why a member gave an attempt up, sorted by what the coordinator does next.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// Another attempt would end the same way: bad input, a program that panics. Fail the job.
+    Fatal(String),
+    /// The link to this peer broke, or could not be made, or was silent for the failure timeout.
+    /// A member that gives up keeps its other links open and alive until the next attempt, so this
+    /// is evidence about that one link.
+    Unreachable(Rank),
+    /// A file of the checkpoint to restore is missing or corrupt. Fall back to an older one.
+    CheckpointDamaged(String),
+    /// This member's partitions do not fit its memory. Deal them anew, pause, or fail.
+    OutOfMemory(Footprint),
+    /// This machine cannot do its part: its scratch disk is full, say. Go on without it.
+    Unfit(String),
+    /// The executor died, or message counts did not reconcile. Roll back, but not for ever.
+    Broken(String),
+}
