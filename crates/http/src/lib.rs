@@ -9,7 +9,6 @@ mod coordinator;
 mod guard;
 mod metrics;
 mod probe;
-mod redact;
 mod respond;
 mod server;
 mod worker;

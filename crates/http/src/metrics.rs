@@ -72,7 +72,11 @@ pub(crate) fn of_leader(cluster: &ClusterStatus, in_doubt: bool) -> Response {
     let failed_at = failed.filter_map(|job| job.ended_unix_seconds).fold(0.0, f64::max);
     let help = "When a job last failed, or 0.";
     scrape.one("lockstep_last_job_failure_timestamp_seconds", help, failed_at);
+    add_open_jobs(&scrape, cluster);
+    scrape.finish()
+}
 
+fn add_open_jobs(scrape: &Scrape, cluster: &ClusterStatus) {
     // Prometheus keeps the label `job` for itself.
     let open =
         || cluster.jobs.iter().filter(|job| !job.state.has_ended()).map(|job| (job.job.0.as_str(), job));
@@ -96,7 +100,6 @@ pub(crate) fn of_leader(cluster: &ClusterStatus, in_doubt: bool) -> Response {
     });
     let help = "The fullest worker's peak memory, over its limit.";
     scrape.family("lockstep_job_peak_memory_ratio", help, ["job_id"], fullest);
-    scrape.finish()
 }
 
 pub(crate) fn of_worker(health: &WorkerHealth) -> Response {

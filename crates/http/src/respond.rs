@@ -4,10 +4,10 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, StatusCode};
+use lockstep_store::mask_credentials;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::redact::redact;
 use crate::server::Head;
 
 pub(crate) type Response = hyper::Response<Full<Bytes>>;
@@ -31,7 +31,7 @@ pub(crate) fn with(code: StatusCode, content_type: &'static str, body: impl Into
 
 /// All JSON is made here, so none of it holds a URL's credentials.
 pub(crate) fn to_json(value: &impl Serialize) -> Bytes {
-    redact(&serde_json::to_string(value).expect("what is served is plain data")).into()
+    mask_credentials(&serde_json::to_string(value).expect("what is served is plain data")).into()
 }
 
 pub(crate) fn json(code: StatusCode, value: &impl Serialize) -> Response {

@@ -17,15 +17,29 @@ static SECRETS: LazyLock<Vec<String>> = LazyLock::new(|| {
     variables.filter(|(name, value)| is_secret(name, value)).map(|(_, value)| value).collect()
 });
 
-/// Masks each URL's user and password, the query of one for HTTP, and the environment's keys to buckets.
+/// Masks each URL's user, password and query, and the environment's keys to buckets. JSON stays valid, since no
+/// quote or escape is touched.
 ///
 /// ```
-/// let masked = lockstep_store::mask_credentials("no answer from http://ann:p@ss@host/a@b?sig=1 for s3://b/c?");
-/// assert_eq!(masked, "no answer from http://***@host/a@b?*** for s3://b/c?");
+/// let masked = lockstep_store::mask_credentials("no answer from http://ann:p@ss@host/a?sig=1 for s3://b/c?");
+/// assert_eq!(masked, "no answer from http://***@host/a?*** for s3://b/c?");
 /// ```
 pub fn mask_credentials(text: &str) -> String {
     let text = SECRETS.iter().fold(text.to_owned(), |text, secret| text.replace(secret, MASK));
-    text.split_inclusive(ends_a_url).map(mask_url).collect()
+    let (mut safe, mut rest) = (String::with_capacity(text.len()), text.as_str());
+    while let Some((before, after)) = rest.split_once("://") {
+        safe += before;
+        let is_http = safe.ends_with("http") || safe.ends_with("https");
+        let end = after.find(|it: char| it.is_whitespace() || "\\\"".contains(it)).unwrap_or(after.len());
+        // In a list of URLs the next one starts within this one.
+        let end = after[..end].find("://").filter(|&next| !after[..next].contains('?')).unwrap_or(end);
+        safe += "://";
+        let place = after_login(&after[..end]).inspect(|_| safe += MASK).unwrap_or(&after[..end]);
+        let (address, query) = split_off_query(place, is_http);
+        safe.extend([address, query.map_or("", |_| MASK)]);
+        rest = &after[end - place.len() + address.len() + query.map_or(0, str::len)..];
+    }
+    safe + rest
 }
 
 fn is_secret(name: &str, value: &str) -> bool {
@@ -34,24 +48,25 @@ fn is_secret(name: &str, value: &str) -> bool {
         && value.len() >= SHORTEST_SECRET_BYTES
 }
 
-fn ends_a_url(character: char) -> bool {
-    character.is_whitespace() || "\\\"'<>".contains(character)
-}
-
-/// `word` ends with its separator, if it has one.
-fn mask_url(word: &str) -> String {
-    let Some((scheme, rest)) = word.split_once("://") else { return word.to_owned() };
-    // A password may have a slash in it, as Amazon's do. A host has no colon but that before its port.
-    let authority = rest.split('/').next().unwrap_or(rest);
+/// From the `@` that ends the login, if there is one. `url` comes without its scheme.
+fn after_login(url: &str) -> Option<&str> {
+    // A password may hold anything, as Amazon's do slashes. A host has no colon but that before its port.
+    let authority = url.split(['/', '?']).next()?;
     let is_port = |text: &str| text.bytes().all(|it| it.is_ascii_digit());
     let has_password = authority.rsplit_once(':').is_some_and(|(_, after)| !is_port(after));
-    let user_end = authority.rfind('@').or_else(|| rest.find('@').filter(|_| has_password));
-    let mut rest = user_end.map_or(rest.to_owned(), |end| format!("{MASK}{}", &rest[end..]));
-    if let Some(query) = rest.find('?').filter(|_| scheme.ends_with("http") || scheme.ends_with("https")) {
-        let end = rest.trim_end_matches(|it: char| ends_a_url(it) || "),:;".contains(it)).len();
-        rest.replace_range(query + 1..end, MASK);
-    }
-    format!("{scheme}://{rest}")
+    let first = url.find('@').filter(|_| has_password || authority.contains('@'))?;
+    let query = url[first..].find('?').map_or(url.len(), |query| first + query);
+    Some(&url[url[..query].rfind('@')?..])
+}
+
+/// Gives all up to the query, and the query without any punctuation that the text goes on with.
+fn split_off_query(place: &str, is_http: bool) -> (&str, Option<&str>) {
+    // In a bucket's URL, a question mark with no parameter after it belongs to a glob.
+    let Some(mark) = place.find('?').filter(|&mark| is_http || place[mark..].contains('=')) else {
+        return (place, None);
+    };
+    let (address, rest) = place.split_at(mark + 1);
+    (address, rest.split(['<', '>']).next().map(|query| query.trim_end_matches(['\'', ')', ',', ':', ';'])))
 }
 
 #[cfg(test)]
@@ -59,13 +74,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn credentials_are_masked_and_all_else_stays() {
+    fn logins_and_queries_are_masked() {
         for (text, masked) in [
             ("'s3://id:se/cr+et@bucket/path' is wrong", "'s3://***@bucket/path' is wrong"),
+            ("no s3://key:se/c+r@t@bucket/edges here", "no s3://***@bucket/edges here"),
+            ("s3://key:p@ss/w'rd@bucket s3://key:se?cret@b?c=d@e&f", "s3://***@bucket s3://***@b?***"),
+            ("https://token@host/a", "https://***@host/a"),
             ("url (https://host/blob?sv=1&sig=abc): no", "url (https://host/blob?***): no"),
-            ("http://host:80/ann@home and s3://bucket/a@b", "http://host:80/ann@home and s3://bucket/a@b"),
+            ("<a>http://host?abc</a><b>az://box?sig=x</b>", "<a>http://host?***</a><b>az://box?***</b>"),
+            (r#"{"a":"\"az://box/a?sv=1&sig=x\"\n"}"#, r#"{"a":"\"az://box/a?***\"\n"}"#),
+            ("http://host/?next=http://other&key=x gs://a:b@c?d=e", "http://host/?*** gs://***@c?***"),
+            ("s3://one/a,s3://key:secret@two/b", "s3://one/a,s3://***@two/b"),
         ] {
             assert_eq!(mask_credentials(text), masked);
+        }
+    }
+
+    #[test]
+    fn other_text_is_kept() {
+        let urls = ["s3://bucket/part-?.tsv", "s3://bucket/me@home", "http://host:80/ann@home a@b why?x=é"];
+        for text in ["", "://"].into_iter().chain(urls) {
+            assert_eq!(mask_credentials(text), text);
         }
     }
 }

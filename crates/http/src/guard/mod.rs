@@ -131,5 +131,4 @@ impl From<Refusal> for Response {
 }
 
 #[cfg(test)]
-#[path = "guard_tests.rs"]
 mod tests;
