@@ -7,19 +7,16 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod args;
-mod builtin;
-mod command;
+mod choice;
 mod commands;
-mod compiled;
 mod display;
 mod driver;
 mod local;
 mod logging;
 mod own_binary;
-mod submission;
 
 #[doc(hidden)]
-pub use command::command;
+pub use commands::command;
 pub use lockstep_program::*;
 pub use lockstep_programs as programs;
 pub use own_binary::main;

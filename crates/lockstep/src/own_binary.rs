@@ -15,9 +15,9 @@ use crate::args::{
     self, CancelArgs, Choice, CoordinatorArgs, ParameterArgs, RunArgs, StatusArgs, SubmitArgs, UsageError,
     WaitArgs, WorkerArgs,
 };
-use crate::commands::{job, run, serve};
-use crate::submission::ChosenProgram;
-use crate::{command, display, local, logging};
+use crate::choice::ChosenProgram;
+use crate::commands::{exit_code, job, run, serve};
+use crate::{display, local, logging};
 
 /// The whole `main` of a binary that runs program `P`.
 ///
@@ -62,7 +62,7 @@ use crate::{command, display, local, logging};
 pub fn main<P: Program>() -> ExitCode {
     let command: Command<P> = args::parse();
     logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
-    command::exit_code(match command {
+    exit_code(match command {
         Command::Run(args) => run::run(args),
         Command::Submit(args) => job::submit(args),
         Command::Status(args) => job::status(args),

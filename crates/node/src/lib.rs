@@ -22,7 +22,7 @@ mod notice;
 mod operations;
 mod worker;
 
-pub use client::{Client, Link};
+pub use client::{Client, PageLink, Submission};
 pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
 pub use host::machine_memory_bytes;

@@ -3,9 +3,11 @@
 mod cluster;
 mod doctor;
 mod graphs;
+mod input;
 mod job;
 mod parameters;
 mod prepare;
+mod program;
 pub mod values;
 
 use std::fmt;
@@ -15,9 +17,11 @@ use clap::{Args, Parser, ValueEnum};
 pub use cluster::*;
 pub use doctor::*;
 pub use graphs::*;
+pub use input::*;
 pub use job::*;
 pub use parameters::*;
 pub use prepare::*;
+pub use program::*;
 
 /// Runs PageRank, shortest paths and components on graphs too large for one machine.
 #[derive(Parser)]

@@ -3,11 +3,10 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use lockstep_protocol::{Ids, JobId, JobSpec, OutputFormat, ProgramSpec};
+use lockstep_protocol::{Ids, JobId, JobSpec, OutputFormat, ProgramSpec, check_worker_counts};
 
-use super::job::{check_worker_counts, job_id};
 use super::{InputArgs, PolicyArgs, ResourceArgs, UsageError, values};
-use crate::builtin;
+use crate::choice::builtin;
 
 #[derive(Args)]
 pub struct PrepareArgs {
@@ -30,7 +29,7 @@ pub struct PrepareArgs {
     #[arg(long, value_name = "M", value_parser = values::count)]
     min_workers: Option<u32>,
     /// Name the job; preparing the same graph under this name again waits for that job, not a second
-    #[arg(long = "job-id", value_name = "NAME", value_parser = job_id)]
+    #[arg(long = "job-id", value_name = "NAME", value_parser = values::job_id)]
     pub id: Option<JobId>,
     /// Write the job's final status to this file as JSON, however it ends
     #[arg(long, value_name = "FILE")]
@@ -45,7 +44,7 @@ pub struct PrepareArgs {
 
 impl PrepareArgs {
     pub fn to_spec(&self) -> Result<JobSpec, UsageError> {
-        check_worker_counts(self.workers, self.min_workers)?;
+        check_worker_counts(self.workers, self.min_workers).map_err(UsageError)?;
         let spec = JobSpec {
             program: ProgramSpec { name: "prepare".to_owned(), parameters: Default::default(), code: None },
             input: self.input.to_spec(),

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lockstep_formats::Share;
 use lockstep_generate::{Base, Recipe};
-use lockstep_protocol::{Exchange, Ids, OutputFormat, Tls};
+use lockstep_protocol::{Exchange, Ids, JobId, OutputFormat, Tls};
 
 /// Makes a relative path absolute, since the processes that use it have other working directories.
 pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
@@ -41,6 +41,11 @@ pub fn size_bytes(text: &str) -> Result<u64, &'static str> {
 pub fn duration(text: &str) -> Result<Duration, &'static str> {
     let duration = humantime::parse_duration(text).ok();
     duration.filter(|duration| !duration.is_zero()).ok_or("expected a time above 0, such as 500ms or 30s")
+}
+
+pub fn job_id(text: &str) -> Result<JobId, &'static str> {
+    let is_valid = !text.is_empty() && !text.contains(char::is_control);
+    is_valid.then(|| JobId(text.into())).ok_or("expected a name, on one line")
 }
 
 pub fn file_format() -> impl TypedValueParser<Value = OutputFormat> {

@@ -5,7 +5,8 @@ use clap::CommandFactory;
 use clap::builder::PossibleValuesParser;
 
 use crate::args::{Command, CompletionsArgs, Shell};
-use crate::{builtin, display};
+use crate::choice::builtin;
+use crate::display;
 
 pub fn print(args: CompletionsArgs) -> Result<()> {
     let shell = match args.shell {

@@ -4,6 +4,7 @@ use anyhow::Result;
 use indicatif::HumanCount;
 use lockstep_formats::Files;
 use lockstep_generate::{Base, GraphSpec, Kind, Recipe};
+use lockstep_node::Submission;
 use lockstep_protocol::{InputSpec, JobSpec, OutputFormat, ProgramSpec};
 
 use crate::args::ResourceArgs;
@@ -11,7 +12,6 @@ use crate::commands::job;
 use crate::commands::run::Runner;
 use crate::display;
 use crate::local::ClusterPlan;
-use crate::submission::Submission;
 
 const WORKERS: u32 = 4;
 const TOP_PAGES: usize = 10;

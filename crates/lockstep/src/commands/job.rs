@@ -13,7 +13,7 @@ use crate::display::{self, Progress};
 pub fn submit(args: SubmitArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
     let mut client = Client::connect(&args.store.url)?;
-    let job = submission.send(&mut client)?;
+    let job = client.submit(submission)?;
     if let Some(link) = client.link(Some(&job)) {
         display::note(display::link(&link));
     }
@@ -42,7 +42,7 @@ pub fn wait(args: WaitArgs) -> Result<()> {
 /// Shows a job's progress, and gives its last status.
 pub fn follow(client: &mut Client, job: &JobId) -> Result<JobStatus> {
     let mut progress = Progress::new();
-    Ok(client.wait_with_link(job, |status, link| {
+    Ok(client.wait(job, |status, link| {
         if let Some(link) = link {
             progress.show_link(link);
         }

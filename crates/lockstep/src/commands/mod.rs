@@ -1,10 +1,56 @@
-//! What each command does, once its options are parsed.
+//! The `lockstep` command, and what each of its commands does once the options are parsed.
+//!
+//! Standard output carries only results; progress and logs go to standard error. The exit code is 0
+//! for success, 1 for a failure or a cancelled job, and 2 for wrong usage.
 
-pub mod completions;
-pub mod demo;
-pub mod doctor;
-pub mod graphs;
+mod completions;
+mod demo;
+mod doctor;
+mod graphs;
 pub mod job;
-pub mod prepare;
+mod prepare;
 pub mod run;
 pub mod serve;
+
+use std::process::ExitCode;
+
+use crate::args::{self, Command, UsageError};
+use crate::choice::builtin;
+use crate::{display, driver, local, logging};
+
+/// The whole of the `lockstep` binary.
+pub fn command() -> ExitCode {
+    let command = args::parse();
+    logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
+    driver::watch(&command);
+    let outcome = match command {
+        Command::Demo => demo::demo(),
+        Command::Run(args) => run::run(args),
+        Command::Prepare(args) => prepare::prepare(args),
+        Command::Cluster(args) => serve::cluster(args),
+        Command::Coordinator(args) => serve::coordinator(args),
+        Command::Worker(args) => serve::worker(args),
+        Command::Submit(args) => job::submit(args),
+        Command::Status(args) => job::status(args),
+        Command::Wait(args) => job::wait(args),
+        Command::Cancel(args) => job::cancel(args),
+        Command::Token(store) => job::token(store),
+        Command::Doctor(args) => doctor::doctor(args),
+        Command::Generate(args) => graphs::generate(args),
+        Command::Verify(args) => graphs::verify(args),
+        Command::Completions(args) => completions::print(args),
+        Command::Execute => return builtin::execute(),
+        Command::Sweep => local::sweep(),
+    };
+    exit_code(outcome)
+}
+
+pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    display::error(format_args!("{error:#}"));
+    if error.is::<UsageError>() {
+        display::note("\nFor more information, try '--help'.");
+        return ExitCode::from(2);
+    }
+    ExitCode::FAILURE
+}

@@ -1,12 +1,11 @@
 //! `prepare`: a job whose output is the loaded graph, on a local cluster or a running one.
 
 use anyhow::Result;
-use lockstep_node::Client;
+use lockstep_node::{Client, Submission};
 
 use crate::args::PrepareArgs;
 use crate::commands::{job, run};
 use crate::display;
-use crate::submission::Submission;
 
 pub fn prepare(args: PrepareArgs) -> Result<()> {
     let submission = Submission { spec: args.to_spec()?, id: args.id, code: None };
@@ -14,7 +13,7 @@ pub fn prepare(args: PrepareArgs) -> Result<()> {
         None => run::run_locally(submission, None, args.resources, &args.policy)?,
         Some(url) => {
             let mut client = Client::connect(url)?;
-            let id = submission.send(&mut client)?;
+            let id = client.submit(submission)?;
             display::note(format_args!(
                 "submitted as job {id}, which goes on even if this command is stopped"
             ));

@@ -9,14 +9,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lockstep_node::{Client, Link};
+use lockstep_node::{Client, PageLink, Submission};
 use lockstep_protocol::{JobId, JobState, JobStatus};
 
 use crate::args::{Choice, PolicyArgs, ResourceArgs, RunArgs};
 use crate::commands::job;
 use crate::display::{self, Progress};
 use crate::local::{self, Alarm, ClusterPlan, LocalCluster};
-use crate::submission::Submission;
 
 /// How long a job is given to acknowledge its cancellation before the cluster is stopped regardless.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
@@ -45,7 +44,7 @@ pub fn run_locally(
 enum Event {
     Alarm(Alarm),
     Status(Box<JobStatus>),
-    Link(Link),
+    PageLink(PageLink),
     /// The job was refused, or can no longer be followed.
     ClientFailed(String),
 }
@@ -74,10 +73,10 @@ impl Runner {
         let mut latest = JobStatus { program: submission.spec.program.name.clone(), ..JobStatus::default() };
         let sender = self.sender.clone();
         self.in_background(move |client| {
-            let job = submission.send(client)?;
-            let last = client.wait_with_link(&job, |status, link| {
+            let job = client.submit(submission)?;
+            let last = client.wait(&job, |status, link| {
                 let mut events =
-                    link.map(Event::Link).into_iter().chain([Event::Status(status.clone().into())]);
+                    link.map(Event::PageLink).into_iter().chain([Event::Status(status.clone().into())]);
                 match events.try_for_each(|event| sender.send(event)) {
                     Ok(()) => ControlFlow::Continue(()),
                     Err(_) => ControlFlow::Break(()),
@@ -109,7 +108,7 @@ impl Runner {
                     (latest.state, latest.reason) = (JobState::Failed, Some(reason))
                 }
                 Event::Status(status) => *latest = *status,
-                Event::Link(link) => {
+                Event::PageLink(link) => {
                     progress.show_link(link);
                     continue;
                 }
@@ -137,7 +136,7 @@ impl Runner {
             }
             match self.events.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
                 Ok(Event::Status(status)) => *latest = *status,
-                Ok(Event::Link(_)) => {}
+                Ok(Event::PageLink(_)) => {}
                 Ok(Event::Alarm(Alarm::Broken(_))) if self.cluster.has_coordinator() => {}
                 // It was too late to cancel, so the job is about to be done.
                 Ok(Event::ClientFailed(_)) if has_asked => {}

@@ -7,7 +7,7 @@ use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::{Context, Result};
-use lockstep_node::Link;
+use lockstep_node::PageLink;
 use lockstep_protocol::{JobState, JobStatus};
 use tabwriter::TabWriter;
 use tracing::Level;
@@ -42,7 +42,7 @@ pub fn table(first_row: &str, rows: impl IntoIterator<Item = String>) -> String 
     String::from_utf8_lossy(&aligned.into_inner().expect("writing to memory")).into_owned()
 }
 
-pub fn link(link: &Link) -> String {
+pub fn link(link: &PageLink) -> String {
     let url = &link.url;
     let Some(machine) = &link.confined_to else { return format!("Watch at {url}") };
     let address = url.split('/').nth(2).unwrap_or_default();

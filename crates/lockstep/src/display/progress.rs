@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use lockstep_node::Link;
+use lockstep_node::PageLink;
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use super::{note, state_and_reason, state_name, superstep, unsaved};
@@ -16,7 +16,7 @@ const BAR_STEPS: u64 = 1000;
 pub struct Progress {
     bar: ProgressBar,
     last_line: Option<(JobState, Attempt, Instant)>,
-    link: Option<Link>,
+    link: Option<PageLink>,
 }
 
 impl Progress {
@@ -29,7 +29,7 @@ impl Progress {
     }
 
     /// Shows a link only when it is new, as it is after a change of leader.
-    pub fn show_link(&mut self, link: Link) {
+    pub fn show_link(&mut self, link: PageLink) {
         if self.link.as_ref() != Some(&link) {
             self.bar.suspend(|| note(super::link(&link)));
             self.link = Some(link);

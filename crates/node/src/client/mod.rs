@@ -32,9 +32,17 @@ const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 const SHORTEST_RETRY_DELAY: Duration = Duration::from_millis(2);
 const LONGEST_RETRY_DELAY: Duration = Duration::from_millis(250);
 
+pub struct Submission {
+    /// `None` draws a new one.
+    pub id: Option<JobId>,
+    pub spec: JobSpec,
+    /// What the spec names by [`code::hash`], if anything. It is in the store before the job is in the log.
+    pub code: Option<Bytes>,
+}
+
 /// Where the leader shows a job, or the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Link {
+pub struct PageLink {
     pub url: String,
     /// The other machine on which alone the URL works, as it is on loopback there.
     pub confined_to: Option<String>,
@@ -70,12 +78,12 @@ impl Client {
     }
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
-    /// `code` is what the spec names by [`code::hash`], if anything, and is in the store before that.
-    pub fn submit(&mut self, id: Option<JobId>, spec: JobSpec, code: Option<&Bytes>) -> Result<JobId, Error> {
+    pub fn submit(&mut self, submission: Submission) -> Result<JobId, Error> {
+        let Submission { id, spec, code } = submission;
         let id = id.unwrap_or_else(|| JobId(format!("job-{:012x}", host::random() >> 16)));
         id.check().map_err(Error::Refused)?;
         if let Some(code) = code {
-            self.upload_code(&id, code)?;
+            self.upload_code(&id, &code)?;
         }
         match self.call(Request::Submit(id.clone(), Box::new(spec)), Some(CHANGE_PATIENCE)) {
             Ok(Reply::Submitted) => Ok(id),
@@ -99,10 +107,10 @@ impl Client {
     }
 
     /// By the leader that answered the last call, so it asks nobody. Without a job, to the cluster's page.
-    pub fn link(&self, job: Option<&JobId>) -> Option<Link> {
+    pub fn link(&self, job: Option<&JobId>) -> Option<PageLink> {
         let leader = self.finder.leader()?;
         let url = lockstep_http::page_url(&leader.url, job);
-        Some(Link { url, confined_to: http::confined_to(leader).map(Into::into) })
+        Some(PageLink { url, confined_to: http::confined_to(leader).map(Into::into) })
     }
 
     pub fn history(&mut self, job: &JobId) -> Result<JobHistory, Error> {
@@ -114,20 +122,11 @@ impl Client {
     }
 
     /// Shows about ten statuses a second, and the last at once. Gives the last, or the one that
-    /// `on_status` breaks at. It waits for a coordinator for as long as it takes.
+    /// `on_status` breaks at. It waits for a coordinator for as long as it takes, and the link follows the leader.
     pub fn wait(
         &mut self,
         job: &JobId,
-        mut on_status: impl FnMut(&JobStatus) -> ControlFlow<()>,
-    ) -> Result<JobStatus, Error> {
-        self.wait_with_link(job, |status, _| on_status(status))
-    }
-
-    /// Like [`Client::wait`], with the job's link, which changes with the leader.
-    pub fn wait_with_link(
-        &mut self,
-        job: &JobId,
-        mut on_status: impl FnMut(&JobStatus, Option<Link>) -> ControlFlow<()>,
+        mut on_status: impl FnMut(&JobStatus, Option<PageLink>) -> ControlFlow<()>,
     ) -> Result<JobStatus, Error> {
         let mut status = self.call_about(job, Request::Status, None)?;
         while on_status(&status, self.link(Some(job))).is_continue() && !status.state.has_ended() {

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use lockstep_node::Client;
+use lockstep_node::{Client, Submission};
 use lockstep_protocol::{
     CheckupSpec, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat, Problem, ProgramSpec,
 };
@@ -32,7 +32,8 @@ pub(super) fn check(args: &DoctorArgs, id: JobId, report: &mut Report) -> Result
     let mut client = Client::of(store.clone());
     let present = await_workers(&mut client, url)?;
     let interrupted = catch_signals()?;
-    let job = report.job.insert(client.submit(Some(id.clone()), spec(args, &id), None)?);
+    let submission = Submission { id: Some(id.clone()), spec: spec(args, &id), code: None };
+    let job = report.job.insert(client.submit(submission)?);
     let status = follow(&mut client, job, &interrupted).inspect_err(|_| {
         within(TIDYING_PATIENCE, move || client.cancel(&id));
     })?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use std::{fs, thread};
 
-use lockstep_node::Client;
+use lockstep_node::{Client, Submission};
 use lockstep_protocol::{
     Attempt, Beacon, Code, CodeKind, CoordinatorId, InputSpec, JobId, JobSpec, JobState, JobStatus,
     OutputFormat, ProgramSpec, Term, VERSION,
@@ -168,7 +168,8 @@ fn code_that_is_missing_damaged_or_foreign_fails_its_job_at_once() {
         if let Some(stored) = stored {
             store.put(&format!("jobs/{job}/code/{:032x}", code::hash(named)), stored.clone().into()).unwrap();
         }
-        Client::of(store.clone()).submit(Some(job.clone()), job_of(&site, named), None).unwrap();
+        let submission = Submission { id: Some(job.clone()), spec: job_of(&site, named), code: None };
+        Client::of(store.clone()).submit(submission).unwrap();
         cluster.lockstep(&format!("wait {job}")).exited_with(1, &[phrase]);
         assert_eq!(cluster.status(&job.0).attempt, Attempt(1));
     }

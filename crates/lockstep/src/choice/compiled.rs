@@ -13,7 +13,7 @@ use lockstep_native::Library;
 use lockstep_protocol::{Code, CodeKind, ProgramSpec};
 
 use crate::args;
-use crate::submission::ChosenProgram;
+use crate::choice::ChosenProgram;
 
 /// How `lockstep.compile` exits when it has said what is wrong with the program.
 const REFUSED: i32 = 2;

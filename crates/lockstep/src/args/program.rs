@@ -1,0 +1,83 @@
+//! Options that say which program a job runs, and those of the built-in programs.
+
+use std::collections::BTreeMap;
+
+use clap::Args;
+use lockstep_protocol::{Ids, ProgramSpec};
+
+use super::{ParameterArgs, UsageError};
+use crate::choice::{ChosenProgram, builtin, compiled};
+
+/// `lockstep` has [`ProgramArgs`], and a user's binary has only itself to choose.
+pub trait Choice: Args {
+    fn choose(&self, ids: Ids) -> Result<ChosenProgram, UsageError>;
+}
+
+// The values stay text: it is for the program to say what they may be.
+#[derive(Args)]
+#[command(next_help_heading = "Program")]
+pub struct ProgramArgs {
+    /// pagerank, sssp (shortest paths), bfs (hops), wcc (components), cdlp (communities), lcc (clustering)
+    /// or checksum. To run or submit a program of your own, its FILE.py
+    #[arg(help_heading = "Arguments")]
+    program: String,
+    /// pagerank, cdlp, checksum: how many updates [default: 20; 10 for cdlp; 1000 with --tolerance]
+    #[arg(long, value_name = "K")]
+    iterations: Option<String>,
+    /// pagerank: the chance of following a link [default: 0.85]
+    #[arg(long, value_name = "D")]
+    damping: Option<String>,
+    /// pagerank: stop once an update's absolute changes sum to less than this
+    #[arg(long, value_name = "T")]
+    tolerance: Option<String>,
+    /// pagerank: follow a link in proportion to its weight
+    #[arg(long)]
+    weighted: bool,
+    /// pagerank: start from these vertices, and jump only to them
+    #[arg(long, value_name = "ID[,ID...]", alias = "personalize")]
+    personalise: Vec<String>,
+    /// sssp, bfs: the vertex from which distances are measured; of several, the nearest counts
+    #[arg(long, value_name = "ID[,ID...]")]
+    source: Vec<String>,
+    /// sssp: also write each vertex's predecessor on a shortest path; a source, or a vertex that is
+    /// not reached, is its own
+    #[arg(long)]
+    predecessors: bool,
+    #[command(flatten)]
+    own: ParameterArgs,
+}
+
+impl Choice for ProgramArgs {
+    fn choose(&self, ids: Ids) -> Result<ChosenProgram, UsageError> {
+        if compiled::is_file(&self.program) {
+            let parameters = self.parameters(ids);
+            let mut chosen = compiled::choose(self.program.as_ref(), ids.with_stand_ins(&parameters))
+                .map_err(UsageError)?;
+            chosen.spec.parameters = parameters;
+            return Ok(chosen);
+        }
+        Ok(ChosenProgram { spec: self.to_spec(ids)?, code: None })
+    }
+}
+
+impl ProgramArgs {
+    pub fn to_spec(&self, ids: Ids) -> Result<ProgramSpec, UsageError> {
+        let spec = ProgramSpec { name: self.program.clone(), parameters: self.parameters(ids), code: None };
+        builtin::check(&spec.with(ids.with_stand_ins(&spec.parameters))).map_err(UsageError)?;
+        Ok(spec)
+    }
+
+    fn parameters(&self, ids: Ids) -> BTreeMap<String, String> {
+        let options = [
+            ("iterations", &self.iterations),
+            ("damping", &self.damping),
+            ("tolerance", &self.tolerance),
+            ("weighted", &self.weighted.then(|| "true".into())),
+            ("personalise", &(!self.personalise.is_empty()).then(|| self.personalise.join(ids.separator()))),
+            ("source", &(!self.source.is_empty()).then(|| self.source.join(ids.separator()))),
+            ("predecessors", &self.predecessors.then(|| "true".into())),
+        ];
+        let given = options.into_iter().filter_map(|(name, value)| Some((name.into(), value.clone()?)));
+        given.chain(self.own.to_map(ids)).collect()
+    }
+}
