@@ -14,12 +14,23 @@ def blocks_of(page):
     return re.findall(r"^```python\n(.*?)^```", (ROOT / page).read_text(), re.DOTALL | re.MULTILINE)
 
 
-@pytest.mark.parametrize("page", ["docs/python.md", "docs/programs.md", *filter(blocks_of, ["README.md"])])
-def test_the_examples_of_a_page_run(page, store, temporary):
+def run_page(page, store, check=""):
     blocks = blocks_of(page)
     assert blocks
     script = "\n".join(blocks).replace("s3://bucket/cluster", store).replace("s3://bucket", str(Path.cwd()))
-    Path("page.py").write_text(script)
-    # The README's first example has made these.
-    subprocess.run(["lockstep", "generate", "web", "--scale", "10", "--output", "edges"], check=True)
+    Path("page.py").write_text(script + check)
     subprocess.run([sys.executable, "page.py"], check=True)
+
+
+@pytest.mark.parametrize("page", ["docs/python.md", "docs/programs.md"])
+def test_the_examples_of_a_page_run(page, store, temporary):
+    run_page(page, store)
+
+
+def test_the_readmes_program_gives_the_ranks_of_the_built_in_one(store, temporary):
+    check = """
+import pytest
+built_in = lockstep.pagerank("generated:web?scale=14").to_dict()
+assert ranks.to_dict() == pytest.approx(built_in, rel=1e-9, abs=0)
+"""
+    run_page("README.md", store, check)

@@ -1,0 +1,80 @@
+# The design journal
+
+Each page gives a problem, the options, what was measured, and what failed. Its figures are those of the day, often from
+a busy machine; the current ones are in [docs/](../docs/performance.md). These are the decisions.
+
+## Input and output
+
+- [parsing](parsing.md): One strict parser defines the text format, and vector parsers either take a line or pass it on to that one.
+- [webgraph](webgraph.md): Workers read ranges of a BVGraph through the `webgraph` crate's traits, from marks that the listing holds.
+- [string-ids](string-ids.md): A string's number is its place in byte order, not a hash, so none collide and a site stays together.
+- [loading](loading.md): Dense ids are numbered through a bitmap, and loading keeps the system's allocator, with pages of 4 MiB.
+- [prepared-graphs](prepared-graphs.md): A prepared graph is the partitions as they are, and a plain copy of the edges for jobs that need another layout.
+- [output-format](output-format.md): Parts are Parquet with delta-coded ids, and no compression.
+- [bucket-io](bucket-io.md): A thread reads four splits at once, nothing saved is compressed, and a busy store is asked again for one request only.
+
+## Supersteps
+
+- [placement](placement.md): Partitions are ranges of ids, an edge lies with its source unless that is a hub, and the sender combines.
+- [edge-layout](edge-layout.md): Edges are rows of 16-bit senders, and slots are planned once an attempt, so a superstep ships bare values.
+- [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.
+- [relays](relays.md): Above 64 workers, frames go by row and column, and relays combine them again.
+- [quiet-supersteps](quiet-supersteps.md): A few senders' edges are searched for, until that has cost as much as an index would.
+- [memory](memory.md): Each stage is reckoned against `--memory` before it begins, and only messages spill.
+
+## Long graphs
+
+- [settling](settling.md): A second engine lets each thread settle its own vertices within a superstep, up to a limit that all share.
+- [regions](regions.md): Ids without locality are renumbered by regions while loading, so partitions remain ranges.
+- [components](components.md): `wcc` floods from a pivot and then follows parents' labels, for which programs gained requests.
+- [predecessors](predecessors.md): Ties are broken so that no order of delivery shows, and large answers are checked by conditions.
+
+## Programs
+
+- [program-trait](program-trait.md): Combiners and aggregators are types with an identity, and every worker runs the master step for itself.
+- [built-in-programs](built-in-programs.md): `lcc` keeps its lists in messages, which can spill, and each kind of PageRank is a type of its own.
+- [executor-process](executor-process.md): Each job runs in a child process, which is handed its peers' sockets.
+- [shipping-programs](shipping-programs.md): The executor joins the attempt first, then fetches a user's binary from the store and becomes it.
+- [python-programs](python-programs.md): A Python function is compiled, with numba's types and our own checked operations, not run in batches.
+- [python-package](python-package.md): The package is plain Python that drives the command, not an extension module.
+
+## Failures and control
+
+- [recovery](recovery.md): The graph is saved once and the state often, and loading and recovery are one mechanism.
+- [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
+- [stragglers](stragglers.md): A worker that stays slow is evicted like a lost one, not relieved of some partitions.
+- [handover](handover.md): SIGTERM orders a checkpoint, and the job waits for it no longer than a rollback would cost.
+- [log-and-leadership](log-and-leadership.md): Safety rests on a create-only log alone, with no lease; beacons only decide when to take over.
+- [output-commit](output-commit.md): The output is published only by create-only copies from staging, which is deleted before the job ends.
+- [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.
+- [state-machines](state-machines.md): The coordinator and the worker are pure state machines, and a leader's step recomputes everything.
+- [control-at-scale](control-at-scale.md): A member is told only its own part, and reports, searches and probes slow down as the cluster grows.
+
+## Operations
+
+- [authentication](authentication.md): Every connection begins with mutual TLS, on one raw key that is derived from a secret in the store.
+- [http](http.md): One thread serves HTTP, and callers share paced questions to the coordinator rather than a cache.
+- [history](history.md): Times are added up at the barrier and supersteps merge into spans, so a job's history stays small.
+- [job-page](job-page.md): The coordinator draws the charts with plotters, and the browser builds the rest from the API.
+- [logs](logs.md): A small layer of our own writes flat lines with the job, attempt and superstep, and counts crowds.
+- [retention](retention.md): An expired job keeps its id and last status, and ages go by the store's clock.
+- [doctor](doctor.md): A checkup is a job with one attempt, and only user-mode time counts as computing.
+- [local-cluster](local-cluster.md): The kernel ends a local cluster with its parent, and a sweeper process removes its files.
+- [launchers](launchers.md): Slurm, Ray or Kubernetes places and restarts the processes, each through a thin wrapper.
+
+## Testing
+
+- [generate-and-verify](generate-and-verify.md): A generated vertex's edges depend only on the seed and its id, and the reference is plain code.
+- [generated-input](generated-input.md): Huge graphs are joined copies of a small one, so their ranks follow from the original's.
+- [simulator](simulator.md): The control code that ships runs among simulated clocks, links and stores, and replays from a seed.
+- [fault-campaign](fault-campaign.md): Real clusters are dealt random faults, and a program checks what their clients saw.
+- [storage-faults](storage-faults.md): Faults of storage come from a proxy or a preloaded library, so the product has no seam for tests.
+- [faults-on-machines](faults-on-machines.md): Clients are recorded first and judged later, and a fault that missed its job fails the check.
+- [fuzzing](fuzzing.md): The decoders are fuzzed behind their checksums, from seeds that the real encoders make.
+- [test-time](test-time.md): To pass in 15 minutes on two cores, less generic code is compiled, and the heavy tests run apart.
+
+## Measuring
+
+- [baseline](baseline.md): Later versions are timed in turn with `d119af3`, through the public commands alone.
+- [peers](peers.md): Each other engine runs its own PageRank, in the fastest ordinary set-up that we found.
+- [benchmarks-on-machines](benchmarks-on-machines.md): The store is SeaweedFS on many machines, and each victim deals its own fault.
