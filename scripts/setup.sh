@@ -14,8 +14,9 @@ install_system_packages() {
     echo "Installing $*" >&2
     as_root=
     [ "$(id -u)" = 0 ] || as_root=sudo
+    [ -z "$as_root" ] || have sudo || fail "as root, run 'apt-get install $*', and try again"
     $as_root apt-get update -qq
-    $as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$@"
+    $as_root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$@" >/dev/null
 }
 
 need_debian_packages() {
