@@ -1,6 +1,7 @@
 """A user's two ways to a cluster, the command and HTTP, and the file in which its replies are noted."""
 
 import json
+import re
 import subprocess
 import threading
 import time
@@ -69,10 +70,17 @@ class Client:
         self.token = insist(lambda: self.call("token")["stdout"] or None)
 
     def http(self, address, path, method="GET", timeout_seconds=10):
-        """The code, and the JSON of a 200."""
+        """The code, and the body of a 200: text for the metrics, and otherwise JSON."""
         headers = {"Authorization": f"Bearer {self.token}"}
         code, body = storage.request(address, method, path, None, headers, timeout_seconds)
-        return code, json.loads(body) if code == 200 else None
+        if code != 200:
+            return code, None
+        return code, body.decode() if path == "/metrics" else json.loads(body)
+
+    def is_in_doubt(self, address):
+        """Whether a leader says that it has not seen the store lately. None if it does not say."""
+        found = re.search(r"^lockstep_leader_in_doubt (\S+)", self.http(address, "/metrics")[1] or "", re.M)
+        return found and float(found[1]) != 0
 
     def ask_leader(self, path, method="GET", timeout_seconds=3):
         """The first reply that is not a request to ask again, or None."""

@@ -6,8 +6,7 @@ A lie raises LookupError if the record has nothing for it to change.
 import copy
 import math
 
-from promises import SUCCESS, was_damaged
-from records import ENDED
+from records import ENDED, SUCCESS
 
 
 def forge(record, lie):
@@ -30,7 +29,7 @@ def with_field(record, kind, field):
 
 def after_a_checkpoint(job):
     """The second status that shows one, of a job whose checkpoints nobody damaged."""
-    if was_damaged(job, math.inf):
+    if job.was_damaged(math.inf):
         raise LookupError
     return [status for status in job.of("status") if status["checkpoint_superstep"]][1]
 
@@ -61,6 +60,13 @@ def reopen_by_http(job):
     job.events.append({**having(job, "http", state="running"), "asked": later, "at": later})
 
 
+def reopen_without_doubt(job):
+    reopen_by_http(job)
+    reply = job.events[-1]
+    reply["is_in_doubt"], host = False, reply["address"].rpartition(":")[0]
+    job.events.append({**reply, "kind": "fault", "until": reply["at"], "what": "cut", "addresses": [host]})
+
+
 def evict_a_bystander(job):
     statuses = [it for it in job.of("status") if it["state"] not in ENDED]
     statuses[-2]["workers"] = [*statuses[-2]["workers"], "bystander"]
@@ -79,6 +85,11 @@ def lose_the_marker(job):
 def cancel_in_vain(job):
     having(job, "wait", code=0)
     job.events.append({"at": job.last("wait")["at"], "job": job.name, "kind": "cancel", "code": 0})
+
+
+def change_the_input_unnoticed(job):
+    having(job, "status", state="done")
+    job.events.append({"at": having(job, "status", state="running")["asked"] - 1, "kind": "change"})
 
 
 def lose_the_history(job):
@@ -116,9 +127,10 @@ def leave_checkpoints(cluster):
 
 LIES = {
     "it finishes": [lambda job: job.last("wait").update(code=None)],
-    "a program that raises says where": [
+    "a job that must fail says why": [
         lambda job: having(job, "status", state="failed").update(reason="lost")
     ],
+    "a changed input fails the job": [change_the_input_unnoticed],
     "a sound cluster gives a status": [add_to("unanswered", asked=0, code=1)],
     "the answer is right": [
         lambda job: having(job, "wait", code=0) and job.events.append({"at": 0, "kind": "verify", "code": 1}),
@@ -132,7 +144,7 @@ LIES = {
     "the output only grows, until _SUCCESS": [add_a_late_part],
     "it resumes from its last checkpoint": [lambda job: after_a_checkpoint(job).update(superstep=0)],
     "history is not rewritten": [reopen],
-    "the API agrees with the command": [reopen_by_http],
+    "the API agrees with the command": [reopen_by_http, reopen_without_doubt],
     "too few workers do not advance": [
         lambda job: after_a_checkpoint(job).update(state="running", workers=[])
     ],
@@ -179,6 +191,9 @@ LIES = {
         lambda it: having(it, "cluster").update(
             peak_store_transfers=it.last("settings")["max_store_transfers"] + 1
         )
+    ],
+    "a prepared graph stays as it is": [
+        lambda cluster: having(cluster, "prepared").update(version="another")
     ],
     "retention is kept": [forget_all_at_once, never_expire],
     "an ended job leaves the store": [leave_checkpoints, leave_code],

@@ -2,7 +2,7 @@
 
 import io
 import pickle
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
@@ -11,25 +11,31 @@ import reference
 import storage
 
 STIR = str(Path(__file__).resolve().parent / "programs" / "stir.py")
+# With leading zeros, strings sort as their numbers do.
+STRING_ID = "page/{:020}"
 
 
 @dataclass
 class Question:
+    """Without a `graph`, its `words` name the input, and there is no reference."""
+
     program: str
-    graph: str
     words: list
-    ids: np.ndarray
-    values: np.ndarray
-    edges: int
+    graph: str = None
+    files: dict = field(default_factory=dict)
+    edges: int = None
+    ids: np.ndarray = None
+    values: np.ndarray = None
+
+    def is_doomed(self):
+        return "--doom" in self.words
 
     def measure(self, output):
         """Facts about an output, for the checker to judge."""
         parts = [name for name in storage.describe_files(output) if name.startswith("part-")]
         rows = sorted(row for name in parts for row in self.parse(name, storage.read(f"{output}/{name}")))
-        ids, values = (
-            np.array([it[0] for it in rows], np.uint64),
-            np.array([it[1] for it in rows], self.values.dtype),
-        )
+        ids = np.array([vertex for vertex, _ in rows], np.uint64)
+        values = np.array([value for _, value in rows], self.values.dtype)
         facts = {"program": self.program, "vertices": len(self.ids), "edges": self.edges}
         facts["ids"] = [storage.digest(it.tobytes()) for it in (ids, self.ids)]
         facts["values"] = [storage.digest(it.tobytes()) for it in (values, self.values)]
@@ -41,34 +47,63 @@ class Question:
     def parse(self, name, content):
         if name.endswith(".parquet"):
             table = pyarrow.parquet.ParquetFile(io.BytesIO(content)).read(use_threads=False)
-            return zip(table["id"].to_pylist(), table["value"].to_pylist(), strict=True)
-        number = float if self.values.dtype == float else int
-        lines = (line.split("," if name.endswith(".csv") else "\t") for line in content.decode().splitlines())
-        return [(int(vertex), number(value)) for vertex, value in lines if vertex != "id"]
+            rows = zip(table["id"].to_pylist(), table["value"].to_pylist(), strict=True)
+        else:
+            rows = (
+                line.split("," if name.endswith(".csv") else "\t") for line in content.decode().splitlines()
+            )
+        parse_id = parse_string_id if "string" in self.words else int
+        parse_value = float if self.values.dtype == float else parse_id
+        return [(parse_id(vertex), parse_value(value)) for vertex, value in rows if vertex != "id"]
+
+
+def parse_string_id(text):
+    number = int(text[-20:])
+    assert text == STRING_ID.format(number), f"{text} was never an id"
+    return number
 
 
 def work_out():
-    """The graphs' files by path, and the questions. Each takes a few seconds on links of 20 Mbit/s."""
-    graphs = {"web": reference.web(6000, 60_000), "eightfold": reference.eightfold(5000)}
-    graphs["ribbon"] = reference.ribbon(24, 2500)
+    """Each takes a few seconds on links of 20 Mbit/s."""
+    web, ribbon = reference.web(6000, 60_000), reference.ribbon(24, 2500)
+    graphs = {
+        "web": web,
+        "pages": web,
+        "ribbon": ribbon,
+        "prepared": ribbon,
+        "eightfold": reference.eightfold(5000),
+    }
+    files = {name: graphs[name].files("{}") for name in ["web", "ribbon", "eightfold"]}
+    files |= {"pages": web.files(STRING_ID), "prepared": {}}
 
-    def ask(program, name, **options):
-        graph, words = graphs[name], {"stir": [STIR], "katz": []}.get(program, [program])
+    def ask(program, name, *flags, **options):
+        graph, words = graphs[name], [*{"stir": [STIR], "katz": []}.get(program, [program]), *flags]
         words += [word for option, value in options.items() for word in (f"--{option}", value)]
         values = getattr(reference, program)(graph, **options)
-        return Question(program, name, words, graph.ids, values, len(graph.sources))
+        return Question(program, words, name, files[name], len(graph.sources), graph.ids, values)
 
-    questions = [ask("checksum", "web", iterations=200), ask("checksum", "eightfold", iterations=300)]
-    # With a damping so near 1, PageRank keeps a trace of a lost message to the end.
-    questions += [ask("pagerank", "web", iterations=200, damping=0.85)]
-    questions += [ask("pagerank", "ribbon", iterations=100, damping=0.999)]
-    questions += [ask("sssp", "ribbon", source=0), ask("sssp", "ribbon", source=30_000), ask("wcc", "ribbon")]
-    questions += [ask("katz", "eightfold", iterations=300, alpha=0.125), ask("stir", "web", rounds=200)]
-    questions += [ask("bfs", "ribbon", source=0), ask("cdlp", "web", iterations=15), ask("wcc", "web")]
-    questions += [ask("stir", "web", rounds=200, doom=150), ask("checksum", "web", iterations=25)]
-    questions[-1].words.append("--no-combiner")
-    files = {f"{name}/{file}": text for name, graph in graphs.items() for file, text in graph.files().items()}
-    return files, questions
+    return [
+        ask("checksum", "web", iterations=200),
+        ask("checksum", "web", "--no-combiner", iterations=25),
+        ask("checksum", "eightfold", iterations=300),
+        ask("checksum", "prepared", iterations=100),
+        ask("pagerank", "web", iterations=200, damping=0.85),
+        ask("pagerank", "pages", "--ids", "string", iterations=200, damping=0.85),
+        # With a damping so near 1, PageRank keeps a trace of a lost message to the end.
+        ask("pagerank", "ribbon", iterations=100, damping=0.999),
+        ask("sssp", "ribbon", source=0),
+        ask("sssp", "ribbon", source=30_000),
+        ask("sssp", "prepared", source=0),
+        ask("wcc", "ribbon"),
+        ask("wcc", "web"),
+        ask("wcc", "pages", "--ids", "string"),
+        ask("bfs", "ribbon", source=0),
+        ask("cdlp", "web", iterations=15),
+        *[ask("katz", "eightfold", iterations=300, alpha=0.125)] * 2,
+        ask("stir", "web", "--vertex-timeout", "2s", rounds=200),
+        ask("stir", "web", "--doom", 150, rounds=200),
+        ask("stir", "web", "--doom", 50, "--hangs", 1, "--vertex-timeout", "2s", rounds=200),
+    ]
 
 
 def load(cache):

@@ -89,6 +89,7 @@ class Recorder:
         facts = {name: status[name] for name in STATUS_FIELDS} if status else {}
         if self.has_changed(address, (code, facts)) and code not in (0, 503):
             how = {"at": now(), "asked": asked, "address": address, "code": code}
+            how["is_in_doubt"] = self.client.is_in_doubt(address)
             if facts.get("state") == "done":
                 how["files"] = list(insist(self.look_at_output) or {})
             self.note("http", **how, **facts)

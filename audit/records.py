@@ -6,6 +6,7 @@ import itertools
 import json
 import math
 
+SUCCESS = "_SUCCESS"
 ENDED = {"done", "failed", "cancelled"}
 # A fault that has been undone can still be the reason for a verdict: three failure timeouts, and a margin.
 VERDICT_TIMEOUTS = 4
@@ -48,6 +49,10 @@ class Job(Events):
     def status_at(self, moment):
         return next((status for status in reversed(self.of("status")) if status["at"] <= moment), {})
 
+    def was_damaged(self, by):
+        """If so, a checkpoint may give way to the one before."""
+        return any(fault.get("damaged") == self.name and fault["at"] <= by for fault in self.of("fault"))
+
     def hits(self):
         """The faults that came while it had workers, to one of those, to a coordinator or to the store."""
         ended = self.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
@@ -69,6 +74,10 @@ class Cluster(Events):
             by_job[event.setdefault("job", None)].append(event)
         shared = [event for event in by_job.pop(None, []) if event["kind"] in ["fault", "settings"]]
         self.name, self.jobs = name, {job: Job(job, its + shared) for job, its in by_job.items()}
+
+
+def brief(status):
+    return json.dumps({**status, "workers": len(status.get("workers", []))})
 
 
 def read(paths):

@@ -26,12 +26,11 @@ class Graph:
         sums[targets] = np.add.reduceat(values[self.sources], starts)
         return sums
 
-    def files(self):
+    def files(self, id_format):
         columns = [self.ids[self.sources], self.ids[self.targets]]
         columns += [] if self.weights is None else [self.weights]
-        lines = [
-            "\t".join(map(repr, row)) + "\n" for row in zip(*(it.tolist() for it in columns), strict=True)
-        ]
+        line = "\t".join([id_format, id_format, "{!r}"][: len(columns)]) + "\n"
+        lines = [line.format(*row) for row in zip(*(it.tolist() for it in columns), strict=True)]
         return {f"edges-{n}.tsv": "".join(lines[n::FILES_A_GRAPH]).encode() for n in range(FILES_A_GRAPH)}
 
 
@@ -134,9 +133,7 @@ def katz(graph, iterations, alpha):
     return values
 
 
-def stir(graph, rounds, doom=None):
-    if doom is not None:
-        return None
+def stir(graph, rounds):
     prime = 1_000_003
     values = (graph.ids % np.uint64(prime)).astype(np.int64)
     for _ in range(rounds):

@@ -8,6 +8,7 @@ import hashlib
 import http.client
 import os
 import urllib.parse
+import uuid
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -36,11 +37,14 @@ def read(url):
 
 
 def write(url, content):
+    """All at once, so that no reader sees half of it."""
     if url.startswith("s3://"):
         s3("PUT", url, content)
     else:
         Path(url).parent.mkdir(parents=True, exist_ok=True)
-        Path(url).write_bytes(content)
+        draft = Path(url).parent.with_name(f".{uuid.uuid4()}")
+        draft.write_bytes(content)
+        draft.replace(url)
 
 
 def digest(content):

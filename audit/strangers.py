@@ -58,7 +58,8 @@ def by_crowd(log, address, count=200):
 
 def by_command(log, client, words):
     """With the real command, a secret of its own, and a copy of all that tells where the cluster is."""
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = f"{scratch}/store"
         stranger = Client(client.binary, folder)
         stranger.call("coordinator", limit_seconds=3)
         try:
@@ -76,3 +77,17 @@ def by_command(log, client, words):
             tries=words[0],
             **stranger.call(*words, limit_seconds=5 if words[0] == "worker" else 20),
         )
+
+
+def try_something(log, client, random, port, job, data):
+    by_http(log, random, random.choice(client.http_addresses), job)
+    tries = random.choice(["garbage", "huge", "idle"] * 3 + ["crowd", "command"])
+    if tries == "command":
+        submit = ["submit", "wcc", "--input", "generated:chain?length=9", "--job-id", "stranger"]
+        submit += ["--output", f"{data}/outputs/stranger"]
+        commands = [["status", "--json"], ["cancel", job], ["worker", "--name", "stranger"], submit]
+        by_command(log, client, random.choice(commands))
+    elif port and tries == "crowd":
+        by_crowd(log, port)
+    elif port:
+        by_socket(log, random, port, tries)

@@ -7,8 +7,10 @@ total = Sum(int)
 
 
 @program(combiner=sum)
-def stir(vertex: Vertex[int, int], messages: Messages[int], rounds=20, doom=-1):
+def stir(vertex: Vertex[int, int], messages: Messages[int], rounds=20, doom=-1, hangs=0):
     if vertex.superstep == doom and vertex.id == 0:
+        while hangs:
+            vertex.value = (vertex.value + 1) % PRIME
         raise ValueError("doomed")
     if vertex.superstep == 0:
         vertex.value = vertex.id % PRIME

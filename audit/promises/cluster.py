@@ -1,4 +1,4 @@
-"""What is promised of a cluster as a whole, as checks on its record. Each yields the evidence against."""
+"""What is promised of a cluster as a whole."""
 
 import math
 
@@ -81,6 +81,10 @@ def transfers_are_bounded(cluster):
     yield from (str(it) for it in cluster.of("cluster") if it["peak_store_transfers"] > bound)
 
 
+def prepared_graph_stays(cluster):
+    yield from (f"{a}, then {b}" for a, b in cluster.changes("prepared") if a["version"] != b["version"])
+
+
 def retention_is_kept(cluster):
     retention = cluster.last("settings").get("retention_seconds", math.inf)
     for end in cluster.of("end"):
@@ -118,6 +122,7 @@ PROMISES = {
     "no secret is in a log": logs_keep_secrets,
     "the queue is bounded": queue_is_bounded,
     "transfers are bounded": transfers_are_bounded,
+    "a prepared graph stays as it is": prepared_graph_stays,
     "retention is kept": retention_is_kept,
     "an ended job leaves the store": ended_jobs_leave_the_store,
 }

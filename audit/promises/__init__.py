@@ -1,0 +1,9 @@
+"""The promises, by name, as checks on a record.
+
+Each check yields the evidence against its promise. Evidence that is missing counts against it too.
+"""
+
+from . import cluster, outcome, progress
+
+OF_A_JOB = outcome.PROMISES | progress.PROMISES
+OF_A_CLUSTER = cluster.PROMISES

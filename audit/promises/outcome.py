@@ -1,0 +1,171 @@
+"""What is promised of how a job ends and what it leaves, if its cluster comes back to health."""
+
+import itertools
+import re
+
+from records import SUCCESS, brief
+
+FLOAT_BOUND = 1e-9
+QUEUE_IS_FULL = "the cluster is full, and so is its queue"
+
+
+def is_cancelled(job):
+    return job.last("status").get("state") == "cancelled" and job.of("cancel")
+
+
+def cause_of_failure(job):
+    """What the reason must say, if the job has failed by its user's doing."""
+    words = job.last("submit").get("words", "")
+    if is_cancelled(job):
+        return None
+    if doom := re.search(r"--doom (\d+)", words):
+        return ["did not return" if "--hangs" in words else "doomed", f"vertex 0 in superstep {doom[1]}"]
+    if job.of("change") and job.last("status").get("state") == "failed":
+        return ["has changed since the job listed it"]
+    return None
+
+
+def finishes(job):
+    ends = job.last("wait").get("code"), job.last("status").get("state")
+    due = (1, "cancelled") if is_cancelled(job) else (1, "failed") if cause_of_failure(job) else (0, "done")
+    if ends != due:
+        yield f"wait gave {ends[0]} {job.last('wait').get('stderr', '')}, and then {job.last('status')}"
+
+
+def fails_clearly(job):
+    reason, files = job.last("status").get("reason") or "", job.last("listing").get("files")
+    if (cause := cause_of_failure(job)) and (files or not all(words in reason for words in cause)):
+        yield f"its reason was {reason!r}, and its output held {files}"
+
+
+def notices_changed_input(job):
+    """A change that comes while the job writes may be too late. The answer must then be the first input's."""
+    for change, status in itertools.product(job.of("change"), job.of("status")):
+        was_in_time = status["asked"] > change["at"] and status["state"] == "running"
+        if was_in_time and job.last("status")["state"] == "done":
+            yield f"it is done, though the input had changed before {brief(status)}"
+
+
+def answer_is_right(job):
+    if not (job.of("verify") or job.of("answer") or is_cancelled(job) or cause_of_failure(job)):
+        yield "nobody looked at the answer"
+    yield from (f"verify gave {it}" for it in job.of("verify") if it["code"] != 0)
+    for answer in job.of("answer"):
+        report = job.last("wait")["report"]
+        if "ids" not in answer or len(set(answer["ids"])) > 1:
+            yield f"the rows are not the vertices, once each: {answer}"
+        elif (report["vertices"], report["edges"]) != (answer["vertices"], answer["edges"]):
+            yield f"{report} is not of the graph of {answer}"
+        elif answer["program"] not in ["pagerank", "katz"]:
+            yield from [f"the values differ: {answer}"] * (len(set(answer["values"])) > 1)
+        elif not answer["worst_relative_error"] <= FLOAT_BOUND:
+            yield f"a value is too far out: {answer}"
+        elif answer["program"] == "pagerank" and not abs(answer["sum"] - 1) <= FLOAT_BOUND:
+            yield f"the ranks do not sum to 1: {answer}"
+
+
+def messages_add_up(job):
+    """These programs send along every edge in every superstep but the last."""
+    if is_cancelled(job) or cause_of_failure(job):
+        return
+    report = job.last("wait").get("report", {})
+    counts = [report.get("messages_sent"), report.get("messages_received")]
+    words = job.last("submit").get("words", "")
+    if words.startswith(("pagerank", "checksum")) or job.last("answer").get("program") in ["katz", "stir"]:
+        counts.append((report.get("edges") or 0) * (report.get("superstep") or 0))
+    if len(set(counts)) > 1:
+        yield f"sent, received and due: {counts}"
+
+
+def done_means_written(job):
+    """The recorder lists the output after a status that says so, and before it notes the end of `wait`."""
+    files, is_done = {}, False
+    for event in job.events:
+        if event["kind"] == "listing":
+            files = event["files"]
+        elif event["kind"] == "wait" and event["code"] == 0 or event["kind"] == "status" and is_done:
+            yield from [f"the job was done, and the output held {list(files)}"] * (SUCCESS not in files)
+        elif event["kind"] == "http" and event.get("state") == "done" and SUCCESS not in event["files"]:
+            yield f"the API said done, and the output then held {event['files']}"
+        is_done |= event["kind"] == "status" and event["state"] == "done"
+    for status, listing in itertools.product(job.of("status"), job.of("listing")):
+        if status["state"] == "done" and listing["at"] > status["at"] and SUCCESS not in listing["files"]:
+            yield f"after {brief(status)} the output held {list(listing['files'])}"
+
+
+def output_only_grows(job):
+    for listing in job.of("listing"):
+        for name, (size, _) in listing["files"].items():
+            if not re.fullmatch(r"part-[^/]*\.(parquet|tsv|csv)", name) and (name, size) != (SUCCESS, 0):
+                yield f"{name} is neither a part nor an empty {SUCCESS}"
+    for before, after in job.changes("listing"):
+        for name, file in before["files"].items():
+            if after["files"].get(name) != file:
+                yield f"{name} changed or went away"
+        if SUCCESS in before["files"] and after["files"].keys() - before["files"].keys():
+            yield f"a file came after {SUCCESS}"
+
+
+def is_one_job(job):
+    """A submission may fail for a full queue, until it has been accepted, or for a fault."""
+    accepted = []
+    for submit in job.of("submit"):
+        is_full = QUEUE_IS_FULL in submit.get("stderr", "") and not accepted
+        faults = job.faults_in(submit.get("asked", 0), submit["at"], lasting_seconds=5)
+        if submit["code"] == 0:
+            accepted.append(submit["stdout"])
+        elif not is_full and not any(fault.get("is_wide") for fault in faults):
+            yield f"submit gave {submit}"
+    if len(accepted) < 2 or set(accepted) != {job.name}:
+        yield f"submit gave {accepted}"
+
+
+def keeps_its_id_and_folder(job):
+    for clash in job.of("clash"):
+        if clash["code"] == 0 and (clash["over"] == "id" or clash["wait_code"] != 1):
+            yield f"another job got its {clash['over']}: {clash}"
+
+
+def cancel_tells_the_truth(job):
+    state = job.last("status").get("state")
+    for cancel in job.of("cancel"):
+        too_late = cancel["code"] == 409 or "cannot be cancelled" in cancel.get("stderr", "")
+        if (
+            cancel["code"] in [0, 200]
+            and state != "cancelled"
+            or too_late
+            and state not in ["done", "failed"]
+        ):
+            yield f"{cancel}, and in the end the job was {state}"
+        if (
+            cancel["code"] not in [0, 200]
+            and not too_late
+            and not job.faults_in(cancel["asked"], cancel["at"], 5)
+        ):
+            yield f"{cancel}, with no fault about"
+    if state == "cancelled" and (files := job.last("listing").get("files")):
+        yield f"the cancelled job left {list(files)}"
+
+
+def power_cut_loses_nothing_confirmed(job):
+    """A later checkpoint or log entry may have been on its way. The statuses show that the log has stood."""
+    for cut in job.of("power"):
+        saved = job.status_at(job.last("fault")["at"]).get("checkpoint_superstep")
+        confirmed = rf"output/|store/jobs/[^/]+/(input-|graph/|checkpoints/\d+-{saved}/)"
+        if lost := [name for name in cut["lost"] if re.match(confirmed, name)]:
+            yield f"{len(lost)} files were lost, such as {lost[:3]}"
+
+
+PROMISES = {
+    "it finishes": finishes,
+    "a job that must fail says why": fails_clearly,
+    "the answer is right": answer_is_right,
+    "no message is lost or doubled": messages_add_up,
+    "done means written": done_means_written,
+    "the output only grows, until _SUCCESS": output_only_grows,
+    "a retried submit is one job": is_one_job,
+    "a job keeps its id and its folder": keeps_its_id_and_folder,
+    "cancel tells the truth": cancel_tells_the_truth,
+    "a power cut loses no confirmed file": power_cut_loses_nothing_confirmed,
+    "a changed input fails the job": notices_changed_input,
+}

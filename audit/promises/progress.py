@@ -1,0 +1,148 @@
+"""What is promised of a job on its way: its statuses, its members, its rollbacks and its history."""
+
+import itertools
+import math
+
+from records import ENDED, brief
+
+# Reports that were on their way when a job paused may still arrive for this long.
+PAUSE_SETTLING_SECONDS = 1
+MOST_SPANS = 1024
+
+
+def status_is_given(job):
+    for reply in job.of("unanswered"):
+        if not any(it.get("is_wide") or it["job"] for it in job.faults_in(reply["asked"], reply["at"], 5)):
+            yield str(reply)
+
+
+def resumes_from_checkpoint(job):
+    for before, after in job.changes("status"):
+        saved, saved_after = before["checkpoint_superstep"], after["checkpoint_superstep"]
+        if job.was_damaged(after["at"]):
+            continue
+        if saved is not None and (saved_after is None or min(saved_after, after["superstep"]) < saved):
+            yield f"{brief(before)}, then {brief(after)}"
+
+
+def is_undone(before, after):
+    has_come_back = before["state"] != after["state"] and (
+        before["state"] in ENDED or after["state"] == "queued"
+    )
+    return has_come_back or after["attempt"] < before["attempt"]
+
+
+def history_stands(job):
+    yield from (f"{brief(a)}, then {brief(b)}" for a, b in job.changes("status") if is_undone(a, b))
+
+
+def api_agrees(job):
+    """A leader that is cut off from the store may answer with what it last knew, if it shows its doubt."""
+    for reply in job.of("http"):
+        before, host = job.status_at(reply["asked"]), reply["address"].rpartition(":")[0]
+        faults = job.faults_in(reply["asked"], reply["at"])
+        was_cut = any(it["what"].startswith("cut") and host in it.get("addresses", []) for it in faults)
+        if not before or was_cut and reply.get("is_in_doubt") is not False:
+            continue
+        if reply["code"] != 200 or is_undone(before, reply):
+            yield f"the command gave {brief(before)}, and then the API {reply}"
+        elif job.was_damaged(reply["at"]):
+            continue
+        elif (reply["checkpoint_superstep"] or 0) < (before["checkpoint_superstep"] or 0):
+            yield f"the command gave {brief(before)}, and then the API the older checkpoint of {reply}"
+
+
+def too_few_stand_still(job):
+    least = job.last("submit").get("min_workers", 0)
+
+    def kind(status):
+        return len(status["workers"]) < least, status["state"], status["attempt"]
+
+    for (is_short, state, _), statuses in itertools.groupby(job.of("status"), kind):
+        first, *_, last = list(statuses) * 2
+        settled = job.status_at(min(first["at"] + PAUSE_SETTLING_SECONDS, last["at"]))
+        # Members stop up to a superstep apart, and the furthest may be heard from last.
+        has_advanced = (
+            state == "running" or state == "paused" and last["superstep"] > settled["superstep"] + 1
+        )
+        if is_short and has_advanced:
+            yield f"{brief(first)}, then {brief(last)}"
+
+
+def gives_reasons(job):
+    for status in job.of("status") + job.of("http"):
+        if status.get("state") in ["queued", "recovering", "paused", "failed"] and not status["reason"]:
+            yield brief(status)
+
+
+def only_victims_leave(job):
+    for before, after in job.changes("status"):
+        victims = {
+            worker for fault in job.faults_in(before["at"], after["at"]) for worker in fault["workers"]
+        }
+        innocent = set(before["workers"]) - set(after["workers"]) - victims
+        if innocent and after["state"] != "cancelled" and before["state"] not in ENDED:
+            yield f"{sorted(innocent)} left at {brief(after)}"
+
+
+def only_a_workers_fault_rolls_back(job):
+    """So a coordinator or a store that goes away does not, nor does a stranger."""
+    for before, after in job.changes("status"):
+        faults = job.faults_in(before["at"], after["at"])
+        if after["attempt"] > before["attempt"] and not any(fault["workers"] for fault in faults):
+            yield f"{brief(before)}, then {brief(after)}, amid {[fault['what'] for fault in faults]}"
+
+
+def has_its_history(job):
+    """Until its retention is over. The recorder asks at the job's end, and again at the audit's."""
+    report, retention = (
+        job.last("wait").get("report", {}),
+        job.last("settings").get("retention_seconds", math.inf),
+    )
+    for history in job.of("history"):
+        if history["at"] > (report.get("ended_unix_seconds") or math.inf) + retention:
+            continue
+        if history["code"] != 200 or history["spans"] > MOST_SPANS:
+            yield f"its history was {history}"
+            continue
+        for attempt, to_superstep in [] if job.was_damaged(history["at"]) else history["rollbacks"]:
+            earlier = (it["checkpoint_superstep"] or 0 for it in job.of("status") if it["attempt"] < attempt)
+            if (to_superstep or 0) < (saved := max(earlier, default=0)):
+                yield f"attempt {attempt} went back to {to_superstep}, past the checkpoint of {saved}"
+
+
+def times_add_up(job):
+    if seconds := job.last("wait").get("report", {}).get("seconds"):
+        parts = [seconds[name] for name in ["load", "compute", "recovery", "write"]]
+        if min(parts) < 0 or abs(sum(parts) - seconds["total"]) > 0.01:
+            yield f"its seconds are {seconds}"
+
+
+def faults_hit(job):
+    """A promise of the experiment, for the faults that name this job. Without it the others are idle."""
+    for fault in (it for it in job.of("fault") if it["job"]):
+        status = job.status_at(fault["at"])
+        if not status or status["state"] in ENDED and not job.of("power"):
+            yield f"{fault['what']} missed the job"
+        elif fault["workers"] and not set(fault["workers"]) & set(status["workers"]):
+            yield f"{fault['what']} hit no member of the job"
+    if not job.of("fault"):
+        yield "there was no fault"
+    for cut in job.of("power"):
+        if not any(name.startswith("canaries/") for name in cut["lost"]):
+            yield "the power cut lost no canary"
+
+
+PROMISES = {
+    "a sound cluster gives a status": status_is_given,
+    "it resumes from its last checkpoint": resumes_from_checkpoint,
+    "history is not rewritten": history_stands,
+    "the API agrees with the command": api_agrees,
+    "too few workers do not advance": too_few_stand_still,
+    "a wait has a reason": gives_reasons,
+    "only a fault's victims leave the job": only_victims_leave,
+    "only a worker's fault rolls a job back": only_a_workers_fault_rolls_back,
+    "a job has its history": has_its_history,
+    "the report's times add up": times_add_up,
+    "every fault hit": faults_hit,
+}
