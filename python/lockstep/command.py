@@ -1,7 +1,7 @@
 """One run of the `lockstep` command, which has ended by the time that its `with` block has.
 
 The command has a session of its own, so Ctrl-C reaches only Python, which decides what it means. It takes
-the end of its standard input for Ctrl-C (crates/lockstep/src/driver.rs), so it stops if Python is killed.
+the end of its standard input for Ctrl-C (crates/lockstep/src/driven.rs), so it stops if Python is killed.
 """
 
 import json

@@ -13,13 +13,13 @@
 //! | [`worker`] | Finding the leader, and minding the executor |
 //! | [`io`] | Single store operations, and tasks made of several |
 
-mod cadence;
 pub mod coordinator;
 pub mod io;
 mod job;
 pub mod ledger;
 pub mod log;
 mod output;
+mod periods;
 mod sealed;
 mod time;
 pub mod worker;

@@ -10,7 +10,7 @@ mod args;
 mod choice;
 mod commands;
 mod display;
-mod driver;
+mod driven;
 mod local;
 mod logging;
 mod own_binary;

@@ -46,6 +46,11 @@ pub enum JobState {
 }
 
 impl JobState {
+    /// As in JSON.
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+
     pub fn has_ended(self) -> bool {
         matches!(self, JobState::Done | JobState::Failed | JobState::Cancelled)
     }

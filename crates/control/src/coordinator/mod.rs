@@ -30,10 +30,10 @@ use self::departure::Departure;
 use self::leader::Leader;
 use self::membership::Membership;
 use self::presence::Presence;
-use crate::cadence::beat_interval;
 use crate::io::{Io, Operation, OperationId, Outcome, ProcessName};
 use crate::ledger::{Entry, Leadership, Ledger};
 use crate::log::Log;
+use crate::periods::beat_interval;
 use crate::{ConnectionId, Machine, Tick};
 
 #[derive(Clone, Debug)]

@@ -11,9 +11,9 @@ use lockstep_protocol::{Beacon, CoordinatorId, Term};
 use lockstep_store::Error;
 
 use super::Config;
-use crate::cadence::beat_interval;
 use crate::io::{Io, Operation, Task};
 use crate::ledger::Leadership;
+use crate::periods::beat_interval;
 
 /// A beacon that stays the same for this many failure timeouts is deleted. A live owner just writes it again.
 const BEACON_LIFE_TIMEOUTS: u32 = 12;

@@ -13,8 +13,8 @@ use lockstep_protocol::{
 use lockstep_store::Error;
 
 use super::{Action, Outbox};
-use crate::cadence::{beat_interval, heartbeat_interval, search_spread};
 use crate::io::{Io, Task};
+use crate::periods::{beat_interval, heartbeat_interval, search_spread};
 use crate::{ConnectionId, Tick};
 
 /// Holds until a coordinator says what the cluster's is.

@@ -11,8 +11,8 @@ use lockstep_protocol::{
 
 use super::{Action, ExecutorId, Outbox};
 use crate::Tick;
-use crate::cadence::report_gap;
 use crate::io::Io;
+use crate::periods::report_gap;
 
 /// Most members space their routine reports, but this many report all along. Members are in step, so that keeps
 /// the job's superstep up to date.

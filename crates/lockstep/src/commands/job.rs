@@ -28,9 +28,9 @@ pub fn status(args: StatusArgs) -> Result<()> {
     let mut client = Client::connect(&args.store.url)?;
     display::result(match (args.job, args.json) {
         (Some(job), true) => serde_json::to_string(&client.status(&job)?)?,
-        (Some(job), false) => display::job_page(&client.status(&job)?),
+        (Some(job), false) => display::job_text(&client.status(&job)?),
         (None, true) => serde_json::to_string(&client.cluster_status()?)?,
-        (None, false) => display::cluster_page(&client.cluster_status()?),
+        (None, false) => display::cluster_text(&client.cluster_status()?),
     })
 }
 

@@ -16,13 +16,13 @@ use std::process::ExitCode;
 
 use crate::args::{self, Command, UsageError};
 use crate::choice::builtin;
-use crate::{display, driver, local, logging};
+use crate::{display, driven, local, logging};
 
 /// The whole of the `lockstep` binary.
 pub fn command() -> ExitCode {
     let command = args::parse();
     logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
-    driver::watch(&command);
+    driven::watch(&command);
     let outcome = match command {
         Command::Demo => demo::demo(),
         Command::Run(args) => run::run(args),

@@ -1,21 +1,21 @@
 //! All that the command shows to people. A reader that has gone away is never an error.
 
-mod pages;
 mod progress;
+mod status;
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::{Context, Result};
 use lockstep_node::PageLink;
-use lockstep_protocol::{JobState, JobStatus};
+use lockstep_protocol::JobStatus;
 use tabwriter::TabWriter;
 use tracing::Level;
 
 use crate::logging;
 
-pub use pages::{cluster_page, job_page, summary};
 pub use progress::Progress;
+pub use status::{cluster_text, job_text, summary};
 
 /// Writes a line to standard output.
 pub fn result(line: impl Display) -> Result<()> {
@@ -54,17 +54,13 @@ pub fn link(link: &PageLink) -> String {
 }
 
 pub fn state_and_reason(status: &JobStatus) -> String {
-    let state = state_name(status.state);
+    let state = status.state.name();
     status.reason.as_ref().map_or_else(|| state.clone(), |reason| format!("{state}: {reason}"))
 }
 
 /// A warning to go after the state, or nothing.
 fn unsaved(status: &JobStatus) -> String {
     status.saving.obstacle.as_ref().map_or(String::new(), |why| format!("; saving no checkpoints: {why}"))
-}
-
-fn state_name(state: JobState) -> String {
-    format!("{state:?}").to_lowercase()
 }
 
 fn superstep(status: &JobStatus) -> String {

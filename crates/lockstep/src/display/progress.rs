@@ -6,8 +6,8 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use lockstep_node::PageLink;
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
-use super::{note, state_and_reason, state_name, superstep, unsaved};
-use crate::driver;
+use super::{note, state_and_reason, superstep, unsaved};
+use crate::driven;
 
 const PLAIN_LINE_INTERVAL: Duration = Duration::from_secs(5);
 const BAR_STEPS: u64 = 1000;
@@ -42,7 +42,7 @@ impl Progress {
         }
         let (text, fraction) = describe(status);
         let line = format!("[{:6.1} s] {text}", status.seconds.total);
-        if driver::is_present() {
+        if driven::is_on() {
             return note(serde_json::json!({ "progress": { "line": line, "fraction": fraction } }));
         }
         let same_phase_since = self.last_line.and_then(|(state, attempt, at)| {
@@ -70,7 +70,7 @@ impl Progress {
 
 /// What the job is doing and, if that can be known, how much of it is behind.
 fn describe(status: &JobStatus) -> (String, Option<f64>) {
-    let state = state_name(status.state);
+    let state = status.state.name();
     match status.state {
         JobState::Loading if status.reason.is_none() => {
             (format!("{state}, {:.0}%", 100.0 * status.loaded_fraction), Some(status.loaded_fraction))

@@ -17,7 +17,7 @@ use anyhow::Result;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use self::supervisor::{Recipe, Supervisor};
+use self::supervisor::{Lineup, Supervisor};
 pub use self::sweeper::sweep;
 use crate::args::ResourceArgs;
 
@@ -65,14 +65,14 @@ impl LocalCluster {
             coordinator_options.push("--ephemeral".into());
             format!("{folder}/store")
         });
-        let recipe = Recipe {
+        let lineup = Lineup {
             store_url: store_url.clone(),
             workers: plan.workers,
             coordinator_options,
             worker_options: share_machine(plan.resources, plan.workers).to_words(),
             quiet: plan.quiet,
         };
-        Ok(LocalCluster { supervisor: Supervisor::start(recipe, lifeline, raise)?, store_url, folder })
+        Ok(LocalCluster { supervisor: Supervisor::start(lineup, lifeline, raise)?, store_url, folder })
     }
 
     pub fn store_url(&self) -> &str {

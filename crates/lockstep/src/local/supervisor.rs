@@ -24,7 +24,7 @@ use crate::logging;
 /// With two more for each worker. Past that, something is killing whatever is started.
 const BASE_RESTARTS: u32 = 32;
 
-pub struct Recipe {
+pub struct Lineup {
     pub store_url: String,
     pub workers: u32,
     pub coordinator_options: Vec<OsString>,
@@ -45,7 +45,7 @@ enum Role {
 }
 
 struct Family {
-    recipe: Recipe,
+    lineup: Lineup,
     executable: PathBuf,
     /// `None` once the cluster is stopping.
     lifeline: Option<PipeWriter>,
@@ -59,15 +59,15 @@ impl Supervisor {
     /// Call this and [`Self::replace_lost_workers`] on the main thread: a child dies with the thread
     /// that started it.
     pub fn start(
-        recipe: Recipe,
+        lineup: Lineup,
         lifeline: PipeWriter,
         raise: impl Fn(Alarm) + Send + 'static,
     ) -> Result<Supervisor> {
         // Orphaned executors become our children, so that we can wait for them too.
         process::set_child_subreaper(Some(process::getpid()))?;
-        let workers = recipe.workers;
+        let workers = lineup.workers;
         let family = Arc::new(Mutex::new(Family {
-            recipe,
+            lineup,
             executable: std::env::current_exe()?,
             lifeline: Some(lifeline),
             living: HashMap::new(),
@@ -89,7 +89,7 @@ impl Supervisor {
 
     pub fn replace_lost_workers(&self) {
         let mut family = self.family.lock();
-        (family.count(Role::Worker)..family.recipe.workers).all(|_| family.restart(Role::Worker));
+        (family.count(Role::Worker)..family.lineup.workers).all(|_| family.restart(Role::Worker));
     }
 }
 
@@ -154,21 +154,21 @@ impl Family {
     /// Raises an alarm and returns false if it cannot.
     fn start(&mut self, role: Role) -> bool {
         let mut command = Command::new(&self.executable);
-        let store = ["--store", &self.recipe.store_url];
+        let store = ["--store", &self.lineup.store_url];
         let name = match role {
             Role::Coordinator => {
-                command.arg("coordinator").args(store).args(&self.recipe.coordinator_options);
+                command.arg("coordinator").args(store).args(&self.lineup.coordinator_options);
                 "the coordinator".to_owned()
             }
             Role::Worker => {
                 self.workers_started += 1;
                 // Names must be unique within a store, which another local cluster may share.
                 let name = format!("local{}-{}", std::process::id(), self.workers_started);
-                command.arg("worker").args(store).args(["--name", &name]).args(&self.recipe.worker_options);
+                command.arg("worker").args(store).args(["--name", &name]).args(&self.lineup.worker_options);
                 name
             }
         };
-        if self.recipe.quiet && std::env::var_os(logging::FILTER_VARIABLE).is_none() {
+        if self.lineup.quiet && std::env::var_os(logging::FILTER_VARIABLE).is_none() {
             command.env(logging::FILTER_VARIABLE, logging::QUIET);
         }
         let lifeline = self.lifeline.as_ref().expect("a stopping cluster has no child to replace");

@@ -14,7 +14,7 @@ use tracing_subscriber::prelude::*;
 
 use self::line::{Format, Line};
 use self::recorder::Recorder;
-use crate::driver;
+use crate::driven;
 
 pub const FILTER_VARIABLE: &str = "LOCKSTEP_LOG";
 const FORMAT_VARIABLE: &str = "LOCKSTEP_LOG_FORMAT";
@@ -45,7 +45,7 @@ pub fn start(is_server: bool) {
 /// Writes what is meant for a person, and so passes no filter. A driver reads it as it is, in any format.
 pub fn say(level: Level, message: String) {
     match *FORMAT {
-        Format::Json if !driver::is_present() => Line::with_message(level, &message).write(Format::Json),
+        Format::Json if !driven::is_on() => Line::with_message(level, &message).write(Format::Json),
         _ => line::write(&lockstep_store::mask_credentials(&message)),
     }
 }

@@ -3,8 +3,8 @@
 use lockstep_protocol::{Assignment, Attempt, Directive, Duty, FromCoordinator, Incarnation, JobKey, Orders};
 
 use super::{Contact, Membership};
-use crate::cadence::heartbeat_interval;
 use crate::coordinator::{Action, Outbox};
+use crate::periods::heartbeat_interval;
 use crate::{ConnectionId, Tick};
 
 #[derive(Clone, Copy)]

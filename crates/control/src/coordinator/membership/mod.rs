@@ -15,9 +15,9 @@ use rustc_hash::FxHashMap;
 use self::directives::Told;
 use self::register::Register;
 use super::{Action, Outbox};
-use crate::cadence::{beat_interval, search_spread, step_gap};
 use crate::io::Io;
 use crate::ledger::Ledger;
+use crate::periods::{beat_interval, search_spread, step_gap};
 use crate::{ConnectionId, Tick};
 
 /// Arrivals no further apart than this are one wave.

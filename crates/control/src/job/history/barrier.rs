@@ -11,8 +11,8 @@ use lockstep_net::Leg;
 use lockstep_protocol::{BarrierStatus, Rank};
 
 use crate::Tick;
-use crate::cadence::report_gap;
 use crate::job::LiveAttempt;
+use crate::periods::report_gap;
 
 /// Beyond the gap between a member's reports: a few of the executor's own.
 const REPORT_SLACK: Duration = Duration::from_millis(400);

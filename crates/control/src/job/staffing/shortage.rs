@@ -7,9 +7,9 @@ use lockstep_protocol::Footprint;
 
 use super::placement::{are_enough, capacity, needed_bytes};
 use super::{Prospects, Staffing};
-use crate::cadence::beat_interval;
 use crate::job::{Context, LiveAttempt};
 use crate::ledger::Start;
+use crate::periods::beat_interval;
 
 pub(super) enum Shortage {
     Workers {

@@ -85,7 +85,7 @@ impl Narrator {
         if std::mem::replace(&mut self.state, state) == state {
             return;
         }
-        let event = format!("{state:?}").to_lowercase();
+        let event = state.name();
         let reason = reason.map_or(String::new(), |reason| format!(": {reason}"));
         match state {
             JobState::Paused => tracing::warn!(event, "the job is paused{reason}"),

@@ -4,7 +4,7 @@
 //! in that report.
 
 mod cluster;
-mod page;
+mod text;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::mpsc;
@@ -53,7 +53,7 @@ pub fn doctor(args: DoctorArgs) -> Result<()> {
         .problems
         .extend(outcome.err().map(|error| Problem { workers: Vec::new(), text: format!("{error:#}") }));
     report.healthy = report.problems.is_empty();
-    display::result(if args.json { serde_json::to_string(&report)? } else { page::of(&report) })?;
+    display::result(if args.json { serde_json::to_string(&report)? } else { text::of(&report) })?;
     match report.problems.len() {
         0 => Ok(()),
         1 => bail!("found a problem"),

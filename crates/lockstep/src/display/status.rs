@@ -11,14 +11,14 @@ pub fn summary(status: &JobStatus) -> String {
     table(&headline, facts(status).iter().map(|fact| format!("  {fact}")))
 }
 
-pub fn job_page(status: &JobStatus) -> String {
+pub fn job_text(status: &JobStatus) -> String {
     let headline = format!("job {} ({}) is {}", status.job, status.program, state_and_reason(status));
     let checkpoint = status.checkpoint_superstep.map_or("none".into(), |at| format!("at superstep {at}"));
     let position =
         format!("superstep\t{}; last checkpoint {checkpoint}{}", superstep(status), unsaved(status));
-    let page = table(&headline, [position].iter().chain(&facts(status)).map(|fact| format!("  {fact}")));
+    let text = table(&headline, [position].iter().chain(&facts(status)).map(|fact| format!("  {fact}")));
     if status.workers.is_empty() {
-        return page;
+        return text;
     }
     let members = status.workers.iter().map(|member| {
         format!(
@@ -30,10 +30,10 @@ pub fn job_page(status: &JobStatus) -> String {
             HumanBytes(member.peak_memory_bytes)
         )
     });
-    format!("{page}\n\n{}", table("WORKER\tVERTICES\tEDGES\tSENT\tPEAK MEMORY", members))
+    format!("{text}\n\n{}", table("WORKER\tVERTICES\tEDGES\tSENT\tPEAK MEMORY", members))
 }
 
-pub fn cluster_page(status: &ClusterStatus) -> String {
+pub fn cluster_text(status: &ClusterStatus) -> String {
     let workers = status.workers.iter().map(|worker| {
         let job = worker.job.as_ref().map_or("standing by", |job| &job.0);
         let memory = HumanBytes(worker.memory_bytes);

@@ -9,13 +9,13 @@ use signal_hook::consts::SIGTERM;
 
 use crate::args::Command;
 
-pub fn is_present() -> bool {
+pub fn is_on() -> bool {
     env::var_os("LOCKSTEP_DRIVEN").is_some_and(|value| value == "1")
 }
 
 /// Only the commands that follow a job listen: the processes of a local cluster inherit the variable too.
 pub fn watch(command: &Command) {
-    if is_present() && matches!(command, Command::Run(_) | Command::Prepare(_) | Command::Wait(_)) {
+    if is_on() && matches!(command, Command::Run(_) | Command::Prepare(_) | Command::Wait(_)) {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
             signal_hook::low_level::raise(SIGTERM)
