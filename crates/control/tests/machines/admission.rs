@@ -107,3 +107,21 @@ fn a_wide_job_shows_that_it_is_half_loaded_without_waiting_for_routine_reports()
         assert_eq!(world.status().loaded_fraction, fraction);
     }
 }
+
+#[test]
+fn a_job_keeps_its_place_in_the_queue_for_as_long_as_it_is_shown_there() {
+    let mut world = World::running(1, spec("ranks", 1));
+    for name in ["second", "third"] {
+        assert_eq!(world.submit(name, spec(name, 1)), Reply::Submitted);
+    }
+    world.storage.down_url = Some("/data");
+    world.send(0, Request::Cancel(id("third")));
+    world.run(SECOND);
+    assert_eq!(world.status_of("third").state, Queued);
+    let elsewhere = JobSpec { output: "/elsewhere/fourth".into(), ..spec("fourth", 1) };
+    assert_refused(world.submit("fourth", elsewhere.clone()), "queue");
+
+    world.storage.down_url = None;
+    world.run(2 * SECOND);
+    assert_eq!(world.submit("fourth", elsewhere), Reply::Submitted);
+}

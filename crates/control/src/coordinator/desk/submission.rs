@@ -10,7 +10,7 @@ use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::retention::check_spared;
 use crate::io::{Io, Task};
-use crate::ledger::{Entry, Ledger, Stage};
+use crate::ledger::{Entry, Ledger};
 use crate::output::{Output, claim};
 
 /// If the output's store is too slow to vet, the job is accepted, and its claim has the last word.
@@ -61,8 +61,8 @@ fn check_room(config: &Config, ledger: &Ledger, spec: &JobSpec) -> Result<(), St
             spec.output, holder.id
         ));
     }
-    let queued =
-        ledger.open_records().filter(|job| job.stage == Stage::Active && job.start.is_none()).count();
+    // One that is being cancelled is shown as queued until it has ended, so it counts.
+    let queued = ledger.open_records().filter(|job| job.start.is_none()).count();
     if queued >= config.max_queued_jobs as usize && !ledger.open_jobs.is_empty() {
         return Err(format!("the cluster is full, and so is its queue of {queued} jobs; try again later"));
     }
