@@ -21,7 +21,7 @@ pub struct Handshake {
     socket: TcpStream,
     session: Box<rustls::Connection>,
     allowance_bytes: u64,
-    pub(crate) own_terms: Terms,
+    own_terms: Terms,
     has_sent_terms: bool,
     /// As much of the peer's terms as has come.
     received: Vec<u8>,
@@ -61,6 +61,12 @@ impl Handshake {
             received: Vec::new(),
             their_terms: None,
         })
+    }
+
+    /// Tells the other end that we speak another protocol than we do, for tests of how it refuses that.
+    pub fn claiming_version(mut self, version: u32) -> Handshake {
+        self.own_terms.version = version;
+        self
     }
 
     /// Goes as far as it can without waiting. Tells whether it is complete; if not, call again when the

@@ -49,8 +49,7 @@ fn both_ends_learn_that_their_secrets_differ() {
 #[test]
 fn both_ends_learn_that_their_versions_differ() {
     let ours = identity(Tls::Auto);
-    let mut ends = begin(&ours, &ours, sockets());
-    ends.iter_mut().for_each(|end| end.own_terms.version ^= 1);
+    let ends = begin(&ours, &ours, sockets()).map(|end| end.claiming_version(VERSION ^ 1));
     for outcome in complete(ends) {
         assert!(matches!(outcome, Err(Error::OtherVersion(version)) if version == VERSION ^ 1));
     }

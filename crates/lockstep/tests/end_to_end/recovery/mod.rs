@@ -3,6 +3,7 @@
 mod coordinator_faults;
 mod crashes;
 mod handover;
+mod handshakes;
 mod partitions;
 mod regions;
 mod relays;

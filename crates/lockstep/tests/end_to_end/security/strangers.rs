@@ -1,14 +1,16 @@
-//! Whoever reaches the ports without the secret gets nothing, and a running job does not notice.
+//! Whoever reaches the ports without the secret, or with another version, gets nothing, and a running job
+//! does not notice.
 
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Beacon, Incarnation, JobId, JobKey, PeerHello, Rank, Request, ToCoordinator, WorkerInfo, channel,
+    Attempt, Beacon, Incarnation, JobId, JobKey, PeerHello, Rank, Request, Tls, ToCoordinator, VERSION,
+    WorkerInfo, channel,
 };
-use lockstep_security::Secret;
+use lockstep_security::{Handshake, Identity, Secret};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::support::network_rig::{CHECKSUM, Job, NetworkRig};
@@ -30,6 +32,14 @@ fn running_job() -> (NetworkRig, Job) {
 fn leader(rig: &NetworkRig) -> Beacon {
     let store = rig.place.site.store("store");
     Beacon::decode(&store.get(&store.list(Beacon::FOLDER).unwrap()[0].path).unwrap()).unwrap()
+}
+
+/// What a worker would say first to each of the [`NODES`].
+fn greetings(rig: &NetworkRig) -> [Vec<u8>; 2] {
+    let (name, address) = ("stranger".into(), "127.0.0.1:1".into());
+    let worker = WorkerInfo { incarnation: Incarnation(1), name, address, threads: 1, memory_bytes: 1 << 30 };
+    let peer = PeerHello { job: JobKey(1), attempt: Attempt(1), from: Rank(1), to: Rank(0), is_ready: true };
+    [channel::encode(&ToCoordinator::Hello(leader(rig).coordinator, worker)), channel::encode(&peer)]
 }
 
 fn assert_undisturbed(rig: &NetworkRig, mut job: Job) {
@@ -54,14 +64,12 @@ fn messages_without_tls_and_garbage_get_no_answer_and_one_line_in_the_log() {
     let (rig, job) = running_job();
     let (coordinator, id) = (leader(&rig).coordinator, JobId("job".into()));
     let request = |request| channel::encode(&ToCoordinator::Request(coordinator, Box::new(request)));
-    let (name, address) = ("stranger".into(), "127.0.0.1:1".into());
-    let worker = WorkerInfo { incarnation: Incarnation(1), name, address, threads: 1, memory_bytes: 1 << 30 };
-    let peer = PeerHello { job: JobKey(1), attempt: Attempt(1), from: Rank(1), to: Rank(0), is_ready: true };
+    let [worker_hello, peer_hello] = greetings(&rig);
     let tries = [
         request(Request::Cancel(id.clone())),
         request(Request::Status(id)),
-        channel::encode(&ToCoordinator::Hello(coordinator, worker)),
-        channel::encode(&peer),
+        worker_hello,
+        peer_hello,
         b"GET / HTTP/1.1\r\n\r\n".to_vec(),
         vec![0xff; 1 << 20],
         // A handshake that says it has 16 MiB, and one that ends after saying 16 KiB.
@@ -93,6 +101,41 @@ fn another_clusters_processes_cannot_join_submit_cancel_or_look_and_both_sides_s
     rig.await_log("c0", "another secret");
     assert_eq!(status.finish().exited_with(1, &["another secret"]).stdout, "");
     assert!(!cancel.has_exited() && !submit.has_exited(), "they try for longer");
+    assert_undisturbed(&rig, job);
+}
+
+#[test]
+fn a_worker_of_another_version_cannot_join_or_link_though_it_has_the_secret_and_both_sides_say_why() {
+    const OTHER: u32 = VERSION ^ 1;
+    const PATIENCE: Duration = Duration::from_secs(120);
+    let (rig, job) = running_job();
+    let why = format!("it speaks protocol {OTHER}, and this process {VERSION}");
+    let [ours, theirs] = ["store", "other"].map(|name| rig.place.store(name));
+    let identity = Identity::of(&Secret::read_or_create(&ours).unwrap(), Tls::Auto);
+
+    // This one does not give up on learning the cluster's version, as a real one would.
+    for (node, greeting) in NODES.into_iter().zip(greetings(&rig)) {
+        for _ in 0..20 {
+            let knock = Handshake::as_client(&identity, TcpStream::connect(rig.port(node)).unwrap()).unwrap();
+            let mut stream = &knock.claiming_version(OTHER).complete(PATIENCE).unwrap().stream;
+            stream.socket().set_read_timeout(Some(PATIENCE)).unwrap();
+            let _it_may_have_hung_up = stream.write_all(&greeting).and_then(|()| stream.flush());
+            let answer = stream.read(&mut [0]).map_err(|error| error.kind());
+            assert!(!matches!(answer, Ok(1) | Err(ErrorKind::WouldBlock)), "{answer:?} from {node}");
+        }
+        rig.await_log(node, &why);
+    }
+
+    // A real worker, to which it is the coordinator that has the other version.
+    let front = TcpListener::bind("127.0.0.1:0").unwrap();
+    let beacon = Beacon { address: front.local_addr().unwrap().to_string(), version: OTHER, ..leader(&rig) };
+    theirs.put("secret", ours.get("secret").unwrap()).unwrap();
+    theirs.put(&Beacon::path(beacon.coordinator), beacon.encode().into()).unwrap();
+    let worker = rig.place.site.spawn("worker --store other");
+    front.set_nonblocking(true).unwrap();
+    let (call, _) = eventually(|| front.accept().map_err(|error| error.to_string()));
+    let _answered = Handshake::as_server(&identity, call).unwrap().claiming_version(OTHER).complete(PATIENCE);
+    worker.await_log(&why);
     assert_undisturbed(&rig, job);
 }
 

@@ -32,6 +32,14 @@ const PATIENCE: Duration = Duration::MAX;
 /// From one process to another, by their names.
 type Route = (String, String);
 
+/// What a caller gets in place of the other half of its handshake, until it hangs up.
+#[derive(Clone, Copy, Debug)]
+pub enum Stall {
+    Silent,
+    /// A record that would take ten minutes, so that only a limit on the whole handshake ends it.
+    Dripping,
+}
+
 pub struct Network {
     identity: Identity,
     state: Mutex<State>,
@@ -41,6 +49,8 @@ pub struct Network {
 #[derive(Default)]
 struct State {
     blocked: Vec<Route>,
+    /// By callee, with how many more handshakes it is to strike.
+    stalls: BTreeMap<String, (Stall, usize)>,
     gate_is_open: bool,
     ticks: u64,
     tick_bytes: usize,
@@ -84,6 +94,22 @@ impl Network {
             let index = state.blocked.iter().position(|route| *route == (from.into(), to.into()));
             state.blocked.swap_remove(index.expect("the route is blocked"));
         });
+    }
+
+    /// Strikes the next `count` calls to a process. Before a handshake nobody knows who calls.
+    pub fn stall_handshakes(&self, to: &str, count: usize, stall: Stall) {
+        self.state.lock().stalls.insert(to.into(), (stall, count));
+    }
+
+    pub fn handshakes_left_to_stall(&self, to: &str) -> usize {
+        self.state.lock().stalls[to].1
+    }
+
+    fn take_stall(&self, to: &str) -> Option<Stall> {
+        let mut state = self.state.lock();
+        let (stall, left) = state.stalls.get_mut(to)?;
+        *left = left.checked_sub(1)?;
+        Some(*stall)
     }
 
     /// Closes the connections that two processes have now, and says how many there were.
@@ -131,6 +157,9 @@ impl Network {
         target: SocketAddr,
         to_coordinator: bool,
     ) -> io::Result<()> {
+        if let Some(stall) = self.take_stall(&to) {
+            return stall.detain(caller);
+        }
         let caller = Handshake::as_server(&self.identity, caller)?.complete(PATIENCE)?;
         let (from, ends) = match to_coordinator {
             true => self.put_through_to_coordinator(caller, &to, target)?,
@@ -234,6 +263,22 @@ impl Network {
             _ if state.gate_is_open => usize::MAX,
             used if used == state.ticks => 1,
             _ => state.tick_bytes,
+        }
+    }
+}
+
+impl Stall {
+    fn detain(self, mut caller: TcpStream) -> io::Result<()> {
+        const HEADER_OF_A_LONG_RECORD: [u8; 5] = [22, 3, 3, 0x0f, 0xa0];
+        match self {
+            Stall::Silent => io::copy(&mut caller, &mut io::sink()).map(drop),
+            Stall::Dripping => {
+                caller.write_all(&HEADER_OF_A_LONG_RECORD)?;
+                loop {
+                    thread::sleep(TRICKLE_INTERVAL);
+                    caller.write_all(&[0])?;
+                }
+            }
         }
     }
 }
