@@ -10,7 +10,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from page_cluster import Cluster, chromium, free_port, kill, pause
+from browser import chromium
+from local_cluster import Cluster, free_port, kill, pause
 
 JOB = "nightly-rank"
 

@@ -1,12 +1,11 @@
 """What another site can do to a coordinator through a real browser: nothing."""
 
-import shutil
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from page_cluster import Cluster, free_port
-from playwright.sync_api import sync_playwright
+from browser import chromium
+from local_cluster import free_port
 from support import lockstep, status
 
 pytestmark = pytest.mark.needs("chromium")
@@ -37,15 +36,8 @@ def hostile_port():
 @pytest.fixture
 def page():
     """In this browser every name leads to loopback, as a hostile site can make its own do."""
-    words = ["--host-resolver-rules=MAP * 127.0.0.1", "--no-proxy-server"]
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"), args=words).new_page()
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with Cluster(tmp_path) as cluster:
-        yield cluster
+    with chromium("--host-resolver-rules=MAP * 127.0.0.1", "--no-proxy-server") as browser:
+        yield browser.new_page()
 
 
 def test_a_name_that_is_rebound_to_loopback_reads_nothing(cluster, page):

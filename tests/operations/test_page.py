@@ -4,7 +4,8 @@ import re
 from urllib.parse import urlsplit
 
 import pytest
-from page_cluster import Cluster, chromium, free_port, kill, pause
+from browser import chromium
+from local_cluster import free_port, kill, pause
 from playwright.sync_api import expect
 from support import lockstep, status
 
@@ -21,12 +22,6 @@ ROLLBACK_LINE, CHECKPOINT_MARK = 'polyline[stroke="#D55E00"]', 'polygon[fill="#0
 def browser():
     with chromium() as browser:
         yield browser
-
-
-@pytest.fixture
-def cluster(tmp_path):
-    with Cluster(tmp_path) as cluster:
-        yield cluster
 
 
 @pytest.fixture

@@ -47,7 +47,7 @@ class Server:
             self.process.wait()
 
 
-class Cluster:
+class ScrapedCluster:
     """A leader, a standby and three workers, all of which ask for the token."""
 
     def __init__(self, stack, folder):
@@ -82,7 +82,7 @@ class Cluster:
 @pytest.fixture
 def cluster(tmp_path):
     with ExitStack() as stack:
-        yield Cluster(stack, tmp_path)
+        yield ScrapedCluster(stack, tmp_path)
 
 
 def test_the_alerts_fire_when_they_should():

@@ -1,24 +1,16 @@
-"""A cluster of local processes, and a browser to look at its pages."""
+"""A cluster of local processes, whose pages a browser can look at."""
 
 import os
-import shutil
 import signal
 import socket
 import subprocess
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 
-from playwright.sync_api import sync_playwright
 from support import eventually, lockstep, status
 
 # Long enough for a page to name a paused worker before the coordinator gives up on it.
 FAILURE_TIMEOUT = "20s"
-
-
-@contextmanager
-def chromium():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
 
 
 def free_port() -> int:
