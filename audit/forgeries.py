@@ -114,9 +114,12 @@ def never_expire(cluster):
     cluster.of("end")[0].update(jobs=list(cluster.jobs), asked=later, at=later)
 
 
-def leave_code(cluster):
-    end = cluster.of("end")[0]
-    end.update(store=[f"jobs/{name}/code/0" for name in cluster.jobs], asked=end["at"] + 7200)
+def never_sweep(file):
+    def lie(cluster):
+        end = cluster.of("end")[0]
+        end.update(store=[f"jobs/{name}/{file}" for name in cluster.jobs], asked=end["at"] + 7200)
+
+    return lie
 
 
 def leave_checkpoints(cluster):
@@ -196,5 +199,5 @@ LIES = {
         lambda cluster: having(cluster, "prepared").update(version="another")
     ],
     "retention is kept": [forget_all_at_once, never_expire],
-    "an ended job leaves the store": [leave_checkpoints, leave_code],
+    "an ended job leaves the store": [leave_checkpoints, never_sweep("code/0"), never_sweep("graph/1-0")],
 }

@@ -1,6 +1,9 @@
 """What is promised of a cluster as a whole."""
 
+import itertools
 import math
+
+from records import VERDICT_TIMEOUTS
 
 SIGTERM_SECONDS = 20
 # The documents say 10 s. The rest is for a loaded machine, on both sides of the connection.
@@ -99,16 +102,19 @@ def retention_is_kept(cluster):
 
 
 def ended_jobs_leave_the_store(cluster):
-    """But a sleeper may leave a file, and code that is sent after the end stays until the next sweep."""
-    for end in cluster.of("end"):
-        for name, job in cluster.jobs.items():
-            ended = job.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
-            sent = job.last("submit").get("at", 0)
-            may_have_code = ended < sent and end["asked"] < sent + sweep_seconds(cluster)
-            had_sleeper = any(not it["what"].startswith(("kill", "SIGTERM")) for it in job.hits())
-            for file in (it for it in end["store"] if it.startswith(f"jobs/{name}/")):
-                if not (may_have_code if file.startswith(f"jobs/{name}/code/") else had_sleeper):
-                    yield f"{name} left {file}"
+    """What comes late stays until the next sweep: code sent again, or a write that was frozen or cut off."""
+    for end, (name, job) in itertools.product(cluster.of("end"), cluster.jobs.items()):
+        ended = job.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
+        code_sent = [it["at"] for it in job.of("submit") if it["at"] > ended]
+        faults = job.faults_in(job.of("submit")[0]["asked"], ended, lasting_seconds=0)
+        settling_seconds = VERDICT_TIMEOUTS * cluster.failure_timeout_seconds()
+        held_up = [
+            it["until"] + settling_seconds for it in faults if it["what"].startswith(("freeze", "cut"))
+        ]
+        for file in (it for it in end["store"] if it.startswith(f"jobs/{name}/")):
+            arrivals = code_sent if file.startswith(f"jobs/{name}/code/") else held_up
+            if all(end["asked"] > arrival + sweep_seconds(cluster) for arrival in arrivals):
+                yield f"{name} left {file}"
 
 
 PROMISES = {
