@@ -62,6 +62,12 @@ need_test_commands() {
     have ss || install_system_packages iproute2
 }
 
+# One test process holds the sockets of many clusters' proxies, which are more than a login's usual 1,024 files.
+# shellcheck disable=SC3045 # dash, bash and busybox all have these options.
+need_open_files() {
+    [ "$(ulimit -Sn)" -ge 65536 ] || ulimit -Sn 65536 2>/dev/null || ulimit -Sn "$(ulimit -Hn)"
+}
+
 # Sets $python to one that can make virtual environments.
 need_python() {
     python=${PYTHON:-python3}
