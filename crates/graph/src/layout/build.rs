@@ -21,7 +21,9 @@ pub struct Builder {
     /// Target numbers and weights, grouped by sender.
     numbers: Vec<u32>,
     weights: Vec<f64>,
+    /// For each *run*: consecutive edges of one source. Most inputs list a vertex's edges together.
     sender_numbers: Vec<u32>,
+    run_lengths: Vec<u32>,
     cursors: Vec<u32>,
 }
 
@@ -45,8 +47,8 @@ impl Builder {
         self.read(from_hubs)?;
         self.sender_numbers.clear();
         self.sender_numbers.extend(self.edges.sources.iter().map(|&hub| hub as u32));
-        for &hub in &self.sender_numbers {
-            *hub_degrees.get_mut(hub as usize).ok_or(BuildError::Malformed)? += 1;
+        for (&hub, &length) in self.sender_numbers.iter().zip(&self.run_lengths) {
+            *hub_degrees.get_mut(hub as usize).ok_or(BuildError::Malformed)? += length;
         }
         let hub_blocks = self.blocks(&hub_degrees);
         let hub_degrees = Packed::new(&hub_degrees.into_iter().map(u64::from).collect::<Vec<_>>());
@@ -62,6 +64,7 @@ impl Builder {
         })
     }
 
+    /// Leaves one source for each run.
     fn read(&mut self, pages: Vec<Vec<u8>>) -> Result<(), BuildError> {
         self.edges.clear();
         for page in pages {
@@ -70,7 +73,11 @@ impl Builder {
                 self.edges.take_more(&mut input).ok_or(BuildError::Malformed)?;
             }
         }
-        if self.edges.len() < u32::MAX as usize { Ok(()) } else { Err(BuildError::TooManyEdges) }
+        if self.edges.len() >= u32::MAX as usize {
+            return Err(BuildError::TooManyEdges);
+        }
+        collapse_runs(&mut self.edges.sources, &mut self.run_lengths);
+        Ok(())
     }
 
     /// Lays out the edges that were read, once their senders are numbered.
@@ -91,7 +98,8 @@ impl Builder {
     fn order_senders(&mut self) -> (Packed, Vec<u32>) {
         let ids = &self.numbering.distinct;
         let mut degrees = vec![0u32; ids.len()];
-        self.sender_numbers.iter().for_each(|&sender| degrees[sender as usize] += 1);
+        let runs = self.sender_numbers.iter().zip(&self.run_lengths);
+        runs.for_each(|(&sender, &length)| degrees[sender as usize] += length);
         let mut order: Vec<u32> = (0..ids.len() as u32).collect();
         for block in order.chunks_mut(BLOCK_SENDERS) {
             block.sort_by_key(|&sender| degrees[sender as usize].leading_zeros() / 2);
@@ -108,16 +116,19 @@ impl Builder {
     fn group_by_sender(&mut self, bounds: &[u32]) {
         self.cursors.clear();
         self.cursors.extend_from_slice(bounds);
-        self.numbers.resize(self.sender_numbers.len(), 0);
+        self.numbers.resize(self.edges.targets.len(), 0);
         self.weights.resize(self.edges.weights.len(), 0.0);
-        for (edge, (&sender, &number)) in self.sender_numbers.iter().zip(&self.numbering.numbers).enumerate()
-        {
-            let cursor = &mut self.cursors[sender as usize];
-            self.numbers[*cursor as usize] = number;
-            if let Some(&weight) = self.edges.weights.get(edge) {
-                self.weights[*cursor as usize] = weight;
+        let mut edge = 0;
+        for (&sender, &length) in self.sender_numbers.iter().zip(&self.run_lengths) {
+            let first = self.cursors[sender as usize];
+            self.cursors[sender as usize] += length;
+            for place in first as usize..(first + length) as usize {
+                self.numbers[place] = self.numbering.numbers[edge];
+                if let Some(&weight) = self.edges.weights.get(edge) {
+                    self.weights[place] = weight;
+                }
+                edge += 1;
             }
-            *cursor += 1;
         }
         if self.weights.is_empty() {
             return;
@@ -131,4 +142,19 @@ impl Builder {
             }
         }
     }
+}
+
+/// Keeps one of each run of equal `ids`, and gives the runs' `lengths`. No branch depends on an id.
+fn collapse_runs(ids: &mut Vec<u64>, lengths: &mut Vec<u32>) {
+    lengths.resize(ids.len(), 0);
+    let Some(&(mut last)) = ids.first() else { return };
+    let (mut run, mut length) = (0, 0);
+    for index in 0..ids.len() {
+        let id = ids[index];
+        run += usize::from(id != last);
+        length = std::hint::select_unpredictable(id == last, length + 1, 1);
+        (ids[run], lengths[run], last) = (id, length, id);
+    }
+    ids.truncate(run + 1);
+    lengths.truncate(run + 1);
 }
