@@ -4,13 +4,15 @@
 //! the folder holds open. The pipe ends when the last of them is gone, however they went, so nothing
 //! can write to the folder while it is being removed.
 
-use std::fs::Permissions;
+use std::fs::{self, Permissions};
 use std::io::{self, BufRead, BufReader, PipeWriter};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -41,5 +43,15 @@ pub fn sweep() -> Result<()> {
     for line in io::stdin().lock().split(b'\n') {
         display::note(String::from_utf8_lossy(&line?));
     }
+    remove_files(folder.path());
     Ok(folder.close()?)
+}
+
+/// On all cores, as freeing a large file's pages takes a while. Whatever is left shows in removing the folder.
+fn remove_files(folder: &Path) {
+    let entries: Vec<_> = fs::read_dir(folder).into_iter().flatten().flatten().collect();
+    entries.par_iter().for_each(|entry| match entry.file_type() {
+        Ok(kind) if kind.is_dir() => remove_files(&entry.path()),
+        _ => drop(fs::remove_file(entry.path())),
+    });
 }
