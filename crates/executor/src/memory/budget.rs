@@ -14,7 +14,7 @@ use crate::load::Survey;
 use crate::member::Assignment;
 
 const MIB: u64 = 1 << 20;
-/// The worker, the executor's code, and the queues of the mesh and of the store.
+/// The worker, the executor's code, the queues of the mesh and of the store, and about 2 MiB for TLS.
 const BASE_BYTES: u64 = 32 * MIB;
 /// What a thread reads, routes, plans, merges or encodes with.
 const THREAD_BYTES: u64 = 8 * MIB;
@@ -24,7 +24,7 @@ const BUCKET_READER_BYTES: u64 = 32 * MIB;
 const BUCKET_READERS_A_THREAD: u64 = 4;
 const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
-const BUILDER_BYTES: u64 = 64;
+const BUILDER_BYTES: u64 = 68;
 
 /// For each vertex of a job that settles: up to two entries in the queue.
 const QUEUE_BYTES: u64 = 24;
