@@ -29,6 +29,25 @@ def option_parser(description):
     return parser
 
 
+def add_job_options(parser):
+    """For the benchmarks that run Lockstep alone."""
+    add = parser.add_argument
+    add("--ids", default="natural", choices=["natural", "scrambled", "random"], help="(natural)")
+    add("--workers", type=int, default=16, help="worker processes (16)")
+    add("--threads", type=int, default=1, help="for each worker (1)")
+    add("--pin", action="store_true", help="confine the cluster to workers x threads cores")
+    add("--verifier", help="check the answers with this `lockstep` (the one that is timed)")
+    add("--cache", help="a folder that keeps the reference's answers from one call to the next")
+    add("job_options", nargs="*", metavar="-- JOB-OPTION", help="passed on to the job")
+
+
+def choose_cores(parser, options):
+    cores, wanted = sorted(os.sched_getaffinity(0)), options.workers * options.threads
+    if options.pin and wanted > len(cores):
+        parser.error(f"--pin needs {wanted} cores, and there are {len(cores)}")
+    return cores[:wanted] if options.pin else cores
+
+
 def positive(text):
     if int(text) < 1:
         raise argparse.ArgumentTypeError("must be at least 1")
@@ -59,6 +78,11 @@ def build():
 def generate(binary, options, output, *more):
     graph = ["--scale", options.scale, "--seed", options.seed, *more]
     return json.loads(call(binary, "generate", options.kind, "--output", output, *graph))
+
+
+def verify(binary, options, *question):
+    cache = ["--cache", options.cache] if options.cache else []
+    return json.loads(call(options.verifier or binary, "verify", *question, *cache))
 
 
 def peak_memory_bytes(report):
