@@ -108,7 +108,7 @@ pub fn webgraph(input: &[u8]) -> Option<()> {
     for (name, bytes) in WEBGRAPH_FILES.into_iter().zip(split(input)) {
         folder.write(name, bytes);
     }
-    read_all(&folder.input("crawl.graph"), Weights::Ignore).map(drop)
+    read_all(&folder.input("crawl.graph"), Weights::Ignored).map(drop)
 }
 
 pub fn generated_seeds() -> Seeds {

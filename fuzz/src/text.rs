@@ -10,7 +10,7 @@ use crate::cluster;
 use crate::inputs::{Folder, read_all};
 use crate::pieces::{choose, tagged};
 
-const WEIGHTS: [Weights; 3] = [Weights::Ignore, Weights::Any, Weights::NonNegative];
+const WEIGHTS: [Weights; 3] = [Weights::Ignored, Weights::Any, Weights::NonNegative];
 const PLAIN_LINE: &[u8] = b"1234567\t7654321\n";
 
 /// With ids of every length.
@@ -70,7 +70,7 @@ fn parse_simple(line: &str, weights: Weights) -> Option<(u64, u64, f64)> {
         [source, target, weight] => (source, target, weight.parse().ok().filter(|&it: &f64| it >= 0.0)?),
         _ => return None,
     };
-    Some((id(source)?, id(target)?, if weights == Weights::Ignore { 1.0 } else { weight }))
+    Some((id(source)?, id(target)?, if weights == Weights::Ignored { 1.0 } else { weight }))
 }
 
 pub fn string_seeds() -> Seeds {

@@ -7,7 +7,6 @@ use lockstep_engine::{
     AnyProgram, Computation, Error, InitialValues, Plan, Position, Result, Settings, Snapshot, Spill, Traits,
     settling_pays,
 };
-use lockstep_program::Edges;
 use lockstep_protocol::{
     Activity, CheckpointId, Engine, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources, Totals,
 };
@@ -149,7 +148,7 @@ impl Executor {
         }
         assignment.report(|progress| {
             (progress.own.vertices, progress.own.edges) =
-                (plan.own_vertices(), plan.own_edges() / self.copies_of_edge());
+                (plan.own_vertices(), plan.own_edges() / self.loader.copies_of_edge());
             progress.last_superstep = self.traits.supersteps.map(|count| count.saturating_sub(1));
             progress.loaded_fraction = 1.0;
         });
@@ -158,11 +157,6 @@ impl Executor {
 
     fn has_string_ids(&self) -> bool {
         self.job.spec.input.ids == Ids::String
-    }
-
-    /// The reversed copies that a program asks for are not edges of the user's graph.
-    fn copies_of_edge(&self) -> u64 {
-        if self.traits.edges == Edges::Both && !self.job.is_undirected() { 2 } else { 1 }
     }
 
     fn restore(
@@ -287,7 +281,7 @@ impl Executor {
     fn show(&self, assignment: &Assignment, Position { superstep, finished, totals }: Position) {
         assignment.report(|progress| {
             (progress.phase, progress.superstep) = (Phase::Running, superstep);
-            progress.totals = Totals { edges: totals.edges / self.copies_of_edge(), ..totals };
+            progress.totals = Totals { edges: totals.edges / self.loader.copies_of_edge(), ..totals };
             // A finished computation stands at the start of a superstep that never runs.
             if finished {
                 (progress.phase, progress.superstep) = (Phase::Halted, superstep - 1);

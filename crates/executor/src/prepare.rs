@@ -74,8 +74,7 @@ impl Preparer {
     }
 
     fn show_writing(&self, assignment: &Assignment, plan: &Plan) {
-        // The reversed copies that a layout asks for are not edges of the user's graph.
-        let copies = if self.loader.layout().both_ways && !self.job.is_undirected() { 2 } else { 1 };
+        let copies = self.loader.copies_of_edge();
         assignment.announce(|progress| {
             (progress.own.vertices, progress.own.edges) = (plan.own_vertices(), plan.own_edges() / copies);
             progress.totals =

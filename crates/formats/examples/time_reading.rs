@@ -16,7 +16,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
     let edges =
         lockstep_store::absolute_url(&arguments.next().ok_or("usage: time_reading URL [--weights]")?)?;
-    let weights = if arguments.any(|flag| flag == "--weights") { Weights::Any } else { Weights::Ignore };
+    let weights = if arguments.any(|flag| flag == "--weights") { Weights::Any } else { Weights::Ignored };
     let input = InputSpec { edges, ..InputSpec::default() };
     let start = Instant::now();
     let listing = Listing::list(&input)?;

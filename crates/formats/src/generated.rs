@@ -12,7 +12,7 @@ const STRIDE_POSITIONS: u64 = 1 << 12;
 
 /// Generated weights are never negative, so they suit any program.
 pub(crate) fn read(graph: &Graph, weights: Weights, split: &Split, sink: &mut Sink<'_>) {
-    let is_weighted = graph.is_weighted() && weights != Weights::Ignore;
+    let is_weighted = graph.is_weighted() && weights != Weights::Ignored;
     let (positions, mut rows) = (split.share_of(graph.positions()), Rows::new());
     for start in positions.clone().step_by(STRIDE_POSITIONS as usize) {
         let mut is_wanted = true;

@@ -19,7 +19,7 @@ impl Dictionary {
             return Ok(None);
         }
         let listing = Listing::list(input)?;
-        let reader = Reader::new(&listing, input, Weights::Ignore)?;
+        let reader = Reader::new(&listing, input, Weights::Ignored)?;
         let strings_of = |split| {
             let found = RefCell::new(HashSet::new());
             let note = |id: &str| {

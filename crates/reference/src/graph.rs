@@ -64,7 +64,7 @@ impl Graph {
         Ok(Graph {
             vertices: ids.into_inner().into_vertices(),
             edges: edges << u32::from(undirected),
-            is_weighted: weights != Weights::Ignore,
+            is_weighted: weights != Weights::Ignored,
             undirected,
             reader,
             splits,

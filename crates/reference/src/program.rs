@@ -73,7 +73,7 @@ impl Program {
             Program::Sssp { .. } | Program::PageRank { bias: Bias { is_weighted: true, .. }, .. } => {
                 Weights::NonNegative
             }
-            _ => Weights::Ignore,
+            _ => Weights::Ignored,
         }
     }
 }

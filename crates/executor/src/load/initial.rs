@@ -14,7 +14,7 @@ use lockstep_program::Number;
 use lockstep_protocol::{JobSetup, Trouble};
 use lockstep_store::Store;
 
-use super::{read_listing, splits_for};
+use super::read::{read_listing, splits_for};
 use crate::member::{Assignment, Need};
 use crate::memory;
 use crate::memory::Budget;

@@ -2,37 +2,41 @@
 //! or prepared graph, or the input by way of its peers' spools.
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
+//! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber.rs`,
+//! `shuffle.rs` and `build.rs`.
 //!
 //! Invariant: a member's partitions are all of its survey's renumbering, or lack of one, and once they
 //! are acquired all members have the same survey. Whatever is of another is dropped and built again.
 
-mod deal;
+mod build;
 pub mod initial;
 mod inventory;
 mod prepared;
+mod progress;
+mod read;
 mod regions;
 mod renumber;
+mod share;
 mod shuffle;
-mod spool;
 mod survey;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use lockstep_engine::{Error, Result, parallel_map_on};
-use lockstep_graph::{BuildError, Builder, Names, Partition, Strings};
+use lockstep_engine::Result;
+use lockstep_graph::{Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
-pub use self::deal::splits_for;
+use self::build::UsersIds;
 use self::inventory::Inventory;
-use self::regions::{Renumbered, Share, TakeChunk};
-use self::shuffle::Pages;
-pub use self::spool::{Spools, read_listing};
+use self::read::{Spools, StringNumbers};
+use self::regions::Renumbered;
+use self::share::{Share, TakeChunk};
 pub use self::survey::Survey;
 use self::survey::Surveyor;
 use crate::member::Assignment;
@@ -58,38 +62,6 @@ pub struct Held {
     pub partition: Arc<Partition>,
     pub saved: Arc<AtomicBool>,
 }
-
-/// A stage of loading, as a stretch of the progress bar.
-pub struct Stage<'a> {
-    assignment: &'a Assignment,
-    fractions: (f64, f64),
-    steps: usize,
-    done: AtomicUsize,
-}
-
-impl<'a> Stage<'a> {
-    /// It starts later than `from` if the bar is further already.
-    fn new(assignment: &'a Assignment, (mut from, to): (f64, f64), steps: usize) -> Self {
-        assignment.report(|progress| from = from.max(progress.loaded_fraction));
-        Stage { assignment, fractions: (from, to), steps, done: AtomicUsize::new(0) }
-    }
-
-    fn advance(&self, steps: usize) {
-        let ((from, to), done) = (self.fractions, self.done.fetch_add(steps, Ordering::Relaxed) + steps);
-        self.assignment.report(|progress| {
-            progress.loaded_fraction = from + (to - from) * done.min(self.steps) as f64 / self.steps as f64
-        });
-    }
-
-    fn step(&self) {
-        self.advance(1);
-    }
-}
-
-const READING: (f64, f64) = (0.0, 0.35);
-const RENUMBERING: (f64, f64) = (0.35, 0.55);
-const SHUFFLING: (f64, f64) = (0.35, 0.6);
-const BUILDING: (f64, f64) = (0.6, 0.9);
 
 impl Loader {
     pub fn new(
@@ -141,9 +113,7 @@ impl Loader {
     pub fn spool_input(&mut self, assignment: &Assignment) -> Result<(Vec<usize>, InputWeights)> {
         let spooled = assignment.mesh.all_gather(self.spools.splits())?;
         let spooled: Vec<&[usize]> = spooled.iter().map(Vec::as_slice).collect();
-        let splits =
-            deal::splits_for(assignment.mesh.rank(), &self.spools.split_costs(assignment)?, &spooled);
-        self.spools.fill(assignment, &splits)?;
+        let splits = self.spools.fill(assignment, &spooled)?;
         let weights = assignment.mesh.all_reduce(self.spools.input_weights(&splits), Ord::max)?;
         if weights == InputWeights::Absent {
             self.spools.ignore_weights();
@@ -164,6 +134,11 @@ impl Loader {
         self.layout
     }
 
+    /// How many the partitions have of each edge of the user's graph: a layout may ask for reversed ones.
+    pub fn copies_of_edge(&self) -> u64 {
+        if self.layout.both_ways && !self.job.is_undirected() { 2 } else { 1 }
+    }
+
     /// What has been built here and is not in the store yet.
     pub fn unsaved(&self) -> Unsaved {
         let partitions = self.held.iter().filter(|(_, held)| !held.saved.load(Ordering::SeqCst));
@@ -182,50 +157,55 @@ impl Loader {
         assignment.partitions().filter(|partition| !self.held.contains_key(partition)).collect()
     }
 
+    /// All members call this together, even those that lack nothing, since they have edges for the others.
     fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<()> {
         assignment.begin(Activity::Read);
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
-        let splits =
-            deal::splits_for(assignment.mesh.rank(), &self.spools.split_costs(assignment)?, &spooled);
-        self.spools.fill(assignment, &splits)?;
-        assignment.begin(Activity::Survey);
-        let runs = self.spools.number_strings(assignment, &splits)?;
+        let splits = self.spools.fill(assignment, &spooled)?;
 
+        assignment.begin(Activity::Survey);
         let (spools, budget, layout) = (&self.spools, &self.budget, self.layout);
-        let surveyor = Surveyor { assignment, job: &self.job, budget, spools, splits: &splits, layout };
-        let replay = |split, take: TakeChunk| spools.replay(assignment, split, take);
+        let (numbers, strings) = StringNumbers::agree(assignment, budget, spools, &splits)?;
+        let replay = |split, take: TakeChunk| {
+            spools.replay(assignment, split, &mut |chunk| take(numbers.apply(split, chunk)))
+        };
         let share = Share { splits: &splits, replay: &replay };
-        let (survey, renumbered, names) = self.agree_on_survey(&surveyor, inventories, share)?;
+        let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout };
+        let (survey, renumbered, names) = self.agree_on_survey(&surveyor, inventories)?;
         self.held.retain(|_, held| held.partition.renumbering() == survey.renumbering);
         let survey = self.survey.insert(Arc::new(survey)).clone();
         let builders = budget.admit_surveyed(assignment, &survey)?;
-        assignment.begin(Activity::Shuffle);
 
+        assignment.begin(Activity::Shuffle);
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, survey.renumbering);
-        let missing = self.missing(assignment);
         let replay = move |split, take: TakeChunk| match &renumbered {
             Some(renumbered) => renumbered.replay(split, take),
             None => (share.replay)(split, take),
         };
-        let share = Share { replay: &replay, ..share };
+        let (share, missing) = (Share { replay: &replay, ..share }, self.missing(assignment));
         let pages = shuffle::run(assignment, budget, share, &survey.cuts, &wanted, &missing)?;
+        // Building needs their memory.
         drop(replay);
-        self.spools.forget_string_numbers();
-        self.build(assignment, &survey, builders, missing.into_iter().zip(pages).collect(), names, runs)
+        drop(numbers);
+
+        assignment.begin(Activity::Build);
+        let held = Mutex::new(&mut self.held);
+        build::run(assignment, &survey.cuts, builders, pages, UsersIds { names, strings }, |id, partition| {
+            held.lock().insert(id, Held::new(partition, false));
+        })
     }
 
     /// Takes the survey that most members have, or makes one. With a renumbered one come this member's
-    /// `share` under the new ids, and its partitions' names.
+    /// share under the new ids, and its partitions' names.
     fn agree_on_survey<'a>(
         &self,
-        surveyor: &Surveyor,
+        surveyor: &Surveyor<'a>,
         inventories: &[Inventory],
-        share: Share<'a>,
     ) -> Result<(Survey, Option<Renumbered<'a>>, BTreeMap<PartitionId, Names>)> {
-        let mesh = &surveyor.assignment.mesh;
+        let (mesh, share) = (&surveyor.assignment.mesh, surveyor.share);
         let (survey, needs_regions) = match inventory::survey_holder(inventories) {
             Some(holder) => {
-                let survey = survey::share(mesh, holder, self.survey.as_deref())?;
+                let survey = survey::of_holder(mesh, holder, self.survey.as_deref())?;
                 let is_renumbered = survey.renumbering.is_some();
                 (survey, is_renumbered)
             }
@@ -236,39 +216,11 @@ impl Loader {
                 (survey, would_pay)
             }
         };
-        if needs_regions && let Some(outcome) = renumber::run(surveyor, &survey, share)? {
+        if needs_regions && let Some(outcome) = renumber::run(surveyor, &survey)? {
             return Ok((outcome.survey, Some(outcome.share), outcome.names));
         }
         let survey = if survey.renumbering.is_some() { surveyor.of_input()?.0 } else { survey };
         Ok((survey, None, BTreeMap::new()))
-    }
-
-    fn build(
-        &mut self,
-        assignment: &Assignment,
-        survey: &Survey,
-        builders: usize,
-        pages: Vec<(PartitionId, [Pages; 2])>,
-        mut names: BTreeMap<PartitionId, Names>,
-        mut runs: BTreeMap<PartitionId, Strings>,
-    ) -> Result<()> {
-        assignment.begin(Activity::Build);
-        // Building is not interrupted: the edges are here now, and the next attempt will want them too.
-        let (stage, held) = (Stage::new(assignment, BUILDING, pages.len()), Mutex::new(&mut self.held));
-        let parts = pages.into_iter().map(|(id, pages)| (id, pages, names.remove(&id), runs.remove(&id)));
-        parallel_map_on(builders, parts, |builder: &mut Builder, (id, pages, names, run)| {
-            let mut partition = builder.build(&survey.cuts, pages).map_err(|error| match error {
-                BuildError::Malformed => Error::malformed_frame(),
-                BuildError::TooManyEdges => {
-                    Error::fatal(format!("partition {id} has 2^32 edges or more; use more workers"))
-                }
-            })?;
-            (partition.names, partition.strings) = (names, run.unwrap_or_default());
-            held.lock().insert(id, Held::new(partition, false));
-            stage.step();
-            Ok(())
-        })?;
-        Ok(())
     }
 }
 

@@ -11,11 +11,11 @@ use lockstep_graph::Partition;
 use lockstep_program::Weights;
 use lockstep_protocol::{InputWeights, PartitionId, PreparedGraph};
 
-use super::{Loader, Stage, Survey, spool};
+use super::progress::{READING_PARTITIONS, Stretch};
+use super::read::read_listing;
+use super::{Loader, Survey};
 use crate::member::{Assignment, Need};
 use crate::storage::{failure, overlap};
-
-const READING_PARTITIONS: (f64, f64) = (0.0, 0.6);
 
 impl Loader {
     /// If the input is prepared, but its partitions will not do, gives a note for the user.
@@ -64,7 +64,7 @@ impl Loader {
         if missing.is_empty() {
             return Ok(Vec::new());
         }
-        let listing = assignment.retry(Need::Essential, || spool::read_listing(&self.store, &self.job))?;
+        let listing = assignment.retry(Need::Essential, || read_listing(&self.store, &self.job))?;
         let folder = listing.prepared_folder().expect("the job's setup follows from its listing");
         let own: Vec<PartitionId> = assignment.partitions().collect();
         let reader = persist(assignment, || PartitionReader::open(folder, &own))?;
@@ -78,13 +78,13 @@ impl Loader {
             own.iter().map(|&id| reader.bytes(id, false)).sum(),
         )?;
 
-        let (stage, with_weights) =
-            (Stage::new(assignment, READING_PARTITIONS, missing.len()), self.spools.keep_weights());
+        let (stretch, with_weights) =
+            (Stretch::new(assignment, READING_PARTITIONS, missing.len()), self.spools.keep_weights());
         let read = |buffer: &mut Vec<u8>, &id| {
             assignment.check()?;
             let partition = persist(assignment, || reader.read(id, with_weights, buffer))?;
             assignment.record(|progress| progress.own.input_bytes_read += reader.bytes(id, with_weights));
-            stage.step();
+            stretch.step();
             Ok((id, partition))
         };
         let readers = if reader.is_remote() { self.budget.bucket_readers() } else { 1 };

@@ -10,9 +10,10 @@ use lockstep_engine::{Error, Result};
 use lockstep_graph::Names;
 use lockstep_protocol::{Activity, PartitionId, Trouble};
 
-use super::regions::{self, Renumbered, Share};
+use super::progress::{RENUMBERING, Stretch};
+use super::regions::{self, Renumbered};
 use super::survey::{self, Survey, Surveyor};
-use super::{RENUMBERING, Stage};
+use super::{Share, TakeChunk};
 use crate::memory;
 use crate::post::{Post, Stop};
 
@@ -29,17 +30,17 @@ pub struct Outcome<'a> {
 
 /// All members call this together. All get `None` if any has too little memory, unless that would cost a
 /// checkpoint. `earlier` is a survey of the same graph, under any ids.
-pub fn run<'a>(surveyor: &Surveyor, earlier: &Survey, share: Share<'a>) -> Result<Option<Outcome<'a>>> {
+pub fn run<'a>(surveyor: &Surveyor<'a>, earlier: &Survey) -> Result<Option<Outcome<'a>>> {
     let Surveyor { assignment, budget, .. } = surveyor;
     assignment.begin(Activity::Regions);
     let [edges, vertices] = [earlier.cuts.edges(), earlier.cuts.vertices()].map(|it| it.iter().sum::<u64>());
     let records = edges * RECORDS_AN_EDGE + vertices * RECORDS_A_VERTEX;
-    let stage = Stage::new(assignment, RENUMBERING, records as usize);
+    let stretch = Stretch::new(assignment, RENUMBERING, records as usize);
     let refused = OnceLock::new();
     let has_room = |bytes| budget.room_for(assignment, bytes).map_err(|need| refused.set(need)).is_ok();
-    let on_step = |records| stage.advance(records as usize);
+    let on_step = |records| stretch.advance(records as usize);
     let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
-    let outcome = renumber(&post, surveyor, earlier, share);
+    let outcome = renumber(&post, surveyor, earlier);
     memory::free_eagerly();
     match outcome {
         Ok(outcome) => Ok(Some(outcome)),
@@ -60,18 +61,14 @@ pub fn run<'a>(surveyor: &Surveyor, earlier: &Survey, share: Share<'a>) -> Resul
     }
 }
 
-fn renumber<'a>(
-    post: &Post,
-    surveyor: &Surveyor,
-    earlier: &Survey,
-    share: Share<'a>,
-) -> Result<Outcome<'a>, Stop> {
+fn renumber<'a>(post: &Post, surveyor: &Surveyor<'a>, earlier: &Survey) -> Result<Outcome<'a>, Stop> {
+    let share = surveyor.share;
     let directory = regions::find(post, share)?;
     let renumbered = directory.renumber(post, share)?;
     let survey = match earlier.renumbering == Some(directory.renumbering) {
         true => earlier.clone(),
         false => {
-            let replay = |split, take: regions::TakeChunk| renumbered.replay(split, take);
+            let replay = |split, take: TakeChunk| renumbered.replay(split, take);
             surveyor.of_renumbered(Share { replay: &replay, ..share }, directory.renumbering)?
         }
     };

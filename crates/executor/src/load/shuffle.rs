@@ -11,8 +11,8 @@ use lockstep_net::Round;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
-use super::regions::Share;
-use super::{SHUFFLING, Stage};
+use super::Share;
+use super::progress::{SHUFFLING, Stretch};
 use crate::member::Assignment;
 use crate::memory::Budget;
 
@@ -32,7 +32,7 @@ pub fn run(
     cuts: &Cuts,
     wanted: &[bool],
     missing: &[PartitionId],
-) -> Result<Vec<[Pages; 2]>> {
+) -> Result<Vec<(PartitionId, [Pages; 2])>> {
     let received: Vec<Mutex<[Pages; 2]>> = missing.iter().map(|_| Mutex::default()).collect();
     let take_chunk = |input: &mut &[u8]| {
         let (bin, length) = (Bin(take_count(input)?), take_count(input)? as usize);
@@ -51,7 +51,7 @@ pub fn run(
     };
     let round = assignment.mesh.round(&receive);
 
-    let (queue, stage) = (Mutex::new(splits.iter()), Stage::new(assignment, SHUFFLING, splits.len()));
+    let (queue, stretch) = (Mutex::new(splits.iter()), Stretch::new(assignment, SHUFFLING, splits.len()));
     let next_split = || queue.lock().next().copied();
     parallel_map(0..rayon::current_num_threads(), |(), _| {
         let mut router = Router::new(cuts, wanted);
@@ -59,13 +59,13 @@ pub fn run(
         while let Some(split) = next_split() {
             assignment.check()?;
             replay(split, &mut |chunk| router.route(chunk, |bin, chunk| sender.add(bin, chunk)))?;
-            stage.step();
+            stretch.step();
         }
         router.finish(|bin, chunk| sender.add(bin, chunk))?;
         (0..assignment.mesh.members() as u32).try_for_each(|member| sender.flush(Rank(member)))
     })?;
     round.finish()?;
-    Ok(received.into_iter().map(Mutex::into_inner).collect())
+    Ok(missing.iter().copied().zip(received.into_iter().map(Mutex::into_inner)).collect())
 }
 
 fn append(pages: &mut Pages, chunk: &[u8]) {

@@ -1,6 +1,5 @@
 //! What one pass over the input tells: where to cut it, and how large it is.
 
-use std::iter::Sum;
 use std::sync::Arc;
 
 use lockstep_engine::{Error, Result, parallel_map};
@@ -8,11 +7,11 @@ use lockstep_graph::{Cuts, Renumbering, Resample, Sample, Sampler, Team};
 use lockstep_net::Mesh;
 use lockstep_protocol::{JobSetup, Layout, Rank};
 use parking_lot::Mutex;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
-use super::regions::Share;
-use super::spool::Spools;
+use super::Share;
+use super::read::{Counts, Spools};
 use crate::member::Assignment;
 use crate::memory::Budget;
 
@@ -23,25 +22,6 @@ pub struct Survey {
     pub chunk_bytes: u64,
     /// Set if the cuts, and all partitions, are of other ids than the user's.
     pub renumbering: Option<Renumbering>,
-}
-
-/// Of some splits.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Counts {
-    pub edges: u64,
-    /// Ids in `--vertices`.
-    pub listed: u64,
-    pub chunk_bytes: u64,
-}
-
-impl Sum for Counts {
-    fn sum<I: Iterator<Item = Counts>>(all: I) -> Counts {
-        all.fold(Counts::default(), |a, b| Counts {
-            edges: a.edges + b.edges,
-            listed: a.listed + b.listed,
-            chunk_bytes: a.chunk_bytes + b.chunk_bytes,
-        })
-    }
 }
 
 impl Survey {
@@ -61,44 +41,37 @@ pub fn own_chunk_bytes(assignment: &Assignment, chunk_bytes: u64) -> u64 {
     chunk_bytes / assignment.plan.owners.len() as u64 * assignment.partitions().count() as u64
 }
 
-/// All members make the same surveys together, each from the spooled `splits` that it answers for.
+/// All members make the same surveys together, each from its `share` of the `spools`.
 pub struct Surveyor<'a> {
     pub assignment: &'a Assignment,
     pub job: &'a JobSetup,
     pub budget: &'a Budget,
     pub spools: &'a Spools,
-    pub splits: &'a [usize],
+    pub share: Share<'a>,
     pub layout: Layout,
 }
 
 impl Surveyor<'_> {
     /// Also gives this member's sample.
     pub fn of_input(&self) -> Result<(Survey, Sample)> {
-        let (Surveyor { assignment, spools, splits, .. }, all) = (self, self.count()?);
+        let all = self.count()?;
         if all.edges + all.listed == 0 {
             let input = &self.job.spec.input.edges;
             return Err(Error::fatal(format!(
                 "{input} has no edges: its files hold only comments, headers or blank lines"
             )));
         }
-        let (sample, stride) = spools.sample(assignment, splits, all)?;
-        let survey =
-            self.cut(all, &sample, stride, &|stride| spools.sample_at(assignment, splits, stride))?;
-        Ok((survey, sample))
+        // Files that compress well, or a long `--vertices`, make the guess far too short, and are sampled again.
+        let guessed = self.spools.input().guessed_stride;
+        let fitting = Sample::stride(all.edges + all.listed, self.job.partitions);
+        let stride = if fitting > 4 * guessed { fitting } else { guessed };
+        let sample_at = |stride| self.sample(self.share, stride, |split| self.spools.sample(split, stride));
+        let sample = sample_at(stride)?;
+        Ok((self.cut(all, &sample, stride, &sample_at)?, sample))
     }
 
     pub fn of_renumbered(&self, share: Share, renumbering: Renumbering) -> Result<Survey> {
-        let sample_at = |stride| {
-            let samples = parallel_map(share.splits, |(), &split| {
-                let mut sampler = Sampler::new(stride, split);
-                (share.replay)(split, &mut |chunk| {
-                    sampler.observe(chunk);
-                    self.assignment.check()
-                })?;
-                Ok(sampler.finish())
-            })?;
-            Ok(Sample::merge(&samples))
-        };
+        let sample_at = |stride| self.sample(share, stride, |_| None);
         let all = self.count()?;
         let stride = Sample::stride(all.edges + all.listed, self.job.partitions);
         Ok(Survey {
@@ -107,10 +80,31 @@ impl Surveyor<'_> {
         })
     }
 
+    /// Replays only those splits that have no sample `at_hand`.
+    fn sample(
+        &self,
+        share: Share,
+        stride: u64,
+        at_hand: impl Fn(usize) -> Option<Sample> + Sync,
+    ) -> Result<Sample> {
+        let samples = parallel_map(share.splits, |(), &split| {
+            if let Some(sample) = at_hand(split) {
+                return Ok(sample);
+            }
+            let mut sampler = Sampler::new(stride, split);
+            (share.replay)(split, &mut |chunk| {
+                sampler.observe(chunk);
+                self.assignment.check()
+            })?;
+            Ok(sampler.finish())
+        })?;
+        Ok(Sample::merge(&samples))
+    }
+
     fn count(&self) -> Result<Counts> {
-        let own = self.spools.counts(self.splits);
+        let own = self.spools.counts(self.share.splits);
         let all = self.assignment.mesh.all_reduce(own, |a, b| [a, b].into_iter().sum())?;
-        self.spools.check_edge_count(all)?;
+        self.spools.input().check_edge_count(all.edges)?;
         Ok(all)
     }
 
@@ -155,7 +149,7 @@ impl Team for Members<'_> {
 }
 
 /// Gives every member the survey of the member at rank `holder`.
-pub fn share(mesh: &Mesh, holder: usize, own: Option<&Survey>) -> Result<Survey> {
+pub fn of_holder(mesh: &Mesh, holder: usize, own: Option<&Survey>) -> Result<Survey> {
     let note = own.filter(|_| mesh.rank().index() == holder).map(Survey::to_bytes).unwrap_or_default();
     Survey::from_bytes(&mesh.all_gather(note)?[holder]).ok_or_else(Error::malformed_frame)
 }

@@ -73,7 +73,7 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files) -> Result<u64, Ex
     let input = InputSpec { edges: recipe.to_string(), ..InputSpec::default() };
     let listing = Listing::list(&input)?;
     let is_weighted = recipe.graph().is_some_and(|graph| graph.is_weighted());
-    let reader = Reader::new(&listing, &input, if is_weighted { Weights::Any } else { Weights::Ignore })?;
+    let reader = Reader::new(&listing, &input, if is_weighted { Weights::Any } else { Weights::Ignored })?;
     let splits = listing.splits(names.len() * SPLITS_PER_FILE);
 
     let write_file = |file: usize| {

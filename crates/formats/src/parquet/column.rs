@@ -12,7 +12,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescriptor;
 
 use super::{CheckedPages, guarded};
-use crate::reader::batch::Weights;
+use crate::reader::batch::{Weights, check_weight};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Number {
@@ -123,7 +123,7 @@ impl NumberColumn {
             self.floats = self.levels.iter().map(weight).map(|weight| weight.unwrap_or(1.0)).collect();
         }
         for (index, &weight) in self.floats.iter().enumerate() {
-            if let Err(fault) = allowed.check(weight) {
+            if let Err(fault) = check_weight(weight, allowed) {
                 return Err(Fault::Value { index, problem: format!("the weight {weight} {fault}") });
             }
         }

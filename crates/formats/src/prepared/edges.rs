@@ -4,7 +4,7 @@ use lockstep_graph::Chunk;
 use lockstep_store::Store;
 
 use super::{Folder, Holds};
-use crate::reader::batch::{Batch, Sink, Weights};
+use crate::reader::batch::{Batch, Sink, Weights, check_weight};
 use crate::{Error, Result, Split};
 
 impl Folder {
@@ -49,9 +49,9 @@ impl Folder {
         if sources.is_empty() {
             return Ok(Batch::Vertices(vertices));
         }
-        let weights = if wanted == Weights::Ignore { &[] } else { &weights[..] };
+        let weights = if wanted == Weights::Ignored { &[] } else { &weights[..] };
         for (edge, &weight) in weights.iter().enumerate() {
-            wanted.check(weight).map_err(|why| {
+            check_weight(weight, wanted).map_err(|why| {
                 let (url, source, target) = (&self.set.url, sources[edge], targets[edge]);
                 Error::BadInput(format!(
                     "{url}: the weight {weight} of the edge from {source} to {target} {why}, and prepare again"

@@ -2,28 +2,19 @@
 
 use std::ops::ControlFlow;
 
+pub use lockstep_program::Weights;
+
 /// Rows in every batch but a split's last. Three columns of them stay in the second-level cache.
 pub(crate) const BATCH_ROWS: usize = 8192;
 
-/// Which weights the program can use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Weights {
-    /// The weight column is neither read nor checked.
-    Ignore,
-    /// Any but NaN.
-    Any,
-    NonNegative,
-}
-
-impl Weights {
-    pub(crate) fn check(self, weight: f64) -> Result<f64, &'static str> {
-        if weight.is_nan() {
-            Err("is not a number; correct it, or leave it out for a weight of 1")
-        } else if weight < 0.0 && self == Weights::NonNegative {
-            Err("is negative, and this program needs weights of 0 or more; correct or remove the edge")
-        } else {
-            Ok(weight)
-        }
+/// Gives `weight` back if it is one that the program `accepts`, and otherwise what is wrong with it.
+pub(crate) fn check_weight(weight: f64, accepts: Weights) -> Result<f64, &'static str> {
+    if weight.is_nan() {
+        Err("is not a number; correct it, or leave it out for a weight of 1")
+    } else if weight < 0.0 && accepts == Weights::NonNegative {
+        Err("is negative, and this program needs weights of 0 or more; correct or remove the edge")
+    } else {
+        Ok(weight)
     }
 }
 

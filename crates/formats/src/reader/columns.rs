@@ -83,6 +83,6 @@ impl Request {
     }
 
     fn edge_columns(&self, source: usize, target: usize, weight: Option<usize>) -> Columns {
-        Columns { source, target: Some(target), weight: weight.filter(|_| self.weights != Weights::Ignore) }
+        Columns { source, target: Some(target), weight: weight.filter(|_| self.weights != Weights::Ignored) }
     }
 }

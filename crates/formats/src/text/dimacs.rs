@@ -131,7 +131,7 @@ impl Sizes {
             if let Some(&id) = ends.iter().find(|id| !(1..=self.vertices).contains(id)) {
                 return Err(bad(Problem::Undeclared { id, vertices: self.vertices }));
             }
-            rows.push(ends[0], ends[1], (weights != Weights::Ignore).then_some(weight));
+            rows.push(ends[0], ends[1], (weights != Weights::Ignored).then_some(weight));
         }
         Ok(text.len() - rest.len())
     }
@@ -159,7 +159,7 @@ fn take_line(rest: &mut &[u8], weights: Weights) -> Result<Option<([u64; 2], f64
     match words(line)[..] {
         _ if is_comment(line) => Ok(None),
         [b"a", source, target, weight] if line[0] == b'a' => {
-            let weight = if weights == Weights::Ignore { 1.0 } else { parse_weight(weight, weights)? };
+            let weight = if weights == Weights::Ignored { 1.0 } else { parse_weight(weight, weights)? };
             Ok(Some(([parse_id(source)?, parse_id(target)?], weight)))
         }
         _ => Err(Problem::NotAnArc(excerpt(line.trim_ascii_end()))),

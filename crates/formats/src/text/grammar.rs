@@ -1,7 +1,7 @@
 //! The general parser, which defines what every line means. Faster routes must agree with it.
 
 use super::fields::{Delimiter, as_text};
-use crate::reader::batch::{Rows, Weights};
+use crate::reader::batch::{Rows, Weights, check_weight};
 use crate::reader::columns::{Columns, Request};
 
 pub(super) const MAX_LINE_BYTES: usize = 1 << 20;
@@ -131,7 +131,7 @@ impl Grammar {
 
 pub(super) fn parse_weight(field: &[u8], weights: Weights) -> Result<f64, Problem> {
     let weight = str::from_utf8(field).ok().and_then(|text| text.parse().ok());
-    weights.check(weight.unwrap_or(f64::NAN)).map_err(|fault| Problem::Weight(excerpt(field), fault))
+    check_weight(weight.unwrap_or(f64::NAN), weights).map_err(|fault| Problem::Weight(excerpt(field), fault))
 }
 
 /// The line without its trailing blanks, or `None` if it is blank or a comment.

@@ -100,7 +100,7 @@ fn a_graph_of_many_reads_and_batches_is_cut_evenly_with_or_without_offsets() {
         assert!(crawl.read(1).unwrap() == crawl.expected);
         let input = crawl.input("graph");
         let listing = Listing::list(&input).unwrap();
-        let reader = Reader::new(&listing, &input, Weights::Ignore).unwrap();
+        let reader = Reader::new(&listing, &input, Weights::Ignored).unwrap();
         assert_eq!(listing.estimated_edges(), crawl.expected.edges.len() as u64);
         for split in listing.splits(20) {
             let edges = read_splits(&reader, &[split]).unwrap().edges.len();

@@ -22,7 +22,7 @@ fn every_count_of_splits_gives_each_arc_and_each_declared_vertex_once() {
         for count in 1..=ROADS.len() {
             assert_eq!(read(&input, Weights::Any, count).unwrap(), expected, "{} in {count}", input.edges);
         }
-        assert!(read(&input, Weights::Ignore, 2).unwrap().edges.iter().all(|edge| edge.2 == 1.0));
+        assert!(read(&input, Weights::Ignored, 2).unwrap().edges.iter().all(|edge| edge.2 == 1.0));
     }
 }
 

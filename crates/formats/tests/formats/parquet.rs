@@ -100,7 +100,7 @@ write('no-rows', a=pa.array([], 'int64'), b=pa.array([], 'int64'))",
     assert_eq!(edges(&folder.input("no-rows")), []);
 
     let input = InputSpec { vertices: Some(folder.input("ids").edges), ..folder.input("labelled") };
-    let graph = read(&input, Weights::Ignore, 3).unwrap();
+    let graph = read(&input, Weights::Ignored, 3).unwrap();
     assert_eq!((graph.edges, graph.vertices), (vec![(1, 2, 1.0)], vec![4, 5]));
     assert_bad_input(read(&input, Weights::Any, 1), &["\"label\" does not hold", "--columns"]);
 }

@@ -62,7 +62,7 @@ fn line_numbers_are_true_far_into_a_split_file() {
     let folder = Folder::new();
     let input = folder.write("edges.tsv", "1000000 2000000\n".repeat(100_000) + "oops");
     for splits in [1, 3] {
-        assert_bad_input(read(&input, Weights::Ignore, splits), &["line 100001:"]);
+        assert_bad_input(read(&input, Weights::Ignored, splits), &["line 100001:"]);
     }
 }
 
@@ -71,7 +71,7 @@ fn a_malformed_first_edge_never_passes_for_a_header() {
     let folder = Folder::new();
     for line in ["1 x", "x 1", "1x 2y", "-1 -2", "1;2", "nan nan", "x y 0.5", "'1','2'", "x", "\u{1} \u{2}"] {
         let input = folder.write("edges", format!("{line}\n3 4\n"));
-        assert_bad_input(read(&input, Weights::Ignore, 1), &["line 1:"]);
+        assert_bad_input(read(&input, Weights::Ignored, 1), &["line 1:"]);
     }
 }
 
@@ -109,7 +109,7 @@ fn weights_are_checked_only_as_far_as_the_program_needs() {
     let negative = folder.write("negative", "1 2 -3\n");
     assert_eq!(edges(&negative), [(1, 2, -3.0)]);
     let words = folder.write("words", "1 2 NaN\n3 4 heavy\n");
-    assert_eq!(read(&words, Weights::Ignore, 1).unwrap().edges, [(1, 2, 1.0), (3, 4, 1.0)]);
+    assert_eq!(read(&words, Weights::Ignored, 1).unwrap().edges, [(1, 2, 1.0), (3, 4, 1.0)]);
     assert_bad_input(read(&words, Weights::Any, 1), &["line 1:", "not a number"]);
 }
 

@@ -8,7 +8,7 @@ use lockstep_protocol::PartitionId;
 
 use super::index::Index;
 use super::level::{FirstIds, Level};
-use super::{Share, TakeChunk};
+use crate::load::{Share, TakeChunk};
 use crate::post::{Post, Stop, hash};
 
 pub struct Directory {

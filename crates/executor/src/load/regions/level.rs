@@ -6,9 +6,10 @@ use lockstep_engine::{Error, Result};
 use lockstep_graph::Packed;
 use serde::{Deserialize, Serialize};
 
+use super::MOST_NEIGHBOURS;
 use super::cells::{Cells, Members};
 use super::index::Index;
-use super::{MOST_NEIGHBOURS, Share};
+use crate::load::Share;
 use crate::post::{Parcels, Post, Stop};
 
 /// For each link that arrives, at worst: two copies of it, and a node with its growing index.

@@ -16,12 +16,11 @@ mod index;
 mod level;
 mod prospect;
 
-use lockstep_engine::Result;
-use lockstep_graph::Chunk;
-
-pub use self::directory::{Directory, Renumbered};
+use self::directory::Directory;
+pub use self::directory::Renumbered;
 use self::level::Level;
 pub use self::prospect::would_pay;
+use super::Share;
 use crate::post::{Post, Stop};
 
 /// Or one for each partition, if that is more. On a plane, a shortest path crosses a few times the square
@@ -35,16 +34,6 @@ const LEVEL_BITS: u32 = 7;
 const MOST_NEIGHBOURS: usize = 64;
 /// Even a chain, whose cells grow the slowest, needs fewer.
 const MOST_LEVELS: usize = 12;
-
-pub type TakeChunk<'a> = &'a mut dyn FnMut(&Chunk) -> Result<()>;
-
-/// The edges and listed vertices that one member answers for.
-#[derive(Clone, Copy)]
-pub struct Share<'a> {
-    pub splits: &'a [usize],
-    /// Hands over the same chunks of a split each time.
-    pub replay: &'a (dyn Fn(usize, TakeChunk) -> Result<()> + Sync),
-}
 
 /// All members call this together.
 pub fn find(post: &Post, share: Share) -> Result<Directory, Stop> {

@@ -11,7 +11,8 @@ use lockstep_graph::{Cuts, Sample};
 use lockstep_net::Mesh;
 use parking_lot::Mutex;
 
-use super::{MOST_NEIGHBOURS, Share};
+use super::MOST_NEIGHBOURS;
+use crate::load::Share;
 use crate::post::hash;
 
 const LEAST_VERTICES: u64 = 8192;

@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use lockstep_graph::{Alone, Renumbering, Sampler};
+use lockstep_graph::{Alone, Chunk, Renumbering, Sampler};
 use lockstep_net::Mesh;
 use lockstep_protocol::Exchange::{self, Direct, Relayed};
 use lockstep_protocol::Rank;

@@ -8,7 +8,7 @@
 
 use std::arch::x86_64::*;
 
-use crate::reader::batch::{Rows, set_weight};
+use crate::reader::batch::{Rows, check_weight, set_weight};
 use crate::text::grammar::{BadLine, Grammar};
 
 /// The bytes that are searched for newlines at a time.
@@ -180,7 +180,8 @@ impl<'a> Window<'a> {
         let weight = match self.short_decimal(target_end + 1, [next_non_digit(), next_non_digit()], end) {
             Some(weight) => weight,
             None => {
-                grammar.weights.check(str::from_utf8(&line[target_end + 1..end]).ok()?.parse().ok()?).ok()?
+                let weight = str::from_utf8(&line[target_end + 1..end]).ok()?.parse().ok()?;
+                check_weight(weight, grammar.weights).ok()?
             }
         };
         Some((ids, Some(weight)))

@@ -43,7 +43,7 @@ fn assert_parsers_agree(text: &[u8], room: usize) {
         // SAFETY: the processor has the features.
         parsers.push(|text, grammar, rows| unsafe { avx2::parse_lines(text, grammar, rows) });
     }
-    for weights in [Weights::Ignore, Weights::Any, Weights::NonNegative] {
+    for weights in [Weights::Ignored, Weights::Any, Weights::NonNegative] {
         let expected = parse_all(|text, grammar, rows| grammar.parse_lines(text, rows), text, weights, room);
         for &parser in &parsers {
             assert!(

@@ -1,0 +1,38 @@
+//! How far loading is, for the progress bar. Each stage has a fixed stretch of it.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crate::member::Assignment;
+
+pub const READING: (f64, f64) = (0.0, 0.35);
+pub const RENUMBERING: (f64, f64) = (0.35, 0.55);
+pub const SHUFFLING: (f64, f64) = (0.35, 0.6);
+pub const BUILDING: (f64, f64) = (0.6, 0.9);
+/// Of a prepared graph, in place of all those.
+pub const READING_PARTITIONS: (f64, f64) = (0.0, 0.6);
+
+pub struct Stretch<'a> {
+    assignment: &'a Assignment,
+    fractions: (f64, f64),
+    steps: usize,
+    done: AtomicUsize,
+}
+
+impl<'a> Stretch<'a> {
+    /// It starts later than `from` if the bar is further already.
+    pub fn new(assignment: &'a Assignment, (mut from, to): (f64, f64), steps: usize) -> Self {
+        assignment.report(|progress| from = from.max(progress.loaded_fraction));
+        Stretch { assignment, fractions: (from, to), steps, done: AtomicUsize::new(0) }
+    }
+
+    pub fn advance(&self, steps: usize) {
+        let ((from, to), done) = (self.fractions, self.done.fetch_add(steps, Ordering::Relaxed) + steps);
+        self.assignment.report(|progress| {
+            progress.loaded_fraction = from + (to - from) * done.min(self.steps) as f64 / self.steps as f64
+        });
+    }
+
+    pub fn step(&self) {
+        self.advance(1);
+    }
+}

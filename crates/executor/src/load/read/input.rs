@@ -1,0 +1,116 @@
+//! The job's input, as chunks. A split gives the same chunks whenever it is read, and by whoever.
+
+use std::cell::RefCell;
+use std::ops::ControlFlow;
+
+use lockstep_engine::{Error, Result};
+use lockstep_formats::{Batch, Listing, Reader, Split};
+use lockstep_graph::{Chunk, Sample};
+use lockstep_program::Weights;
+use lockstep_protocol::{Ids, JobSetup};
+use lockstep_store::Store;
+
+use crate::member::{Assignment, Need};
+use crate::memory::Budget;
+use crate::storage::failure;
+use crate::strings::Table;
+
+/// It may change the chunk, which is filled anew for the next call.
+pub type UseChunk<'a> = &'a mut dyn FnMut(&mut Chunk) -> Result<()>;
+
+pub struct Input {
+    listing: Listing,
+    reader: Reader,
+    splits: Vec<Split>,
+    both_ways: bool,
+    pub has_string_ids: bool,
+    /// For a sample, from the sizes of the files.
+    pub guessed_stride: u64,
+}
+
+impl Input {
+    /// With `both_ways`, each edge comes with a reversed copy.
+    pub fn open(store: &Store, job: &JobSetup, weights: Weights, both_ways: bool) -> Result<Input> {
+        let listing = read_listing(store, job)?;
+        Ok(Input {
+            reader: Reader::new(&listing, &job.spec.input, weights).map_err(failure::of_input)?,
+            splits: listing.splits(job.partitions as usize),
+            both_ways,
+            has_string_ids: job.spec.input.ids == Ids::String,
+            guessed_stride: Sample::stride(listing.estimated_edges() << u32::from(both_ways), job.partitions),
+            listing,
+        })
+    }
+
+    pub fn split_costs(&self) -> Vec<u64> {
+        self.splits.iter().map(Split::cost).collect()
+    }
+
+    pub fn is_remote(&self) -> bool {
+        self.reader.is_remote()
+    }
+
+    /// Fails if the `edges` of all splits' chunks together are not as many as the input declares.
+    pub fn check_edge_count(&self, edges: u64) -> Result<()> {
+        self.listing.check_edge_count(edges >> u32::from(self.both_ways)).map_err(failure::of_input)
+    }
+
+    /// Hands each chunk of a split from number `first` on to `take`, once, even through outages.
+    /// Gives its string ids, if it has such.
+    pub fn read(
+        &self,
+        assignment: &Assignment,
+        budget: &Budget,
+        split: usize,
+        mut first: usize,
+        take: UseChunk,
+    ) -> Result<Table> {
+        let (split, mut chunk) = (&self.splits[split], Chunk::default());
+        let table = assignment.retry(Need::Essential, || {
+            let (mut seen, mut taken, table) = (0, Ok(()), RefCell::new(Table::default()));
+            let admit = |bytes| budget.admit_on_each_thread(assignment, bytes);
+            let sink = &mut |batch: Batch| {
+                seen += 1;
+                if seen > first {
+                    first = seen;
+                    self.convert(batch, &mut chunk);
+                    taken = table.borrow_mut().admit_growth(admit).and_then(|()| take(&mut chunk));
+                }
+                if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            };
+            let number_of = |id: &str| table.borrow_mut().number_of(id.as_bytes()).into();
+            let read = match self.has_string_ids {
+                true => self.reader.read_strings(split, &number_of, sink),
+                false => self.reader.read(split, sink),
+            };
+            taken.and(read.map_err(failure::of_input)).map(|()| table.into_inner())
+        })?;
+        assignment.record(|progress| progress.own.input_bytes_read += split.bytes());
+        Ok(table)
+    }
+
+    fn convert(&self, batch: Batch, chunk: &mut Chunk) {
+        chunk.clear();
+        match batch {
+            Batch::Vertices(ids) => chunk.vertices.extend_from_slice(ids),
+            Batch::Edges { sources, targets, weights } => {
+                chunk.sources.extend_from_slice(sources);
+                chunk.targets.extend_from_slice(targets);
+                chunk.weights.extend_from_slice(weights);
+                if self.both_ways {
+                    chunk.add_reversed();
+                }
+            }
+        }
+    }
+}
+
+pub fn read_listing(store: &Store, job: &JobSetup) -> Result<Listing> {
+    let bytes = store.get(&job.listing).map_err(|error| match error {
+        lockstep_store::Error::NotFound(_) => {
+            Error::fatal(format!("the job's list of input files is gone: {error}; submit the job again"))
+        }
+        _ => failure::of_store(error),
+    })?;
+    Listing::from_bytes(&bytes).map_err(failure::of_input)
+}

@@ -1,0 +1,12 @@
+//! The first stage of loading: the input's splits are dealt to members (`deal.rs`), and each parses its own
+//! once (`input.rs`) into spools (`spool.rs`), from which all later stages replay them.
+
+mod deal;
+mod input;
+mod spool;
+mod string_ids;
+
+pub use self::deal::splits_for;
+pub use self::input::read_listing;
+pub use self::spool::{Counts, Spools};
+pub use self::string_ids::StringNumbers;

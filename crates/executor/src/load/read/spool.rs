@@ -1,0 +1,253 @@
+//! The splits that this member has read, kept packed on scratch.
+//!
+//! A spool lets the cuts be chosen before any edge is sent, without parsing twice or holding the edges
+//! twice. After a loss it also lets a survivor send its edges again without going back to the input.
+//! It is only a cache: if scratch is full or spoilt, the split is read from the input again.
+
+use std::collections::BTreeMap;
+use std::iter::Sum;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use lockstep_engine::{Extent, Result, Scratch, parallel_map};
+use lockstep_graph::{Chunk, Sample, Sampler};
+use lockstep_program::Weights;
+use lockstep_protocol::{InputWeights, JobSetup};
+use lockstep_store::Store;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::deal;
+use super::input::{Input, UseChunk};
+use super::string_ids::SpooledStrings;
+use crate::load::progress::{READING, Stretch};
+use crate::member::{Assignment, Need};
+use crate::memory::Budget;
+use crate::storage::overlap;
+
+/// The most that a member samples before the size of the input is known.
+const MOST_GUESSED_SAMPLES: usize = 1 << 19;
+const BUCKET_FILES_AT_ONCE: usize = 4;
+
+pub struct Spools {
+    job: Arc<JobSetup>,
+    store: Store,
+    scratch: PathBuf,
+    weights: Weights,
+    both_ways: bool,
+    budget: Budget,
+    /// Opened when first needed, which a member that finds its partitions saved never does.
+    input: Option<Input>,
+    by_split: Mutex<BTreeMap<usize, Arc<Spool>>>,
+}
+
+#[derive(Default)]
+pub(super) struct Spool {
+    /// As it is on scratch, where a chunk has weights only if it had in the input.
+    counts: Counts,
+    weighted_edges: u64,
+    weights: InputWeights,
+    /// At the guessed stride, unless that took too much.
+    sample: Option<Sample>,
+    /// The first chunks of the split: all of them, unless scratch ran out.
+    extents: Vec<Extent>,
+    chunks: usize,
+    pub strings: SpooledStrings,
+}
+
+/// Of some splits.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub edges: u64,
+    /// Ids in `--vertices`.
+    pub listed: u64,
+    pub chunk_bytes: u64,
+}
+
+impl Sum for Counts {
+    fn sum<I: Iterator<Item = Counts>>(all: I) -> Counts {
+        all.fold(Counts::default(), |a, b| Counts {
+            edges: a.edges + b.edges,
+            listed: a.listed + b.listed,
+            chunk_bytes: a.chunk_bytes + b.chunk_bytes,
+        })
+    }
+}
+
+impl Spool {
+    /// `bytes` is working memory.
+    fn append(&mut self, chunk: &Chunk, scratch: Option<&mut Scratch>, bytes: &mut Vec<u8>) {
+        bytes.clear();
+        chunk.put(bytes);
+        self.counts.edges += chunk.sources.len() as u64;
+        self.weighted_edges += chunk.weights.len() as u64;
+        self.weights = self.weights.max(InputWeights::of(&chunk.weights));
+        self.counts.listed += chunk.vertices.len() as u64;
+        self.counts.chunk_bytes += bytes.len() as u64;
+        if self.extents.len() == self.chunks {
+            self.extents.extend(scratch.and_then(|scratch| scratch.append(bytes).ok()));
+        }
+        self.chunks += 1;
+    }
+}
+
+impl Spools {
+    pub fn new(
+        job: Arc<JobSetup>,
+        store: Store,
+        scratch: PathBuf,
+        weights: Weights,
+        both_ways: bool,
+        budget: Budget,
+    ) -> Spools {
+        Spools { job, store, scratch, weights, both_ways, budget, input: None, by_split: Mutex::default() }
+    }
+
+    pub fn splits(&self) -> Vec<usize> {
+        self.by_split.lock().keys().copied().collect()
+    }
+
+    pub fn clear(&mut self) {
+        let spools = std::mem::take(self.by_split.get_mut());
+        if !spools.is_empty() {
+            // Freeing a large file's pages takes longer than a superstep.
+            let _dropped_here_instead = std::thread::Builder::new().spawn(move || drop(spools));
+        }
+    }
+
+    /// Deals the input's splits, given those that each member has `spooled`, and gives this member's, all spooled.
+    /// A split once begun is finished even if the attempt is not, so that a loss elsewhere makes this member read
+    /// nothing twice.
+    pub fn fill(&mut self, assignment: &Assignment, spooled: &[&[usize]]) -> Result<Vec<usize>> {
+        if self.input.is_none() {
+            let open = || Input::open(&self.store, &self.job, self.weights, self.both_ways);
+            self.input = Some(assignment.retry(Need::Essential, open)?);
+        }
+        let splits = deal::splits_for(assignment.mesh.rank(), &self.input().split_costs(), spooled);
+        let unread: Vec<usize> =
+            splits.iter().copied().filter(|split| !self.by_split.lock().contains_key(split)).collect();
+        match self.input().is_remote() {
+            true => self.read_from_bucket(assignment, &unread)?,
+            false => self.read_all(assignment, unread)?,
+        }
+        Ok(splits)
+    }
+
+    pub fn input(&self) -> &Input {
+        self.input.as_ref().expect("opened to fill the spools")
+    }
+
+    pub(super) fn of(&self, split: usize) -> Arc<Spool> {
+        self.by_split.lock()[&split].clone()
+    }
+
+    fn read_from_bucket(&self, assignment: &Assignment, unread: &[usize]) -> Result<()> {
+        // Readers that kept to one file would all stand idle while the next is opened.
+        let stride = unread.len().div_ceil(BUCKET_FILES_AT_ONCE);
+        let by_turns =
+            (0..stride).flat_map(|first| unread[first..].iter().step_by(stride)).copied().collect();
+        overlap::on_threads(self.budget.bucket_readers().min(unread.len()), || {
+            self.read_all(assignment, by_turns)
+        })
+    }
+
+    fn read_all(&self, assignment: &Assignment, unread: Vec<usize>) -> Result<()> {
+        let (input, stretch) = (self.input(), Stretch::new(assignment, READING, unread.len()));
+        let sampled = AtomicUsize::new(0);
+        parallel_map(unread, |(scratch, bytes): &mut (Option<Scratch>, Vec<u8>), split| {
+            assignment.check()?;
+            if scratch.is_none() {
+                *scratch = Scratch::create(&self.scratch).ok();
+            }
+            let mut sampler = (!input.has_string_ids).then(|| Sampler::new(input.guessed_stride, split));
+            let mut spool = Spool::default();
+            let table = input.read(assignment, &self.budget, split, 0, &mut |chunk| {
+                sampler.take_if(|sampler| {
+                    sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
+                });
+                spool.append(chunk, scratch.as_mut(), bytes);
+                Ok(())
+            })?;
+            if input.has_string_ids {
+                spool.strings = SpooledStrings::new(table, scratch.as_mut());
+            }
+            if spool.extents.len() < spool.chunks {
+                tracing::warn!("no room in {}, so some input will be read twice", self.scratch.display());
+            }
+            spool.sample = sampler.map(Sampler::finish);
+            self.by_split.lock().insert(split, Arc::new(spool));
+            stretch.step();
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    /// Of some spooled `splits` together.
+    pub fn counts(&self, splits: &[usize]) -> Counts {
+        let by_split = self.by_split.lock();
+        let with_weights = |Spool { counts, weighted_edges, .. }: &Spool| {
+            let added = if self.keep_weights() { counts.edges - weighted_edges } else { 0 };
+            Counts { chunk_bytes: counts.chunk_bytes + added * size_of::<f64>() as u64, ..*counts }
+        };
+        splits.iter().map(|split| with_weights(&by_split[split])).sum()
+    }
+
+    /// Of some spooled `splits` together.
+    pub fn input_weights(&self, splits: &[usize]) -> InputWeights {
+        let by_split = self.by_split.lock();
+        splits.iter().map(|split| by_split[split].weights).max().unwrap_or_default()
+    }
+
+    pub fn keep_weights(&self) -> bool {
+        self.weights != Weights::Ignored
+    }
+
+    /// For an input that has turned out to have none.
+    pub fn ignore_weights(&mut self) {
+        self.weights = Weights::Ignored;
+    }
+
+    /// The sample that was taken of a split as it was read, if there is one at this `stride`.
+    pub fn sample(&self, split: usize, stride: u64) -> Option<Sample> {
+        self.of(split).sample.as_ref().filter(|_| stride == self.input().guessed_stride).cloned()
+    }
+
+    /// Hands each chunk of a spooled split to `take`.
+    pub fn replay(&self, assignment: &Assignment, split: usize, take: UseChunk) -> Result<()> {
+        self.replay_as_spooled(assignment, split, &mut |chunk| {
+            if self.keep_weights() {
+                chunk.weights.resize(chunk.sources.len(), 1.0);
+            }
+            take(chunk)
+        })
+    }
+
+    /// As [`Self::replay`], without the reversed copies and the weights of 1 that loading adds.
+    pub fn replay_as_read(&self, assignment: &Assignment, split: usize, take: UseChunk) -> Result<()> {
+        self.replay_as_spooled(assignment, split, &mut |chunk| {
+            if self.both_ways {
+                chunk.remove_reversed();
+            }
+            take(chunk)
+        })
+    }
+
+    fn replay_as_spooled(&self, assignment: &Assignment, split: usize, take: UseChunk) -> Result<()> {
+        let spool = self.of(split);
+        let (mut bytes, mut chunk, mut replayed) = (Vec::new(), Chunk::default(), 0);
+        for extent in &spool.extents {
+            chunk.clear();
+            if extent.read(&mut bytes).is_err() || chunk.take_more(&mut &bytes[..]).is_none() {
+                break;
+            }
+            take(&mut chunk)?;
+            replayed += 1;
+        }
+        if replayed < spool.chunks {
+            self.input().read(assignment, &self.budget, split, replayed, take).map(drop)
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! What string ids add to reading.
+//!
+//! They are spooled as numbers that hold for one split only, with the split's strings beside them. Once all
+//! members have sorted those (`crate::strings`), each replayed chunk is given the job's numbers.
+
+use std::collections::BTreeMap;
+
+use lockstep_engine::{Extent, Result, Scratch};
+use lockstep_graph::{Chunk, Packed, Strings};
+use lockstep_protocol::PartitionId;
+
+use super::Spools;
+use crate::member::Assignment;
+use crate::memory::Budget;
+use crate::strings::{self, Sorted, Table};
+
+/// The distinct strings of one split.
+#[derive(Default)]
+pub struct SpooledStrings {
+    /// As [`Sorted`], unless scratch ran out.
+    extent: Option<Extent>,
+    count: u64,
+}
+
+impl SpooledStrings {
+    pub fn new(table: Table, scratch: Option<&mut Scratch>) -> SpooledStrings {
+        let (sorted, mut bytes) = (table.into_sorted(), Vec::new());
+        sorted.put(&mut bytes);
+        let extent = scratch.and_then(|scratch| scratch.append(&bytes).ok());
+        SpooledStrings { extent, count: sorted.places.len() as u64 }
+    }
+
+    fn read(&self) -> Option<Sorted> {
+        let mut bytes = Vec::new();
+        self.extent.as_ref()?.read(&mut bytes).ok()?;
+        Sorted::take(&mut &bytes[..])
+    }
+}
+
+/// By split, the job's number for each number in its spool. `None` if the input's ids are numbers already.
+pub struct StringNumbers(Option<BTreeMap<usize, Packed>>);
+
+impl StringNumbers {
+    /// Also gives the runs of strings that this member's partitions keep. All members call this together,
+    /// with the spooled `splits` that they answer for.
+    pub fn agree(
+        assignment: &Assignment,
+        budget: &Budget,
+        spools: &Spools,
+        splits: &[usize],
+    ) -> Result<(StringNumbers, BTreeMap<PartitionId, Strings>)> {
+        let input = spools.input();
+        if !input.has_string_ids {
+            return Ok((StringNumbers(None), BTreeMap::new()));
+        }
+        let count = splits.iter().map(|&split| spools.of(split).strings.count).sum();
+        let strings_of = |split| match spools.of(split).strings.read() {
+            Some(sorted) => Ok(sorted),
+            None => {
+                input.read(assignment, budget, split, 0, &mut |_| assignment.check()).map(Table::into_sorted)
+            }
+        };
+        let numbered = strings::sort(assignment, budget, splits, count, &strings_of)?;
+        Ok((StringNumbers(Some(numbered.by_split)), numbered.runs))
+    }
+
+    /// Gives a replayed `chunk` of `split` the job's numbers.
+    pub fn apply<'a>(&self, split: usize, chunk: &'a mut Chunk) -> &'a Chunk {
+        if let Some(by_split) = &self.0 {
+            let numbers = &by_split[&split];
+            for ids in [&mut chunk.sources, &mut chunk.targets, &mut chunk.vertices] {
+                ids.iter_mut().for_each(|id| *id = numbers.get(*id as usize));
+            }
+        }
+        chunk
+    }
+}

@@ -1,0 +1,14 @@
+//! What the stages after reading work from, whether its ids are the input's, strings' numbers or regions'.
+
+use lockstep_engine::Result;
+use lockstep_graph::Chunk;
+
+pub type TakeChunk<'a> = &'a mut dyn FnMut(&Chunk) -> Result<()>;
+
+/// The edges and listed vertices that one member answers for.
+#[derive(Clone, Copy)]
+pub struct Share<'a> {
+    pub splits: &'a [usize],
+    /// Hands over the same chunks of a split each time.
+    pub replay: &'a (dyn Fn(usize, TakeChunk) -> Result<()> + Sync),
+}
