@@ -3,7 +3,7 @@
 
 use lockstep_control::ledger::Entry;
 use lockstep_protocol::{
-    Beacon, FromCoordinator, Handover, JobHistory, PeerHello, Progress, ToCoordinator, ToExecutor, channel,
+    Beacon, FromCoordinator, Succession, JobHistory, PeerHello, Progress, ToCoordinator, ToExecutor, channel,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,7 +20,7 @@ const MESSAGES: [Recode; 8] = [
     recode::<FromCoordinator>,
     recode::<ToExecutor>,
     recode::<Progress>,
-    recode::<Handover>,
+    recode::<Succession>,
     recode::<PeerHello>,
     recode::<JobHistory>,
     |stream| Beacon::decode(stream.get(4..)?).map(|beacon| with_length(&beacon.encode())),

@@ -25,7 +25,7 @@ pub enum ToExecutor {
 
 /// From a worker's own executor to the user's binary that it turns into, in the middle of an attempt.
 #[derive(Serialize, Deserialize)]
-pub struct Handover {
+pub struct Succession {
     pub job: Arc<JobSetup>,
     pub resources: Resources,
     pub plan: Arc<AttemptPlan>,

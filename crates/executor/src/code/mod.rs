@@ -3,7 +3,7 @@
 //! The file lives in memory and has no name, so it needs no tidying, and no folder that allows execution.
 
 pub mod guard;
-pub mod handover;
+pub mod succession;
 mod vet;
 
 use std::fs::File;

@@ -6,21 +6,23 @@
 use std::io;
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use lockstep_engine::Error;
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
-    Activity, AttemptPlan, Call, Credentials, Handover, JobSetup, Orders, Phase, Progress, Rank, Share,
-    ToExecutor, Trouble, channel,
+    Activity, AttemptPlan, Call, Credentials, JobSetup, Orders, Phase, Progress, Rank, Resources, Share,
+    Succession, ToExecutor, Trouble, channel,
 };
 use lockstep_security::Identity;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 
-use super::Assignment;
-use crate::code::handover;
+use super::{Assignment, whereabouts};
+use crate::code::succession;
 use crate::memory;
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
@@ -75,7 +77,43 @@ impl State {
 }
 
 impl Line {
-    pub fn open(self: &Arc<Self>, worker: UnixStream, job: Arc<JobSetup>) -> io::Result<()> {
+    /// Gives the job's setup, which is the worker's first word unless it comes with a `succession`.
+    pub fn open(
+        self: &Arc<Self>,
+        worker: UnixStream,
+        succession: Option<Succession>,
+    ) -> io::Result<(Arc<JobSetup>, Resources)> {
+        let (job, resources) = match succession {
+            Some(succession) => self.resume(succession),
+            None => match channel::receive_with_socket(&worker)? {
+                (ToExecutor::Setup(job, resources), _) => (job, resources),
+                _ => return Err(io::Error::other("the worker did not begin with the job's setup")),
+            },
+        };
+        whereabouts::enter_job(&job, &resources);
+        self.start_threads(worker, job.clone())?;
+        Ok((job, resources))
+    }
+
+    /// Calls `run` for each attempt, and reports how it failed, if it did.
+    pub fn run_attempts(&self, mut run: impl FnMut(&Arc<Assignment>) -> Result<(), Error>) -> ! {
+        loop {
+            let assignment = self.next_assignment();
+            whereabouts::enter_attempt(&assignment.plan);
+            let panicked = |panic: Box<_>| Err(Error::unwound(&self.place(), &*panic));
+            let outcome = catch_unwind(AssertUnwindSafe(|| run(&assignment))).unwrap_or_else(panicked);
+            assignment.turn_to(None);
+            let trouble = match outcome {
+                Ok(()) | Err(Error::Interrupted) => continue,
+                Err(Error::Trouble(trouble)) => trouble,
+                Err(Error::Unavailable(why)) => Trouble::Broken(why),
+            };
+            tracing::debug!(?trouble, "gave the attempt up");
+            assignment.announce(|progress| progress.trouble = Some(trouble));
+        }
+    }
+
+    fn start_threads(self: &Arc<Self>, worker: UnixStream, job: Arc<JobSetup>) -> io::Result<()> {
         let (listener, reporter, down) = (self.clone(), self.clone(), worker.try_clone()?);
         thread::Builder::new()
             .name("orders".into())
@@ -85,11 +123,12 @@ impl Line {
     }
 
     /// Begins the attempt that another executor was in, before any later word from the worker is heard.
-    pub fn resume(self: &Arc<Self>, handover: Handover) {
+    fn resume(self: &Arc<Self>, succession: Succession) -> (Arc<JobSetup>, Resources) {
         let mut state = self.state.lock();
-        state.orders = handover.orders;
-        (state.identity, state.is_successor) = (Some(Identity::new(handover.credentials)), true);
-        self.begin(&mut state, &handover.job, handover.plan, handover.rank);
+        state.orders = succession.orders;
+        (state.identity, state.is_successor) = (Some(Identity::new(succession.credentials)), true);
+        self.begin(&mut state, &succession.job, succession.plan, succession.rank);
+        (succession.job, succession.resources)
     }
 
     /// Calls `successor` with the orders and the credentials while the channel is between messages both ways, so that it can
@@ -120,7 +159,7 @@ impl Line {
     }
 
     /// Waits for an attempt that has not been run yet, passing over any that a newer has replaced.
-    pub fn next_assignment(&self) -> Arc<Assignment> {
+    fn next_assignment(&self) -> Arc<Assignment> {
         let mut state = self.state.lock();
         self.heard.wait_while(&mut state, |state| state.taken || state.current.is_none());
         state.taken = true;
@@ -179,7 +218,7 @@ impl Line {
             exchange: job.spec.exchange,
             failure_timeout: job.failure_timeout,
             identity: state.identity().clone(),
-            is_ready: state.is_successor || handover::binary_of(job).is_none(),
+            is_ready: state.is_successor || succession::binary_of(job).is_none(),
         };
         match Mesh::start(options) {
             Ok(mesh) => state.current = Some(Arc::new(Assignment::new(plan, mesh, self.clone()))),

@@ -13,13 +13,13 @@ use std::sync::Arc;
 use std::{env, io};
 
 use lockstep_engine::{Error, Result};
-use lockstep_protocol::{Code, CodeKind, Handover, JobSetup, Resources, channel};
+use lockstep_protocol::{Code, CodeKind, JobSetup, Resources, Succession, channel};
 use rustix::io::{FdFlags, fcntl_setfd};
 
 use super::{CodeFile, in_memory};
 use crate::member::{Assignment, Line};
 
-/// Holds the number of an open file with the [`Handover`] in it.
+/// Holds the number of an open file with the [`Succession`] in it.
 const VARIABLE: &str = "LOCKSTEP_HANDOVER";
 
 /// The binary that is to take the place of the job's executors, if any.
@@ -27,8 +27,19 @@ pub fn binary_of(job: &JobSetup) -> Option<Code> {
     job.spec.program.code.filter(|code| code.kind == CodeKind::Executable)
 }
 
-/// Call this on the main thread, which alone is killed with the worker.
-pub fn give(
+/// Tries in each attempt, until the binary runs. Call this on the main thread, which alone is killed with the worker.
+pub fn run(line: &Line, job: &Arc<JobSetup>, resources: &Resources, code: Code) -> ! {
+    let mut fetched = None;
+    line.run_attempts(|assignment| {
+        let binary = match &fetched {
+            Some(binary) => binary,
+            None => fetched.insert(CodeFile::fetch(assignment, &resources.store_url, &job.folder, code)?),
+        };
+        match give(binary, line, assignment, job, resources)? {}
+    })
+}
+
+fn give(
     binary: &CodeFile,
     line: &Line,
     assignment: &Assignment,
@@ -37,7 +48,7 @@ pub fn give(
 ) -> Result<Infallible> {
     line.between_messages(|orders, credentials| {
         assignment.check()?;
-        let handover = Handover {
+        let succession = Succession {
             job: job.clone(),
             resources: resources.clone(),
             plan: assignment.plan.clone(),
@@ -45,21 +56,21 @@ pub fn give(
             orders,
             credentials,
         };
-        let Err(error) = exec(binary, &handover);
+        let Err(error) = exec(binary, &succession);
         Err(Error::fatal(format!("the program cannot start on a worker: {error}")))
     })
 }
 
-fn exec(binary: &CodeFile, handover: &Handover) -> io::Result<Infallible> {
-    let note = in_memory(&channel::encode(handover))?;
+fn exec(binary: &CodeFile, succession: &Succession) -> io::Result<Infallible> {
+    let note = in_memory(&channel::encode(succession))?;
     fcntl_setfd(&note, FdFlags::empty())?;
     let mut command = Command::new(binary.path());
-    command.arg0(&handover.job.spec.program.name).arg("execute");
+    command.arg0(&succession.job.spec.program.name).arg("execute");
     Err(command.env(VARIABLE, note.as_raw_fd().to_string()).exec())
 }
 
-/// Gives what [`give`] left, if that started this program. Call it once.
-pub fn take() -> io::Result<Option<Handover>> {
+/// Gives what [`run`] left, if that started this program. Call it once.
+pub fn take() -> io::Result<Option<Succession>> {
     let Ok(note) = env::var(VARIABLE) else { return Ok(None) };
     let number = note.parse().map_err(io::Error::other)?;
     // SAFETY: `give` left this descriptor open for us, and nothing else uses it.
