@@ -14,7 +14,7 @@ use lockstep_protocol::{
 };
 use lockstep_store::Store;
 
-use crate::load::{Loader, Survey};
+use crate::load::{self, Loader, Survey};
 use crate::member::{Assignment, Need};
 use crate::memory::{self, Budget};
 use crate::storage::failure;
@@ -51,10 +51,7 @@ impl Preparer {
         // Only a plan tells how many vertices there are. It also checks that the partitions fit together.
         assignment.begin(Activity::Plan);
         let budget = self.loader.budget();
-        let working_bytes =
-            budget.admit_built(assignment, &survey, partitions.iter().map(|(_, it)| &**it))?;
-        let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
-        let plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, false, working_bytes)?;
+        let plan = load::agree_on_plan(assignment, &budget, &survey, partitions, false)?;
         let room = budget.admit_planned(assignment, &plan)?;
         self.show_writing(assignment, &plan);
 

@@ -25,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use lockstep_engine::Result;
+use lockstep_engine::{Plan, Result};
 use lockstep_graph::{Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
@@ -222,6 +222,19 @@ impl Loader {
         let survey = if survey.renumbering.is_some() { surveyor.of_input()?.0 } else { survey };
         Ok((survey, None, BTreeMap::new()))
     }
+}
+
+/// What loading leads to. All members call this together, with what they have acquired.
+pub fn agree_on_plan(
+    assignment: &Assignment,
+    budget: &Budget,
+    survey: &Survey,
+    partitions: Partitions,
+    by_slot: bool,
+) -> Result<Plan> {
+    let working_bytes = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
+    let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
+    Plan::agree(&assignment.mesh, cuts, owners, partitions, by_slot, working_bytes)
 }
 
 impl Held {
