@@ -6,18 +6,15 @@
 //! Invariant: nothing of this is kept. Every attempt that starts at superstep 0 reads the same versions of the
 //! files again, and any other has a checkpoint that no longer needs them.
 
-use std::sync::OnceLock;
-
 use lockstep_engine::{Error, InitialValues, Plan, Result};
 use lockstep_formats::{InitialReader, Piece};
 use lockstep_program::Number;
-use lockstep_protocol::{JobSetup, Trouble};
+use lockstep_protocol::JobSetup;
 use lockstep_store::Store;
 
 use super::read::{read_listing, splits_for};
 use crate::member::{Assignment, Need};
-use crate::memory;
-use crate::memory::Budget;
+use crate::memory::{self, Asker, Budget};
 use crate::post::{Post, Stop};
 use crate::storage::failure;
 
@@ -39,8 +36,8 @@ pub fn read(
     let costs = Vec::from_iter(pieces.iter().map(Piece::bytes));
     let own = splits_for(assignment.mesh.rank(), &costs, &vec![&[][..]; assignment.mesh.members()]);
 
-    let refused = OnceLock::new();
-    let has_room = |bytes| budget.room_for(assignment, bytes).map_err(|need| refused.set(need)).is_ok();
+    let asker = Asker::new(budget, assignment);
+    let has_room = |bytes| asker.has_room(bytes);
     let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
     let read_piece = |piece: usize| {
         post.admit(costs[piece] * READING_BYTES)?;
@@ -50,10 +47,7 @@ pub fn read(
     memory::free_eagerly();
     joined.map_err(|stop| match stop {
         Stop::Failed(error) => error,
-        // Those who had room wait for the next attempt.
-        Stop::NoRoom => {
-            refused.get().map_or(Error::Interrupted, |&need| Error::Trouble(Trouble::OutOfMemory(need)))
-        }
+        Stop::NoRoom => asker.give_up(),
     })
 }
 

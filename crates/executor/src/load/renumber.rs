@@ -4,17 +4,16 @@
 //! members go through it again, and come to the same ids.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
 
-use lockstep_engine::{Error, Result};
+use lockstep_engine::Result;
 use lockstep_graph::Names;
-use lockstep_protocol::{Activity, PartitionId, Trouble};
+use lockstep_protocol::{Activity, PartitionId};
 
 use super::progress::{RENUMBERING, Stretch};
 use super::regions::{self, Renumbered};
 use super::survey::{self, Survey, Surveyor};
 use super::{Share, TakeChunk};
-use crate::memory;
+use crate::memory::{self, Asker};
 use crate::post::{Post, Stop};
 
 /// About how many records are sent in all, for the progress bar.
@@ -36,8 +35,8 @@ pub fn run<'a>(surveyor: &Surveyor<'a>, earlier: &Survey) -> Result<Option<Outco
     let [edges, vertices] = [earlier.cuts.edges(), earlier.cuts.vertices()].map(|it| it.iter().sum::<u64>());
     let records = edges * RECORDS_AN_EDGE + vertices * RECORDS_A_VERTEX;
     let stretch = Stretch::new(assignment, RENUMBERING, records as usize);
-    let refused = OnceLock::new();
-    let has_room = |bytes| budget.room_for(assignment, bytes).map_err(|need| refused.set(need)).is_ok();
+    let asker = Asker::new(budget, assignment);
+    let has_room = |bytes| asker.has_room(bytes);
     let on_step = |records| stretch.advance(records as usize);
     let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
     let outcome = renumber(&post, surveyor, earlier);
@@ -45,9 +44,9 @@ pub fn run<'a>(surveyor: &Surveyor<'a>, earlier: &Survey) -> Result<Option<Outco
     match outcome {
         Ok(outcome) => Ok(Some(outcome)),
         Err(Stop::Failed(error)) => Err(error),
-        // The checkpoint is of no use under other ids. Those who had room wait for the next attempt.
+        // The checkpoint is of no use under other ids.
         Err(Stop::NoRoom) if earlier.renumbering.is_some() && assignment.plan.restore.is_some() => {
-            Err(refused.get().map_or(Error::Interrupted, |&need| Error::Trouble(Trouble::OutOfMemory(need))))
+            Err(asker.give_up())
         }
         Err(Stop::NoRoom) => {
             if assignment.mesh.rank().index() == 0 {

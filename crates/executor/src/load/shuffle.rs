@@ -5,22 +5,20 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use lockstep_engine::{Error, Result, parallel_map};
-use lockstep_graph::bytes::{put_count, take_bytes, take_count};
+use lockstep_graph::bytes::{take_bytes, take_count};
 use lockstep_graph::{Bin, Chunk, Cuts, Router};
-use lockstep_net::Round;
-use lockstep_protocol::{PartitionId, Rank};
+use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
 use super::Share;
 use super::progress::{SHUFFLING, Stretch};
 use crate::member::Assignment;
 use crate::memory::Budget;
+use crate::post::Frames;
 
 /// Large enough to go straight back to the system when the builder frees it, and for threads seldom to
 /// queue for the address space. What is not written takes no memory.
 const PAGE_BYTES: usize = 4 << 20;
-/// Of all the frames that one thread is filling.
-const FILLING_BYTES: usize = 1 << 20;
 
 pub type Pages = Vec<Vec<u8>>;
 
@@ -55,14 +53,24 @@ pub fn run(
     let next_split = || queue.lock().next().copied();
     parallel_map(0..rayon::current_num_threads(), |(), _| {
         let mut router = Router::new(cuts, wanted);
-        let mut sender = Sender::new(assignment, &round);
+        let (mut frames, mut encoded) = (Frames::new(&round, assignment.mesh.members()), Vec::new());
+        let mut send = |bin: Bin, chunk: &Chunk| {
+            encoded.clear();
+            chunk.put(&mut encoded);
+            frames.add(
+                assignment.plan.owners[bin.partition().index()],
+                &[bin.0],
+                &encoded,
+                chunk.len() as u64,
+            )
+        };
         while let Some(split) = next_split() {
             assignment.check()?;
-            replay(split, &mut |chunk| router.route(chunk, |bin, chunk| sender.add(bin, chunk)))?;
+            replay(split, &mut |chunk| router.route(chunk, &mut send))?;
             stretch.step();
         }
-        router.finish(|bin, chunk| sender.add(bin, chunk))?;
-        (0..assignment.mesh.members() as u32).try_for_each(|member| sender.flush(Rank(member)))
+        router.finish(&mut send)?;
+        frames.finish()
     })?;
     round.finish()?;
     Ok(missing.iter().copied().zip(received.into_iter().map(Mutex::into_inner)).collect())
@@ -73,47 +81,4 @@ fn append(pages: &mut Pages, chunk: &[u8]) {
         pages.push(Vec::with_capacity(PAGE_BYTES.max(chunk.len())));
     }
     pages.last_mut().expect("just made sure").extend_from_slice(chunk);
-}
-
-struct Sender<'a> {
-    owners: &'a [Rank],
-    round: &'a Round<'a, Error>,
-    /// By rank: the frame being filled, and the edges and ids in it.
-    filling: Vec<(Vec<u8>, u64)>,
-    frame_bytes: usize,
-    encoded: Vec<u8>,
-}
-
-impl<'a> Sender<'a> {
-    fn new(assignment: &'a Assignment, round: &'a Round<'a, Error>) -> Self {
-        let members = assignment.mesh.members();
-        let frame_bytes = (FILLING_BYTES / members).min(48 << 10);
-        Sender {
-            owners: &assignment.plan.owners,
-            round,
-            filling: vec![Default::default(); members],
-            frame_bytes,
-            encoded: Vec::new(),
-        }
-    }
-
-    fn add(&mut self, bin: Bin, chunk: &Chunk) -> Result<()> {
-        self.encoded.clear();
-        chunk.put(&mut self.encoded);
-        let owner = self.owners[bin.partition().index()];
-        let (frame, items) = &mut self.filling[owner.index()];
-        if frame.is_empty() {
-            frame.reserve(self.frame_bytes + self.encoded.len() + 64);
-        }
-        put_count(frame, bin.0);
-        put_count(frame, self.encoded.len() as u64);
-        frame.extend_from_slice(&self.encoded);
-        *items += chunk.len() as u64;
-        if frame.len() >= self.frame_bytes { self.flush(owner) } else { Ok(()) }
-    }
-
-    fn flush(&mut self, to: Rank) -> Result<()> {
-        let (frame, items) = std::mem::take(&mut self.filling[to.index()]);
-        if items > 0 { self.round.send(to, items, frame) } else { Ok(()) }
-    }
 }

@@ -134,7 +134,7 @@ impl Budget {
 
     /// For work whose needs depend on the graph's shape, and so are asked for bit by bit: whether so many
     /// more bytes are free just now, and if not, what to ask the coordinator for.
-    pub fn room_for(&self, assignment: &Assignment, bytes: u64) -> Result<(), Footprint> {
+    pub(super) fn room_for(&self, assignment: &Assignment, bytes: u64) -> Result<(), Footprint> {
         let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
         let excess =
             || Some(private_resident_bytes() + bytes).filter(|all| fixed_bytes + all > self.limit_bytes);

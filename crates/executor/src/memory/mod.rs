@@ -1,8 +1,10 @@
 //! A worker's memory: what each stage will take (`budget.rs`), and what the process has (`system.rs`).
 
+mod asker;
 mod budget;
 mod system;
 
+pub use self::asker::Asker;
 pub use self::budget::{Budget, Room, threads};
 pub use self::system::{
     allowing_huge_pages, decline_huge_pages, free_eagerly, keep_freed_memory, private_resident_bytes,

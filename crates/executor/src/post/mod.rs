@@ -4,24 +4,24 @@
 //! Work goes in steps, each one round of the mesh. Memory is asked for before it is used, and if any
 //! member is refused, the step ends in [`Stop::NoRoom`] for all, with the mesh still in good order.
 
+mod frames;
 mod hash;
 mod parcels;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use lockstep_engine::{Error, Result, parallel_map};
-use lockstep_graph::bytes::{put_count, take_bytes, take_count};
+use lockstep_graph::bytes::{take_bytes, take_count};
 use lockstep_net::{Mesh, Round};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
+pub use self::frames::Frames;
 pub use self::hash::{draw, hash};
 pub use self::parcels::Parcels;
 
 /// Records that wait in all of an outbox's bins together, if homes are few enough.
 const WAITING_RECORDS: usize = 1 << 15;
-/// Of all the frames that one outbox is filling.
-const FILLING_BYTES: usize = 1 << 20;
 /// Asking for room takes a system call, so small amounts are asked for together, in advance.
 const ASKING_BYTES: u64 = 1 << 20;
 const HOME_SALT: u64 = 1;
@@ -162,15 +162,12 @@ impl<'a> Post<'a> {
 /// What one thread is sending.
 pub struct Outbox<'a, const K: usize> {
     post: &'a Post<'a>,
-    round: &'a Round<'a, Error>,
+    frames: Frames<'a>,
     label: u64,
     /// `bin_records` places for each home.
     bins: Vec<[u64; K]>,
     filled: Vec<usize>,
     bin_records: usize,
-    /// By rank: the frame being filled, and the records in it.
-    filling: Vec<(Vec<u8>, u64)>,
-    sent: u64,
     column: Vec<u64>,
     parcel: Vec<u8>,
 }
@@ -181,13 +178,11 @@ impl<'a, const K: usize> Outbox<'a, K> {
         let bin_records = (WAITING_RECORDS / post.homes()).max(32) | 1;
         Outbox {
             post,
-            round,
+            frames: Frames::new(round, post.mesh.members()),
             label: 0,
             bins: vec![[0; K]; post.homes() * bin_records],
             filled: vec![0; post.homes()],
             bin_records,
-            filling: vec![Default::default(); post.mesh.members()],
-            sent: 0,
             column: Vec::new(),
             parcel: Vec::new(),
         }
@@ -223,25 +218,13 @@ impl<'a, const K: usize> Outbox<'a, K> {
         let records = &self.bins[home * self.bin_records..][..std::mem::take(&mut self.filled[home])];
         self.parcel.clear();
         parcels::pack(self.label, records, &mut self.column, &mut self.parcel);
-        let (owner, frame_bytes) =
-            (self.post.owners[home], (FILLING_BYTES / self.filling.len()).min(48 << 10));
-        let (frame, in_frame) = &mut self.filling[owner.index()];
-        [home, records.len(), self.parcel.len()].into_iter().for_each(|count| put_count(frame, count as u64));
-        frame.extend_from_slice(&self.parcel);
-        *in_frame += records.len() as u64;
-        if frame.len() >= frame_bytes { self.flush(owner) } else { Ok(()) }
-    }
-
-    fn flush(&mut self, to: Rank) -> Result<()> {
-        let (frame, records) = std::mem::take(&mut self.filling[to.index()]);
-        self.sent += records;
-        if records > 0 { self.round.send(to, records, frame) } else { Ok(()) }
+        let count = records.len() as u64;
+        self.frames.add(self.post.owners[home], &[home as u64, count], &self.parcel, count)
     }
 
     /// Gives how many records it has sent.
     fn finish(mut self) -> Result<u64> {
         self.empty_bins()?;
-        (0..self.filling.len() as u32).try_for_each(|member| self.flush(Rank(member)))?;
-        Ok(self.sent)
+        self.frames.finish()
     }
 }

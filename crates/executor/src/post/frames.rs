@@ -1,0 +1,51 @@
+//! Gathers small items into frames, one for each member, in memory that does not grow with their number.
+
+use lockstep_engine::{Error, Result};
+use lockstep_graph::bytes::put_count;
+use lockstep_net::Round;
+use lockstep_protocol::Rank;
+
+/// Of all the frames that one thread is filling.
+const FILLING_BYTES: usize = 1 << 20;
+const LARGEST_FRAME_BYTES: usize = 48 << 10;
+
+/// One thread's, for one round. A frame is a series of `head, length, body`.
+pub struct Frames<'a> {
+    round: &'a Round<'a, Error>,
+    /// By rank: the frame being filled, and the records in it.
+    filling: Vec<(Vec<u8>, u64)>,
+    frame_bytes: usize,
+    records_sent: u64,
+}
+
+impl<'a> Frames<'a> {
+    pub fn new(round: &'a Round<'a, Error>, members: usize) -> Self {
+        let frame_bytes = (FILLING_BYTES / members).min(LARGEST_FRAME_BYTES);
+        Frames { round, filling: vec![Default::default(); members], frame_bytes, records_sent: 0 }
+    }
+
+    /// `body` holds so many `records`, which the barrier counts.
+    pub fn add(&mut self, to: Rank, head: &[u64], body: &[u8], records: u64) -> Result<()> {
+        let (frame, in_frame) = &mut self.filling[to.index()];
+        if frame.is_empty() {
+            frame.reserve(self.frame_bytes + body.len() + 64);
+        }
+        head.iter().for_each(|&count| put_count(frame, count));
+        put_count(frame, body.len() as u64);
+        frame.extend_from_slice(body);
+        *in_frame += records;
+        if frame.len() >= self.frame_bytes { self.flush(to) } else { Ok(()) }
+    }
+
+    /// Sends what is left, and gives how many records were sent in all.
+    pub fn finish(mut self) -> Result<u64> {
+        (0..self.filling.len() as u32).try_for_each(|member| self.flush(Rank(member)))?;
+        Ok(self.records_sent)
+    }
+
+    fn flush(&mut self, to: Rank) -> Result<()> {
+        let (frame, records) = std::mem::take(&mut self.filling[to.index()]);
+        self.records_sent += records;
+        if records > 0 { self.round.send(to, records, frame) } else { Ok(()) }
+    }
+}
