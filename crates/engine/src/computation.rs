@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::settle::Settling;
 use crate::strict::Strict;
+use crate::supersteps::{Engine, Supersteps};
 use crate::{InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
 
 pub trait AnyProgram: Send + Sync {
@@ -154,9 +155,13 @@ impl<P: Program> AnyProgram for P {
     }
 
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Box<dyn Computation> {
-        match P::DELIVERY {
-            Delivery::AnyOrder if settings.settle => Box::new(Settling::new(self, plan, settings.initial)),
-            _ => Box::new(Strict::new(self, plan, settings)),
-        }
+        let (program, own_plan) = (self.clone(), plan.clone());
+        let engine: Box<dyn Engine<P>> = match P::DELIVERY {
+            Delivery::AnyOrder if settings.settle => {
+                Box::new(Settling::new(program, own_plan, settings.initial))
+            }
+            _ => Box::new(Strict::new(program, own_plan, settings)),
+        };
+        Box::new(Supersteps::new(self, &plan, engine))
     }
 }

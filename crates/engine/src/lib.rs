@@ -1,11 +1,11 @@
 //! Runs a vertex program's supersteps on one worker.
 //!
-//! Members first agree on a [`Plan`]: which vertices there are, and which of them each member's edges
-//! reach. A [`Computation`] then runs supersteps on that plan.
+//! Members first agree on a [`Plan`] (`plan/`): which vertices there are, and which of them each member's edges
+//! reach. A [`Computation`] then runs supersteps on that plan (`supersteps.rs`), with one of two engines.
 //!
-//! There are two kinds. In *strict* supersteps (`strict/`) a message is read in the one after it was sent.
-//! A program that takes its messages in any order may *settle* instead (`settle/`). Both count messages and
-//! end a superstep alike (`barrier/`), and are saved by partition (`snapshot.rs`).
+//! In *strict* supersteps (`strict/`) a message is read in the one after it was sent, and most go by slot
+//! (`slots/`). A program that takes its messages in any order may *settle* instead (`settle/`). Both count
+//! messages and end a superstep alike (`barrier/`), and are saved by partition (`snapshot.rs`).
 
 mod barrier;
 mod bits;
@@ -22,6 +22,7 @@ mod slots;
 mod snapshot;
 mod spill;
 mod strict;
+mod supersteps;
 
 pub use barrier::Spent;
 pub use calls::{CallId, Caller};

@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use lockstep_graph::{Cuts, Partition};
 use lockstep_net::Mesh;
-use lockstep_program::{Datum, Fold, NamedColumn, Output, Program};
-use lockstep_protocol::{PartitionId, Rank, Span};
+use lockstep_program::{Datum, Fold, Program};
+use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
 use self::adjacency::Adjacency;
@@ -28,10 +28,8 @@ use self::limit::{Front, Limit};
 use self::queue::Key;
 use crate::barrier::{Note, Tally};
 use crate::slots::rows::Piece;
-use crate::{
-    Computation, Error, InitialValues, Plan, Position, ReadPieces, Result, Snapshot, Step, frames,
-    parallel_map, snapshot,
-};
+use crate::supersteps::Engine;
+use crate::{Error, InitialValues, Plan, ReadPieces, Result, Snapshot, Step, frames, parallel_map, snapshot};
 
 /// What a call or an edge costs here, in edges of a busy superstep.
 const WORK: u64 = 16;
@@ -39,7 +37,6 @@ const WORK: u64 = 16;
 pub(crate) struct Settling<P: Program> {
     program: Arc<P>,
     plan: Arc<Plan>,
-    tally: Tally<P>,
     initial: InitialValues,
     limit: Limit,
     districts: Vec<District<P>>,
@@ -49,13 +46,8 @@ pub(crate) struct Settling<P: Program> {
     from_hubs: Vec<(u32, P::Message)>,
 }
 
-impl<P: Program> Computation for Settling<P> {
-    fn position(&self) -> Position {
-        self.tally.position
-    }
-
-    fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step> {
-        self.tally.begin();
+impl<P: Program> Engine<P> for Settling<P> {
+    fn step(&mut self, mesh: &Mesh, tally: &mut Tally<P>, vote: &dyn Fn() -> bool) -> Result<Step> {
         let (received, opened) = self.open()?;
         let (program, plan) = (&*self.program, &*self.plan);
         let arrivals = Mutex::new(vec![Vec::new(); self.districts.len()]);
@@ -71,7 +63,7 @@ impl<P: Program> Computation for Settling<P> {
         let scene = Scene {
             program,
             plan: &self.plan,
-            superstep: self.tally.superstep(),
+            superstep: tally.superstep(),
             initial,
             limit: self.limit.key,
             round: &round,
@@ -80,12 +72,12 @@ impl<P: Program> Computation for Settling<P> {
 
         let settled: u64 = outcomes.iter().map(|outcome| outcome.awake_work + outcome.front.work).sum();
         let work = (opened + settled) * WORK;
-        let (note, front) = self.note(outcomes, received, vote());
+        let (note, front) = Self::note(outcomes, received, tally.note(vote()));
         let (crossing, row) = round.turn((note, front))?;
         let (row, front) = split(row);
         let (rows, cost) = crossing.finish((Note::merge::<P>(row)?.0, front))?;
         let (rows, front) = split(rows);
-        let (all, step) = self.tally.advance(&self.program, rows, cost, work)?;
+        let (all, step) = tally.advance(&self.program, rows, cost, work)?;
         self.limit.advance(front);
         self.unopened = arrivals.into_inner();
         let mut input = &all.from_hubs[..];
@@ -93,33 +85,22 @@ impl<P: Program> Computation for Settling<P> {
             let is_hub = |(hub, _): &(u32, _)| (*hub as usize) < self.plan.cuts.hubs().ids().len();
             self.from_hubs.push(Datum::decode(&mut input).filter(is_hub).ok_or_else(Error::malformed_frame)?);
         }
-        if self.tally.position.finished {
-            self.open_and_reconcile(mesh)?;
-        }
         Ok(step)
     }
 
-    fn latest_costs(&self) -> &[Span] {
-        &self.tally.latest_costs
+    fn take_in(&mut self) -> Result<u64> {
+        Ok(self.open()?.0)
     }
 
-    fn aggregators(&self) -> Vec<(String, String)> {
-        self.tally.aggregators(&self.program)
-    }
-
-    fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
-        self.tally.begin();
-        if !self.tally.position.finished {
-            self.open_and_reconcile(mesh)?;
-        }
-        let header = postcard::to_stdvec(&self.limit).expect("a limit is plain data");
-        snapshot::take([header, self.tally.header()].concat(), &self.plan, |shard, out| {
+    fn snapshot(&self, tally_header: Vec<u8>) -> Result<Snapshot> {
+        let limit = postcard::to_stdvec(&self.limit).expect("a limit is plain data");
+        snapshot::take([limit, tally_header].concat(), &self.plan, |shard, out| {
             self.district_of(shard).put_state(shard, out);
             Vec::new()
         })
     }
 
-    fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
+    fn restore<'a>(&mut self, header: &'a [u8], read: &ReadPieces) -> Result<&'a [u8]> {
         let (program, plan) = (&*self.program, &*self.plan);
         parallel_map(&mut self.districts, |(), district| {
             district.adjacency.shards.clone().try_for_each(|shard| {
@@ -130,12 +111,12 @@ impl<P: Program> Computation for Settling<P> {
         let header_misfit = |_| Error::misfit("a checkpoint's header");
         let (limit, header) = postcard::take_from_bytes(header).map_err(header_misfit)?;
         self.limit = limit;
-        self.tally.restore(header)
+        Ok(header)
     }
 
-    fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn> {
+    fn values(&self, shard: usize) -> &[P::Value] {
         let district = self.district_of(shard);
-        P::Value::columns(&district.values[district.adjacency.vertices_of(shard)][vertices])
+        &district.values[district.adjacency.vertices_of(shard)]
     }
 }
 
@@ -145,7 +126,6 @@ impl<P: Program> Settling<P> {
             parallel_map(group(&plan), |(), shards| Ok(District::new(Adjacency::new(&plan, shards))));
         Settling {
             program,
-            tally: Tally::new(&plan),
             plan,
             initial,
             limit: Limit::FIRST,
@@ -183,13 +163,9 @@ impl<P: Program> Settling<P> {
         Ok(received.into_iter().fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1)))
     }
 
-    fn open_and_reconcile(&mut self, mesh: &Mesh) -> Result<()> {
-        let (received, _) = self.open()?;
-        self.tally.close(mesh, received)
-    }
-
-    fn note(&self, outcomes: Vec<Outcome<P>>, received: u64, vote: bool) -> (Note, Front) {
-        let (mut note, mut front) = (self.tally.note(vote), Front::NONE);
+    /// Adds the superstep's `outcomes` to the tally's `start`.
+    fn note(outcomes: Vec<Outcome<P>>, received: u64, start: Note) -> (Note, Front) {
+        let (mut note, mut front) = (start, Front::NONE);
         let mut aggregate = P::Aggregator::identity();
         note.late.received = received;
         for outcome in outcomes {

@@ -23,12 +23,11 @@ mod requests;
 mod saved;
 mod state;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_net::{Mesh, Round};
-use lockstep_program::{Datum, Fold, NamedColumn, Output, Program};
-use lockstep_protocol::Span;
+use lockstep_program::host::Superstep;
+use lockstep_program::{Datum, Fold, Program};
 
 use self::hubs::FromHubs;
 use self::inbox::{Arrivals, Received, Trays};
@@ -38,9 +37,9 @@ use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
 use crate::slots::rows::Broadcast;
 use crate::slots::stripe::Sending;
+use crate::supersteps::Engine;
 use crate::{
-    Computation, Error, InitialValues, Plan, Position, ReadPieces, Result, Settings, Shard, Snapshot, Step,
-    parallel_map, snapshot,
+    Error, InitialValues, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map, snapshot,
 };
 
 /// What a call of the program, a request and an addressed message cost in edges.
@@ -52,7 +51,6 @@ pub(crate) struct Strict<P: Program> {
     program: Arc<P>,
     plan: Arc<Plan>,
     settings: Settings,
-    tally: Tally<P>,
     /// For each shard.
     states: Vec<State<P>>,
     broadcasts: Vec<Broadcast<P::Message>>,
@@ -77,28 +75,23 @@ struct Outcome<P: Program> {
     by_slot: u64,
 }
 
-impl<P: Program> Computation for Strict<P> {
-    fn position(&self) -> Position {
-        self.tally.position
-    }
-
-    fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step> {
-        self.tally.begin();
+impl<P: Program> Engine<P> for Strict<P> {
+    fn step(&mut self, mesh: &Mesh, tally: &mut Tally<P>, vote: &dyn Fn() -> bool) -> Result<Step> {
         let plan = self.plan.clone();
         let unknown_ids = match self.program.drops_unknown_ids() {
             true => UnknownIds::Drop,
-            false => UnknownIds::Fail { superstep: self.tally.position.superstep },
+            false => UnknownIds::Fail { superstep: tally.position.superstep },
         };
         let arrivals = Arrivals::new(&plan, &self.settings.spill, unknown_ids);
         let receive = |from, messages, frame| arrivals.receive(from, messages, frame);
         let round = mesh.round(&receive);
 
-        let mut shards = self.compute(mesh, &round)?;
+        let mut shards = self.compute(mesh, &tally.superstep(), &round)?;
         self.settings.initial = InitialValues::default();
         self.send_to_neighbours(&mut shards, &round)?;
         self.send_by_slot(&shards, &round)?;
         let work = self.work(&shards);
-        let (crossing, row) = round.turn(self.note(shards, vote()))?;
+        let (crossing, row) = round.turn(self.note(shards, tally.note(vote())))?;
         plan.junctions.pass_on::<P>(mesh.rank(), arrivals.take_relayed(), &crossing)?;
         let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
         if rows.iter().any(|row| row.any_requests) {
@@ -106,43 +99,32 @@ impl<P: Program> Computation for Strict<P> {
                 requests::respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
             cost = cost + more;
         }
-        let (all, step) = self.tally.advance(&self.program, rows, cost, work)?;
+        let (all, step) = tally.advance(&self.program, rows, cost, work)?;
         self.from_hubs.replace(&all.from_hubs)?;
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
             state.inbox.unopened = Some(arrived);
         }
-        if self.tally.position.finished {
-            self.open_and_reconcile(mesh)?;
-        }
         Ok(step)
     }
 
-    fn latest_costs(&self) -> &[Span] {
-        &self.tally.latest_costs
+    fn take_in(&mut self) -> Result<u64> {
+        let received = parallel_map(self.plan.shards.iter().zip(&mut self.states), |(), (shard, state)| {
+            state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays)
+        })?;
+        Ok(received.iter().map(|received| received.messages).sum())
     }
 
-    fn aggregators(&self) -> Vec<(String, String)> {
-        self.tally.aggregators(&self.program)
+    fn snapshot(&self, tally_header: Vec<u8>) -> Result<Snapshot> {
+        snapshot::take(tally_header, &self.plan, |shard, out| saved::put_state(&self.states[shard], out))
     }
 
-    fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
-        self.tally.begin();
-        // The last superstep has seen to it.
-        if !self.tally.position.finished {
-            self.open_and_reconcile(mesh)?;
-        }
-        snapshot::take(self.tally.header(), &self.plan, |shard, out| {
-            saved::put_state(&self.states[shard], out)
-        })
-    }
-
-    fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
+    fn restore<'a>(&mut self, header: &'a [u8], read: &ReadPieces) -> Result<&'a [u8]> {
         saved::restore(read, &self.plan, &self.settings.spill, &mut self.states)?;
-        self.tally.restore(header)
+        Ok(header)
     }
 
-    fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn> {
-        P::Value::columns(&self.states[shard].values[vertices])
+    fn values(&self, shard: usize) -> &[P::Value] {
+        &self.states[shard].values
     }
 }
 
@@ -154,7 +136,6 @@ impl<P: Program> Strict<P> {
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
         Strict {
             program,
-            tally: Tally::new(&plan),
             from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),
             plan,
             settings,
@@ -164,9 +145,13 @@ impl<P: Program> Strict<P> {
         }
     }
 
-    fn compute(&mut self, mesh: &Mesh, round: &Round<Error>) -> Result<Vec<Outcome<P>>> {
+    fn compute(
+        &mut self,
+        mesh: &Mesh,
+        superstep: &Superstep<P>,
+        round: &Round<Error>,
+    ) -> Result<Vec<Outcome<P>>> {
         let (program, plan) = (&*self.program, &*self.plan);
-        let superstep = self.tally.superstep();
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
         parallel_map(shards.enumerate(), |(), (first_shard, ((shard, state), broadcast))| {
             mesh.interrupt().check()?;
@@ -175,7 +160,7 @@ impl<P: Program> Strict<P> {
             let mut outbox = Outbox::new(program, plan, shard, round, &self.settings).with(responses);
             let stint = Stint::Vertices { superstep: superstep.number, plan: self.plan.clone(), first_shard };
             let computed = stint
-                .run(|caller| state.compute(program, &superstep, shard, broadcast, &mut outbox, caller))??;
+                .run(|caller| state.compute(program, superstep, shard, broadcast, &mut outbox, caller))??;
             state.inbox.close(&self.trays);
             let mut sent = outbox.finish()?;
             state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
@@ -239,9 +224,9 @@ impl<P: Program> Strict<P> {
         self.states.iter().map(|state| state.responses.askers()).sum()
     }
 
-    fn note(&self, shards: Vec<Outcome<P>>, vote: bool) -> Note {
-        let mut note =
-            Note { spilled_bytes: self.settings.spill.take_spilled_bytes(), ..self.tally.note(vote) };
+    /// Adds the superstep's outcome to the tally's `start`.
+    fn note(&self, shards: Vec<Outcome<P>>, start: Note) -> Note {
+        let mut note = Note { spilled_bytes: self.settings.spill.take_spilled_bytes(), ..start };
         note.any_requests = self.askers() > 0;
         let mut aggregate = P::Aggregator::identity();
         for Outcome { received, computed, sent, by_slot } in shards {
@@ -254,13 +239,5 @@ impl<P: Program> Strict<P> {
         }
         aggregate.encode(&mut note.aggregate);
         note
-    }
-
-    /// For when no next barrier will check what the last superstep delivered.
-    fn open_and_reconcile(&mut self, mesh: &Mesh) -> Result<()> {
-        let received = parallel_map(self.plan.shards.iter().zip(&mut self.states), |(), (shard, state)| {
-            state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays)
-        })?;
-        self.tally.close(mesh, received.iter().map(|received| received.messages).sum())
     }
 }
