@@ -1,3 +1,5 @@
+//! Why an attempt cannot go on as it is, for the engine and for the executor around it.
+
 use std::any::Any;
 use std::fmt::Display;
 

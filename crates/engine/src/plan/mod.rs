@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use crate::slots::inflow::{Inflows, SlotLists};
 use crate::slots::relay::{Junctions, Key};
 use crate::slots::rows::Piece;
-use crate::slots::stripe::{Layout, Stripe};
+use crate::slots::stripe::{Placement, Stripe};
 use crate::{Error, Result, Shard, frames, parallel_map_on};
 
 /// The working memory for each id that is numbered, at worst.
@@ -56,18 +56,18 @@ impl Plan {
         working_bytes: u64,
     ) -> Result<Plan> {
         let own: Vec<&Partition> = partitions.iter().map(|(_, partition)| &**partition).collect();
-        let layout =
-            Layout { own: &own, cuts: &cuts, owners: &owners, rank: mesh.rank(), routes: mesh.routes() };
+        let placement =
+            Placement { own: &own, cuts: &cuts, owners: &owners, rank: mesh.rank(), routes: mesh.routes() };
         let divide = |(shard, (id, partition)): (u32, &(_, Arc<_>))| {
             let [inner, leaving] = Piece::inner_and_leaving(shard, *id, partition, &cuts);
             (inner, leaving)
         };
         let (inner, leaving): (Vec<_>, Vec<_>) = match by_slot {
-            true => (vec![Vec::new(); own.len()], vec![layout.all_rows()]),
+            true => (vec![Vec::new(); own.len()], vec![placement.all_rows()]),
             false => (0..).zip(&partitions).map(divide).unzip(),
         };
         let Slots { stripes, junctions, mut lists, arrivals } =
-            exchange_slots(mesh, &layout, leaving.concat(), by_slot, working_bytes)?;
+            exchange_slots(mesh, &placement, leaving.concat(), by_slot, working_bytes)?;
         let hub_degrees = hub_degrees(mesh, &cuts, &owners, &own)?;
 
         let mut with_lists = |((id, partition), inner)| {
@@ -142,7 +142,7 @@ struct Slots {
 /// For these `rows` of this member's.
 fn exchange_slots(
     mesh: &Mesh,
-    layout: &Layout,
+    placement: &Placement,
     rows: Vec<Piece>,
     by_slot: bool,
     working_bytes: u64,
@@ -152,8 +152,8 @@ fn exchange_slots(
         let mut input = &frame[..];
         while !input.is_empty() {
             let (partition, ids) = frames::take_slot_list(&mut input).ok_or_else(Error::malformed_frame)?;
-            let owner = *layout.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
-            if owner != mesh.rank() && layout.routes.relay(from, owner) != mesh.rank() {
+            let owner = *placement.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
+            if owner != mesh.rank() && placement.routes.relay(from, owner) != mesh.rank() {
                 return Err(Error::malformed_frame());
             }
             let lists: &Mutex<BTreeMap<Key, SlotLists>> = if owner == mesh.rank() { &own } else { &relayed };
@@ -162,14 +162,14 @@ fn exchange_slots(
         Ok(())
     };
     let round = mesh.round(&receive);
-    let (outlines, by_owner) = (layout.outline(rows), Mutex::new(vec![0; mesh.members()]));
+    let (outlines, by_owner) = (placement.outline(rows), Mutex::new(vec![0; mesh.members()]));
     let threads = threads_for(working_bytes, outlines.iter().map(|outline| outline.rows));
     let stripes = parallel_map_on(threads, outlines, |(ids, numbering), outline| {
-        let stripe = layout.stripe(outline, ids, numbering);
+        let stripe = placement.stripe(outline, ids, numbering);
         for (relay, outflows) in stripe.by_relay() {
             let mut frame = Vec::new();
             for outflow in outflows {
-                by_owner.lock()[layout.owners[outflow.partition.index()].index()] +=
+                by_owner.lock()[placement.owners[outflow.partition.index()].index()] +=
                     outflow.slots.len() as u64;
                 frames::put_slot_list(
                     &mut frame,

@@ -47,7 +47,7 @@ pub(crate) struct Outline {
 }
 
 /// This member's partitions, among all.
-pub(crate) struct Layout<'a> {
+pub(crate) struct Placement<'a> {
     pub own: &'a [&'a Partition],
     pub cuts: &'a Cuts,
     pub owners: &'a [Rank],
@@ -55,7 +55,7 @@ pub(crate) struct Layout<'a> {
     pub routes: Routes,
 }
 
-impl Layout<'_> {
+impl Placement<'_> {
     fn block(&self, piece: &Piece) -> &Block {
         &self.own[piece.shard as usize].blocks[piece.block as usize]
     }

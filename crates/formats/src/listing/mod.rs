@@ -1,8 +1,7 @@
 //! The input as it was when the job began, and its division into splits.
 
 pub(crate) mod find;
-
-use std::ops::Range;
+mod split;
 
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
 use lockstep_protocol::{Ids, InputSpec, PreparedGraph};
@@ -11,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::find::FileSet;
+pub use self::split::Split;
 use crate::bvgraph::BvGraph;
 use crate::file::damaged;
 use crate::file::encoding::Encoding;
@@ -37,23 +37,6 @@ pub(crate) enum Edges {
     Generated(GraphSpec),
     Prepared(prepared::Folder),
     BvGraph(BvGraph),
-}
-
-/// One of the equal pieces of one file. Of text it holds the lines that start in its bytes, and of
-/// Parquet the same fraction of the rows. A generated graph is cut like one file, by its sources.
-///
-/// In a bucket its ends move to where a request is worth making, so some small splits take their
-/// neighbours' rows and the others have none.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Split {
-    pub(crate) content: Content,
-    pub(crate) file: usize,
-    pub(crate) piece: u64,
-    pub(crate) pieces: u64,
-    /// Of a lift.
-    pub(crate) copy: u64,
-    file_bytes: u64,
-    file_cost: u64,
 }
 
 impl Listing {
@@ -221,26 +204,6 @@ impl Listing {
             Edges::Generated(_) | Edges::Prepared(_) | Edges::BvGraph(_) => None,
         };
         edges.into_iter().chain(self.vertices.iter().map(|set| (Content::Vertices, set)))
-    }
-}
-
-impl Split {
-    /// About the bytes that this split would take as plain text.
-    pub fn cost(&self) -> u64 {
-        let range = self.share_of(self.file_cost);
-        range.end - range.start
-    }
-
-    /// Its bytes as stored.
-    pub fn bytes(&self) -> u64 {
-        let range = self.share_of(self.file_bytes);
-        range.end - range.start
-    }
-
-    /// This split's part of `0..total`. The parts of a file's splits tile it.
-    pub(crate) fn share_of(&self, total: u64) -> Range<u64> {
-        let start_of = |piece| (u128::from(total) * u128::from(piece) / u128::from(self.pieces)) as u64;
-        start_of(self.piece)..start_of(self.piece + 1)
     }
 }
 
