@@ -17,7 +17,7 @@ use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
 
 pub const BY_SLOT: u8 = 0;
-pub const ADDRESSED: u8 = 1;
+const ADDRESSED: u8 = 1;
 pub const REQUESTS: u8 = 2;
 
 /// Says which vertices of `partition` the sender has slots for. `ids` ascend.

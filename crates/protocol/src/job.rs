@@ -34,6 +34,27 @@ pub struct JobSpec {
     pub prepare: Option<Layout>,
 }
 
+impl JobSpec {
+    /// With every option as a user gets it who gives none.
+    pub fn new(program: ProgramSpec, input: InputSpec, output: String) -> JobSpec {
+        JobSpec {
+            program,
+            input,
+            output,
+            output_format: OutputFormat::default(),
+            workers: None,
+            min_workers: None,
+            checkpoint_every: None,
+            combine: true,
+            strict: false,
+            exchange: None,
+            vertex_timeout: None,
+            checkup: None,
+            prepare: None,
+        }
+    }
+}
+
 /// Those of a [`JobSpec`]. The command checks them before it does anything, and the coordinator for any client.
 pub fn check_worker_counts(workers: Option<u32>, min_workers: Option<u32>) -> Result<(), String> {
     match (workers, min_workers) {
@@ -65,6 +86,11 @@ pub struct ProgramSpec {
 }
 
 impl ProgramSpec {
+    /// With no options and no code.
+    pub fn named(name: &str) -> ProgramSpec {
+        ProgramSpec { name: name.to_owned(), parameters: BTreeMap::new(), code: None }
+    }
+
     /// The same program with other `parameters`.
     pub fn with(&self, parameters: BTreeMap<String, String>) -> ProgramSpec {
         ProgramSpec { parameters, ..self.clone() }

@@ -1,6 +1,5 @@
 //! What a seed decides before its run begins: the clusters, the jobs, and the kind of trouble.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
@@ -217,20 +216,11 @@ impl Scenario {
 }
 
 fn plain_spec(input: usize, output: usize) -> JobSpec {
+    let input = InputSpec { edges: format!("{INPUTS}/{input}"), ..InputSpec::default() };
+    let output = format!("{OUTPUTS}/{output}");
     JobSpec {
-        program: ProgramSpec { name: "checksum".to_owned(), parameters: BTreeMap::new(), code: None },
-        input: InputSpec { edges: format!("{INPUTS}/{input}"), ..InputSpec::default() },
-        output: format!("{OUTPUTS}/{output}"),
         output_format: OutputFormat::Tsv,
-        workers: None,
-        min_workers: None,
-        checkpoint_every: None,
-        combine: true,
-        strict: false,
-        exchange: None,
-        vertex_timeout: None,
-        checkup: None,
-        prepare: None,
+        ..JobSpec::new(ProgramSpec::named("checksum"), input, output)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use lockstep_protocol::{Ids, JobId, JobSpec, OutputFormat, ProgramSpec, check_worker_counts};
+use lockstep_protocol::{Ids, JobId, JobSpec, ProgramSpec, check_worker_counts};
 
 use super::{InputArgs, PolicyArgs, ResourceArgs, UsageError, values};
 use crate::choice::builtin;
@@ -45,20 +45,13 @@ pub struct PrepareArgs {
 impl PrepareArgs {
     pub fn to_spec(&self) -> Result<JobSpec, UsageError> {
         check_worker_counts(self.workers, self.min_workers).map_err(UsageError)?;
+        let input = self.input.to_spec();
+        let output = self.output.clone();
         let spec = JobSpec {
-            program: ProgramSpec { name: "prepare".to_owned(), parameters: Default::default(), code: None },
-            input: self.input.to_spec(),
-            output: self.output.clone(),
-            output_format: OutputFormat::default(),
             workers: self.workers,
             min_workers: self.min_workers,
             checkpoint_every: Some(0),
-            combine: true,
-            strict: false,
-            exchange: None,
-            vertex_timeout: None,
-            checkup: None,
-            prepare: None,
+            ..JobSpec::new(ProgramSpec::named("prepare"), input, output)
         };
         if spec.input.ids == Ids::String {
             return Err(UsageError(

@@ -25,21 +25,10 @@ pub fn demo() -> Result<()> {
         coordinator_options: Vec::new(),
         quiet: true,
     })?;
-    let spec = JobSpec {
-        program: ProgramSpec { name: "pagerank".into(), parameters: Default::default(), code: None },
-        input: InputSpec { edges: runner.cluster.temporary_url("links"), ..InputSpec::default() },
-        output: runner.cluster.temporary_url("ranks"),
-        output_format: OutputFormat::Parquet,
-        workers: Some(WORKERS),
-        min_workers: None,
-        checkpoint_every: None,
-        combine: true,
-        strict: false,
-        exchange: None,
-        vertex_timeout: None,
-        checkup: None,
-        prepare: None,
-    };
+    let input = InputSpec { edges: runner.cluster.temporary_url("links"), ..InputSpec::default() };
+    let output = runner.cluster.temporary_url("ranks");
+    let spec =
+        JobSpec { workers: Some(WORKERS), ..JobSpec::new(ProgramSpec::named("pagerank"), input, output) };
 
     let files = Files { count: WORKERS, format: OutputFormat::Tsv, share: None };
     let links = lockstep_formats::export(&Recipe::new(Base::Generated(CRAWL), 1)?, &spec.input.edges, files)?;

@@ -17,20 +17,12 @@ pub fn id(name: &str) -> JobId {
 }
 
 pub fn spec(output: &str, workers: u32) -> JobSpec {
+    let input = InputSpec { edges: "/edges".into(), ..InputSpec::default() };
+    let output = format!("/data/{output}");
     JobSpec {
-        program: ProgramSpec { name: "checksum".into(), parameters: Default::default(), code: None },
-        input: InputSpec { edges: "/edges".into(), ..InputSpec::default() },
-        output: format!("/data/{output}"),
         output_format: OutputFormat::Tsv,
         workers: Some(workers),
-        min_workers: None,
-        checkpoint_every: None,
-        combine: true,
-        strict: false,
-        exchange: None,
-        vertex_timeout: None,
-        checkup: None,
-        prepare: None,
+        ..JobSpec::new(ProgramSpec::named("checksum"), input, output)
     }
 }
 

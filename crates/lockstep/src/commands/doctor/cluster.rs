@@ -7,9 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use lockstep_node::{Client, Submission};
-use lockstep_protocol::{
-    CheckupSpec, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat, Problem, ProgramSpec,
-};
+use lockstep_protocol::{CheckupSpec, InputSpec, JobId, JobSpec, JobState, JobStatus, Problem, ProgramSpec};
 use lockstep_store::Store;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -75,25 +73,21 @@ fn catch_signals() -> Result<Arc<AtomicBool>> {
 }
 
 fn spec(args: &DoctorArgs, id: &JobId) -> JobSpec {
+    let input = InputSpec::default();
+    // Publishing an empty output tries the store's create-only copy. It goes with the job's folder.
+    let output = format!("{}/{}/output", args.store.url.trim_end_matches('/'), id.folder());
     JobSpec {
-        program: ProgramSpec { name: "doctor".to_owned(), parameters: Default::default(), code: None },
-        input: InputSpec::default(),
-        // Publishing an empty output tries the store's create-only copy. It goes with the job's folder.
-        output: format!("{}/{}/output", args.store.url.trim_end_matches('/'), id.folder()),
-        output_format: OutputFormat::default(),
         workers: args.workers,
         // Those that are there can be checked, even if some are missing.
         min_workers: Some(1),
         checkpoint_every: Some(0),
         combine: false,
-        strict: false,
         exchange: args.exchange,
-        vertex_timeout: None,
         checkup: Some(Box::new(CheckupSpec {
             exchange_bytes: args.exchange_bytes.clone(),
             rounds: args.rounds,
         })),
-        prepare: None,
+        ..JobSpec::new(ProgramSpec::named("doctor"), input, output)
     }
 }
 

@@ -124,20 +124,11 @@ fn a_store_that_is_down_while_code_is_fetched_is_waited_for() {
 
 fn job_of(site: &Site, bytes: &[u8]) -> JobSpec {
     let code = Some(Code { kind: CodeKind::Executable, hash: code::hash(bytes) });
+    let input = InputSpec { edges: site.path("edges.tsv").display().to_string(), ..InputSpec::default() };
+    let output = site.path("out").display().to_string();
     JobSpec {
-        program: ProgramSpec { name: "stranger".into(), parameters: Default::default(), code },
-        input: InputSpec { edges: site.path("edges.tsv").display().to_string(), ..InputSpec::default() },
-        output: site.path("out").display().to_string(),
         output_format: OutputFormat::Tsv,
-        workers: None,
-        min_workers: None,
-        checkpoint_every: None,
-        combine: true,
-        strict: false,
-        exchange: None,
-        vertex_timeout: None,
-        checkup: None,
-        prepare: None,
+        ..JobSpec::new(ProgramSpec { code, ..ProgramSpec::named("stranger") }, input, output)
     }
 }
 
