@@ -1,6 +1,6 @@
 //! Files of initial values: rows of an id and a number, such as an earlier job wrote. Further columns are ignored.
 //!
-//! Each row is in exactly one [`Piece`]. Text is cut at lines, and a Parquet file is one piece.
+//! Each row is in exactly one [`InitialSplit`]. Text is cut at lines, and a Parquet file is one split.
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ use crate::listing::find::{self, FileSet};
 use crate::output::read_parquet_part;
 use crate::{Error, Listing, Result, Values};
 
-const TEXT_PIECE_BYTES: u64 = BUCKET_READ_BYTES;
+const TEXT_SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
 
 /// Reads the initial values of one listing, from any number of threads.
 pub struct InitialReader {
@@ -21,13 +21,13 @@ pub struct InitialReader {
     set: FileSet,
 }
 
-pub struct Piece {
+pub struct InitialSplit {
     file: usize,
     /// Of text, it has the lines that start in these.
     bytes: Range<u64>,
 }
 
-impl Piece {
+impl InitialSplit {
     pub fn bytes(&self) -> u64 {
         self.bytes.end - self.bytes.start
     }
@@ -41,25 +41,25 @@ impl InitialReader {
     }
 
     /// They depend on nothing but the listing.
-    pub fn pieces(&self) -> Vec<Piece> {
-        let mut pieces = Vec::new();
+    pub fn splits(&self) -> Vec<InitialSplit> {
+        let mut splits = Vec::new();
         for (file, Object { path, bytes, .. }) in self.set.files.iter().enumerate() {
-            let step = if Encoding::from_name(path) == Encoding::Plain { TEXT_PIECE_BYTES } else { *bytes };
-            let piece = |start| Piece { file, bytes: start..(start + step).min(*bytes) };
-            pieces.extend((0..*bytes).step_by(step.max(1) as usize).map(piece));
+            let step = if Encoding::from_name(path) == Encoding::Plain { TEXT_SPLIT_BYTES } else { *bytes };
+            let split = |start| InitialSplit { file, bytes: start..(start + step).min(*bytes) };
+            splits.extend((0..*bytes).step_by(step.max(1) as usize).map(split));
         }
-        pieces
+        splits
     }
 
-    pub fn read(&self, piece: &Piece) -> Result<Vec<(u64, Number)>> {
-        let object = self.set.files[piece.file].clone();
+    pub fn read(&self, split: &InitialSplit) -> Result<Vec<(u64, Number)>> {
+        let object = self.set.files[split.file].clone();
         let file = InputFile { store: self.store.clone(), url: self.set.url_of(&object), object };
-        // From a byte earlier, which shows whether a line starts with the piece.
-        let (start, mut bytes) = (piece.bytes.start.saturating_sub(1), Vec::new());
-        file.read(start..piece.bytes.end, &mut bytes)?;
+        // From a byte earlier, which shows whether a line starts with the split.
+        let (start, mut bytes) = (split.bytes.start.saturating_sub(1), Vec::new());
+        file.read(start..split.bytes.end, &mut bytes)?;
         let named = Encoding::from_name(&file.object.path);
-        match (named, if piece.bytes.start == 0 { Encoding::from_first_bytes(&bytes) } else { named }) {
-            (Encoding::Plain, Encoding::Plain) => read_text(&file, &piece.bytes, bytes),
+        match (named, if split.bytes.start == 0 { Encoding::from_first_bytes(&bytes) } else { named }) {
+            (Encoding::Plain, Encoding::Plain) => read_text(&file, &split.bytes, bytes),
             (Encoding::Parquet, Encoding::Parquet) => read_parquet(&file.url, bytes),
             (Encoding::Parquet, _) => Err(damaged(&file.url, named, "it starts as none does")),
             _ => Err(Error::BadInput(format!(

@@ -25,7 +25,7 @@ mod reader;
 mod text;
 
 pub use error::{Error, Result};
-pub use initial::{InitialReader, Piece};
+pub use initial::{InitialReader, InitialSplit};
 pub use listing::{Listing, Split};
 pub use output::export::{ExportError, Files, Share, export};
 pub use output::{

@@ -10,8 +10,8 @@ use crate::vertices::Vertices;
 pub(crate) fn read(input: &InputSpec, vertices: &Vertices) -> Result<Option<Vec<Option<f64>>>, Error> {
     let Some(reader) = InitialReader::new(&Listing::list(input)?)? else { return Ok(None) };
     let mut values = vec![None; vertices.len()];
-    for piece in reader.pieces() {
-        for (id, number) in reader.read(&piece)? {
+    for split in reader.splits() {
+        for (id, number) in reader.read(&split)? {
             if vertices.index_of(id).is_some_and(|vertex| values[vertex].replace(number.into()).is_some()) {
                 return Err(Error::BadProgram(format!("--initial gives {id} two values")));
             }

@@ -82,13 +82,7 @@ impl Shard {
         let inflows = Inflows::new(&slots, slot_vertices);
         let inner_rows = RowMap::new(inner, next(inner_count));
 
-        let nowhere = Outlet { place: (senders.len() + hub_vertices.len()) as u32, degree: 0 };
-        let mut outlets = vec![nowhere; numbering.distinct.len()];
-        let with_degrees =
-            senders.iter().zip(&partition.degrees).chain(hub_vertices.iter().zip(std::iter::repeat(&HUB)));
-        for (place, (&vertex, &degree)) in (0..).zip(with_degrees) {
-            outlets[vertex as usize] = Outlet { place, degree };
-        }
+        let outlets = outlets(numbering.distinct.len(), senders, &partition.degrees, hub_vertices);
         let hub = |(number, &vertex): (usize, &u32)| Hub {
             number: number as u32,
             vertex,
@@ -145,4 +139,15 @@ impl Shard {
     pub(crate) fn hub_at(&self, outlet: Outlet) -> &Hub {
         &self.hubs[outlet.place as usize - self.partition.senders.len()]
     }
+}
+
+/// For each of so many `vertices`. `senders` and `hubs` are vertices, in the order of their places.
+fn outlets(vertices: usize, senders: &[u32], degrees: &[u32], hubs: &[u32]) -> Vec<Outlet> {
+    let nowhere = Outlet { place: (senders.len() + hubs.len()) as u32, degree: 0 };
+    let mut outlets = vec![nowhere; vertices];
+    let with_degrees = senders.iter().zip(degrees).chain(hubs.iter().zip(std::iter::repeat(&HUB)));
+    for (place, (&vertex, &degree)) in (0..).zip(with_degrees) {
+        outlets[vertex as usize] = Outlet { place, degree };
+    }
+    outlets
 }

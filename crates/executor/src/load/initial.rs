@@ -7,7 +7,7 @@
 //! files again, and any other has a checkpoint that no longer needs them.
 
 use lockstep_engine::{Error, InitialValues, Plan, Result};
-use lockstep_formats::{InitialReader, Piece};
+use lockstep_formats::{InitialReader, InitialSplit};
 use lockstep_program::Number;
 use lockstep_protocol::JobSetup;
 use lockstep_store::Store;
@@ -18,7 +18,7 @@ use crate::memory::{self, Asker, Budget};
 use crate::post::{Post, Stop};
 use crate::storage::failure;
 
-/// A piece's bytes, its columns and its rows, for each byte that it has in its file.
+/// A split's bytes, its columns and its rows, for each byte that it has in its file.
 const READING_BYTES: u64 = 6;
 
 /// All members call this together.
@@ -32,18 +32,18 @@ pub fn read(
     let Some(url) = &job.spec.input.initial else { return Ok(InitialValues::default()) };
     let open = || InitialReader::new(&read_listing(store, job)?).map_err(failure::of_input);
     let reader = assignment.retry(Need::Essential, open)?.expect("the listing is of the job's input");
-    let pieces = reader.pieces();
-    let costs = Vec::from_iter(pieces.iter().map(Piece::bytes));
+    let splits = reader.splits();
+    let costs = Vec::from_iter(splits.iter().map(InitialSplit::bytes));
     let own = splits_for(assignment.mesh.rank(), &costs, &vec![&[][..]; assignment.mesh.members()]);
 
     let asker = Asker::new(budget, assignment);
     let has_room = |bytes| asker.has_room(bytes);
     let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
-    let read_piece = |piece: usize| {
-        post.admit(costs[piece] * READING_BYTES)?;
-        Ok(assignment.retry(Need::Essential, || reader.read(&pieces[piece]).map_err(failure::of_input))?)
+    let read_split = |split: usize| {
+        post.admit(costs[split] * READING_BYTES)?;
+        Ok(assignment.retry(Need::Essential, || reader.read(&splits[split]).map_err(failure::of_input))?)
     };
-    let joined = join(&post, plan, url, own, read_piece);
+    let joined = join(&post, plan, url, own, read_split);
     memory::free_eagerly();
     joined.map_err(|stop| match stop {
         Stop::Failed(error) => error,
@@ -56,11 +56,11 @@ fn join(
     post: &Post,
     plan: &Plan,
     url: &str,
-    pieces: Vec<usize>,
-    read_piece: impl Fn(usize) -> Result<Vec<(u64, Number)>, Stop> + Sync,
+    splits: Vec<usize>,
+    read_split: impl Fn(usize) -> Result<Vec<(u64, Number)>, Stop> + Sync,
 ) -> Result<InitialValues, Stop> {
-    let rows = post.step(pieces, |piece, outbox| {
-        Ok(read_piece(piece)?.into_iter().try_for_each(|(id, number)| outbox.send(to_record(id, number)))?)
+    let rows = post.step(splits, |split, outbox| {
+        Ok(read_split(split)?.into_iter().try_for_each(|(id, number)| outbox.send(to_record(id, number)))?)
     })?;
     let questions = post.step(&plan.shards, |shard, outbox| {
         outbox.set_label(shard.id.0.into())?;

@@ -9,7 +9,7 @@ use crate::support::{Folder, assert_bad_input, gzip};
 fn read(folder: &Folder, name: &str) -> Result<Vec<(u64, Number)>> {
     let input = InputSpec { initial: Some(folder.input(name).edges), ..folder.write("edges", "1 2\n") };
     let reader = InitialReader::new(&Listing::list(&input)?)?.unwrap();
-    Ok(reader.pieces().iter().map(|piece| reader.read(piece)).collect::<Result<Vec<_>>>()?.concat())
+    Ok(reader.splits().iter().map(|split| reader.read(split)).collect::<Result<Vec<_>>>()?.concat())
 }
 
 #[test]
@@ -21,10 +21,10 @@ fn text_may_have_a_header_comments_and_more_columns() {
 }
 
 #[test]
-fn each_line_is_in_one_piece_wherever_the_cut_falls() {
-    const PIECE_BYTES: usize = 8 << 20;
+fn each_line_is_in_one_split_wherever_the_cut_falls() {
+    const SPLIT_BYTES: usize = 8 << 20;
     let folder = Folder::new();
-    for rows_start in PIECE_BYTES - 13..PIECE_BYTES + 2 {
+    for rows_start in SPLIT_BYTES - 13..SPLIT_BYTES + 2 {
         folder.write("a.tsv", "#".repeat(rows_start - 1) + "\n11\t12\n13\t14\n15\t16");
         assert_eq!(read(&folder, "a.tsv"), Ok(vec![(11, U64(12)), (13, U64(14)), (15, U64(16))]));
     }
