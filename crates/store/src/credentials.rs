@@ -31,10 +31,11 @@ pub fn mask_credentials(text: &str) -> String {
         safe += before;
         let is_http = safe.ends_with("http") || safe.ends_with("https");
         let end = after.find(|it: char| it.is_whitespace() || "\\\"".contains(it)).unwrap_or(after.len());
-        // In a list of URLs the next one starts within this one.
-        let end = after[..end].find("://").filter(|&next| !after[..next].contains('?')).unwrap_or(end);
+        // In a list of URLs the next one starts within this one. Within a query, it is a parameter's value.
+        let is_in_query = |next: usize| after[..next].split_once('?').is_some_and(|(_, it)| it.contains('='));
+        let end = after[..end].find("://").filter(|&next| !is_in_query(next)).unwrap_or(end);
         safe += "://";
-        let place = after_login(&after[..end]).inspect(|_| safe += MASK).unwrap_or(&after[..end]);
+        let place = after_login(&after[..end], is_http).inspect(|_| safe += MASK).unwrap_or(&after[..end]);
         let (address, query) = split_off_query(place, is_http);
         safe.extend([address, query.map_or("", |_| MASK)]);
         rest = &after[end - place.len() + address.len() + query.map_or(0, str::len)..];
@@ -49,10 +50,11 @@ fn is_secret(name: &str, value: &str) -> bool {
 }
 
 /// From the `@` that ends the login, if there is one. `url` comes without its scheme.
-fn after_login(url: &str) -> Option<&str> {
-    // A password may hold anything, as Amazon's do slashes. A host has no colon but that before its port.
+fn after_login(url: &str, is_http: bool) -> Option<&str> {
+    // A password may hold anything, as Amazon's do slashes. A host has no colon but that before its port,
+    // and a bucket has none.
     let authority = url.split(['/', '?']).next()?;
-    let is_port = |text: &str| text.bytes().all(|it| it.is_ascii_digit());
+    let is_port = |text: &str| is_http && text.bytes().all(|it| it.is_ascii_digit());
     let has_password = authority.rsplit_once(':').is_some_and(|(_, after)| !is_port(after));
     let first = url.find('@').filter(|_| has_password || authority.contains('@'))?;
     let query = url[first..].find('?').map_or(url.len(), |query| first + query);
@@ -84,6 +86,7 @@ mod tests {
             ("<a>http://host?abc</a><b>az://box?sig=x</b>", "<a>http://host?***</a><b>az://box?***</b>"),
             (r#"{"a":"\"az://box/a?sv=1&sig=x\"\n"}"#, r#"{"a":"\"az://box/a?***\"\n"}"#),
             ("http://host/?next=http://other&key=x gs://a:b@c?d=e", "http://host/?*** gs://***@c?***"),
+            ("['s3://one/a?','s3://key:123/abc@two']", "['s3://one/a?','s3://***@two']"),
             ("s3://one/a,s3://key:secret@two/b", "s3://one/a,s3://***@two/b"),
         ] {
             assert_eq!(mask_credentials(text), masked);
