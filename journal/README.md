@@ -72,6 +72,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [faults-on-machines](faults-on-machines.md): Clients are recorded first and judged later, and a fault that missed its job fails the check.
 - [fuzzing](fuzzing.md): The decoders are fuzzed behind their checksums, from seeds that the real encoders make.
 - [test-time](test-time.md): To pass in 15 minutes on two cores, less generic code is compiled, and the heavy tests run apart.
+- [structure](structure.md): Folders follow the way of an edge and of a crash, with one subject to a file and one word to an idea.
 
 ## Measuring
 
