@@ -57,12 +57,13 @@ fn await_measuring(rig: &NetworkRig) {
     });
 }
 
-fn await_nothing_left(site: &Site, store: &str) {
+/// But for the history of an ordinary job that ran beside the checkup.
+fn await_nothing_left(site: &Site, store: &str, ordinary_job: Option<&str>) {
+    let history = ordinary_job.map(|job| format!("history/{job}/"));
+    let kept_folders = Vec::from_iter(["log/", "coordinators/"].into_iter().chain(history.as_deref()));
     eventually(|| {
         let mut objects = site.store(store).list("").unwrap();
         objects.retain(|object| {
-            // An ordinary job beside the checkup leaves its history.
-            let kept_folders = ["log/", "coordinators/", "history/job-"];
             object.path != "secret" && !kept_folders.iter().any(|kept| object.path.starts_with(kept))
         });
         objects.is_empty().then_some(()).ok_or(format!("{objects:?}"))
@@ -92,7 +93,7 @@ fn a_sound_cluster_is_timed_and_nothing_is_left_in_its_store() {
         }
         let store = found.store.unwrap();
         assert!(store.small_reads.is_some() && store.writing.bytes > 0 && store.reading.bytes > 0);
-        await_nothing_left(&rig.place.site, &rig.place.url("store"));
+        await_nothing_left(&rig.place.site, &rig.place.url("store"), None);
     });
 }
 
@@ -124,7 +125,7 @@ fn a_link_that_cannot_be_made_is_named_by_both_its_ends() {
         rig.network().block(from, to);
         let report = ailing(rig.place.spawn(BRIEF), &[(&["w1", "w3"], "firewall")]);
         assert_eq!(report.cluster, None);
-        await_nothing_left(&rig.place.site, "store");
+        await_nothing_left(&rig.place.site, "store", None);
         rig.network().unblock(from, to);
         assert_eq!(healthy(rig.place.spawn(BRIEF)).workers, 4);
     });
@@ -219,7 +220,7 @@ fn a_checkup_takes_idle_workers_or_queues_and_is_cancelled_with_the_doctor() {
     signal(doctor.pid(), Signal::INT);
     ailing(doctor, &[(&[], "interrupted")]);
     await_checkup(JobState::Cancelled);
-    await_nothing_left(&site, "store");
+    await_nothing_left(&site, "store", Some(&job));
 }
 
 #[test]
@@ -233,7 +234,7 @@ fn without_a_whole_cluster_the_store_is_checked_and_what_is_missing_is_said() {
                 cluster = cluster.with_processes(workers, "");
             }
             assert!(ailing(cluster.spawn(&format!("{BRIEF} --workers 2")), &[(&[], phrase)]).store.is_some());
-            await_nothing_left(&site, "store");
+            await_nothing_left(&site, "store", None);
         },
     );
 }
