@@ -4,7 +4,7 @@ use lockstep_protocol::Attempt;
 
 use crate::support::Storage::Folder;
 use crate::support::network_rig::{CHECKSUM, NetworkRig, Stall};
-use crate::support::{eventually, side_by_side};
+use crate::support::{eventually, names, side_by_side};
 
 /// Among four, every member is called by another, whatever its rank.
 const WORKERS: [&str; 4] = ["w0", "w1", "w2", "w3"];
@@ -12,11 +12,14 @@ const STALLS: [Stall; 2] = [Stall::Silent, Stall::Dripping];
 
 #[test]
 fn a_worker_whose_handshakes_all_stall_does_not_hang_the_job() {
-    side_by_side(WORKERS.into_iter().zip(STALLS.into_iter().cycle()), |(worker, stall)| {
+    // Only w3 calls w1, so either end of that one link may go. Among the other three nobody calls w1.
+    let cases = [("w0", &["w0"][..]), ("w1", &["w1", "w3"]), ("w2", &["w2"]), ("w3", &["w3"])];
+    side_by_side(cases.into_iter().zip(STALLS.into_iter().cycle()), |((worker, may_go), stall)| {
         let rig = NetworkRig::start(Folder, WORKERS.len());
         rig.network().stall_handshakes(worker, usize::MAX, stall);
         let report = rig.submit("job", CHECKSUM, [2, 4], "").finish();
-        assert!(report.attempt > Attempt(1) && report.workers.len() < WORKERS.len(), "{report:?}");
+        let gone = Vec::from_iter(WORKERS.into_iter().filter(|name| !names(&report).contains(name)));
+        assert!(report.attempt > Attempt(1) && gone.len() == 1 && may_go.contains(&gone[0]), "{report:?}");
     });
 }
 
