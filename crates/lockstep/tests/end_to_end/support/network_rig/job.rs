@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{JobState, JobStatus};
+use lockstep_node::Client;
+use lockstep_protocol::{Engine, JobId, JobState, JobStatus};
 
 use super::promises::{self, CleanRun, Record};
 use super::{Place, rows};
 use crate::support::graphs::{self, Graph};
-use crate::support::{OutputWatcher, Process, Site, StatusRecorder, own_programs};
+use crate::support::{OutputWatcher, Process, Site, StatusRecorder, eventually, own_programs};
 
 /// Every program but `wcc` takes about this many on the rig's graph.
 pub const SUPERSTEPS: u64 = 300;
@@ -101,26 +102,28 @@ impl Order {
         own_programs::spawn(site, &binary, &line.replacen(self.program(), command, 1))
     }
 
-    fn settles(&self) -> bool {
+    fn may_settle(&self) -> bool {
         (self.question.starts_with("sssp") || self.program() == "bfs")
             && !self.how.contains("--strict")
             && !self.how.contains("--no-combiner")
     }
 
-    /// Runs the same job on a cluster of its own, without faults. One that settles runs strictly as well.
+    /// Runs the same job on a cluster of its own, without faults. One that may settle runs strictly as well.
     pub fn run_clean(&self, place: &Place) -> CleanRun {
         let (site, name) = (&place.site, format!("clean-{}", self.id));
-        self.spawn(site, "run", &name, &format!("--threads 1 --report {name}.json")).finish().succeeded();
-        let JobStatus { messages_sent: messages, superstep, .. } = site.report(&format!("{name}.json"));
+        let run = |name: &str, how: &str| {
+            let options = format!("--threads 1 --report {name}.json {how}");
+            self.spawn(site, "run", name, &options).finish().succeeded();
+            site.report(&format!("{name}.json"))
+        };
+        let report = run(&name, "");
         let listing = OutputWatcher::start(site, &name).now();
-        let strict_name = if self.settles() { format!("strict-{}", self.id) } else { name };
-        if self.settles() {
-            self.spawn(site, "run", &strict_name, "--threads 1 --strict").finish().succeeded();
-        }
+        let strict_name = if self.may_settle() { format!("strict-{}", self.id) } else { name };
+        let strict = if self.may_settle() { &run(&strict_name, "--strict") } else { &report };
         let is_exact = !self.question.starts_with("pagerank") && self.program() != "katz";
         CleanRun {
-            messages: (!self.settles()).then_some(messages),
-            supersteps: superstep,
+            strict_messages: strict.messages_sent,
+            supersteps: report.superstep,
             listing,
             strict_rows: is_exact.then(|| self.digest(site, &strict_name).unwrap()),
         }
@@ -279,9 +282,17 @@ impl Job {
             listings: self.output.listings(),
             verify_complaint: verified.filter(|it| it.code != Some(0)).map(|it| it.stderr),
             rows: answer.and_then(|url| self.order.digest(site, &url)),
+            has_settled: self.has_settled(),
             clean: None,
             must_keep_bits: false,
         }
+    }
+
+    /// Where the graph has too little locality, a job that may settle runs strictly.
+    fn has_settled(&self) -> bool {
+        let (mut client, id) = (Client::of(self.place.store("store")), JobId(self.order.id.clone()));
+        let history = || client.history(&id).map_err(|error| error.to_string());
+        self.order.may_settle() && eventually(history).engine != Some(Engine::Strict)
     }
 
     /// Adds what has been seen since the job's end.

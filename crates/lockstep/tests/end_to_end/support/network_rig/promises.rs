@@ -30,6 +30,8 @@ pub struct Record {
     pub verify_complaint: Option<String>,
     /// The output's digest.
     pub rows: Option<u64>,
+    /// If so, the count of its messages depends on its members and its rollbacks.
+    pub has_settled: bool,
     pub clean: Option<CleanRun>,
     /// Whether lost workers could only be replaced one for one.
     pub must_keep_bits: bool,
@@ -38,8 +40,8 @@ pub struct Record {
 /// The same job without faults.
 #[derive(Clone, Debug, Serialize)]
 pub struct CleanRun {
-    /// `None` for a job that settles, whose count depends on its members and its rollbacks.
-    pub messages: Option<u64>,
+    /// As many as strict supersteps send.
+    pub strict_messages: u64,
     pub supersteps: u64,
     pub listing: Listing,
     /// The digest of the output of strict supersteps, for a program whose answer is exact.
@@ -116,7 +118,7 @@ fn has_strict_rows(record: &Record) -> Verdict {
 fn messages_add_up(record: &Record) -> Verdict {
     let Some(report) = record.report.as_ref().filter(|it| it.state == JobState::Done) else { return Ok(()) };
     let (sent, received) = (report.messages_sent, report.messages_received);
-    let clean = record.clean.as_ref().and_then(|clean| clean.messages).unwrap_or(sent);
+    let clean = record.clean.as_ref().filter(|_| !record.has_settled).map_or(sent, |it| it.strict_messages);
     require(sent == received && sent == clean, || {
         format!("{sent} sent, {received} received, {clean} without faults")
     })

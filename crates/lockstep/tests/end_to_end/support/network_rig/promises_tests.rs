@@ -19,9 +19,9 @@ fn real_record() -> Record {
     job.await_recovery(&before);
     rig.network().set_gate_open(true);
     let record = job.record();
-    let (messages, supersteps) = (record.report.as_ref().map(|it| it.messages_sent), SUPERSTEPS);
+    let (strict_messages, listing) = (record.report.as_ref().unwrap().messages_sent, job.output.now());
     Record {
-        clean: Some(CleanRun { messages, supersteps, listing: job.output.now(), strict_rows: record.rows }),
+        clean: Some(CleanRun { strict_messages, supersteps: SUPERSTEPS, listing, strict_rows: record.rows }),
         must_keep_bits: true,
         ..record
     }
@@ -54,7 +54,7 @@ fn a_doctored_record_breaks_the_promise_that_it_should() {
         ("the rows are those of a strict run", |it| *it.rows.as_mut().unwrap() ^= 1),
         ("the rows are those of a strict run", |it| it.rows = None),
         ("no message is lost or doubled", |it| it.report.as_mut().unwrap().messages_received -= 1),
-        ("no message is lost or doubled", |it| *it.clean.as_mut().unwrap().messages.as_mut().unwrap() += 1),
+        ("no message is lost or doubled", |it| it.clean.as_mut().unwrap().strict_messages += 1),
         ("done means written", |it| drop(it.listing_at_end.remove(SUCCESS))),
         ("the output only grows, until _SUCCESS", |it| a_part(it).hash += 1),
         ("the output only grows, until _SUCCESS", |it| a_part(it).version.push('2')),
