@@ -65,40 +65,26 @@ impl Surveyor<'_> {
         let guessed = self.spools.input().guessed_stride;
         let fitting = Sample::stride(all.edges + all.listed, self.job.partitions);
         let stride = if fitting > 4 * guessed { fitting } else { guessed };
-        let sample_at = |stride| self.sample(self.share, stride, |split| self.spools.sample(split, stride));
-        let sample = sample_at(stride)?;
-        Ok((self.cut(all, &sample, stride, &sample_at)?, sample))
+        let sample = sample_each(self.share, |split| match self.spools.sample(split, stride) {
+            Some(sample) => Ok(sample),
+            None => self.replay(self.share, split, Sampler::new(stride, split)),
+        })?;
+        Ok((self.cut(all, self.share, &sample, stride)?, sample))
     }
 
     pub fn of_renumbered(&self, share: Share, renumbering: Renumbering) -> Result<Survey> {
-        let sample_at = |stride| self.sample(share, stride, |_| None);
         let all = self.count()?;
         let stride = Sample::stride(all.edges + all.listed, self.job.partitions);
-        Ok(Survey {
-            renumbering: Some(renumbering),
-            ..self.cut(all, &sample_at(stride)?, stride, &sample_at)?
-        })
+        let sample = sample_each(share, |split| self.replay(share, split, Sampler::new(stride, split)))?;
+        Ok(Survey { renumbering: Some(renumbering), ..self.cut(all, share, &sample, stride)? })
     }
 
-    /// Replays only those splits that have no sample `at_hand`.
-    fn sample(
-        &self,
-        share: Share,
-        stride: u64,
-        at_hand: impl Fn(usize) -> Option<Sample> + Sync,
-    ) -> Result<Sample> {
-        let samples = parallel_map(share.splits, |(), &split| {
-            if let Some(sample) = at_hand(split) {
-                return Ok(sample);
-            }
-            let mut sampler = Sampler::new(stride, split);
-            (share.replay)(split, &mut |chunk| {
-                sampler.observe(chunk);
-                self.assignment.check()
-            })?;
-            Ok(sampler.finish())
+    fn replay(&self, share: Share, split: usize, mut sampler: Sampler) -> Result<Sample> {
+        (share.replay)(split, &mut |chunk| {
+            sampler.observe(chunk);
+            self.assignment.check()
         })?;
-        Ok(Sample::merge(&samples))
+        Ok(sampler.finish())
     }
 
     fn count(&self) -> Result<Counts> {
@@ -108,16 +94,20 @@ impl Surveyor<'_> {
         Ok(all)
     }
 
-    fn cut(&self, all: Counts, sample: &Sample, stride: u64, sample_at: Resample<Error>) -> Result<Survey> {
+    fn cut(&self, all: Counts, share: Share, sample: &Sample, stride: u64) -> Result<Survey> {
         let resample: Resample<Error> = &|stride| {
             self.budget.admit_chunks(self.assignment, own_chunk_bytes(self.assignment, all.chunk_bytes))?;
-            sample_at(stride)
+            sample_each(share, |split| self.replay(share, split, Sampler::of_edges(stride, split)))
         };
         let (team, resample) = (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));
         let cuts = Cuts::choose(&team, sample, stride, self.job.partitions, resample)?;
         let cuts = if self.layout.regions { cuts.woven() } else { cuts };
         Ok(Survey { cuts: Arc::new(cuts), chunk_bytes: all.chunk_bytes, renumbering: None })
     }
+}
+
+fn sample_each(share: Share, of_split: impl Fn(usize) -> Result<Sample> + Sync) -> Result<Sample> {
+    Ok(Sample::merge(&parallel_map(share.splits, |(), &split| of_split(split))?))
 }
 
 struct Members<'a>(&'a Mesh);

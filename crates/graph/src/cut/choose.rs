@@ -60,7 +60,7 @@ struct Share {
     vertices: u64,
 }
 
-/// Gives this member's sample again, at another stride.
+/// Gives this member's sample again, at another stride. Only its edges are read.
 pub type Resample<'a, E> = &'a dyn Fn(u64) -> Result<Sample, E>;
 
 impl Cuts {

@@ -39,6 +39,7 @@ pub struct Sampler {
     window: u64,
     seed: u64,
     edges_seen: u64,
+    takes_vertices: bool,
     /// The vertices sampled lately, by hash, which keeps a hub from being noted once for each edge.
     recent: Vec<Option<u64>>,
     sample: Sample,
@@ -54,9 +55,15 @@ impl Sampler {
             window: 0,
             seed,
             edges_seen: 0,
+            takes_vertices: true,
             recent: vec![None; 1021],
             sample: Sample::default(),
         }
+    }
+
+    /// Leaves out the vertices, which cost a look at every id.
+    pub fn of_edges(stride: u64, split: usize) -> Sampler {
+        Sampler { takes_vertices: false, ..Sampler::new(stride, split) }
     }
 
     /// Gives how many edges and vertices that added to the sample.
@@ -71,7 +78,13 @@ impl Sampler {
             self.window += 1;
         }
         self.edges_seen += chunk.sources.len() as u64;
+        if self.takes_vertices {
+            self.observe_vertices(chunk);
+        }
+        self.sample.edges.len() + self.sample.vertices.len() - before
+    }
 
+    fn observe_vertices(&mut self, chunk: &Chunk) {
         let threshold = u64::MAX / self.stride;
         for ids in [&chunk.sources, &chunk.targets, &chunk.vertices] {
             for &id in ids.iter().filter(|id| id.wrapping_mul(GOLDEN) <= threshold) {
@@ -80,7 +93,6 @@ impl Sampler {
                 }
             }
         }
-        self.sample.edges.len() + self.sample.vertices.len() - before
     }
 
     pub fn finish(self) -> Sample {
