@@ -122,7 +122,7 @@ impl Mesh {
         self.0.install(peer, stream)
     }
 
-    /// Returns once every link is made. Gives up when, for the failure timeout, none has been added and no
+    /// Returns once every link is made. Gives up when, for [`TICKS_TO_LINK`], none has been added and no
     /// neighbour has asked for patience.
     pub fn wait_until_linked(&self) -> Result<(), Error> {
         let shared = &self.0;
@@ -130,7 +130,7 @@ impl Mesh {
         let mut idle_ticks = 0;
         while let Some(missing) = shared.unlinked().next() {
             shared.interrupt.check()?;
-            if idle_ticks > TICKS_TO_FAILURE {
+            if idle_ticks > TICKS_TO_LINK {
                 return Err(Error::Unreachable(missing));
             }
             let timed_out = shared.changed.wait_for(&mut changing, shared.tick()).timed_out();
@@ -232,6 +232,9 @@ impl Drop for Mesh {
 
 /// Silence is counted in ticks that this process was awake for, so its own pause accuses nobody.
 pub(crate) const TICKS_TO_FAILURE: u32 = 20;
+/// A call that stalls is given up only after the failure timeout, and the next needs time too. Otherwise one
+/// lost handshake would look like a link that cannot be made, and cost a worker.
+const TICKS_TO_LINK: u32 = TICKS_TO_FAILURE * 3 / 2;
 
 impl Shared {
     pub fn tick(&self) -> Duration {

@@ -1,9 +1,11 @@
+use std::net::TcpListener;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use lockstep_protocol::Exchange::{Direct, Relayed};
-use lockstep_protocol::{Attempt, Exchange, Rank, Tls};
+use lockstep_protocol::{Attempt, Exchange, JobKey, Rank, Tls};
+use lockstep_security::{Handshake, Identity, Secret};
 
 use super::*;
 
@@ -235,5 +237,35 @@ fn a_relay_that_stops_reading_for_longer_than_the_timeout_neither_blames_nor_is_
             round.finish().map(|()| received.load(Ordering::Relaxed))
         });
         assert_eq!(received, [0, 0, 0, 0, 5 * 3 * 30].map(Ok));
+    });
+}
+
+#[test]
+fn a_call_that_is_never_answered_leaves_time_for_a_slow_second_one() {
+    let (timeout, identity) = (Duration::from_secs(4), Identity::of(&Secret::random(), Tls::Auto));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let start = |rank| {
+        Mesh::start(MeshOptions {
+            job: JobKey(0),
+            attempt: Attempt(1),
+            rank: Rank(rank),
+            members: 2,
+            addresses: [(Rank(1 - rank), address.clone())].into(),
+            exchange: None,
+            failure_timeout: timeout,
+            identity: identity.clone(),
+            is_ready: true,
+        })
+    };
+    let meshes = [0, 1].map(|rank| start(rank).unwrap());
+    thread::scope(|scope| {
+        let waits = meshes.each_ref().map(|mesh| scope.spawn(|| mesh.wait_until_linked()));
+        let (_unanswered, (second, _)) = (listener.accept().unwrap(), listener.accept().unwrap());
+        thread::sleep(timeout / 8);
+        let connection = Handshake::as_server(&identity, second).unwrap().complete(timeout).unwrap();
+        let (call, socket) = connection.take_call(timeout).unwrap();
+        meshes[call.hello.to.index()].accept(call, socket);
+        assert_eq!(waits.map(|wait| wait.join().unwrap()), [Ok(()), Ok(())]);
     });
 }
