@@ -3,7 +3,7 @@
 
 use lockstep_control::ledger::Entry;
 use lockstep_protocol::{
-    Beacon, FromCoordinator, Succession, JobHistory, PeerHello, Progress, ToCoordinator, ToExecutor, channel,
+    Beacon, FromCoordinator, JobHistory, PeerHello, Progress, Succession, ToCoordinator, ToExecutor, channel,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
