@@ -41,7 +41,7 @@ def fails_clearly(job):
 def notices_changed_input(job):
     """A change that comes while the job writes may be too late. The answer must then be the first input's."""
     for change, status in itertools.product(job.of("change"), job.of("status")):
-        was_in_time = status["asked"] > change["at"] and status["state"] == "running"
+        was_in_time = status.get("asked", status["at"]) > change["at"] and status["state"] == "running"
         if was_in_time and job.last("status")["state"] == "done":
             yield f"it is done, though the input had changed before {brief(status)}"
 
