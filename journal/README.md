@@ -70,6 +70,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [fault-campaign](fault-campaign.md): Real clusters are dealt random faults, and a program checks what their clients saw.
 - [storage-faults](storage-faults.md): Faults of storage come from a proxy or a preloaded library, so the product has no seam for tests.
 - [faults-on-machines](faults-on-machines.md): Clients are recorded first and judged later, and a fault that missed its job fails the check.
+- [audit](audit.md): Whole clusters fail in network namespaces with slow links, and one checker judges the clients' record alone.
 - [fuzzing](fuzzing.md): The decoders are fuzzed behind their checksums, from seeds that the real encoders make.
 - [test-time](test-time.md): To pass in 15 minutes on two cores, less generic code is compiled, and the heavy tests run apart.
 - [structure](structure.md): Folders follow the way of an edge and of a crash, with one subject to a file and one word to an idea.

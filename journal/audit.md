@@ -1,0 +1,46 @@
+# The audit
+
+Every other test was written by someone who knew the code. The audit asks whether a user who has only the documents gets what they say.
+[Its page](../audit/README.md) has the promises, and [the guarantees](../docs/guarantees.md#the-audit) the counts.
+
+## Choices
+
+**One recorder and one checker,** grown from those of [the runs on separate machines](faults-on-machines.md), whose records still pass.
+The recorder deals no fault, so it serves as well where someone else cuts the power.
+
+**A network namespace for each machine.** Links are then encrypted and HTTP needs its token, as between real machines, and no
+proxy has to find the addresses. A link is cut one way by giving the sender a wrong hardware address for the receiver.
+
+**Slow links rather than long jobs.** At first jobs had up to 2,000 supersteps at full speed, and most were over in under a second: of 121
+in a round, the record showed a fault hitting 4. With workers held to 20 Mbit/s, a tenth of the supersteps, and a first status asked for at once, it was 124 of 229.
+A job that a fault hits costs about 6 CPU seconds, with those that it misses.
+
+**A theme for each round.** Where all kinds of fault overlap, some fault excuses almost any rollback or eviction. Rounds in which only the
+leader or the store fails show that those cost neither.
+
+**Checks that must be seen to bite.** Each has at least one forgery, 50 in all. The wiretap must find clear packets under `--tls never`, or it has
+shown nothing: in the first such rounds it found 51 to 71% of them clear, and none in the other rounds.
+
+## What it found
+
+| Violation | Where | What was done |
+|---|---|---|
+| A user's code stayed in the store if its job was submitted again after the end, or refused | Most rounds, at `ed130e6` | The documents now say for how long. A client that deleted its upload could race with one whose same job had just been accepted |
+| A write by a process that was cut off from the store landed after its job's end, and stayed | 2 rounds of 24, at `c27d296` | The documents now say that the next sweep takes it |
+| The queue held two jobs with a bound of one: a job that was being cancelled no longer counted, but was still shown | 1 round of 24, at `c27d296` | Mended in `64a1a5a`; the check is as it was |
+
+The check of the first two follows the new words. It allows such a file only after a late submission, a freeze or a cut, and only until a sweep is due.
+That bites only in the rounds with a retention of 5 s, since the others end long before their first sweep.
+
+A coordinator that is stopped while it tests a bucket at start-up seems to leave its `.lockstep-race-*` objects there. Two of 44 rounds had them, 24 in all. Nothing promises otherwise.
+
+## A wrong guess
+
+The checker first allowed a deposed leader to serve an old status until 2 s after its partition had healed. One took 3.2 s to learn of its
+successor. The API's page gives no time, but promises that such a leader shows its doubt. The recorder now reads `lockstep_leader_in_doubt` with each
+reply, and an old status passes only from a leader that was lately cut off and does not deny doubt.
+
+## What it does not show
+
+The graphs have at most 222,000 edges, and a job at most four workers, so memory, spilling and balance are not tried. Folders are in memory
+and a killed process loses no write, so durability rests on the power cuts. No bug was planted in the engine to see the audit catch it. Only the record was doctored.
