@@ -71,7 +71,9 @@ pub(crate) fn ask_for_patience(mesh: &Shared) {
     while !mesh.interrupt.wait(mesh.ping_interval()) {
         thread::scope(|scope| {
             for share in mesh.neighbours.chunks(mesh.neighbours.len().div_ceil(PATIENCE_ASKERS).max(1)) {
-                scope.spawn(|| share.iter().for_each(|neighbour| drop(ask(neighbour.rank))));
+                // No thread can start while this process is becoming the other program.
+                let ask_all = || share.iter().for_each(|neighbour| drop(ask(neighbour.rank)));
+                let _left_to_the_next_turn = thread::Builder::new().spawn_scoped(scope, ask_all);
             }
         });
     }
