@@ -78,9 +78,11 @@ class Client:
         return code, body.decode() if path == "/metrics" else json.loads(body)
 
     def is_in_doubt(self, address):
-        """Whether a leader says that it has not seen the store lately. None if it does not say."""
+        """Whether a leader says that it has not seen the store lately. None if it no longer leads."""
         found = re.search(r"^lockstep_leader_in_doubt (\S+)", self.http(address, "/metrics")[1] or "", re.M)
-        return found and float(found[1]) != 0
+        if found:
+            return float(found[1]) != 0
+        return False if self.http(address, "/healthz/leader")[0] == 200 else None
 
     def ask_leader(self, path, method="GET", timeout_seconds=3):
         """The first reply that is not a request to ask again, or None."""

@@ -67,6 +67,25 @@ def reopen_without_doubt(job):
     job.events.append({**reply, "kind": "fault", "until": reply["at"], "what": "cut", "addresses": [host]})
 
 
+def fail_in_doubt(job):
+    reopen_without_doubt(job)
+    job.events[-2].update(is_in_doubt=True, code=500)
+
+
+def cache_a_superstep(job):
+    status = having(job, "status", state="running")
+    reply = {**having(job, "http", code=200), **status, "kind": "http", "asked": status["at"]}
+    job.events[:] = [it for it in job.events if it["kind"] != "fault"]
+    job.events.append({**reply, "superstep": status["superstep"] - 1})
+
+
+def run_ahead_by_http(job):
+    status = [it for it in job.of("status") if "asked" in it][0]
+    early = status["asked"] - 1
+    reply = {**having(job, "http", code=200), "asked": early, "at": early}
+    job.events.append({**reply, "attempt": job.last("status")["attempt"] + 1})
+
+
 def evict_a_bystander(job):
     statuses = [it for it in job.of("status") if it["state"] not in ENDED]
     statuses[-2]["workers"] = [*statuses[-2]["workers"], "bystander"]
@@ -128,6 +147,21 @@ def leave_checkpoints(cluster):
         fault["what"] = "kill"
 
 
+def blame_a_freeze(is_wide, is_long_over):
+    """One job leaves a checkpoint, after a freeze that cannot have held it up."""
+
+    def lie(cluster):
+        wait = having(cluster, "wait", code=0)
+        leave_checkpoints(cluster)
+        cluster.of("end")[0]["store"] = [f"jobs/{wait['job']}/checkpoints/1-5/0"]
+        cluster.jobs[wait["job"]].of("submit")[0]["asked"] = 0
+        cluster.last("settings")["retention_seconds"] = 86400
+        freeze = {"at": 0, "kind": "fault", "what": "freeze", "workers": ["bystander"], "is_wide": is_wide}
+        cluster.events.append({**freeze, "until": wait["at"] - 600 * is_long_over})
+
+    return lie
+
+
 LIES = {
     "it finishes": [lambda job: job.last("wait").update(code=None)],
     "a job that must fail says why": [
@@ -147,7 +181,13 @@ LIES = {
     "the output only grows, until _SUCCESS": [add_a_late_part],
     "it resumes from its last checkpoint": [lambda job: after_a_checkpoint(job).update(superstep=0)],
     "history is not rewritten": [reopen],
-    "the API agrees with the command": [reopen_by_http, reopen_without_doubt],
+    "the API agrees with the command": [
+        reopen_by_http,
+        reopen_without_doubt,
+        fail_in_doubt,
+        cache_a_superstep,
+        run_ahead_by_http,
+    ],
     "too few workers do not advance": [
         lambda job: after_a_checkpoint(job).update(state="running", workers=[])
     ],
@@ -170,6 +210,7 @@ LIES = {
     "a power cut loses no confirmed file": [lose_the_marker],
     "every fault hit": [lambda job: job.last("fault").update(at=0, job=job.name)],
     "no process dies unasked": [add_to("crash", name="w0", code=101)],
+    "no thread panics": [lambda it: having(it, "logs").update(panics=["w0.log: thread 'dial' panicked"])],
     "SIGTERM ends a process with 0 within 20 s": [
         lambda cluster: with_field(cluster, "fault", "exits")["exits"].update(w0=[143, 0.1]),
         lambda cluster: with_field(cluster, "fault", "exits")["exits"].update(w0=[0, 21]),
@@ -199,5 +240,11 @@ LIES = {
         lambda cluster: having(cluster, "prepared").update(version="another")
     ],
     "retention is kept": [forget_all_at_once, never_expire],
-    "an ended job leaves the store": [leave_checkpoints, never_sweep("code/0"), never_sweep("graph/1-0")],
+    "an ended job leaves the store": [
+        leave_checkpoints,
+        never_sweep("code/0"),
+        never_sweep("graph/1-0"),
+        blame_a_freeze(is_wide=True, is_long_over=True),
+        blame_a_freeze(is_wide=False, is_long_over=False),
+    ],
 }

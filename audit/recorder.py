@@ -84,10 +84,11 @@ class Recorder:
         return status
 
     def look_by_http(self, address):
-        asked = now()
+        """A reply is noted again when the command's has moved on, or one that stays behind would not show."""
+        by_command, asked = self.last.get("status"), now()
         code, status = self.client.http(address, f"/api/jobs/{self.job}")
         facts = {name: status[name] for name in STATUS_FIELDS} if status else {}
-        if self.has_changed(address, (code, facts)) and code not in (0, 503):
+        if self.has_changed(address, (code, facts, by_command)) and code not in (0, 503):
             how = {"at": now(), "asked": asked, "address": address, "code": code}
             how["is_in_doubt"] = self.client.is_in_doubt(address)
             if facts.get("state") == "done":

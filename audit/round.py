@@ -117,10 +117,17 @@ class Cluster:
         _, view = self.client.ask_leader("/api/cluster") or (0, None)
         return view and len(view["workers"]) == len(self.workers) or None
 
+    def logs(self):
+        """An executor writes to its worker's."""
+        return [machine.log for name, machine in self.machines.items() if name != "store"]
+
     def logs_with_secrets(self):
         secrets = [self.client.token, os.environ.get("AWS_SECRET_ACCESS_KEY")]
-        logs = [machine.log for name, machine in self.machines.items() if name != "store"]
-        return [log.name for log in logs if any(it and it in log.read_text() for it in secrets)]
+        return [log.name for log in self.logs() if any(it and it in log.read_text() for it in secrets)]
+
+    def panics(self):
+        lines = ((log.name, line) for log in self.logs() for line in log.read_text().splitlines())
+        return [f"{name}: {line}" for name, line in lines if "panicked" in line]
 
 
 def draw_settings(seed):
@@ -168,7 +175,7 @@ def main(options, seed):
     for name in cluster.machines:
         dealer.note_crash(name)
     log.note("wiretap", **wiretap.counts)
-    log.note("logs", with_secrets=cluster.logs_with_secrets())
+    log.note("logs", with_secrets=cluster.logs_with_secrets(), panics=cluster.panics())
     for machine in cluster.machines.values():
         machine.kill()
     shutil.rmtree(scratch, ignore_errors=True)

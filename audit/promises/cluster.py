@@ -24,6 +24,11 @@ def nothing_crashes(cluster):
     yield from (f"{it['name']} exited with {it['code']} unasked" for it in cluster.of("crash"))
 
 
+def nothing_panics(cluster):
+    """A thread can panic and leave its process running."""
+    yield from (line for logs in cluster.of("logs") for line in logs.get("panics", []))
+
+
 def sigterm_ends_well(cluster):
     for fault in cluster.of("fault"):
         for name, (code, seconds) in fault.get("exits", {}).items():
@@ -101,24 +106,29 @@ def retention_is_kept(cluster):
                 yield f"{name} was still listed, or had its history, {end['at'] - ended:.0f} s after its end"
 
 
+def held_up_until(job, ended):
+    """When a write may last land, for each freeze or cut that held the job's own processes near its end."""
+    members = {worker for status in job.of("status") for worker in status["workers"]}
+    for fault in job.faults_in(ended, ended):
+        is_its_own = fault.get("is_wide") or members & set(fault["workers"])
+        if is_its_own and fault["what"].startswith(("freeze", "cut")):
+            yield fault["until"] + VERDICT_TIMEOUTS * job.failure_timeout_seconds()
+
+
 def ended_jobs_leave_the_store(cluster):
     """What comes late stays until the next sweep: code sent again, or a write that was frozen or cut off."""
     for end, (name, job) in itertools.product(cluster.of("end"), cluster.jobs.items()):
         ended = job.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
         code_sent = [it["at"] for it in job.of("submit") if it["at"] > ended]
-        faults = job.faults_in(job.of("submit")[0]["asked"], ended, lasting_seconds=0)
-        settling_seconds = VERDICT_TIMEOUTS * cluster.failure_timeout_seconds()
-        held_up = [
-            it["until"] + settling_seconds for it in faults if it["what"].startswith(("freeze", "cut"))
-        ]
         for file in (it for it in end["store"] if it.startswith(f"jobs/{name}/")):
-            arrivals = code_sent if file.startswith(f"jobs/{name}/code/") else held_up
+            arrivals = code_sent if file.startswith(f"jobs/{name}/code/") else held_up_until(job, ended)
             if all(end["asked"] > arrival + sweep_seconds(cluster) for arrival in arrivals):
                 yield f"{name} left {file}"
 
 
 PROMISES = {
     "no process dies unasked": nothing_crashes,
+    "no thread panics": nothing_panics,
     "SIGTERM ends a process with 0 within 20 s": sigterm_ends_well,
     "a standby need not wait after SIGTERM": standby_does_not_wait,
     "the wires are encrypted": wires_are_encrypted,

@@ -36,20 +36,35 @@ def history_stands(job):
     yield from (f"{brief(a)}, then {brief(b)}" for a, b in job.changes("status") if is_undone(a, b))
 
 
-def api_agrees(job):
+def is_behind(job, before, after):
+    """Whether `after` is the older. But a new leader may not know the superstep; damage costs checkpoints."""
+    if is_undone(before, after):
+        return True
+    saved, saved_after = before["checkpoint_superstep"], after["checkpoint_superstep"]
+    if saved is not None and (saved_after is None or saved_after < saved):
+        return not job.was_damaged(after["at"])
+    is_one_run = before["state"] == after["state"] == "running" and before["attempt"] == after["attempt"]
+    has_fallen = is_one_run and after["superstep"] < before["superstep"]
+    return has_fallen and not any(it.get("is_wide") for it in job.faults_in(before["at"], after["at"]))
+
+
+def may_be_out_of_date(job, reply):
     """A leader that is cut off from the store may answer with what it last knew, if it shows its doubt."""
+    host, faults = reply["address"].rpartition(":")[0], job.faults_in(reply["asked"], reply["at"])
+    was_cut = any(it["what"].startswith("cut") and host in it.get("addresses", []) for it in faults)
+    return was_cut and reply.get("is_in_doubt") is not False and reply["code"] in [200, 404]
+
+
+def api_agrees(job):
+    """Its reply lies between what the command gave before it was asked, and what the command gives next."""
     for reply in job.of("http"):
-        before, host = job.status_at(reply["asked"]), reply["address"].rpartition(":")[0]
-        faults = job.faults_in(reply["asked"], reply["at"])
-        was_cut = any(it["what"].startswith("cut") and host in it.get("addresses", []) for it in faults)
-        if not before or was_cut and reply.get("is_in_doubt") is not False:
-            continue
-        if reply["code"] != 200 or is_undone(before, reply):
+        before = job.status_at(reply["asked"])
+        after = next((it for it in job.of("status") if it.get("asked", 0) > reply["at"]), None)
+        is_old = before and (reply["code"] != 200 or is_behind(job, before, reply))
+        if is_old and not may_be_out_of_date(job, reply):
             yield f"the command gave {brief(before)}, and then the API {reply}"
-        elif job.was_damaged(reply["at"]):
-            continue
-        elif (reply["checkpoint_superstep"] or 0) < (before["checkpoint_superstep"] or 0):
-            yield f"the command gave {brief(before)}, and then the API the older checkpoint of {reply}"
+        if after and reply["code"] == 200 and is_behind(job, reply, after):
+            yield f"the API gave {reply}, and then the command {brief(after)}"
 
 
 def too_few_stand_still(job):
