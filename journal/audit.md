@@ -18,7 +18,7 @@ A job that a fault hits costs about 6 CPU seconds, with those that it misses.
 **A theme for each round.** Where all kinds of fault overlap, some fault excuses almost any rollback or eviction. Rounds in which only the
 leader or the store fails show that those cost neither.
 
-**Checks that must be seen to bite.** Each has at least one forgery, 50 in all. The wiretap must find clear packets under `--tls never`, or it has
+**Checks that must be seen to bite.** Each has at least one forgery, 56 in all. The wiretap must find clear packets under `--tls never`, or it has
 shown nothing: in the first such rounds it found 51 to 71% of them clear, and none in the other rounds.
 
 ## What it found
@@ -28,6 +28,9 @@ shown nothing: in the first such rounds it found 51 to 71% of them clear, and no
 | A user's code stayed in the store if its job was submitted again after the end, or refused | Most rounds, at `ed130e6` | The documents now say for how long. A client that deleted its upload could race with one whose same job had just been accepted |
 | A write by a process that was cut off from the store landed after its job's end, and stayed | 2 rounds of 24, at `c27d296` | The documents now say that the next sweep takes it |
 | The queue held two jobs with a bound of one: a job that was being cancelled no longer counted, but was still shown | 1 round of 24, at `c27d296` | Mended in `64a1a5a`; the check is as it was |
+| A leader that was cut off from its workers and the standby, but not from the folder, gave old statuses without showing doubt. In the three cases that were read, it learned of its successor within 0.2 s of the reply | Seeds 12004 and 12016, at `058ef42` | Open |
+| A leader of 0.1 s resumed a paused job on the first four workers to find it, and left out a sound member | Seed 12013, at `058ef42` | Open |
+| `peak_store_transfers` was 3 with a bound of 2, in the second in which a paused job's frozen workers woke | Seed 12021, at `058ef42` | Open |
 
 The check of the first two follows the new words. It allows such a file only after a late submission, a freeze or a cut, and only until a sweep is due.
 That bites only in the rounds with a retention of 5 s, since the others end long before their first sweep.
@@ -39,6 +42,16 @@ A coordinator that is stopped while it tests a bucket at start-up seems to leave
 The checker first allowed a deposed leader to serve an old status until 2 s after its partition had healed. One took 3.2 s to learn of its
 successor. The API's page gives no time, but promises that such a leader shows its doubt. The recorder now reads `lockstep_leader_in_doubt` with each
 reply, and an old status passes only from a leader that was lately cut off and does not deny doubt.
+
+## Where it was looser than the documents
+
+A second reader went over the two checks that had been changed after they failed. Five new forgeries were believed by those, and are now caught.
+
+- **The API.** The recorder dropped a reply that had not changed, so a leader that stood still while the command moved on left no trace. It now notes it again, and
+  that showed the old statuses above. A leader without the metric passed as doubting, doubt excused a 500, and neither an old superstep nor a reply from ahead of the command was looked for.
+- **What a job leaves.** Any freeze or cut in its lifetime excused a file, even one of another job's worker, or one long over. It must now be
+  of a member, a coordinator or the store, and last until four failure timeouts before the job's end. Such a fault still excuses any number of files, and the store is listed only when the round ends.
+- **Panics.** A thread could panic in a process that went on, and nothing read the logs for that. Those of `85f1bbf` have none either.
 
 ## What it does not show
 
