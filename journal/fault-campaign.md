@@ -121,6 +121,12 @@ planted together in the engine. All of 12 rounds then failed, with these counts 
 - **A worker that hears nobody got a sound one evicted** (found by a fixed test). An executor names only the first
   peer that it misses, and of a link's two ends the named one went. A job on four workers ended on two. Now a
   complaint that no other member bears out counts against the one that made it, and it ends on three.
+- **A thread panicked as its executor became a user's binary.** At `85f1bbf`, 5 of the third suite's 40 rounds from seed
+  1799095017 failed on a panic in a worker's log: "failed to spawn thread", with `EAGAIN`. It looked like a machine out of
+  threads, but about 4,300 of 32,768 were in use, and it was always the thread that asks peers for patience. Linux refuses
+  a new thread while another is in `exec`: a small C program that does both got that error in 21 of 200 runs. The `exec`
+  went through all the same. Since `058ef42` that thread skips a turn, and the same 40 rounds pass, as do 20 fresh ones.
+  The race does not come from the seed, so 8 rounds just before had missed it, and no fixed test aims at it.
 - **Not mended:** a fenced worker that writes after its job has ended leaves files in `.<output>.lockstep/` beside
   the output. Nothing publishes them, and nothing deletes them.
 - **A limit:** workers that lose the coordinator but not each other compute on until they hear from one. They can
