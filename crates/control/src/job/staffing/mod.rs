@@ -18,6 +18,7 @@ use self::shortage::Shortage;
 use self::team::Team;
 use super::{Context, LiveAttempt};
 use crate::Tick;
+use crate::coordinator::membership::Standing;
 use crate::io::Io;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
 
@@ -102,6 +103,13 @@ impl Vacancies {
             return Staffing::Pause(format!(
                 "{have} of {want} workers are back; waiting a moment for the rest"
             ));
+        }
+        // A pause needs no diagnosis, which would have waited for the members to find a new leader.
+        let is_expected = |seat: &Seat| context.membership.standing(&seat.worker) == Standing::Expected;
+        if record.paused_for().is_some() && record.seats().iter().any(is_expected) {
+            return Staffing::Pause(
+                "some members have yet to find this coordinator; waiting a moment for the rest".into(),
+            );
         }
         let seat = |worker: &WorkerInfo| next_seat(attempt, record.next_attempt(), worker);
         Staffing::Ready(team::roster(record.started(), &team, seat))
