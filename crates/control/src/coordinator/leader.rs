@@ -73,8 +73,8 @@ impl Leader {
         }
     }
 
-    pub fn handle_request(&mut self, connection: ConnectionId, request: Request) {
-        self.desk.receive(connection, request);
+    pub fn handle_request(&mut self, connection: ConnectionId, request: Request, needs_proof: bool) {
+        self.desk.receive(connection, request, needs_proof);
     }
 
     pub fn handle_closed(&mut self, connection: ConnectionId) {

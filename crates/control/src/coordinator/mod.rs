@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Reply, Term, ToCoordinator};
+use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Reply, Request, Term, ToCoordinator};
 
 use self::departure::Departure;
 use self::leader::Leader;
@@ -64,6 +64,8 @@ impl Config {
 #[derive(Debug)]
 pub enum Event {
     Received(ConnectionId, ToCoordinator),
+    /// By a reader that, unlike a client, cannot look in the store for a newer leader. One over HTTP is such.
+    Asked(ConnectionId, Box<Request>),
     Closed(ConnectionId),
     Answered(OperationId, Outcome),
     /// The machine is about to be taken away, as SIGTERM says.
@@ -146,13 +148,19 @@ impl Coordinator {
                     leader.handle_work(worker, *work);
                 }
             }
-            ToCoordinator::Request(id, request) if id == self.id => match &mut self.leader {
-                Some(leader) => leader.handle_request(connection, *request),
-                None => self.outbox.push_back(reply(connection, Reply::NotLeader)),
-            },
+            ToCoordinator::Request(id, request) if id == self.id => {
+                self.take_request(connection, *request, false)
+            }
             ToCoordinator::Hello(..) | ToCoordinator::Request(..) => {
                 self.outbox.push_back(Action::Close(connection));
             }
+        }
+    }
+
+    fn take_request(&mut self, connection: ConnectionId, request: Request, needs_proof: bool) {
+        match &mut self.leader {
+            Some(leader) => leader.handle_request(connection, request, needs_proof),
+            None => self.outbox.push_back(reply(connection, Reply::NotLeader)),
         }
     }
 
@@ -227,6 +235,7 @@ impl Machine for Coordinator {
         self.io.advance(now);
         match event {
             Event::Received(connection, message) => self.receive(connection, message),
+            Event::Asked(connection, request) => self.take_request(connection, *request, true),
             Event::Closed(connection) => {
                 self.membership.closed(connection);
                 if let Some(leader) = &mut self.leader {

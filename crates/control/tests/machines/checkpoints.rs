@@ -1,6 +1,6 @@
 //! When checkpoints are due, complete and deleted, and who may move them.
 
-use lockstep_protocol::{JobSpec, Trouble};
+use lockstep_protocol::{JobSpec, Reply, Request, Trouble};
 
 use crate::world::*;
 
@@ -149,4 +149,29 @@ fn an_upload_that_lands_just_after_the_end_is_deleted_too() {
     world.storage.objects.insert("/store/jobs/job/graph/1-0".into(), "late".into());
     world.run(TIMEOUT);
     assert_eq!(world.storage.under("/store/jobs"), [""; 0]);
+}
+
+#[test]
+fn a_lost_holder_that_wakes_is_counted_and_nobody_gets_leave_until_there_is_room() {
+    let mut world = World::running(2, JobSpec { min_workers: Some(2), ..spec("paused", 2) });
+    (0..3).for_each(|_| world.add_worker());
+    world.run(SECOND);
+    assert_eq!(world.submit("other", spec("other", 3)), Reply::Submitted);
+    world.kill_worker(1);
+    for worker in [0, 2, 3, 4] {
+        world.executor(worker).progress.wants_permit = true;
+        world.run(MOMENT);
+    }
+    let has_leave = |world: &mut World| [0, 2, 3, 4].map(|it| world.executor(it).orders.permit.is_some());
+    assert_eq!(has_leave(&mut world), [true, true, false, false]);
+
+    for is_frozen in [true, false] {
+        world.workers[0].is_frozen = is_frozen;
+        world.run(2 * TIMEOUT);
+    }
+    let Reply::Cluster { status, .. } = world.ask(Request::Cluster) else { panic!("nobody leads") };
+    assert_eq!((has_leave(&mut world), status.peak_store_transfers), ([true, true, true, false], 3));
+    world.executor(2).progress.wants_permit = false;
+    world.run(MOMENT);
+    assert_eq!(has_leave(&mut world), [true, false, true, false]);
 }

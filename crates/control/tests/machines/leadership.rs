@@ -1,6 +1,7 @@
 //! Losing coordinators and the store.
 
-use lockstep_control::log;
+use lockstep_control::coordinator::Event;
+use lockstep_control::{ConnectionId, log};
 use lockstep_protocol::JobState::{Done, Paused, Running};
 use lockstep_protocol::{JobSpec, Reply, Request, Term};
 
@@ -171,4 +172,41 @@ fn a_coordinator_exits_rather_than_guess_at_a_damaged_entry() {
     world.storage.objects.insert(entry(2), world.storage.objects[&entry(0)].clone());
     let newcomer = world.add_coordinator();
     assert!(world.coordinators[newcomer].is_dead);
+}
+
+#[test]
+fn a_new_leader_resumes_a_paused_job_only_once_its_members_have_had_time_to_find_it() {
+    let mut world = World::running(3, JobSpec { min_workers: Some(3), ..spec("out", 3) });
+    world.kill_worker(0);
+    world.run(SECOND);
+    world.assert_job(Paused, 1, "at least 3");
+    world.workers[2].is_frozen = true;
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    (0..2).for_each(|_| world.add_worker());
+    world.run(2 * SECOND);
+    world.workers[2].is_frozen = false;
+    world.run(TIMEOUT);
+    world.assert_job(Running, 2, "");
+    assert_eq!(world.member_names(), ["w3", "w1", "w2"]);
+}
+
+#[test]
+fn a_reader_at_a_fixed_address_hears_nothing_from_a_deposed_leader_but_its_doubt() {
+    let mut world = World::running(2, spec("out", 2));
+    let read = |world: &mut World| {
+        let (connection, request) = (ConnectionId(u64::MAX), Box::new(Request::Status(id("job"))));
+        world.coordinators[0].inbox.push_back(Event::Asked(connection, request));
+        world.run(3 * SECOND / 2);
+        world.reply(connection).expect("a reader is not kept waiting")
+    };
+    assert!(matches!(read(&mut world), Reply::Job { in_doubt: false, .. }));
+    world.cut_from_stores.push(0);
+    assert!(matches!(read(&mut world), Reply::Job { in_doubt: true, .. }));
+    world.cut_from_stores.clear();
+    world.run(2 * SECOND);
+
+    // One that starts at the leader's address bids at once, between two of the leader's looks at the log.
+    world.add_coordinator_with(|config| config.address = "0".into());
+    assert_eq!(read(&mut world), Reply::NotLeader);
 }

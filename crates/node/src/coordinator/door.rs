@@ -8,7 +8,7 @@ use std::time::Duration;
 use lockstep_control::ConnectionId;
 use lockstep_control::coordinator::Event;
 use lockstep_http::{Answer, Role};
-use lockstep_protocol::{CoordinatorId, FromCoordinator, Reply, Request, ToCoordinator, Usage};
+use lockstep_protocol::{FromCoordinator, Reply, Request, Usage};
 use lockstep_security::Stream;
 
 use crate::{connection, host};
@@ -23,14 +23,13 @@ pub(super) enum Input {
 
 #[derive(Clone)]
 pub(super) struct Door {
-    coordinator: CoordinatorId,
     inputs: Sender<Input>,
     opened: Arc<AtomicU64>,
 }
 
 impl Door {
-    pub fn new(coordinator: CoordinatorId, inputs: Sender<Input>) -> Door {
-        Door { coordinator, inputs, opened: Arc::default() }
+    pub fn new(inputs: Sender<Input>) -> Door {
+        Door { inputs, opened: Arc::default() }
     }
 
     pub fn serve(&self, stream: Stream, idle: Duration) {
@@ -58,7 +57,7 @@ impl lockstep_http::Coordinator for Door {
     fn call(&self, request: Request, answer: Answer<Reply>) -> Box<dyn Send> {
         let id = self.next_id();
         self.inputs.send(Input::Called(id, answer)).ok();
-        self.tell(Event::Received(id, ToCoordinator::Request(self.coordinator, Box::new(request))));
+        self.tell(Event::Asked(id, Box::new(request)));
         Box::new(Call(self.clone(), id))
     }
 

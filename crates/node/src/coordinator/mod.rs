@@ -70,7 +70,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let coordinator = Coordinator::new(config, host::random(), Tick::default());
 
     let (inputs, inbox) = mpsc::channel();
-    let door = Door::new(coordinator.id(), inputs);
+    let door = Door::new(inputs);
     http_port
         .serve(&secret, |listener, token| lockstep_http::serve_coordinator(listener, token, door.clone()))?;
     let messenger = door.clone();

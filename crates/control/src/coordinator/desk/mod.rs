@@ -3,6 +3,7 @@
 //! What the ledger holds stays true, so "submitted" and a job's end are told at once. What it lacks may
 //! be in a successor's, so "no such job" and "the queue is full" wait until the log has confirmed that
 //! we still lead. A running job's status is told even when the store is down, marked as in doubt.
+//! A caller that needs proof gets it without that mark only after the same confirmation.
 
 mod submission;
 
@@ -27,6 +28,9 @@ use crate::{ConnectionId, Tick};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How long an answer waits for proof that we lead, before it goes out as in doubt.
+const PROOF_PATIENCE: Duration = Duration::from_secs(1);
+
 /// What the leader knows beyond the ledger.
 pub(super) struct View<'a> {
     pub config: &'a Config,
@@ -46,6 +50,7 @@ pub(super) struct Desk {
 
 struct Caller {
     request: Request,
+    needs_proof: bool,
     since: Tick,
     vetting: Option<Task<Result<(), Error>>>,
     recalling: Option<Task<Result<JobHistory, Error>>>,
@@ -64,10 +69,17 @@ impl Desk {
         Desk { io: io.clone(), callers: BTreeMap::new() }
     }
 
-    pub fn receive(&mut self, connection: ConnectionId, request: Request) {
+    pub fn receive(&mut self, connection: ConnectionId, request: Request, needs_proof: bool) {
         self.callers.insert(
             connection,
-            Caller { request, since: self.io.now(), vetting: None, recalling: None, ticket: None },
+            Caller {
+                request,
+                needs_proof,
+                since: self.io.now(),
+                vetting: None,
+                recalling: None,
+                ticket: None,
+            },
         );
         self.io.step_soon();
     }
@@ -93,11 +105,9 @@ impl Desk {
         self.callers.retain(|connection, caller| {
             let answer = match caller.rule(&self.io, view, log.ledger()) {
                 Ruling::Wait => None,
+                Ruling::Tell(answer) if caller.needs_proof => caller.prove(&self.io, log, answer),
                 Ruling::Tell(answer) => Some(answer),
-                Ruling::TellIfStillLeading(answer) => {
-                    let ticket = *caller.ticket.get_or_insert_with(|| log.ticket());
-                    log.has_confirmed(ticket).then_some(answer)
-                }
+                Ruling::TellIfStillLeading(answer) => caller.is_confirmed(log).then_some(answer),
                 Ruling::Log(entry) => {
                     submission.get_or_insert(entry);
                     None
@@ -110,6 +120,28 @@ impl Desk {
 }
 
 impl Caller {
+    /// Whether we are known to have led after the request came.
+    fn is_confirmed(&mut self, log: &mut Log) -> bool {
+        let ticket = *self.ticket.get_or_insert_with(|| log.ticket());
+        log.has_confirmed(ticket)
+    }
+
+    /// Holds back an answer that a successor may have outdated, until it is confirmed or marked.
+    fn prove(&mut self, io: &Io, log: &mut Log, mut answer: Reply) -> Option<Reply> {
+        let in_doubt = match &mut answer {
+            Reply::Job { status, .. } if status.state.has_ended() => return Some(answer),
+            Reply::Job { in_doubt, .. }
+            | Reply::Cluster { in_doubt, .. }
+            | Reply::History { in_doubt, .. } => in_doubt,
+            _ => return Some(answer),
+        };
+        if self.is_confirmed(log) {
+            return Some(answer);
+        }
+        *in_doubt |= io.has_reached(self.since + PROOF_PATIENCE);
+        in_doubt.then_some(answer)
+    }
+
     fn rule(&mut self, io: &Io, view: &View, ledger: &Ledger) -> Ruling {
         let id = match &self.request {
             Request::Submit(id, spec) => {
