@@ -63,13 +63,20 @@ def reopen_by_http(job):
 def reopen_without_doubt(job):
     reopen_by_http(job)
     reply = job.events[-1]
-    reply["is_in_doubt"], host = False, reply["address"].rpartition(":")[0]
+    reply.update(is_in_doubt=False, asked=reply["at"] - 2)
+    host = reply["address"].rpartition(":")[0]
     job.events.append({**reply, "kind": "fault", "until": reply["at"], "what": "cut", "addresses": [host]})
 
 
 def fail_in_doubt(job):
     reopen_without_doubt(job)
     job.events[-2].update(is_in_doubt=True, code=500)
+
+
+def reopen_without_asking_the_store(job):
+    reopen_without_doubt(job)
+    reply = job.events[-2]
+    reply.update(is_in_doubt=True, asked=reply["at"] - 0.9)
 
 
 def cache_a_superstep(job):
@@ -124,6 +131,25 @@ def overfill_the_queue(cluster):
     cluster.of("cluster")[0]["jobs"] = dict.fromkeys(jobs, "queued")
 
 
+def raise_the_peak(cluster):
+    view, bound = having(cluster, "cluster"), cluster.last("settings")["max_store_transfers"]
+    view["peak_store_transfers"] = max(view["peak_store_transfers"], bound) + 1
+
+
+def blame_a_sleeper(excess=1, what="freeze", was_lost=True, woke_seconds_ago=0.2):
+    """Transfers pass their bound after a fault to one worker. The defaults alone would excuse that."""
+
+    def lie(cluster):
+        view, bound = having(cluster, "cluster"), cluster.last("settings")["max_store_transfers"]
+        at = cluster.events[-1]["at"] + 600
+        before = {**view, "asked": at - 0.5, "at": at - 0.5, "workers": [] if was_lost else ["sleeper"]}
+        after = {**view, "asked": at, "at": at, "peak_store_transfers": bound + excess}
+        fault = {"at": at - 60, "until": at - woke_seconds_ago, "what": what, "workers": ["sleeper"]}
+        cluster.events += [{**before, "peak_store_transfers": bound}, after, {**fault, "kind": "fault"}]
+
+    return lie
+
+
 def forget_all_at_once(cluster):
     cluster.of("end")[0].update(jobs=[], at=cluster.of("wait")[0]["at"])
 
@@ -162,6 +188,14 @@ def blame_a_freeze(is_wide, is_long_over):
     return lie
 
 
+def blame_a_freeze_before_the_job(cluster):
+    blame_a_freeze(is_wide=True, is_long_over=False)(cluster)
+    wait = having(cluster, "wait", code=0)
+    ended = wait["report"]["ended_unix_seconds"]
+    cluster.events[-1]["until"] = ended - 2
+    cluster.jobs[wait["job"]].of("submit")[0]["asked"] = ended - 1
+
+
 LIES = {
     "it finishes": [lambda job: job.last("wait").update(code=None)],
     "a job that must fail says why": [
@@ -185,6 +219,7 @@ LIES = {
         reopen_by_http,
         reopen_without_doubt,
         fail_in_doubt,
+        reopen_without_asking_the_store,
         cache_a_superstep,
         run_ahead_by_http,
     ],
@@ -232,9 +267,12 @@ LIES = {
     "no secret is in a log": [lambda cluster: having(cluster, "logs").update(with_secrets=["c0.log"])],
     "the queue is bounded": [overfill_the_queue],
     "transfers are bounded": [
-        lambda it: having(it, "cluster").update(
-            peak_store_transfers=it.last("settings")["max_store_transfers"] + 1
-        )
+        raise_the_peak,
+        blame_a_sleeper(excess=2),
+        blame_a_sleeper(what="kill"),
+        blame_a_sleeper(was_lost=False),
+        blame_a_sleeper(woke_seconds_ago=-1),
+        blame_a_sleeper(woke_seconds_ago=6),
     ],
     "a prepared graph stays as it is": [
         lambda cluster: having(cluster, "prepared").update(version="another")
@@ -246,5 +284,6 @@ LIES = {
         never_sweep("graph/1-0"),
         blame_a_freeze(is_wide=True, is_long_over=True),
         blame_a_freeze(is_wide=False, is_long_over=False),
+        blame_a_freeze_before_the_job,
     ],
 }

@@ -84,9 +84,24 @@ def queue_is_bounded(cluster):
     yield from (str(it) for it in cluster.of("cluster") if list(it["jobs"].values()).count("queued") > bound)
 
 
+def woken_between(cluster, before, after):
+    """The workers that a leader lacked in one view, for a freeze or a cut that was over by its next."""
+    faults = cluster.faults_in(before["asked"], before["at"], cluster.failure_timeout_seconds())
+    undone = [it for it in faults if it["what"].startswith(("freeze", "cut")) and it["until"] <= after["at"]]
+    return {worker for fault in undone for worker in fault["workers"]} - set(before["workers"])
+
+
 def transfers_are_bounded(cluster):
-    bound = cluster.last("settings").get("max_store_transfers", math.inf)
-    yield from (str(it) for it in cluster.of("cluster") if it["peak_store_transfers"] > bound)
+    """A lost worker that wakes may finish one on top. The count is a peak, so it is judged when it moves."""
+    bound, last_views = cluster.last("settings").get("max_store_transfers", math.inf), {}
+    for view in cluster.of("cluster"):
+        before, peak = last_views.get(view["address"]), view["peak_store_transfers"]
+        last_views[view["address"]] = view
+        if before and before["peak_store_transfers"] == peak:
+            continue
+        woken = woken_between(cluster, before, view) if before else set()
+        if peak > bound + len(woken):
+            yield f"{view}, after {sorted(woken)} woke"
 
 
 def prepared_graph_stays(cluster):
@@ -111,7 +126,8 @@ def held_up_until(job, ended):
     members = {worker for status in job.of("status") for worker in status["workers"]}
     for fault in job.faults_in(ended, ended):
         is_its_own = fault.get("is_wide") or members & set(fault["workers"])
-        if is_its_own and fault["what"].startswith(("freeze", "cut")):
+        is_in_its_life = fault["until"] >= job.of("submit")[0]["asked"]
+        if is_its_own and is_in_its_life and fault["what"].startswith(("freeze", "cut")):
             yield fault["until"] + VERDICT_TIMEOUTS * job.failure_timeout_seconds()
 
 

@@ -8,6 +8,8 @@ from records import ENDED, brief
 # Reports that were on their way when a job paused may still arrive for this long.
 PAUSE_SETTLING_SECONDS = 1
 MOST_SPANS = 1024
+# How long a leader tries to see in the store that it still leads, before it answers all the same.
+LEADERS_CHECK_SECONDS = 1
 
 
 def status_is_given(job):
@@ -49,10 +51,11 @@ def is_behind(job, before, after):
 
 
 def may_be_out_of_date(job, reply):
-    """A leader that is cut off from the store may answer with what it last knew, if it shows its doubt."""
+    """A leader that is cut off from the store may answer with what it last knew, late and in doubt."""
     host, faults = reply["address"].rpartition(":")[0], job.faults_in(reply["asked"], reply["at"])
     was_cut = any(it["what"].startswith("cut") and host in it.get("addresses", []) for it in faults)
-    return was_cut and reply.get("is_in_doubt") is not False and reply["code"] in [200, 404]
+    has_tried = reply["at"] - reply["asked"] >= LEADERS_CHECK_SECONDS
+    return was_cut and has_tried and reply.get("is_in_doubt") is not False and reply["code"] in [200, 404]
 
 
 def api_agrees(job):
