@@ -113,6 +113,12 @@ def cancel_in_vain(job):
     job.events.append({"at": job.last("wait")["at"], "job": job.name, "kind": "cancel", "code": 0})
 
 
+def refuse_and_cancel(job):
+    at = having(job, "status", state="cancelled")["at"]
+    refusal = {"asked": at, "at": at, "kind": "cancel", "code": 1, "stderr": "it is too late to cancel"}
+    job.events += [refusal, {"at": at, "until": at, "job": None, "kind": "fault", "what": "kill"}]
+
+
 def change_the_input_unnoticed(job):
     having(job, "status", state="done")
     job.events.append({"at": having(job, "status", state="running")["asked"] - 1, "kind": "change"})
@@ -234,6 +240,7 @@ LIES = {
     ],
     "cancel tells the truth": [
         cancel_in_vain,
+        refuse_and_cancel,
         lambda job: (
             having(job, "status", state="cancelled") and job.last("listing").update(files={"part": 1})
         ),

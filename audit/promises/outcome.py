@@ -129,7 +129,8 @@ def keeps_its_id_and_folder(job):
 def cancel_tells_the_truth(job):
     state = job.last("status").get("state")
     for cancel in job.of("cancel"):
-        too_late = cancel["code"] == 409 or "cannot be cancelled" in cancel.get("stderr", "")
+        error = cancel.get("stderr", "")
+        too_late = cancel["code"] == 409 or "cannot be cancelled" in error or "too late to cancel" in error
         if (
             cancel["code"] in [0, 200]
             and state != "cancelled"
