@@ -210,3 +210,16 @@ fn a_reader_at_a_fixed_address_hears_nothing_from_a_deposed_leader_but_its_doubt
     world.add_coordinator_with(|config| config.address = "0".into());
     assert_eq!(read(&mut world), Reply::NotLeader);
 }
+
+#[test]
+fn a_leader_that_wakes_looks_at_the_log_before_it_answers_a_waiting_reader() {
+    let mut world = World::running(2, spec("out", 2));
+    world.add_coordinator();
+    world.coordinators[0].is_frozen = true;
+    world.run(3 * TIMEOUT);
+    let (connection, request) = (ConnectionId(u64::MAX), Box::new(Request::Status(id("job"))));
+    world.coordinators[0].inbox.push_back(Event::Asked(connection, request));
+    world.wake_coordinator(0);
+    world.run(MOMENT);
+    assert_eq!(world.reply(connection), Some(Reply::NotLeader));
+}

@@ -138,8 +138,9 @@ impl Caller {
         if self.is_confirmed(log) {
             return Some(answer);
         }
-        *in_doubt |= io.has_reached(self.since + PROOF_PATIENCE);
-        in_doubt.then_some(answer)
+        // A leader that is in doubt already waits too: it may just have woken, with the store at hand.
+        *in_doubt = true;
+        io.has_reached(self.since + PROOF_PATIENCE).then_some(answer)
     }
 
     fn rule(&mut self, io: &Io, view: &View, ledger: &Ledger) -> Ruling {
