@@ -69,7 +69,9 @@ class Graphs:
                 duckdb.execute(f"copy ({many_in}) to '{folder}/in.tsv' {AS_TEXT}")
                 duckdb.execute(f"copy ({many_out}) to '{folder}/out.tsv' {AS_TEXT}")
             case ["star"]:
-                duckdb.execute(f"copy ({many_in}) to '{folder}/in.tsv' {AS_TEXT}")
+                # From few senders, so that the graph is small beside its centre's inbox.
+                repeated = f"select 1 + range % 1000000, 0 from range({int(30e6 * self.share)})"
+                duckdb.execute(f"copy ({repeated}) to '{folder}/in.tsv' {AS_TEXT}")
         return "{}"
 
     def convert(self, base, columns, folder, suffix, how):

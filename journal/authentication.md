@@ -18,7 +18,7 @@
 
 - **The library's random generator** gathers CPU jitter before its first byte: a test that drew two secrets took 32 to 34 ms of CPU. A coordinator, a worker, a
   client and an executor would pay that in turn. With the kernel's randomness, a test of six handshakes takes 12 ms in all.
-- **The main job** is in [the table](../docs/security.md#what-it-costs). On a busy Xeon, the first version took 46.7 s of user time against 41.1 s in the clear
+- **The main job** is in [the table](../docs/security.md#what-it-costs), and a later profile in [profile.md](profile.md). On a busy Xeon, the first version took 46.7 s of user time against 41.1 s in the clear
   on `web24`, and 58.0 against 51.8 on `kron24`, for 5.7 and 9.7 GiB sent in supersteps.
 - **Copying costs more than the cipher.** In a profile of `kron24`, AES-GCM was 2.8% of all samples and `memmove`, for whatever caller, 6.4%. Of five copies
   of each byte outside the kernel, one was ours to remove, by giving records straight to the socket. Its gain was not measured apart. Decrypting in place needs a rustls that offers it.
@@ -28,7 +28,7 @@
 A call now takes more round trips, so the first version dialled on 16 threads instead of 8, and kept the rule that a slow or refused call gets a thread of its own and starts again.
 With 1,000 workers on 32 cores the machine ran out of threads in four runs of six: they needed 2 to 5 attempts, and one was stopped after 35 s. Each repeated call was
 also a repeated handshake. Now four threads take peers from a queue, wait out a slow call, and double only when all are stuck. One run in the clear and one encrypted
-then took one attempt each, and 5.4 and 7.1 s against 5.3 to 6.9 s before authentication. The workers' peaks add up to 33 and 34 GiB against 27, which has not been explained.
+then took one attempt each, and 5.4 and 7.1 s against 5.3 to 6.9 s before authentication. The workers' peaks add up to 33 and 34 GiB against 27, which is mostly [shared pages of the binary](profile.md).
 
 At first the session with the *worker* settled whether a link was encrypted, and all workers have one key. With one worker on `--tls always` and one on `never`, a
 relay without the secret was sent a running job's frames in the clear, in two ways. It steered the second's call to that worker's own port, where both ends said "never" (2 tries
