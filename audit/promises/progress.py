@@ -51,16 +51,11 @@ def is_behind(job, before, after):
 
 
 def may_be_out_of_date(job, reply):
-    """A leader that is cut off from the store may answer with what it last knew, if it shows its doubt.
-
-    It must first have tried the store for a second, or have been without it for half a failure timeout.
-    """
+    """A leader that is cut off from the store may answer with what it last knew, late and in doubt."""
     host, faults = reply["address"].rpartition(":")[0], job.faults_in(reply["asked"], reply["at"])
-    cuts = [it for it in faults if it["what"].startswith("cut") and host in it.get("addresses", [])]
-    has_tried = cuts and reply["at"] - reply["asked"] >= LEADERS_CHECK_SECONDS
-    was_in_doubt = any(reply["at"] - it["at"] >= job.failure_timeout_seconds() / 2 for it in cuts)
-    is_marked = reply.get("is_in_doubt") is not False and reply["code"] in [200, 404]
-    return is_marked and (has_tried or was_in_doubt)
+    was_cut = any(it["what"].startswith("cut") and host in it.get("addresses", []) for it in faults)
+    has_tried = reply["at"] - reply["asked"] >= LEADERS_CHECK_SECONDS
+    return was_cut and has_tried and reply.get("is_in_doubt") is not False and reply["code"] in [200, 404]
 
 
 def api_agrees(job):
