@@ -88,6 +88,7 @@ impl Leader {
         self.in_doubt = in_doubt;
         if in_doubt {
             self.doubted_at = self.io.now();
+            membership.expect_anew();
         }
         let mut entries = self.step_jobs(config, log, membership);
         let attempts = self.jobs.iter().filter_map(Job::live_attempt);

@@ -223,3 +223,18 @@ fn a_leader_that_wakes_looks_at_the_log_before_it_answers_a_waiting_reader() {
     world.run(MOMENT);
     assert_eq!(world.reply(connection), Some(Reply::NotLeader));
 }
+
+#[test]
+fn members_that_cannot_find_a_new_leader_because_the_store_is_down_are_not_lost() {
+    let mut world = World::running(2, spec("out", 2));
+    world.workers[1].is_frozen = true;
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(SECOND);
+    world.storage.is_down = true;
+    world.workers[1].is_frozen = false;
+    world.run(4 * TIMEOUT);
+    world.storage.is_down = false;
+    world.run(2 * TIMEOUT);
+    world.assert_job(Running, 1, "");
+}

@@ -236,6 +236,12 @@ impl Membership {
         self.most_workers
     }
 
+    /// Workers find a leader through the store, so the wait for them begins again while it seems to be down.
+    pub fn expect_anew(&mut self) {
+        let later = self.search_deadline();
+        self.expected.values_mut().for_each(|(_, deadline)| *deadline = later);
+    }
+
     pub fn expects_anyone(&self) -> bool {
         !self.expected.is_empty()
     }
@@ -266,8 +272,11 @@ impl Membership {
     }
 
     fn expect(&mut self, worker: &WorkerInfo) {
-        let patience = self.failure_timeout + search_spread(self.failure_timeout, self.most_workers);
-        self.expected.insert(worker.name.clone(), (worker.incarnation, self.io.now() + patience));
+        self.expected.insert(worker.name.clone(), (worker.incarnation, self.search_deadline()));
+    }
+
+    fn search_deadline(&self) -> Tick {
+        self.io.now() + self.failure_timeout + search_spread(self.failure_timeout, self.most_workers)
     }
 
     fn remove(&mut self, connection: ConnectionId) -> Option<Contact> {
