@@ -31,8 +31,9 @@ shown nothing: in the first such rounds it found 51 to 71% of them clear, and no
 | A leader that was cut off from its workers and the standby, but not from the folder, gave old statuses without showing doubt. In the three cases that were read, it learned of its successor within 0.2 s of the reply | Seeds 12004 and 12016, at `058ef42` | Mended in `62427e9`; the check is stricter |
 | A leader of 0.1 s resumed a paused job on the first four workers to find it, and left out a sound member | Seed 12013, at `058ef42` | Mended in `03085df`; the check is as it was |
 | `peak_store_transfers` was 3 with a bound of 2, in the second in which a paused job's frozen workers woke | Seed 12021, at `058ef42` | The documents now state that limit, and the check was replaced |
-| A leader that was already in doubt gave old statuses at once, where the API's page said that it first tries the store for a second | 47 jobs in 17 rounds of 45, at `62427e9` | That is by design. The page now says so, and the check follows it |
-| A leader that had been frozen for 4.7 s and replaced said `running` of a failed job, within 40 ms of waking. It learned of its successor in the same moment, so its metrics showed no doubt | Seed 15017, at `62427e9` | Open |
+| A leader that was already in doubt gave old statuses at once, where the API's page said that it first tries the store for a second | 47 jobs in 17 rounds of 45, at `62427e9` | The page and the check were loosened at first. Mended in `d624ca8`, and both are strict again. Records 1 and 4 of the separate machines, which are older, have five more |
+| A leader that had been frozen for 4.7 s and replaced said `running` of a failed job, within 40 ms of waking. It learned of its successor in the same moment, so its metrics showed no doubt | Seed 15017, at `62427e9` | Mended in `d624ca8`; the check is as it was |
+| The folder went away 0.3 s and 0.1 s after a takeover. Sound workers that had not yet found the new leader could not look for it, and after a failure timeout it took them for lost. One job went back from superstep 100 to 52 without its member. Another went on without a member that had joined 0.7 s before, though it had also lost one to a kill. The third only paused | 3 jobs of seeds 15006 and 15018, at `d624ca8` | Open |
 
 The check of the first two follows the new words. It allows such a file only after a late submission, a freeze or a cut, and only until a sweep is due.
 That bites only in the rounds with a retention of 5 s, since the others end long before their first sweep.
@@ -61,9 +62,11 @@ A second reader went over the two checks that had been changed after they failed
   2.4 s, and was complete 0.1 s after they were taken for lost. The peak rose between the leader's last view without them and its next. All that fits leave that
   had passed on, though no log names its holders. The old check forbade what no coordinator can prevent, short of waiting for a lost worker.
   The new one allows one more for each worker that the leader lacked in the view before, for a freeze or a cut that has just ended. Five forgeries each break one of those conditions.
-  The count is a peak, so an excused excess hides a later one of the same size under that leader. The last two runs had none.
-- **The API.** An old status from a cut-off leader must now also come a second after the request, or half a failure timeout into the cut.
+  The count is a peak, so an excused excess hides a later one of the same size under that leader. The two runs at `62427e9` had none.
+  In seed 15002 at `d624ca8` the oldest forgery, which adds one to a view's peak, fell on a view just after lost workers woke. That is allowed, so it was believed. The forgery is at fault, and is not yet mended.
+- **The API.** An old status from a cut-off leader must now also come a second after the request. For one commit, half a failure timeout into the cut would also do.
 - **Cancelling.** The check knew the command's words for a committed job, but not those for a failed one, and twice took a true refusal for an error. It now holds both to the job's end.
+  A second reader found that as strict: such a refusal passes only if the job ends done or failed, and a fault nearby no longer excuses a false one.
 - **What a job leaves.** The stricter check above was looser in one case: a freeze that was over before a short job was submitted could excuse its files. It no longer does.
 
 ## What it does not show
