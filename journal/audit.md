@@ -31,9 +31,9 @@ shown nothing: in the first such rounds it found 51 to 71% of them clear, and no
 | A leader that was cut off from its workers and the standby, but not from the folder, gave old statuses without showing doubt. In the three cases that were read, it learned of its successor within 0.2 s of the reply | Seeds 12004 and 12016, at `058ef42` | Mended in `62427e9`; the check is stricter |
 | A leader of 0.1 s resumed a paused job on the first four workers to find it, and left out a sound member | Seed 12013, at `058ef42` | Mended in `03085df`; the check is as it was |
 | `peak_store_transfers` was 3 with a bound of 2, in the second in which a paused job's frozen workers woke | Seed 12021, at `058ef42` | The documents now state that limit, and the check was replaced |
-| A leader that was already in doubt gave old statuses at once, where the API's page said that it first tries the store for a second | 47 jobs in 17 rounds of 45, at `62427e9` | The page and the check were loosened at first. Mended in `d624ca8`, and both are strict again. Records 1 and 4 of the separate machines, which are older, have five more |
+| A leader that was already in doubt gave old statuses at once, where the API's page said that it first tries the store for a second | 47 jobs in 17 rounds of 45, at `62427e9` | The page and the check were loosened at first. Mended in `d624ca8`, and both are strict again. Records 1, 4 and 5 of the separate machines, which are older, have seven more |
 | A leader that had been frozen for 4.7 s and replaced said `running` of a failed job, within 40 ms of waking. It learned of its successor in the same moment, so its metrics showed no doubt | Seed 15017, at `62427e9` | Mended in `d624ca8`; the check is as it was |
-| The folder went away 0.3 s and 0.1 s after a takeover. Sound workers that had not yet found the new leader could not look for it, and after a failure timeout it took them for lost. One job went back from superstep 100 to 52 without its member. Another went on without a member that had joined 0.7 s before, though it had also lost one to a kill. The third only paused | 3 jobs of seeds 15006 and 15018, at `d624ca8` | Open |
+| The folder went away 0.3 s and 0.1 s after a takeover. Sound workers that had not yet found the new leader could not look for it, and after a failure timeout it took them for lost. One job went back from superstep 100 to 52 without its member. Another went on without a member that had joined 0.7 s before, though it had also lost one to a kill. The third only paused | 3 jobs of seeds 15006 and 15018, at `d624ca8` | Mended in `afc94cd`: the wait for them begins again while the leader doubts the store. The check is as it was, and the same seeds pass. An outage shorter than half a failure timeout still eats into the wait |
 
 The check of the first two follows the new words. It allows such a file only after a late submission, a freeze or a cut, and only until a sweep is due.
 That bites only in the rounds with a retention of 5 s, since the others end long before their first sweep.
