@@ -57,4 +57,5 @@ Adding up the splits' counts would need a path through the loader and through `v
 files is short. Instead the first split counts all lines that start with `a`. That takes 4.8 ns an arc on one thread, beside
 29 for parsing and 58 for gzip. From a bucket it means that one worker fetches the whole file.
 
-The format goes by the file's name, because `c d` is a valid header and a valid comment.
+The format goes by the file's name, because `c d` is a valid header and a valid comment. It now also goes by the `p` line; see
+[recognising-input](recognising-input.md).

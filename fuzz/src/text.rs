@@ -92,14 +92,20 @@ pub fn strings(input: &[u8]) -> Option<()> {
 pub fn dimacs_seeds() -> Seeds {
     let graph = cluster::graph();
     let arcs = (0..30).map(|arc| format!("a {} {} {arc}\n", graph.sources[arc] + 1, graph.targets[arc] + 1));
-    for_all_weights(&[format!("c roads\np sp 40 30\nc arcs\n{}", String::from_iter(arcs)).into()])
+    let arcs = String::from_iter(arcs);
+    // A banner overrides the file's name, so this target covers Matrix Market too.
+    let banner = "%%MatrixMarket matrix coordinate real symmetric";
+    for_all_weights(&[
+        format!("c roads\np sp 40 30\nc arcs\n{arcs}").into(),
+        format!("{banner}\n% roads\n40 40 30\n{}", arcs.replace("a ", "")).into(),
+    ])
 }
 
 pub fn dimacs(input: &[u8]) -> Option<()> {
     let ((&weights, text), folder) = (choose(&WEIGHTS, input)?, Folder::new());
     let plain = read_all(&folder.write("roads.gr", text), weights)?;
     let compressed = read_all(&folder.write("roads.gr.zst", &zstd::encode_all(text, 1).unwrap()), weights);
-    let is_text = text.first().is_some_and(|first| b"cp".contains(first));
+    let is_text = text.first().is_some_and(|first| b"cp%".contains(first));
     assert!(!is_text || compressed.is_some_and(|graph| plain.is_cut_short() || graph == plain));
     Some(())
 }

@@ -4,7 +4,7 @@
 //! without any I/O, so every worker finds the same ones, and a [`Reader`] turns a split into
 //! [`Batch`]es. Each edge of the input is in exactly one split. Whatever cannot be read as an edge is
 //! an [`Error`] that names its place: nothing is skipped but comments, blank lines and a header.
-//! A DIMACS `.gr` file, or a graph in WebGraph's format, gives the vertices that it declares as well as its edges.
+//! A DIMACS, Matrix Market or WebGraph file gives the vertices that it declares as well as its edges.
 //! A `generated:` URL is read in the same way, but its edges are computed, or lifted from other files.
 //! So is a [`prepared`] graph, from which a job may instead take whole partitions.
 //!
@@ -22,6 +22,7 @@ mod output;
 mod parquet;
 pub mod prepared;
 mod reader;
+mod recognise;
 mod text;
 
 pub use error::{Error, Result};

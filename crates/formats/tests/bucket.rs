@@ -37,6 +37,19 @@ fn a_bucket_is_read_like_a_folder_and_an_outage_is_not_bad_input() {
     assert_eq!(Listing::list(&input("")).unwrap().splits(1).len(), 3);
     assert_bad_input(Listing::list(&input("missing")), &["no files found"]);
 
+    for (table, log, kind) in [
+        ("lake/a", "_delta_log/00000000000000000007.json", "Delta"),
+        ("lake/b", "metadata/v2.metadata.json", "Iceberg"),
+        ("lake/c", ".hoodie/hoodie.properties", "Hudi"),
+    ] {
+        store.put(&format!("{table}/{log}"), "{}".into()).unwrap();
+        store.put(&format!("{table}/data/day=1/old.tsv"), "1 2\n".into()).unwrap();
+        for inside in ["", "/data", "/data/day=1/*.tsv", "*/data"] {
+            assert_bad_input(Listing::list(&input(&format!("{table}{inside}"))), &[kind, table]);
+        }
+    }
+    assert_bad_input(Listing::list(&input("lake")), &["Delta"]);
+
     let (folder, links) = (tempfile::tempdir().unwrap(), crawl_edges(5_000));
     write_bvgraph(&folder.path().join("crawl"), 5_000, &links, Default::default());
     for name in ["crawl.properties", "crawl.graph", "crawl.offsets"] {

@@ -18,6 +18,14 @@ impl Encoding {
         }
     }
 
+    /// Gives `path` without its extension for gzip or zstd, if it has one.
+    pub(crate) fn strip_compression(path: &str) -> &str {
+        match (Encoding::from_name(path), path.rsplit_once('.')) {
+            (Encoding::Gzip | Encoding::Zstd, Some((name, _))) => name,
+            _ => path,
+        }
+    }
+
     pub(crate) fn from_first_bytes(bytes: &[u8]) -> Encoding {
         match bytes {
             [0x1f, 0x8b, ..] => Encoding::Gzip,

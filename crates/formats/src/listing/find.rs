@@ -21,21 +21,27 @@ pub(crate) struct FileSet {
 impl FileSet {
     /// A URL that matches nothing gives an empty set.
     pub(crate) fn find(url: &str) -> Result<FileSet> {
-        let found = |root: &str, files| Ok(FileSet { url: url.to_owned(), root: root.to_owned(), files });
+        FileSet::find_among(url).map(|(set, _)| set)
+    }
+
+    /// Also gives the objects from which the set was chosen: all under its root, or none if `url` is a file.
+    pub(super) fn find_among(url: &str) -> Result<(FileSet, Vec<Object>)> {
+        let set = |root: &str, files| FileSet { url: url.to_owned(), root: root.to_owned(), files };
         if let Some(set) = FileSet::of_file(url)? {
-            return Ok(set);
+            return Ok((set, Vec::new()));
         }
         // A real name wins over a pattern, so that `edges[2024]` needs no escaping.
-        let mut files = list(url)?;
-        files.retain(|file| is_visible(&file.path, ""));
+        let all = list(url)?;
+        let files: Vec<Object> = all.iter().filter(|file| is_visible(&file.path, "")).cloned().collect();
         let Some(first_wildcard) = url.find(GLOB_CHARACTERS).filter(|_| files.is_empty()) else {
-            return found(url, files);
+            return Ok((set(url, files), all));
         };
         let (root, pattern) = match url[..first_wildcard].rfind('/') {
             Some(slash) => url.split_at(slash + 1),
             None => (".", url),
         };
-        found(root, matching(root, pattern.trim_end_matches('/'))?)
+        let (files, all) = matching(root, pattern.trim_end_matches('/'))?;
+        Ok((set(root, files), all))
     }
 
     /// If there is a file at exactly `url`.
@@ -49,7 +55,11 @@ impl FileSet {
     }
 
     pub(crate) fn url_of(&self, file: &Object) -> String {
-        format!("{}/{}", self.root.trim_end_matches('/'), file.path)
+        self.url_at(&file.path)
+    }
+
+    pub(super) fn url_at(&self, path: &str) -> String {
+        format!("{}/{path}", self.root.trim_end_matches('/'))
     }
 }
 
@@ -61,19 +71,19 @@ fn list(url: &str) -> Result<Vec<Object>> {
     open(url)?.list("").map_err(|error| Error::from_store(url, error))
 }
 
-/// The files under `root` that match `pattern`, or lie in a folder that does.
-fn matching(root: &str, pattern: &str) -> Result<Vec<Object>> {
+/// The files under `root` that match `pattern`, or lie in a folder that does, and then all files under `root`.
+fn matching(root: &str, pattern: &str) -> Result<(Vec<Object>, Vec<Object>)> {
     let glob = GlobBuilder::new(pattern)
         .literal_separator(true)
         .build()
         .map_err(|error| Error::BadInput(format!("{root}{pattern} is not a valid glob: {}", error.kind())))?
         .compile_matcher();
-    let mut files = list(root)?;
-    files.retain(|Object { path, .. }| {
+    let all = list(root)?;
+    let files = all.iter().filter(|Object { path, .. }| {
         let mut folders = path.match_indices('/').map(|(slash, _)| &path[..slash]);
         is_visible(path, pattern) && (glob.is_match(path) || folders.any(|folder| glob.is_match(folder)))
     });
-    Ok(files)
+    Ok((files.cloned().collect(), all))
 }
 
 /// Names that start with `_` or `.` are markers, checksums and unfinished files, unless the pattern

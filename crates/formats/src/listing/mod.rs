@@ -1,5 +1,6 @@
 //! The input as it was when the job began, and its division into splits.
 
+mod checks;
 pub(crate) mod find;
 mod split;
 
@@ -9,13 +10,13 @@ use lockstep_store::Object;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::checks::Role;
 use self::find::FileSet;
 pub use self::split::Split;
 use crate::bvgraph::BvGraph;
 use crate::file::damaged;
 use crate::file::encoding::Encoding;
 use crate::reader::batch::Content;
-use crate::text::dimacs;
 use crate::{Error, Result, initial, prepared};
 
 /// Two ids of seven digits, a separator and a newline.
@@ -45,8 +46,8 @@ impl Listing {
     pub fn list(input: &InputSpec) -> Result<Listing> {
         let recipe = Recipe::from_url(&input.edges)?;
         let edges = match recipe.as_ref().map(Recipe::base) {
-            None => find_edges(&input.edges)?,
-            Some(Base::Files { url, .. }) => find_edges(url)?,
+            None => find_edges(&input.edges, input)?,
+            Some(Base::Files { url, .. }) => find_edges(url, input)?,
             Some(Base::Generated(spec)) => Edges::Generated(*spec),
         };
         if let Edges::Prepared(folder) = &edges {
@@ -65,14 +66,16 @@ impl Listing {
             let url = &graph.sets[0].url;
             return Err(Error::BadInput(format!("{url} is in WebGraph's format; a base must be edge files")));
         }
-        let may_hold_strings = recipe.is_none()
-            && matches!(&edges, Edges::Files(set) if !set.files.iter().any(|file| dimacs::is_named(&file.path)));
+        let may_hold_strings = recipe.is_none() && matches!(&edges, Edges::Files(_));
         if input.ids == Ids::String && !may_hold_strings {
             let url = &input.edges;
             return Err(Error::BadInput(format!("the ids of {url} are numbers; leave out --ids string")));
         }
-        let vertices = input.vertices.as_deref().map(|url| existing(FileSet::find(url)?)).transpose()?;
-        let initial = input.initial.as_deref().map(|url| existing(FileSet::find(url)?)).transpose()?;
+        let beside_edges = |url: &Option<String>, role| {
+            url.as_deref().map(|url| find_beside(&edges, url, role, input)).transpose()
+        };
+        let vertices = beside_edges(&input.vertices, Role::Vertices)?;
+        let initial = beside_edges(&input.initial, Role::Initial)?;
         initial.iter().try_for_each(initial::check_complete)?;
         Ok(Listing { edges, vertices, initial, lift: recipe.and_then(|recipe| recipe.lift()) })
     }
@@ -207,8 +210,8 @@ impl Listing {
     }
 }
 
-fn find_edges(url: &str) -> Result<Edges> {
-    let set = FileSet::find(url)?;
+fn find_edges(url: &str, input: &InputSpec) -> Result<Edges> {
+    let (set, all) = FileSet::find_among(url)?;
     if let Some(graph) = BvGraph::among(&set)? {
         return Ok(Edges::BvGraph(graph));
     }
@@ -219,7 +222,19 @@ fn find_edges(url: &str) -> Result<Edges> {
     if set.files.iter().all(|file| file.bytes == 0) {
         return Err(Error::BadInput(format!("{url} is empty; a graph needs at least one edge")));
     }
+    checks::check(&set, &all, Role::Edges, input)?;
     Ok(Edges::Files(set))
+}
+
+/// Finds the vertices or initial values that go with `edges`.
+fn find_beside(edges: &Edges, url: &str, role: Role, input: &InputSpec) -> Result<FileSet> {
+    let (set, all) = FileSet::find_among(url)?;
+    let set = existing(set)?;
+    checks::check(&set, &all, role, input)?;
+    if let Edges::Files(edges) = edges {
+        checks::check_apart(edges, &set, role)?;
+    }
+    Ok(set)
 }
 
 fn existing(set: FileSet) -> Result<FileSet> {

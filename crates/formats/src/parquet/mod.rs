@@ -51,6 +51,10 @@ impl Footer {
         })?;
         Ok(Footer { metadata, first_bytes })
     }
+
+    pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {
+        self.metadata.file_metadata().schema().get_fields().iter().map(|field| field.name())
+    }
 }
 
 pub(crate) fn read(

@@ -2,7 +2,7 @@
 
 pub(crate) mod batch;
 pub(crate) mod columns;
-mod opened;
+pub(crate) mod opened;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -19,7 +19,8 @@ use crate::file::encoding::Encoding;
 use crate::file::{InputFile, damaged};
 use crate::listing::Edges;
 use crate::listing::find::{self, FileSet};
-use crate::text::dimacs;
+use crate::recognise::Format;
+use crate::text::declared::Wanted;
 use crate::{Error, Listing, Result, Split, generated, parquet, prepared, text};
 
 /// Reads the splits of one listing, from any number of threads.
@@ -27,6 +28,7 @@ pub struct Reader {
     edges: EdgeSource,
     vertices: Option<Source>,
     lift: Option<Lift>,
+    input: InputSpec,
 }
 
 enum EdgeSource {
@@ -73,6 +75,7 @@ impl Reader {
             },
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
             lift: listing.lift,
+            input: input.clone(),
         })
     }
 
@@ -86,7 +89,8 @@ impl Reader {
     }
 
     /// Gives `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
-    /// and their boundaries depend only on the split. `undirected` is left to the caller.
+    /// and their boundaries depend only on the split. `undirected` is left to the caller, who is
+    /// then given only one direction of the edges of a symmetric matrix.
     ///
     /// After an error, discard what the split gave: a checksum may come after the rows that it covers.
     pub fn read(&self, split: &Split, sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>) -> Result<()> {
@@ -127,23 +131,24 @@ impl Reader {
             1 => Arc::new(Opened::read(&file, true)?),
             _ => recent.open(split.file, &file)?,
         };
-        let (encoding, first_bytes) = match &*opened {
+        let (encoding, format, first_bytes) = match &*opened {
             Opened::Parquet(footer) => return parquet::read(file, footer, split, request, strings, sink),
-            Opened::Text { encoding, first_bytes } => (*encoding, first_bytes.clone()),
+            Opened::Text { encoding, format, first_bytes } => (*encoding, *format, first_bytes.clone()),
         };
-        let is_dimacs = split.content == Content::Edges && dimacs::is_named(&file.object.path);
+        format.check_use(&file.url, split.content, &self.input)?;
         let range = file.in_grains(split.share_of(file.object.bytes));
-        match (encoding, Encoding::from_name(&file.object.path)) {
-            (Encoding::Plain, Encoding::Plain) if is_dimacs => {
-                dimacs::read_plain(&file, first_bytes, range, request.weights, sink)
+        let (is_plain, named) = (encoding == Encoding::Plain, Encoding::from_name(&file.object.path));
+        match format {
+            _ if is_plain && named != Encoding::Plain => {
+                Err(damaged(&file.url, named, "it starts as none does"))
             }
-            (Encoding::Plain, Encoding::Plain) => {
-                text::read_plain(&file, first_bytes, range, request, strings, sink)
-            }
-            (Encoding::Plain, named) => Err(damaged(&file.url, named, "it starts as none does")),
             // If its name hid the compression, the file was cut into pieces; the first then takes it all.
-            _ if split.piece > 0 => Ok(()),
-            _ if is_dimacs => dimacs::read_compressed(&file, encoding, first_bytes, request.weights, sink),
+            _ if !is_plain && split.piece > 0 => Ok(()),
+            Format::Declared(declared) => {
+                let wanted = Wanted { weights: request.weights, is_undirected: self.input.undirected };
+                declared.read(&file, encoding, first_bytes, range, wanted, sink)
+            }
+            _ if is_plain => text::read_plain(&file, first_bytes, range, request, strings, sink),
             _ => text::read_compressed(&file, encoding, first_bytes, request, strings, sink),
         }
     }

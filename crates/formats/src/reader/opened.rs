@@ -9,12 +9,13 @@ use crate::Result;
 use crate::file::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, InputFile};
 use crate::parquet::Footer;
+use crate::recognise::Format;
 
 /// Splits are read a few files at a time, and a footer can take megabytes.
 const REMEMBERED_FILES: usize = 8;
 
 pub(crate) enum Opened {
-    Text { encoding: Encoding, first_bytes: Vec<u8> },
+    Text { encoding: Encoding, format: Format, first_bytes: Vec<u8> },
     Parquet(Box<Footer>),
 }
 
@@ -26,7 +27,9 @@ impl Opened {
         file.read(0..if at_once { file.object.bytes } else { GLANCE_BYTES }, &mut first_bytes)?;
         Ok(match Encoding::from_first_bytes(&first_bytes) {
             Encoding::Parquet => Opened::Parquet(Box::new(Footer::read(file, first_bytes)?)),
-            encoding => Opened::Text { encoding, first_bytes },
+            encoding => {
+                Opened::Text { encoding, format: Format::of(file, encoding, &mut first_bytes)?, first_bytes }
+            }
         })
     }
 }

@@ -46,14 +46,8 @@ pub(super) enum Problem {
          them in CSV. If the file has other columns, name them in a header and pass --header"
     )]
     TooManyColumns(String),
-    #[error("expected p sp VERTICES ARCS, not {0:?}; if this is no DIMACS file, do not end its name in .gr")]
-    NoSizes(String),
-    #[error("{vertices} vertices are too many for {arcs} arcs; correct this line")]
-    TooManyVertices { vertices: u64, arcs: u64 },
-    #[error("expected a SOURCE TARGET WEIGHT, or c and a comment, not {0:?}; correct or remove the line")]
-    NotAnArc(String),
-    #[error("there is no vertex {id}: the p line declares 1 to {vertices}; correct one of the two lines")]
-    Undeclared { id: u64, vertices: u64 },
+    #[error(transparent)]
+    Declared(#[from] super::declared::Problem),
 }
 
 #[derive(Debug, PartialEq)]

@@ -3,7 +3,7 @@
 //! A line belongs to the split that holds its first byte. Every split looks at the top of the file for
 //! a header, so all agree on where the rows begin and what their columns are.
 
-pub(crate) mod dimacs;
+pub(crate) mod declared;
 mod fastest;
 mod fields;
 mod grammar;
@@ -24,7 +24,7 @@ use crate::reader::batch::{Content, NumberOf, Rows, Sink};
 use crate::reader::columns::Request;
 use crate::{Error, Result};
 
-const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+pub(crate) const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// Reads the lines that start in `range`. `first_bytes` is a prefix of the file.
 pub(crate) fn read_plain(

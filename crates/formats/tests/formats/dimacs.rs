@@ -18,6 +18,8 @@ fn every_count_of_splits_gives_each_arc_and_each_declared_vertex_once() {
         folder.write("unended.GR", ROADS.trim_end()),
         folder.write("town-t.NY.gr.gz", gzip(ROADS.as_bytes())),
         folder.write("hidden.gr", gzip(ROADS.as_bytes())),
+        folder.write("town.txt", ROADS),
+        folder.write("town.gz", gzip(ROADS.as_bytes())),
     ] {
         for count in 1..=ROADS.len() {
             assert_eq!(read(&input, Weights::Any, count).unwrap(), expected, "{} in {count}", input.edges);
@@ -66,5 +68,4 @@ fn a_mistake_is_named_with_its_line() {
         let input = folder.write("town.gr", ROADS.replace(old, new));
         assert_bad_input(read(&input, Weights::NonNegative, 3), &phrases);
     }
-    assert_bad_input(read(&folder.write("town.txt", ROADS), Weights::Any, 1), &["end its name in .gr"]);
 }

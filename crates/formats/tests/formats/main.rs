@@ -3,9 +3,12 @@
 mod bvgraph;
 mod compressed;
 mod dimacs;
+mod folders;
+mod foreign;
 mod generated;
 mod initial;
 mod listing;
+mod matrix_market;
 mod output;
 mod parquet;
 mod splits;

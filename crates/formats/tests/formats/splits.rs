@@ -64,7 +64,7 @@ fn uneven_files_give_bounded_splits_that_cover_every_byte() {
     folder.write("huge.tsv", "1 2\n".repeat(100_000));
     folder.write("small.tsv", "1 2\n");
     folder.write("empty.tsv", "");
-    folder.write("small.tsv.gz", &compressed);
+    folder.write("small2.tsv.gz", &compressed);
     let splits = Listing::list(&folder.input("")).unwrap().splits(16);
     let total_cost: u64 = splits.iter().map(Split::cost).sum();
     assert!((16..=19).contains(&splits.len()));

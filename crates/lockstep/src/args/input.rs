@@ -8,9 +8,9 @@ use super::{UsageError, values};
 #[derive(Args)]
 #[command(next_help_heading = "Input")]
 pub struct InputArgs {
-    /// A file, folder or glob of edges: text or DIMACS .gr (plain, gzip or zstd), or Parquet. Or a WebGraph
-    /// NAME.graph. Or the folder of a prepared graph. Or a graph that needs no files, with the options of
-    /// `generate`: 'generated:web?scale=24&copies=17'
+    /// A file, folder or glob of edges: text, DIMACS or Matrix Market (plain, gzip or zstd), or Parquet. Or a
+    /// WebGraph NAME.graph. Or the folder of a prepared graph. Or a graph that needs no files, with the
+    /// options of `generate`: 'generated:web?scale=24&copies=17'
     #[arg(long = "input", value_name = "URL", value_parser = values::input_url)]
     edges: String,
     /// What the ids are, in the input and the output: whole numbers, or strings such as URLs. Strings are not

@@ -88,3 +88,16 @@ fn a_dimacs_file_has_the_vertices_that_it_declares() {
     let job = cluster.submit("sssp --input cut.gr --source 1 --output cut");
     cluster.lockstep(&format!("wait {job}")).exited_with(1, &["cut.gr has 2 arcs"]);
 }
+
+#[test]
+fn a_symmetric_matrix_is_the_same_graph_with_and_without_undirected() {
+    let site = Site::new();
+    site.write("town", "%%MatrixMarket matrix coordinate real symmetric\n4 4 3\n2 1 5\n3 2 6\n3 1 12\n");
+    let expected = BTreeMap::from([(1, (0.0, 1)), (2, (5.0, 1)), (3, (11.0, 2)), (4, (f64::INFINITY, 4))]);
+    let cluster = Cluster::start(&site, 3);
+    for (output, option) in [("as-declared", ""), ("undirected", "--undirected")] {
+        let question = format!("sssp --input town --source 1 --predecessors {option}");
+        assert_eq!(cluster.check_into(output, &question, "").edges, 6);
+        assert_eq!(tree_in(&site, output), expected);
+    }
+}

@@ -1,0 +1,105 @@
+//! Files that do not belong with the others, as their names show: copies, documentation and lists of vertices.
+
+use std::collections::HashMap;
+use std::fs;
+use std::hash::Hash;
+use std::path::Path;
+
+use lockstep_store::Object;
+
+use super::{Role, split_path};
+use crate::file::encoding::Encoding;
+use crate::listing::find::{FileSet, open};
+use crate::{Error, Result};
+
+const ADVICE: &str = "move it elsewhere, or select the other files with a glob";
+const COPY_ENDINGS: [&str; 7] = ["~", ".bak", ".old", ".orig", ".tmp", ".crdownload", "._COPYING_"];
+const DATA_ENDINGS: [&str; 7] = [".csv", ".tsv", ".txt", ".mtx", ".gr", ".snappy.parquet", ".parquet"];
+const DOCUMENTATION_STEMS: [&str; 3] = ["readme", "license", "licence"];
+const DOCUMENTATION_ENDINGS: [&str; 7] = [".md", ".rst", ".pdf", ".yaml", ".yml", ".md5", ".sha256"];
+
+pub(super) fn check(set: &FileSet, role: Role) -> Result<()> {
+    let files: Vec<&Object> = set.files.iter().filter(|file| file.bytes > 0).collect();
+    let refuse = |file: &Object, why: String| Err(Error::BadInput(format!("{} {why}", set.url_of(file))));
+    if let Some(file) = files.iter().find(|file| is_documentation(&file.path)) {
+        return refuse(file, format!("seems to be documentation, but would be read as data; {ADVICE}"));
+    }
+    // A vertex that is listed twice is still one vertex.
+    if role == Role::Vertices {
+        return Ok(());
+    }
+    if let Some((first, second)) = first_pair(&files, |file| Some(stem(&file.path))) {
+        let first = set.url_of(first);
+        let why = format!("seems to be a copy of {first}, so its rows would count twice; {ADVICE}");
+        return refuse(second, format!("{why}. If the two hold different rows, rename one"));
+    }
+    let store = open(&set.root)?;
+    let real_path = |file: &Object| fs::canonicalize(Path::new(store.url()).join(&file.path)).ok();
+    if store.is_local()
+        && let Some((first, second)) = first_pair(&files, real_path)
+    {
+        let first = set.url_of(first);
+        let why =
+            format!("is the same file as {first}, through a symbolic link, so its rows would count twice");
+        return refuse(second, format!("{why}; remove the link, or select one of them with a glob"));
+    }
+    let (vertices, others): (Vec<&Object>, Vec<_>) =
+        files.iter().partition(|file| names_vertices(&file.path));
+    match (role, vertices.first(), others.first()) {
+        (Role::Edges, Some(file), Some(_)) => {
+            let why = "seems to list vertices, but would be read as edges";
+            refuse(file, format!("{why}; {ADVICE}, and give it as --vertices. If it holds edges, rename it"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Fails if `edges` holds, among other files, one that the job also reads in another `role`.
+pub(in crate::listing) fn check_apart(edges: &FileSet, other: &FileSet, role: Role) -> Result<()> {
+    let option = if role == Role::Initial { "--initial" } else { "--vertices" };
+    let root = |set: &FileSet| open(&set.root).map(|store| store.url().trim_end_matches('/').to_owned());
+    let (edges_root, other_root) = (root(edges)?, root(other)?);
+    let shared = other.files.iter().filter_map(|file| {
+        let url = format!("{other_root}/{}", file.path);
+        super::find(&edges.files, url.strip_prefix(&edges_root)?.strip_prefix('/')?)
+    });
+    match shared.collect::<Vec<_>>()[..] {
+        ref shared @ [file, ..] if shared.len() < edges.files.len() => Err(Error::BadInput(format!(
+            "{} is given as {option}, but would also be read as edges because it lies in {}; {ADVICE}",
+            edges.url_of(file),
+            edges.url
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Gives the first two files that have the same key.
+fn first_pair<'a, K: Hash + Eq>(
+    files: &[&'a Object],
+    key: impl Fn(&'a Object) -> Option<K>,
+) -> Option<(&'a Object, &'a Object)> {
+    let mut seen = HashMap::new();
+    files.iter().find_map(|&file| Some((seen.insert(key(file)?, file)?, file)))
+}
+
+/// Gives the path without the endings that a backup, compression or another format would add or change.
+fn stem(path: &str) -> &str {
+    fn strip<'a>(path: &'a str, endings: &[&str]) -> &'a str {
+        endings.iter().find_map(|ending| path.strip_suffix(ending)).unwrap_or(path)
+    }
+    strip(Encoding::strip_compression(strip(path, &COPY_ENDINGS)), &DATA_ENDINGS)
+}
+
+fn is_documentation(path: &str) -> bool {
+    let name = split_path(path).1.to_ascii_lowercase();
+    DOCUMENTATION_ENDINGS.iter().any(|ending| name.ends_with(ending))
+        || DOCUMENTATION_STEMS.contains(&name.trim_end_matches(".txt"))
+        || name.starts_with("readme.")
+}
+
+/// LDBC Graphalytics names its lists of vertices `NAME.v`.
+fn names_vertices(path: &str) -> bool {
+    let path = Encoding::strip_compression(path).to_ascii_lowercase();
+    let has = |words: &[&str]| path.split(|it: char| !it.is_alphabetic()).any(|word| words.contains(&word));
+    path.ends_with(".v") || has(&["nodes", "vertices", "nodelist"]) && !has(&["edge", "edges", "links"])
+}

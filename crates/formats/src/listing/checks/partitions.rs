@@ -1,0 +1,68 @@
+//! Hive-style partitions, such as `src=5/`, on a column that the graph needs.
+//!
+//! Spark and Arrow leave a partition's column out of its files, and Lockstep does not read values from paths.
+//! The remaining columns could then pass for the source and the target, or the weights could be lost.
+
+use lockstep_protocol::{Ids, InputSpec};
+
+use super::{Role, split_path};
+use crate::file::InputFile;
+use crate::listing::find::{self, FileSet};
+use crate::reader::opened::Opened;
+use crate::{Error, Result, recognise};
+
+const EDGE_COLUMNS: [&str; 8] = ["src", "dst", "source", "target", "destination", "from", "to", "weight"];
+const VERTEX_COLUMNS: [&str; 3] = ["id", "vertex", "node"];
+
+pub(super) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> {
+    let needed: &[&str] = match role {
+        // The readers refuse a file that lacks a column which the user has named.
+        Role::Edges if !input.columns.is_empty() => return Ok(()),
+        Role::Edges => &EDGE_COLUMNS,
+        Role::Vertices | Role::Initial => &VERTEX_COLUMNS,
+    };
+    // The partitions of one dataset have the same columns, so one file for each key is enough to look at.
+    let mut found_in_a_file = Vec::new();
+    for object in set.files.iter().filter(|file| file.bytes > 0) {
+        let url = set.url_of(object);
+        let folders = split_path(&url).0.trim_end_matches('/').rsplit('/');
+        for (key, value) in folders.map_while(|folder| folder.split_once('=')) {
+            let Some(&column) = needed.iter().find(|column| column.eq_ignore_ascii_case(key)) else {
+                continue;
+            };
+            // Beside numeric ids, `source=web` says where the rows came from.
+            if found_in_a_file.contains(&column) || input.ids != Ids::String && value.parse::<f64>().is_err()
+            {
+                continue;
+            }
+            let file = InputFile { store: find::open(&set.root)?, object: object.clone(), url: url.clone() };
+            if !has_column(&file, column)? {
+                let alternative = match role {
+                    Role::Edges => {
+                        ", or, if it is no part of the graph, name the right columns with --columns"
+                    }
+                    Role::Vertices | Role::Initial => "",
+                };
+                return Err(Error::BadInput(format!(
+                    "{url} has its column {key} only in the folder's name, {key}={value}, and Lockstep does not \
+                     read columns from paths; write the data without partitioning by {key}{alternative}"
+                )));
+            }
+            found_in_a_file.push(column);
+        }
+    }
+    Ok(())
+}
+
+fn has_column(file: &InputFile, column: &str) -> Result<bool> {
+    let is_column = |name: &str| name.eq_ignore_ascii_case(column);
+    Ok(match Opened::read(file, false)? {
+        Opened::Parquet(footer) => footer.column_names().any(is_column),
+        Opened::Text { encoding, mut first_bytes, .. } => {
+            let top = recognise::decoded_top(file, encoding, &mut first_bytes)?;
+            let top = String::from_utf8_lossy(&top);
+            let header = top.lines().next().unwrap_or_default();
+            header.split(|it: char| !it.is_alphanumeric() && it != '_').any(is_column)
+        }
+    })
+}

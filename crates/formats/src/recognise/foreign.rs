@@ -1,0 +1,115 @@
+//! Formats that Lockstep does not read, and the marks by which they are known.
+//!
+//! A false match refuses a good file, so each mark is one that a list of edges would not have, even with
+//! strings for ids.
+
+use super::metis;
+use crate::file::encoding::Encoding;
+
+/// What the file is, and what the user can do about it.
+type Verdict = (&'static str, &'static str);
+
+const UNPACK: &str = "unpack it, and give the file or folder of edges that it holds";
+const RECOMPRESS: &str = "decompress it, or compress it with gzip or zstd instead";
+const TO_TABLE: &str = "write its edges as Parquet or CSV";
+const TO_EDGES: &str = "convert it to a list with one edge on each line, for example with NetworkX's \
+                        write_edgelist(graph, path, data=[\"weight\"]), and pass --undirected if it is undirected";
+
+/// The offset and the bytes of each binary format's magic number.
+const MAGIC_NUMBERS: [(usize, &[u8], Verdict); 10] = [
+    (257, b"ustar", ("a tar archive", UNPACK)),
+    (0, b"PK\x03\x04", ("a zip archive", UNPACK)),
+    (0, b"7z\xbc\xaf", ("a 7z archive", UNPACK)),
+    (0, b"BZh", ("compressed with bzip2", RECOMPRESS)),
+    (0, b"\xfd7zXZ", ("compressed with xz", RECOMPRESS)),
+    (0, b"\x04\x22\x4d\x18", ("compressed with LZ4", RECOMPRESS)),
+    (0, b"ORC", ("an ORC file", TO_TABLE)),
+    (0, b"Obj\x01", ("an Avro file", TO_TABLE)),
+    (0, b"ARROW1", ("an Arrow or Feather file", TO_TABLE)),
+    (0, b"\x93NUMPY", ("a NumPy array", TO_TABLE)),
+];
+
+const KONECT_WEIGHTS: [&str; 10] = [
+    "unweighted",
+    "positive",
+    "posweighted",
+    "signed",
+    "multisigned",
+    "weighted",
+    "multiweighted",
+    "dynamic",
+    "multiposweighted",
+    "multiunweighted",
+];
+
+/// `top` is the decompressed start of a file, and `is_whole` says that nothing follows it.
+pub(super) fn identify(top: &[u8], is_whole: bool, extension: &str) -> Option<Verdict> {
+    let is_text = !top.contains(&0) && str::from_utf8(top).err().is_none_or(|it| it.error_len().is_none());
+    if !is_text && let Some(verdict) = binary_format(top) {
+        return Some(verdict);
+    }
+    if extension == "metis" || metis::is_metis(top, is_whole, extension == "graph") {
+        return Some(("a METIS graph", TO_EDGES));
+    }
+    // NetworkX opens an adjacency list with three comments, of which the second gives the time.
+    let is_from_networkx = matches!(
+        top.splitn(4, |&byte| byte == b'\n').collect::<Vec<_>>()[..],
+        [[b'#', ..], time, [b'#', ..], _] if time.starts_with(b"# GMT ")
+    );
+    if is_from_networkx || matches!(extension, "adj" | "adjlist") {
+        return Some(("an adjacency list", TO_EDGES));
+    }
+    if konect_kind(top) == Some("bip") {
+        let advice = "both of its columns count from 1, so add an offset to one, and remove the line `% bip`";
+        return Some(("a bipartite KONECT graph", advice));
+    }
+    let text = String::from_utf8_lossy(top);
+    let first_line =
+        text.lines().map(str::trim).find(|line| !line.is_empty() && !line.starts_with(['#', '%']))?;
+    text_format(&first_line.to_ascii_lowercase())
+}
+
+/// Gives `sym`, `asym` or `bip` if the first line is the one with which KONECT opens its files.
+pub(super) fn konect_kind(top: &[u8]) -> Option<&str> {
+    let line = top.split(|&byte| byte == b'\n').next()?.strip_prefix(b"%")?;
+    match str::from_utf8(line).ok()?.split_whitespace().collect::<Vec<_>>()[..] {
+        [kind] => Some(kind),
+        [kind, weights] if KONECT_WEIGHTS.contains(&weights) => Some(kind),
+        _ => None,
+    }
+}
+
+fn binary_format(top: &[u8]) -> Option<Verdict> {
+    let has = |offset: usize, magic: &[u8]| top.get(offset..).is_some_and(|rest| rest.starts_with(magic));
+    if let Some((.., verdict)) = MAGIC_NUMBERS.iter().find(|(offset, magic, _)| has(*offset, magic)) {
+        return Some(*verdict);
+    }
+    match (Encoding::from_first_bytes(top), top) {
+        (Encoding::Parquet, _) => Some(("a compressed Parquet file", "decompress it")),
+        (Encoding::Gzip | Encoding::Zstd, _) => Some(("compressed twice", "decompress it once")),
+        (
+            _,
+            [0xff, 0xfe, ..] | [0xfe, 0xff, ..] | [1..=127, 0, 1..=127, 0, ..] | [0, 1..=127, 0, 1..=127, ..],
+        ) => Some(("UTF-16 text", "convert it to UTF-8, for example with `iconv -f UTF-16 -t UTF-8`")),
+        _ => None,
+    }
+}
+
+/// `line` is the first that is not a comment, in lower case.
+fn text_format(line: &str) -> Option<Verdict> {
+    let starts = |prefixes: &[&str]| prefixes.iter().any(|prefix| line.starts_with(prefix));
+    Some(match line.split(' ').collect::<Vec<_>>()[..] {
+        _ if starts(&["*vertices", "*network"]) => ("a Pajek graph", TO_EDGES),
+        // None of the other formats has a tab in its first line, while ids between tabs may look like anything.
+        _ if line.contains('\t') => return None,
+        _ if line == "graph [" || starts(&["creator \""]) => ("a GML graph", TO_EDGES),
+        ["graph" | "digraph" | "strict", .., "{"] | ["digraph{"] => ("a Graphviz DOT graph", TO_EDGES),
+        _ if starts(&["<!doctype html", "<html"]) => ("an HTML page", "if a download failed, repeat it"),
+        _ if starts(&["<?xml", "<graphml", "<gexf"]) => ("XML, such as GraphML or GEXF", TO_EDGES),
+        _ if matches!(line, "{" | "[") || starts(&["{\"", "[{", "[["]) => ("JSON", TO_TABLE),
+        ["version", "https://git-lfs.github.com/spec/v1"] => {
+            ("a Git LFS pointer", "run `git lfs pull` to fetch the file that it stands for")
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,51 @@
+//! Telling a METIS graph from a list of edges.
+//!
+//! A METIS file has no mark. It is a line `N M [FORMAT [WEIGHTS]]` and then the neighbours of each vertex from
+//! 1 to N on a line of their own. But it lists every edge at both ends, and the lines of a list of edges do not
+//! refer to each other's positions in that way.
+
+use std::collections::BTreeSet;
+
+use crate::text::declared::{whole_number, words};
+
+/// The start of a longer file must show this many edges from both ends before chance is ruled out.
+const CONVINCING_EDGES: usize = 4;
+
+/// `top` is the start of a file, and `is_whole` says that nothing follows it. The smallest METIS graphs are
+/// also plausible lists of edges, so they count only if the file `is_named` like one.
+pub(super) fn is_metis(top: &[u8], is_whole: bool, is_named: bool) -> bool {
+    let complete = if is_whole { top.len() } else { memchr::memrchr(b'\n', top).unwrap_or(0) };
+    let edges = edges_listed_at_both_ends(&top[..complete], is_whole);
+    edges.is_some_and(|edges| edges >= if is_named && is_whole { 1 } else { CONVINCING_EDGES })
+}
+
+/// Gives `None` if anything in `text` breaks the format's rules.
+fn edges_listed_at_both_ends(text: &[u8], is_whole: bool) -> Option<usize> {
+    let lines = text.split_inclusive(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"%"));
+    let mut lines = lines.map(|line| words(line).map(whole_number).collect::<Option<Vec<u64>>>());
+    let (vertices, edges, format, vertex_weights) = match lines.next()??[..] {
+        [vertices, edges] => (vertices, edges, 0, 1),
+        [vertices, edges, format] => (vertices, edges, format, 1),
+        [vertices, edges, format, vertex_weights] => (vertices, edges, format, vertex_weights),
+        _ => return None,
+    };
+    if ![0, 1, 10, 11, 100, 101, 110, 111].contains(&format) {
+        return None;
+    }
+    // The format's three digits say whether there are vertex sizes, vertex weights and edge weights.
+    let leading = (format / 100).checked_add(format / 10 % 10 * vertex_weights)? as usize;
+    let (mut listed, mut last) = (BTreeSet::new(), 0);
+    for (vertex, numbers) in (1..).zip(lines) {
+        for &neighbour in numbers?.iter().skip(leading).step_by(1 + format as usize % 10) {
+            if neighbour == vertex || !(1..=vertices).contains(&neighbour) || vertex > vertices {
+                return None;
+            }
+            listed.insert((vertex, neighbour));
+        }
+        last = vertex;
+    }
+    let mut in_sight = listed.iter().filter(|&&(_, neighbour)| neighbour <= last);
+    let ends = in_sight.clone().count();
+    let is_symmetric = in_sight.all(|&(vertex, neighbour)| listed.contains(&(neighbour, vertex)));
+    (is_symmetric && (!is_whole || ends as u64 / 2 == edges && ends == listed.len())).then_some(ends / 2)
+}

@@ -1,0 +1,106 @@
+//! The format of a file that is not Parquet, judged by its first 8 KiB after decompression.
+//!
+//! Many formats parse as a list of edges, and nearly all text does if the ids are strings. So a format that
+//! shows itself is either read by its own rules or refused by name. The verdict depends only on those bytes
+//! and the file's name, so all splits of a file agree on it.
+
+mod foreign;
+mod metis;
+
+use std::io::Read;
+
+use flate2::bufread::MultiGzDecoder;
+use lockstep_protocol::{Ids, InputSpec};
+
+use crate::file::encoding::Encoding;
+use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile};
+use crate::reader::batch::Content;
+use crate::text::BYTE_ORDER_MARK;
+use crate::text::declared::{Declared, dimacs, matrix_market};
+use crate::{Error, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Format {
+    /// Delimited text, with an edge or a vertex on each line.
+    Rows,
+    /// Rows under KONECT's `% sym`, each of which stands for both directions of an edge.
+    UndirectedRows,
+    Declared(Declared),
+}
+
+impl Format {
+    /// Fails if Lockstep does not read the format. `first_bytes` is a prefix of the file, which this lengthens
+    /// if too little of it can be decompressed.
+    pub(crate) fn of(file: &InputFile, encoding: Encoding, first_bytes: &mut Vec<u8>) -> Result<Format> {
+        let top = decoded_top(file, encoding, first_bytes)?;
+        let text = top.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&top);
+        if matrix_market::has_banner(text) {
+            return Ok(Format::Declared(Declared::MatrixMarket));
+        }
+        if dimacs::has_problem_line(text) {
+            return Ok(Format::Declared(Declared::Dimacs));
+        }
+        let (is_whole, extension) = ((top.len() as u64) < GLANCE_BYTES, extension(&file.object.path));
+        if let Some((what, advice)) = foreign::identify(text, is_whole, &extension) {
+            let url = &file.url;
+            return Err(Error::BadInput(format!("{url} is {what}, which Lockstep does not read; {advice}")));
+        }
+        Ok(match extension.as_str() {
+            // A file with such a name is held to that format even if its start is damaged.
+            "gr" => Format::Declared(Declared::Dimacs),
+            "mtx" => Format::Declared(Declared::MatrixMarket),
+            _ if foreign::konect_kind(text) == Some("sym") => Format::UndirectedRows,
+            _ => Format::Rows,
+        })
+    }
+
+    /// Fails if the job's options would be ignored for the file at `url`, or would make another graph of it.
+    pub(crate) fn check_use(self, url: &str, content: Content, input: &InputSpec) -> Result<()> {
+        let (name, objection) = match self {
+            Format::UndirectedRows if content == Content::Edges && !input.undirected => (
+                "KONECT",
+                "whose `% sym` says that each line is an edge in both directions; pass --undirected",
+            ),
+            Format::Declared(declared) if content == Content::Vertices => (
+                declared.name(),
+                "not a list of vertices; give it as --input, which keeps all of its vertices",
+            ),
+            Format::Declared(declared) if input.ids == Ids::String => {
+                (declared.name(), "whose ids are numbers; leave out --ids string")
+            }
+            Format::Declared(declared) if !input.columns.is_empty() => {
+                (declared.name(), "which has no columns to choose from; leave out --columns")
+            }
+            _ => return Ok(()),
+        };
+        Err(Error::BadInput(format!("{url} is a {name} file, {objection}")))
+    }
+}
+
+/// Gives the extension in lower case, looking past one for compression.
+fn extension(path: &str) -> String {
+    let name = Encoding::strip_compression(path);
+    name.rsplit_once('.').map_or("", |(_, extension)| extension).to_ascii_lowercase()
+}
+
+/// Damage shortens the result and is not reported here, because reading the file reports it.
+pub(crate) fn decoded_top(
+    file: &InputFile,
+    encoding: Encoding,
+    first_bytes: &mut Vec<u8>,
+) -> Result<Vec<u8>> {
+    loop {
+        let (stored, mut top) = (&first_bytes[..], Vec::new());
+        let mut fill = |decoder: &mut dyn Read| drop(decoder.take(GLANCE_BYTES).read_to_end(&mut top));
+        match encoding {
+            Encoding::Gzip => fill(&mut MultiGzDecoder::new(stored)),
+            Encoding::Zstd => zstd::Decoder::with_buffer(stored).iter_mut().for_each(|it| fill(it)),
+            Encoding::Plain | Encoding::Parquet => fill(&mut &*stored),
+        }
+        // zstd decodes only whole blocks, which have up to 128 KiB.
+        let have = first_bytes.len() as u64;
+        if top.len() as u64 == GLANCE_BYTES || file.read(have..FOLDER_READ_BYTES, first_bytes)? == 0 {
+            return Ok(top);
+        }
+    }
+}

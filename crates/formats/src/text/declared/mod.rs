@@ -1,0 +1,299 @@
+//! Text files that declare their numbers of vertices and entries before they list the entries: DIMACS and
+//! Matrix Market.
+//!
+//! The vertices are 1 to N, even those that no entry names, and each split lists its share of them. A file is
+//! refused unless it has exactly as many entries as it declares. No split of a plain file sees them all, so
+//! the first one also counts the other splits' entries, which is several times faster than parsing them.
+
+pub(crate) mod dimacs;
+pub(crate) mod matrix_market;
+
+use std::ops::{ControlFlow, Range};
+
+use memchr::memchr;
+
+use super::grammar::{self, BadLine, excerpt};
+use super::lines::{Lines, Stop};
+use super::stream::Stream;
+use super::{BYTE_ORDER_MARK, explain, read_rows, skip_to};
+use crate::file::InputFile;
+use crate::file::encoding::Encoding;
+use crate::reader::batch::{BATCH_ROWS, Batch, Content, Rows, Sink, Weights};
+use crate::{Error, Result};
+
+/// Beyond this many vertices that no entry can name, N is taken for a mistake: listing them might never end.
+const MOST_ISOLATED: u64 = 1 << 32;
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(super) enum Problem {
+    #[error("expected {expected}, not {found:?}; {advice}")]
+    Unexpected { expected: &'static str, found: String, advice: &'static str },
+    #[error("{vertices} vertices are too many for {entries} edges; correct this line")]
+    TooManyVertices { vertices: u64, entries: u64 },
+    #[error("there is no vertex {id}: the file declares 1 to {vertices}; correct this line or that number")]
+    Undeclared { id: u64, vertices: u64 },
+    #[error(
+        "the matrix has {rows} rows and {columns} columns, and only a square matrix is a graph; if it is \
+         bipartite, write a list of edges in which rows and columns have different ids"
+    )]
+    NotSquare { rows: u64, columns: u64 },
+    #[error("{0}")]
+    Unsuitable(&'static str),
+}
+
+impl Problem {
+    fn unexpected(expected: &'static str, line: &[u8], advice: &'static str) -> Problem {
+        Problem::Unexpected { expected, found: excerpt(line.trim_ascii_end()), advice }
+    }
+
+    fn at(self, offset: u64) -> Stop {
+        Stop::Line { offset, problem: self.into() }
+    }
+}
+
+/// What the job wants from the file.
+#[derive(Clone, Copy)]
+pub(crate) struct Wanted {
+    pub(crate) weights: Weights,
+    /// Whether the job adds the reverse of every edge that it is given.
+    pub(crate) is_undirected: bool,
+}
+
+/// The ends and the weight of one entry.
+type Entry = ([u64; 2], Option<f64>);
+
+/// How one format is written. A value of it holds what the top of one file says about the entries.
+trait Syntax: Sized {
+    /// The format's word for its entries, in the plural.
+    const ENTRIES: &str;
+    /// The format's name for the line that declares the sizes.
+    const SIZE_LINE: &str;
+    /// The byte that starts a comment.
+    const COMMENT: u8;
+
+    /// Reads up to the line of sizes.
+    fn read_preamble(lines: &mut Lines<'_>, wanted: Wanted) -> Result<Self, Stop>;
+    fn parse_sizes(line: &[u8]) -> Result<Sizes, Problem>;
+    /// Parses an entry in its most common spelling, and also gives the text after its line.
+    fn parse_common_entry<'a>(&self, text: &'a [u8]) -> Option<(Entry, &'a [u8])>;
+    /// Parses any line that is not a comment.
+    fn parse_entry(&self, line: &[u8]) -> Result<Entry, grammar::Problem>;
+    /// Whether entries commonly start with this byte. No comment or blank line may start with it.
+    fn starts_entry(byte: u8) -> bool;
+    /// If each entry off the diagonal also stands for the reverse edge, the factor that gives its weight.
+    fn mirror_factor(&self) -> Option<f64>;
+
+    fn is_comment(line: &[u8]) -> bool {
+        line.trim_ascii_start().first().is_none_or(|&first| first == Self::COMMENT)
+    }
+}
+
+struct Sizes {
+    vertices: u64,
+    entries: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Declared {
+    Dimacs,
+    MatrixMarket,
+}
+
+impl Declared {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Declared::Dimacs => "DIMACS",
+            Declared::MatrixMarket => "Matrix Market",
+        }
+    }
+
+    /// Reads the entries whose lines start in `range`, or all entries of a compressed file. `first_bytes` is a
+    /// prefix of the file.
+    pub(crate) fn read(
+        self,
+        file: &InputFile,
+        encoding: Encoding,
+        first_bytes: Vec<u8>,
+        range: Range<u64>,
+        wanted: Wanted,
+        sink: &mut Sink<'_>,
+    ) -> Result<()> {
+        let read = match self {
+            Declared::Dimacs => read::<dimacs::Dimacs>,
+            Declared::MatrixMarket => read::<matrix_market::MatrixMarket>,
+        };
+        read(file, encoding, first_bytes, range, wanted, sink).map_err(|stop| explain(stop, file, encoding))
+    }
+}
+
+fn read<S: Syntax>(
+    file: &InputFile,
+    encoding: Encoding,
+    first_bytes: Vec<u8>,
+    range: Range<u64>,
+    wanted: Wanted,
+    sink: &mut Sink<'_>,
+) -> Result<(), Stop> {
+    let (mut lines, range, end) = match encoding {
+        Encoding::Plain if range.is_empty() => return Ok(()),
+        Encoding::Plain => {
+            let ahead = first_bytes.len() as u64..if range.start == 0 { file.object.bytes } else { 0 };
+            (Lines::new(Stream::plain(file, ahead), 0, first_bytes), range, file.object.bytes)
+        }
+        _ => (Lines::new(Stream::whole(file, encoding, first_bytes)?, 0, Vec::new()), 0..u64::MAX, u64::MAX),
+    };
+    let (syntax, sizes) = read_top::<S>(&mut lines, wanted)?;
+    skip_to(&mut lines, file, &range)?;
+    let Some(entries) = read_entries(&syntax, &sizes, &mut lines, range.end, sink)? else { return Ok(()) };
+    if range.start == 0 {
+        check_count::<S>(entries + count_entries(&syntax, &mut lines)?, &sizes, file)?;
+    }
+    let share = |offset: u64| (u128::from(sizes.vertices) * u128::from(offset) / u128::from(end)) as u64;
+    list_vertices(share(range.start)..share(range.end), sink);
+    Ok(())
+}
+
+/// Passes over everything before the first entry.
+fn read_top<S: Syntax>(lines: &mut Lines<'_>, wanted: Wanted) -> Result<(S, Sizes), Stop> {
+    if lines.peek_line()?.starts_with(BYTE_ORDER_MARK) {
+        lines.consume(BYTE_ORDER_MARK.len());
+    }
+    let syntax = S::read_preamble(lines, wanted)?;
+    skip_lines_while(lines, S::is_comment)?;
+    let offset = lines.offset();
+    let sizes @ Sizes { vertices, entries } =
+        S::parse_sizes(lines.peek_line()?).map_err(|problem| problem.at(offset))?;
+    if vertices.saturating_sub(entries.saturating_mul(2)) > MOST_ISOLATED {
+        return Err(Problem::TooManyVertices { vertices, entries }.at(offset));
+    }
+    lines.skip_line()?;
+    Ok((syntax, sizes))
+}
+
+fn skip_lines_while(lines: &mut Lines<'_>, is_skipped: impl Fn(&[u8]) -> bool) -> Result<(), Stop> {
+    while !lines.peek_line()?.is_empty() && is_skipped(lines.peek_line()?) {
+        lines.skip_line()?;
+    }
+    Ok(())
+}
+
+/// Reads the lines that start before `end`, and counts their entries. Gives `None` if the sink had enough.
+fn read_entries<S: Syntax>(
+    syntax: &S,
+    sizes: &Sizes,
+    lines: &mut Lines<'_>,
+    end: u64,
+    sink: &mut Sink<'_>,
+) -> Result<Option<u64>, Stop> {
+    let mut entries = 0;
+    let parse = |text: &[u8], rows: &mut Rows| parse_lines(syntax, sizes, text, rows);
+    let mut mirrored = syntax.mirror_factor().map(|factor| (factor, Rows::new()));
+    let flow = read_rows(lines, end, Content::Edges, parse, &mut |batch| {
+        let Batch::Edges { sources, targets, weights } = batch else { unreachable!("entries are edges") };
+        entries += sources.len() as u64;
+        let Some((factor, rows)) = &mut mirrored else { return sink(batch) };
+        // Each reverse edge follows its entry, so the order of the edges does not depend on the splits.
+        for (row, (&source, &target)) in sources.iter().zip(targets).enumerate() {
+            if rows.count + 2 > BATCH_ROWS {
+                rows.flush(Content::Edges, sink)?;
+            }
+            let weight = weights.get(row).copied();
+            rows.push(source, target, weight);
+            if source != target {
+                rows.push(target, source, weight.map(|weight| weight * *factor));
+            }
+        }
+        rows.flush(Content::Edges, sink)
+    })?;
+    Ok(flow.is_continue().then_some(entries))
+}
+
+/// Parses the whole lines of `text` until `rows` is full, and returns the bytes that they took.
+fn parse_lines<S: Syntax>(syntax: &S, sizes: &Sizes, text: &[u8], rows: &mut Rows) -> Result<usize, BadLine> {
+    let mut rest = text;
+    while !rest.is_empty() && !rows.is_full() {
+        let start = text.len() - rest.len();
+        let bad = |problem| BadLine { start, problem };
+        let Some((ends, weight)) = take_line(syntax, &mut rest).map_err(bad)? else { continue };
+        if let Some(&id) = ends.iter().find(|id| !(1..=sizes.vertices).contains(id)) {
+            return Err(bad(Problem::Undeclared { id, vertices: sizes.vertices }.into()));
+        }
+        rows.push(ends[0], ends[1], weight);
+    }
+    Ok(text.len() - rest.len())
+}
+
+/// Takes the first line off `rest`, and gives its entry unless it is a comment.
+fn take_line<S: Syntax>(syntax: &S, rest: &mut &[u8]) -> Result<Option<Entry>, grammar::Problem> {
+    if let Some((entry, after)) = syntax.parse_common_entry(rest) {
+        *rest = after;
+        return Ok(Some(entry));
+    }
+    let line;
+    (line, *rest) = rest.split_at(memchr(b'\n', rest).expect("every line ends in a newline") + 1);
+    if S::is_comment(line) { Ok(None) } else { syntax.parse_entry(line).map(Some) }
+}
+
+/// Counts the entries in all the lines that are left.
+fn count_entries<S: Syntax>(syntax: &S, lines: &mut Lines<'_>) -> Result<u64, Stop> {
+    let mut entries = 0;
+    loop {
+        let mut offset = lines.offset();
+        let text = lines.peek_lines_before(u64::MAX)?;
+        let Some(&first) = text.first() else { return Ok(entries) };
+        let common = usize::from(S::starts_entry(first)) + count_after_newlines(text, S::starts_entry);
+        if common == memchr::memchr_iter(b'\n', text).count() {
+            entries += common as u64;
+        } else {
+            for line in text.split_inclusive(|&byte| byte == b'\n') {
+                // A stray line is reported as such, because a wrong count would not say where it is.
+                if !S::is_comment(line) && !S::starts_entry(line.trim_ascii_start()[0]) {
+                    syntax.parse_entry(line).map_err(|problem| Stop::Line { offset, problem })?;
+                }
+                entries += u64::from(!S::is_comment(line));
+                offset += line.len() as u64;
+            }
+        }
+        let bytes = text.len();
+        lines.consume(bytes);
+    }
+}
+
+/// Counts in bytes, and without a branch, so that the compiler uses vectors.
+fn count_after_newlines(text: &[u8], is_counted: impl Fn(u8) -> bool) -> usize {
+    let in_stretch = |(firsts, seconds): (&[u8], &[u8])| {
+        let pairs = firsts.iter().zip(seconds);
+        usize::from(
+            pairs.map(|(&first, &second)| u8::from((first == b'\n') & is_counted(second))).sum::<u8>(),
+        )
+    };
+    text.chunks(128).zip(text[1..].chunks(128)).map(in_stretch).sum()
+}
+
+fn check_count<S: Syntax>(found: u64, sizes: &Sizes, file: &InputFile) -> Result<()> {
+    let (url, declared, entries, size_line) = (&file.url, sizes.entries, S::ENTRIES, S::SIZE_LINE);
+    if found == declared {
+        return Ok(());
+    }
+    Err(Error::BadInput(format!(
+        "{url} has {found} {entries}, but its {size_line} declares {declared}; if it is truncated, copy it \
+         again, and if it was edited, correct that line"
+    )))
+}
+
+/// `places` count from 0, and ids from 1.
+fn list_vertices(places: Range<u64>, sink: &mut Sink<'_>) {
+    let _nothing_follows: ControlFlow<()> = places.clone().step_by(BATCH_ROWS).try_for_each(|first| {
+        let ids: Vec<u64> = (first..places.end).take(BATCH_ROWS).map(|place| place + 1).collect();
+        sink(Batch::Vertices(&ids))
+    });
+}
+
+pub(crate) fn words(line: &[u8]) -> impl Iterator<Item = &[u8]> {
+    line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty())
+}
+
+/// Parses a size or an index, which unlike an id cannot be negative.
+pub(crate) fn whole_number(word: &[u8]) -> Option<u64> {
+    str::from_utf8(word).ok()?.parse().ok()
+}

@@ -1,0 +1,149 @@
+//! Folders whose files, taken together, are not the graph that the user means.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use lockstep_formats::Listing;
+use lockstep_protocol::InputSpec;
+
+use crate::support::{Folder, assert_bad_input, edges, gzip, with_columns};
+
+fn folder_of(names: &[&str]) -> Folder {
+    let folder = Folder::new();
+    for name in names {
+        folder.write(name, if name.ends_with(".gz") { gzip(b"1 2\n") } else { "1 2\n".into() });
+    }
+    folder
+}
+
+#[test]
+fn a_table_with_a_log_is_refused_however_its_files_are_selected() {
+    for (log, kind) in [
+        ("_delta_log/00000000000000000007.json", "Delta"),
+        ("metadata/00001-5f1c.metadata.json", "Iceberg"),
+        (".hoodie/hoodie.properties", "Hudi"),
+        ("_spark_metadata/0", "Structured Streaming"),
+    ] {
+        let folder = folder_of(&["lake/links/data/day=1/old.tsv", "lake/links-2/a.tsv", "plain.tsv"]);
+        folder.write(&format!("lake/links/{log}"), "{}");
+        fs::create_dir(folder.input("view").edges).unwrap();
+        symlink("../lake/links/data/day=1", folder.input("view/latest").edges).unwrap();
+        for url in [
+            "lake/links",
+            "lake/links/data",
+            "lake/links/data/day=1/",
+            "lake/links/data/day=1/*.tsv",
+            "lake/links/**/*.tsv",
+            "lake/*/data",
+            "lake",
+            "view",
+            "view/latest",
+        ] {
+            let (inside, plain) = (folder.input(url), folder.input("plain.tsv"));
+            let vertices = InputSpec { vertices: Some(inside.edges.clone()), ..plain.clone() };
+            let initial = InputSpec { initial: Some(inside.edges.clone()), ..plain };
+            for input in [inside, vertices, initial] {
+                assert_bad_input(Listing::list(&input), &[kind, "lake/links", "Parquet"]);
+            }
+        }
+        for url in ["lake/links-2", "lake/*/a.tsv", "*.tsv", "lake/links/data/day=1/old.tsv"] {
+            assert_eq!(edges(&folder.input(url)).len(), 1, "{url}");
+        }
+    }
+    assert_eq!(edges(&folder_of(&["data/a.tsv", "metadata/notes.json"]).input("data")).len(), 1);
+}
+
+#[test]
+fn the_parts_of_a_spark_job_that_has_not_committed_are_refused() {
+    let folder = folder_of(&["out/part-0.tsv", "out/_temporary/0/_temporary/attempt_1/part-1.tsv"]);
+    for url in ["", "out", "out/part-*"] {
+        assert_bad_input(Listing::list(&folder.input(url)), &["out/_temporary", "_SUCCESS"]);
+    }
+    folder.write("out/_SUCCESS", "");
+    assert_eq!(edges(&folder.input("out")).len(), 1);
+}
+
+#[test]
+fn files_that_databricks_has_not_committed_or_has_replaced_are_refused() {
+    let (old, new) = ("part-00000-tid-11-ab-c000.csv", "part-00000-tid-22-cd-c000.csv");
+    let folder = folder_of(&[old, new, "_started_11", "_started_22"]);
+    let commit = |marker: &str, added: &str, removed: &[&str]| {
+        folder.write(marker, format!(r#"{{"added":[{added:?}],"removed":{removed:?}}}"#));
+    };
+    commit("_committed_11", old, &[]);
+    assert_bad_input(Listing::list(&folder.input("")), &[new, "_committed_22"]);
+    commit("_committed_22", new, &[]);
+    assert_eq!(edges(&folder.input("")).len(), 2);
+    commit("_committed_22", new, &[old]);
+    assert_bad_input(Listing::list(&folder.input("")), &[old, "VACUUM"]);
+    assert_eq!(edges(&folder.input("*-tid-22-*")).len(), 1);
+}
+
+#[test]
+fn a_column_of_the_graph_that_is_only_in_the_path_is_refused() {
+    let folder = folder_of(&["headless/src=5/day=1/part-0.csv", "ids/id=5/part-0.csv"]);
+    folder.python(
+        r#"
+table = pa.table({"src": [1], "dst": [2], "weight": [3], "source": ["web"], "day": [4]})
+for key in table.column_names: pq.write_to_dataset(table, key, partition_cols=[key])
+pq.write_table(table, "kept.parquet")
+"#,
+    );
+    for (url, key) in
+        [("src", "src=1"), ("dst/*", "dst=2"), ("weight/weight=3", "weight=3"), ("headless", "src=5")]
+    {
+        assert_bad_input(Listing::list(&folder.input(url)), &[key, "only in the folder's name"]);
+    }
+    let vertices = InputSpec { vertices: Some(folder.input("ids").edges), ..folder.input("day") };
+    assert_bad_input(Listing::list(&vertices), &["id=5"]);
+
+    folder.write("kept/src=1/a.parquet", fs::read(folder.input("kept.parquet").edges).unwrap());
+    folder.write("kept-text/src=1/a.csv", "src,dst,weight\n1,2,3\n");
+    for url in ["day", "source", "kept", "kept-text"] {
+        assert_eq!(edges(&folder.input(url)), [(1, 2, 3.0)], "{url}");
+    }
+    assert_eq!(edges(&with_columns(folder.input("weight"), &["src", "dst"])), [(1, 2, 1.0)]);
+}
+
+#[test]
+fn a_file_that_is_a_copy_or_holds_no_edges_is_refused_among_edge_files() {
+    for (other, phrase) in [
+        ("links.csv.gz", "twice"),
+        ("links.snappy.parquet", "twice"),
+        ("links.csv~", "twice"),
+        ("links.csv.bak", "twice"),
+        ("README", "documentation"),
+        ("notes.md", "documentation"),
+        ("nodes.csv", "--vertices"),
+        ("vertices/part-0.csv", "--vertices"),
+        ("links.v", "--vertices"),
+    ] {
+        let folder = folder_of(&["links.csv", other]);
+        assert_bad_input(Listing::list(&folder.input("")), &[other, phrase]);
+        assert_eq!(edges(&folder.input("l*.csv")).len(), 1);
+    }
+    for names in [
+        ["links.1", "links.2"],
+        ["a/links.csv", "b/links.csv.gz"],
+        ["nodes-1.csv", "nodes-2.csv"],
+        ["links.csv", "edges-of-new-nodes.csv"],
+    ] {
+        assert_eq!(edges(&folder_of(&names).input("")).len(), 2, "{names:?}");
+    }
+
+    let folder = folder_of(&["links.csv", "people.csv"]);
+    let people = Some(folder.input("people.csv").edges);
+    let vertices = InputSpec { vertices: people.clone(), ..folder.input("") };
+    assert_bad_input(Listing::list(&vertices), &["people.csv", "--vertices"]);
+    assert_bad_input(Listing::list(&InputSpec { initial: people, ..folder.input("") }), &["--initial"]);
+}
+
+#[test]
+fn a_file_that_a_link_would_add_a_second_time_is_refused() {
+    for target in ["2024", "2024/a.tsv"] {
+        let folder = folder_of(&["2024/a.tsv"]);
+        symlink(target, folder.input("latest").edges).unwrap();
+        assert_bad_input(Listing::list(&folder.input("")), &["2024/a.tsv", "latest", "same file"]);
+        assert_eq!(edges(&folder.input("latest")).len(), 1);
+    }
+}
