@@ -43,6 +43,7 @@ Reading a table's current snapshot takes more than its list of files: it takes c
 deletes and column mapping, for three formats. A reader that knew only some of them would again be silently wrong. So
 Lockstep looks for the log's folder among the listed files and in each folder above them, and says how to export the table.
 In a bucket that costs up to four listings for each folder above the input, and the folders are asked at once.
+Each stops after 100 names, because an unrelated folder named `metadata` may be huge.
 A listing that is denied counts as empty, because a user may have rights to one prefix alone.
 
 The checks on a folder go by names and markers. Comparing contents would find more copies, but would read the input a

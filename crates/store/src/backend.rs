@@ -15,6 +15,7 @@ pub(crate) trait Backend: Send + Sync {
     fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()>;
     /// In any order.
     fn list(&self, folder: &str) -> Result<Vec<Object>>;
+    fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>>;
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()>;
     /// Who may read an object in a bucket is for the bucket's policy to say.
     fn create_private(&self, path: &str, content: Bytes) -> Result<()> {

@@ -127,6 +127,15 @@ impl Store {
         Ok(objects)
     }
 
+    /// Gives the names of some files or folders that lie directly in a folder, and of all if it holds at most
+    /// `most` objects and folders. Unlike [`Store::list`], this takes no longer for a huge folder.
+    pub fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
+        let mut names = self.backend.sample_names(self.checked(folder)?, most)?;
+        names.sort_unstable();
+        names.dedup();
+        Ok(names)
+    }
+
     /// Writes an object, in place of any other at its path.
     pub fn put(&self, path: &str, content: Bytes) -> Result<()> {
         self.backend.put(self.checked(path)?, content, Existing::Replace)

@@ -21,6 +21,8 @@ fn a_table_with_a_log_is_refused_however_its_files_are_selected() {
     for (log, kind) in [
         ("_delta_log/00000000000000000007.json", "Delta"),
         ("metadata/00001-5f1c.metadata.json", "Iceberg"),
+        ("metadata/v3.gz.metadata.json", "Iceberg"),
+        ("metadata/5f1c-m0.avro", "Iceberg"),
         (".hoodie/hoodie.properties", "Hudi"),
         ("_spark_metadata/0", "Structured Streaming"),
     ] {
@@ -50,7 +52,10 @@ fn a_table_with_a_log_is_refused_however_its_files_are_selected() {
             assert_eq!(edges(&folder.input(url)).len(), 1, "{url}");
         }
     }
-    assert_eq!(edges(&folder_of(&["data/a.tsv", "metadata/notes.json"]).input("data")).len(), 1);
+    for other in ["notes.json", "links.metadata.json", "2024-01.metadata.json", "schema.avro"] {
+        let folder = folder_of(&["data/a.tsv", &format!("metadata/{other}")]);
+        assert_eq!(edges(&folder.input("data")).len(), 1, "{other}");
+    }
 }
 
 #[test]

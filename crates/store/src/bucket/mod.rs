@@ -61,6 +61,25 @@ impl Bucket {
             .map_err(|error| Error::Refused(format!("{url} cannot name an object: {error}")))?;
         Ok(Remote { client: self.root.client.clone(), key, url })
     }
+
+    /// The server sends a listing in pages, and no page is asked for once there are `most` objects.
+    fn list_at_most(&self, folder: &str, most: usize) -> Result<Vec<Object>> {
+        let remote = self.remote(folder)?;
+        let key_prefix = if remote.key.is_root() { String::new() } else { format!("{}/", remote.key) };
+        RUNTIME.block_on(async {
+            let mut listing = remote.client.api.list(Some(&remote.key));
+            let mut objects = Vec::new();
+            while objects.len() < most
+                && let Some(meta) = remote.ask("list", listing.try_next()).await?
+            {
+                // Consoles mark a folder with an empty object of its name, which is not under it.
+                if let Some(rest) = meta.location.as_ref().strip_prefix(&key_prefix) {
+                    objects.push(describe(join(folder, rest), &meta));
+                }
+            }
+            Ok(objects)
+        })
+    }
 }
 
 impl Backend for Bucket {
@@ -96,19 +115,14 @@ impl Backend for Bucket {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        let remote = self.remote(folder)?;
-        let key_prefix = if remote.key.is_root() { String::new() } else { format!("{}/", remote.key) };
-        RUNTIME.block_on(async {
-            let mut listing = remote.client.api.list(Some(&remote.key));
-            let mut objects = Vec::new();
-            while let Some(meta) = remote.ask("list", listing.try_next()).await? {
-                // Consoles mark a folder with an empty object of its name, which is not under it.
-                if let Some(rest) = meta.location.as_ref().strip_prefix(&key_prefix) {
-                    objects.push(describe(join(folder, rest), &meta));
-                }
-            }
-            Ok(objects)
-        })
+        self.list_at_most(folder, usize::MAX)
+    }
+
+    fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
+        let objects = self.list_at_most(folder, most)?;
+        let names =
+            objects.iter().filter_map(|it| it.path[folder.len()..].split('/').find(|name| !name.is_empty()));
+        Ok(names.map(str::to_owned).collect())
     }
 
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {

@@ -3,7 +3,7 @@
 //! A listing decides which edges a graph has, so what might be an input but cannot be described, such
 //! as a broken link, is an error and is never skipped. What is deleted during the walk is left out.
 
-use std::fs::{self, Metadata};
+use std::fs::{self, DirEntry, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -18,6 +18,12 @@ pub(super) fn list(root: &str, folder: &str) -> Result<Vec<Object>> {
         walk.descend(folder, &metadata)?;
     }
     Ok(walk.objects)
+}
+
+pub(super) fn sample_names(directory: &Path, most: usize) -> Result<Vec<String>> {
+    let entries = entries_in(directory, most)?;
+    let names = entries.iter().map(|entry| entry.file_name().to_string_lossy().into_owned());
+    Ok(names.filter(|name| !name.starts_with(UNFINISHED_PREFIX)).collect())
 }
 
 struct Walk<'a> {
@@ -47,12 +53,16 @@ impl Walk<'_> {
     }
 }
 
+fn entries_in(directory: &Path, most: usize) -> Result<Vec<DirEntry>> {
+    match fs::read_dir(directory).and_then(|entries| entries.take(most).collect()) {
+        Ok(entries) => Ok(entries),
+        Err(error) if is_absence(&error) => Ok(Vec::new()),
+        Err(error) => Err(io_error("list", directory, error)),
+    }
+}
+
 fn names_in(directory: &Path) -> Result<Vec<String>> {
-    let entries: Vec<_> = match fs::read_dir(directory).and_then(Iterator::collect) {
-        Ok(entries) => entries,
-        Err(error) if is_absence(&error) => Vec::new(),
-        Err(error) => return Err(io_error("list", directory, error)),
-    };
+    let entries = entries_in(directory, usize::MAX)?;
     let names = entries.iter().map(|entry| {
         let refuse = |_| Error::Refused(format!("the name of {:?} is not UTF-8; rename it", entry.path()));
         entry.file_name().into_string().map_err(refuse)

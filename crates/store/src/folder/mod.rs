@@ -80,6 +80,10 @@ impl Backend for Folder {
         listing::list(&self.root, folder)
     }
 
+    fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
+        listing::sample_names(&self.file(folder), most)
+    }
+
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {
         let mut upload = self.start_upload(path)?;
         upload.write(&content)?;

@@ -15,6 +15,7 @@ on_every_backend!(
     one_of_32_racing_publishes_wins,
     the_atomicity_check_passes_and_leaves_nothing,
     a_listing_is_recursive_sorted_and_agrees_with_head,
+    a_sample_of_names_is_bounded_and_does_not_descend,
     odd_names_survive,
     a_range_is_appended,
     a_range_of_a_rewritten_object_is_not_read,
@@ -107,6 +108,18 @@ fn a_listing_is_recursive_sorted_and_agrees_with_head(store: &Store) {
     for object in store.list("").unwrap() {
         assert_eq!(object.bytes, object.path.len() as u64);
         assert_eq!(store.head(&object.path).unwrap(), object);
+    }
+}
+
+fn a_sample_of_names_is_bounded_and_does_not_descend(store: &Store) {
+    for path in ["top/a", "top/b", "top/c/1", "top/c/2", "topping"] {
+        store.put(path, "x".into()).unwrap();
+    }
+    assert_eq!(store.sample_names("top", 10).unwrap(), ["a", "b", "c"]);
+    assert_eq!(store.sample_names("top/", 2).unwrap().len(), 2);
+    assert_eq!(store.sample_names("", 10).unwrap(), ["top", "topping"]);
+    for folder in ["missing", "topping"] {
+        assert!(store.sample_names(folder, 10).unwrap().is_empty());
     }
 }
 

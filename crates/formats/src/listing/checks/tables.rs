@@ -3,7 +3,7 @@
 //! Such a table keeps files that it has replaced or has not committed, and may delete single rows by other
 //! files. Lockstep does not read the logs, so it refuses files that lie in a table at any depth.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::{fs, thread};
 
@@ -13,12 +13,16 @@ use super::{has_file_under, names_in, split_path};
 use crate::listing::find::{self, FileSet};
 use crate::{Error, Result};
 
+/// How many names are looked at in a folder above the input, which may be huge and unrelated to it. Nearly
+/// every file of a log shows what it is.
+const SAMPLED_NAMES: usize = 100;
+
 struct Kind {
     name: &'static str,
     /// The folder at the table's top that holds the log.
     log_folder: &'static str,
-    /// If that folder has an ordinary name, the log is known by a file whose name contains this.
-    log_file: Option<&'static str>,
+    /// If that folder has an ordinary name, the log is known by a file in it whose name passes this test.
+    log_file: Option<fn(&str) -> bool>,
     /// A call with which the user can get the current rows.
     reader: &'static str,
 }
@@ -33,7 +37,7 @@ const KINDS: [Kind; 4] = [
     Kind {
         name: "an Iceberg table",
         log_folder: "metadata",
-        log_file: Some(".metadata.json"),
+        log_file: Some(is_iceberg_metadata),
         reader: "PyIceberg's table.scan().to_arrow()",
     },
     Kind {
@@ -50,9 +54,22 @@ const KINDS: [Kind; 4] = [
     },
 ];
 
+/// Iceberg writes `v7.metadata.json` or `00007-UUID.metadata.json`, lists of manifests `snap-ID-….avro`, and
+/// manifests `UUID-m0.avro`.
+fn is_iceberg_metadata(name: &str) -> bool {
+    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    let stem = name.split('.').next().unwrap_or_default();
+    if name.ends_with(".avro") {
+        return stem.starts_with("snap-") || stem.rsplit_once("-m").is_some_and(|(_, it)| is_number(it));
+    }
+    let is_version = stem.strip_prefix('v').is_some_and(is_number)
+        || stem.split_once('-').is_some_and(|(version, _)| version.len() >= 5 && is_number(version));
+    is_version && name.contains(".metadata.json")
+}
+
 impl Kind {
-    fn is_log_file(&self, path: &str) -> bool {
-        self.log_file.is_none_or(|mark| path.contains(mark))
+    fn is_log_file(&self, name: &str) -> bool {
+        self.log_file.is_none_or(|passes| passes(name))
     }
 
     fn refuse(&self, set: &FileSet, table: &str) -> Error {
@@ -67,14 +84,14 @@ impl Kind {
         ))
     }
 
-    /// Whether `folder` is the top of such a table. `child` is the name in it that leads to the input.
-    fn is_at(&self, folder: &str, child: &str) -> Result<bool> {
-        // An unrelated folder named `metadata` may be huge, so it is listed only beside Iceberg's own names.
-        if self.log_file.is_some() && child != "data" && !child.contains('=') {
+    /// Whether `folder` is the top of such a table. `children` are the names in it that lead to the input.
+    fn is_at(&self, folder: &str, children: &[String]) -> Result<bool> {
+        // Iceberg keeps its rows in `data` or in partitions, so other inputs need no request.
+        if self.log_file.is_some() && !children.iter().any(|child| child == "data" || child.contains('=')) {
             return Ok(false);
         }
-        match find::open(folder)?.list(self.log_folder) {
-            Ok(log) => Ok(log.iter().any(|file| self.is_log_file(&file.path))),
+        match find::open(folder)?.sample_names(self.log_folder, SAMPLED_NAMES) {
+            Ok(names) => Ok(names.iter().any(|name| self.is_log_file(name))),
             // A user may have the right to read the input and nothing above it.
             Err(lockstep_store::Error::Refused(_)) => Ok(false),
             Err(error) => Err(Error::from_store(folder, error)),
@@ -84,35 +101,42 @@ impl Kind {
 
 pub(super) fn check(set: &FileSet, all: &[Object]) -> Result<()> {
     for Object { path, .. } in all {
-        for (table, name) in names_in(split_path(path).0) {
-            if let Some(kind) = KINDS.iter().find(|kind| kind.log_folder == name && kind.is_log_file(path))
+        let (folder, file) = split_path(path);
+        for (table, name) in names_in(folder) {
+            if let Some(kind) = KINDS.iter().find(|kind| kind.log_folder == name && kind.is_log_file(file))
                 && has_file_under(set, table)
             {
                 return Err(kind.refuse(set, &set.url_at(table)));
             }
         }
     }
-    let check_folder = |(folder, child): &(String, String)| {
-        KINDS.iter().try_for_each(|kind| match kind.is_at(folder, child)? {
+    let check_folder = |(folder, children): (&String, &Vec<String>)| {
+        KINDS.iter().try_for_each(|kind| match kind.is_at(folder, children)? {
             true => Err(kind.refuse(set, folder)),
             false => Ok(()),
         })
     };
     let root = absolute_url(&set.root).map_err(|error| Error::from_store(&set.root, error))?;
     if find::open(&root)?.is_local() {
-        let above: BTreeSet<_> = real_folders(set, &root).iter().flat_map(|it| ancestors(it)).collect();
-        return above.iter().try_for_each(check_folder);
+        return ancestors(&real_folders(set, &root)).iter().try_for_each(check_folder);
     }
+    let above = ancestors(&[root]);
     // Each request to a bucket waits for a round trip, so the folders above the root are asked at once.
     thread::scope(|scope| {
-        let asked: Vec<_> = ancestors(&root).map(|above| scope.spawn(move || check_folder(&above))).collect();
+        let asked: Vec<_> = above.iter().map(|folder| scope.spawn(move || check_folder(folder))).collect();
         asked.into_iter().try_for_each(|thread| thread.join().expect("listing a folder does not panic"))
     })
 }
 
-/// Gives each folder above `url`, with the name in it that leads to `url`.
-fn ancestors(url: &str) -> impl Iterator<Item = (String, String)> {
-    std::iter::successors(split_url(url), |(folder, _)| split_url(folder).filter(|_| folder != "/"))
+/// Gives each folder above any of `urls` once, with the names in it that lead to them.
+fn ancestors(urls: &[String]) -> BTreeMap<String, Vec<String>> {
+    let mut above = BTreeMap::<_, Vec<_>>::new();
+    for url in urls {
+        for (folder, child) in std::iter::successors(split_url(url), |(folder, _)| split_url(folder)) {
+            above.entry(folder).or_default().push(child);
+        }
+    }
+    above
 }
 
 /// Gives the folders of a set on disk without symbolic links, because a link may lead into a table.
