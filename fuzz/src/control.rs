@@ -46,7 +46,10 @@ pub fn message_seeds() -> Seeds {
     let of_kind = |(kind, recode): (usize, Recode)| {
         outlines(&[]).filter_map(move |body| Some(tagged(kind, &recode(&with_length(&body))?[4..])))
     };
-    MESSAGES.into_iter().enumerate().flat_map(of_kind).collect()
+    // A beacon is CBOR, so no outline decodes as one.
+    let beacons = outlines(&[]).filter_map(|bytes| postcard::from_bytes::<Beacon>(&bytes).ok());
+    let beacons = beacons.map(|beacon| tagged(MESSAGES.len() - 1, &beacon.encode()));
+    MESSAGES.into_iter().enumerate().flat_map(of_kind).chain(beacons).collect()
 }
 
 pub fn message(input: &[u8]) -> Option<()> {
@@ -58,16 +61,19 @@ pub fn message(input: &[u8]) -> Option<()> {
 }
 
 pub fn log_seeds() -> Seeds {
-    let encode = |body: Vec<u8>| postcard::to_stdvec(&(9u64, decode_sealed(&body)?)).ok();
-    outlines(&[9, 1]).filter_map(encode).collect()
+    outlines(&[1]).filter_map(|bytes| postcard::from_bytes(&bytes).ok()).map(log_body).collect()
 }
 
 pub fn log(input: &[u8]) -> Option<()> {
     assert!(lockstep_control::log::decode(POSITION, input).is_none(), "it has no checksum");
-    let encode = |entries| postcard::to_stdvec(&(9u64, entries)).unwrap();
-    let encoded = encode(decode_sealed(input)?);
-    assert_eq!(decode_sealed(&encoded).map(encode), Some(encoded));
+    let encoded = log_body(decode_sealed(input)?);
+    assert_eq!(decode_sealed(&encoded).map(log_body), Some(encoded));
     Some(())
+}
+
+/// An object of the log, without its checksum.
+fn log_body(entries: Vec<Entry>) -> Vec<u8> {
+    lockstep_control::log::encode(POSITION, entries)[8..].to_vec()
 }
 
 fn decode_sealed(body: &[u8]) -> Option<Vec<Entry>> {

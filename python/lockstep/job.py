@@ -33,7 +33,7 @@ class LoadOptions(TypedDict, total=False):
     min_workers: int
     """Pause when fewer workers than this are left. By default, half."""
     job_id: str
-    """The job's name in `lockstep status`."""
+    """The job's name in `lockstep status`. The same job under the same name is not run a second time."""
     progress: bool
     """Whether to show progress. By default, in a terminal or a notebook."""
 

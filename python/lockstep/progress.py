@@ -30,7 +30,9 @@ class Progress:
         self.erase()
         self._write(line + "\n")
         if not self._is_shown:
-            logging.getLogger("lockstep").info(line)
+            # Python prints a warning even if the program has not set up logging.
+            level = logging.WARNING if line.startswith("warning: ") else logging.INFO
+            logging.getLogger("lockstep").log(level, line)
 
     def erase(self) -> None:
         if self._width:

@@ -40,6 +40,19 @@ def test_the_plain_functions_use_a_connection_until_it_is_closed(store):
     assert (state_of("there", cluster), state_of("here", cluster)) == ("done", None)
 
 
+def test_an_earlier_job_is_announced_and_is_an_error_once_its_output_is_gone(store, caplog):
+    job = {"edges": "generated:chain?length=5", "output": f"{store}/nightly", "job_id": "nightly"}
+    with lockstep.connect(store) as cluster:
+        first = cluster.wcc(**job).to_dict()
+        assert caplog.messages == []
+        assert cluster.wcc(**job).to_dict() == first
+        assert "job nightly is an earlier job" in caplog.text
+        files, path = locate(job["output"])
+        files.delete_file(f"{path}/_SUCCESS")
+        with pytest.raises(lockstep.JobError, match="_SUCCESS is gone"):
+            cluster.wcc(**job)
+
+
 def test_a_graph_is_prepared_and_queried(store):
     with lockstep.connect(store):
         graph = lockstep.prepare(EDGES, f"{store}/prepared", undirected=True)

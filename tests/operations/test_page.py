@@ -74,6 +74,7 @@ def test_a_page_follows_a_job_through_a_lost_worker_and_outlives_its_coordinator
     page = visit(port, "/jobs/rank")
     expect(page.locator("#barrier.alert")).to_have_text(re.compile(r"has waited .* for cedar\.$"))
     expect(page.locator("header .badge")).to_have_text("running")
+    expect(page.locator("#request dd")).to_contain_text(["generated:web?scale=18", "rank", "iterations=1000"])
     expect(page.locator(".heat .awaited")).to_contain_text("cedar")
     expect(page.locator(f"#times {CHECKPOINT_MARK}")).not_to_have_count(0)
     expect(page.locator(f"#times {ROLLBACK_LINE}")).to_have_count(0)

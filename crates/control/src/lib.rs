@@ -10,20 +10,23 @@
 //! | `job` | One job: its attempts, their health and staffing, checkpoints and status |
 //! | `output` | The claim on an output folder, and the commit |
 //! | [`log`], [`ledger`] | The create-only log of decisions, and what its entries add up to |
+//! | [`sealed`] | The versioned encoding of the log and the histories |
 //! | [`worker`] | Finding the leader, and minding the executor |
 //! | [`io`] | Single store operations, and tasks made of several |
 
 pub mod coordinator;
+mod fingerprint;
 pub mod io;
 mod job;
 pub mod ledger;
 pub mod log;
 mod output;
 mod periods;
-mod sealed;
+pub mod sealed;
 mod time;
 pub mod worker;
 
+pub use job::status::describe;
 pub use time::{GRACE, Tick};
 
 /// Names one connection between a coordinator and a worker or client, at one of its ends. Never reused.

@@ -31,3 +31,9 @@ pub(crate) fn step_gap(workers: u32) -> Duration {
 pub(crate) fn beat_interval(failure_timeout: Duration) -> Duration {
     failure_timeout / 5
 }
+
+/// The pause between a coordinator's scrubs of the log. A scrub lists the whole log, so a long one is scrubbed
+/// less often: about a hundred entries are listed a second at most.
+pub(crate) fn scrub_interval(failure_timeout: Duration, log_length: u64) -> Duration {
+    (2 * failure_timeout).max(Duration::from_millis(10 * log_length))
+}

@@ -1,21 +1,86 @@
-//! How a coordinator's objects lie in the store: an 8-byte XXH3 checksum, then postcard.
+//! How the log's entries and the jobs' histories are encoded in the store.
 //!
-//! The checksum's seed says what the object is for, so one that is whole but misplaced is refused too.
+//! ```text
+//! checksum: u64 | "LOCKSTEP" | format: u32 | body       numbers are little-endian
+//! ```
+//!
+//! Invariant: no release changes what comes before the body, so every release can tell an object of another
+//! format from a damaged one. The checksum is XXH3 of all that follows it. Its seed says what the object is
+//! for, so an object that is whole but misplaced is refused too.
+//!
+//! The body is CBOR with the names of fields and variants. A later release can therefore add a variant, or a
+//! field that has a default, and still read this format.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Gives the checksum, and the whole object.
-pub(crate) fn seal(seed: u64, value: &impl Serialize) -> (u64, Vec<u8>) {
-    let body = postcard::to_stdvec(value).expect("what is stored is plain data");
-    let checksum = xxh3_64_with_seed(&body, seed);
-    (checksum, [&checksum.to_le_bytes(), &body[..]].concat())
+/// The version of the encoding. Raise it when a release can no longer read what the one before it wrote.
+pub const FORMAT: u32 = 1;
+
+const MAGIC: &[u8] = b"LOCKSTEP";
+
+/// Why an object cannot be read.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Unreadable {
+    Damaged,
+    /// The checksum holds but no format is named, as in the objects of releases that had no formats.
+    Unversioned,
+    OtherFormat(u32),
+    /// The object is intact and of this format, but has a field or a variant that this release lacks.
+    Unknown(String),
 }
 
-/// `None` if the object is damaged.
-pub(crate) fn unseal<T: DeserializeOwned>(seed: u64, object: &[u8]) -> Option<T> {
-    let (checksum, body) = object.split_first_chunk()?;
-    let is_intact = u64::from_le_bytes(*checksum) == xxh3_64_with_seed(body, seed);
-    is_intact.then(|| postcard::from_bytes(body).ok())?
+/// Gives the checksum, and the whole object.
+pub fn seal(seed: u64, value: &impl Serialize) -> (u64, Vec<u8>) {
+    let mut content = [MAGIC, &FORMAT.to_le_bytes()].concat();
+    ciborium::into_writer(value, &mut content).expect("what is stored is plain data");
+    let checksum = xxh3_64_with_seed(&content, seed);
+    (checksum, [&checksum.to_le_bytes(), &content[..]].concat())
+}
+
+/// Gives the checksum and the value. Fields that `T` lacks are skipped.
+pub fn unseal<T: DeserializeOwned>(seed: u64, object: &[u8]) -> Result<(u64, T), Unreadable> {
+    let (checksum, content) = object.split_first_chunk().ok_or(Unreadable::Damaged)?;
+    let checksum = u64::from_le_bytes(*checksum);
+    if checksum != xxh3_64_with_seed(content, seed) {
+        return Err(Unreadable::Damaged);
+    }
+    let (format, body) =
+        content.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or(Unreadable::Unversioned)?;
+    let format = u32::from_le_bytes(*format);
+    if format != FORMAT {
+        return Err(Unreadable::OtherFormat(format));
+    }
+    match ciborium::from_reader(body) {
+        Ok(value) => Ok((checksum, value)),
+        Err(ciborium::de::Error::Semantic(_, what)) => Err(Unreadable::Unknown(what)),
+        Err(_) => Err(Unreadable::Damaged),
+    }
+}
+
+/// Like [`unseal`], but refuses a field that `T` lacks, since acting without it could give a wrong answer.
+pub fn unseal_strictly<T: DeserializeOwned>(seed: u64, object: &[u8]) -> Result<(u64, T), Unreadable> {
+    let (checksum, Strict { value, unknown_field }) = unseal(seed, object)?;
+    match unknown_field {
+        Some(field) => Err(Unreadable::Unknown(format!("unknown field `{field}`"))),
+        None => Ok((checksum, value)),
+    }
+}
+
+struct Strict<T> {
+    value: T,
+    unknown_field: Option<String>,
+}
+
+impl<'de, T: serde::Deserialize<'de>> serde::Deserialize<'de> for Strict<T> {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut unknown_field = None;
+        let value = serde_ignored::deserialize(deserializer, |path| {
+            if let serde_ignored::Path::Map { key, .. } = path {
+                unknown_field.get_or_insert(key);
+            }
+        })?;
+        Ok(Strict { value, unknown_field })
+    }
 }

@@ -22,9 +22,10 @@ mod notice;
 mod operations;
 mod worker;
 
-pub use client::{Client, PageLink, Submission};
+pub use client::{Client, PageLink, RUN_ANEW, Submission, Submitted};
 pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
 pub use host::machine_memory_bytes;
 pub use http::read_token;
+pub use lockstep_control::describe;
 pub use worker::{WorkerOptions, serve_worker};

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -60,6 +60,18 @@ impl Operations {
         Ok(stores.entry(url.to_owned()).or_insert(store).clone())
     }
 
+    /// Performs the operations side by side on one store, and gives their outcomes in the same order.
+    pub fn perform_all(store: &Store, operations: Vec<Operation>) -> Vec<Outcome> {
+        let on_store = Operations::default();
+        on_store.stores.lock().insert(store.url().to_owned(), store.clone());
+        let outcomes = Vec::from_iter(operations.into_iter().map(|operation| {
+            let (sender, outcome) = mpsc::channel();
+            on_store.start(operation, move |answer| drop(sender.send(answer)));
+            outcome
+        }));
+        outcomes.into_iter().map(|outcome| outcome.recv().expect("each operation is answered")).collect()
+    }
+
     fn perform(&self, operation: Operation) -> Outcome {
         match operation {
             Operation::Store { url, path, call } => call_store(&self.store(&url)?, &path, call),
@@ -67,6 +79,7 @@ impl Operations {
                 let listing = Listing::list(&input).map_err(input_error)?;
                 Ok(Answer::Input {
                     listing: listing.to_bytes().into(),
+                    files: listing.files(),
                     estimated_edges: listing.estimated_edges(),
                     prepared: listing.prepared_graph(),
                 })

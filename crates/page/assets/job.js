@@ -5,7 +5,7 @@ import { CARD_FRAME_PX, chartCards } from "./charts.js";
 import { el } from "./dom.js";
 import { eventsCard } from "./events.js";
 import { bytes, count, duration, exact, moment, plural } from "./format.js";
-import { badge, figures, hasEnded, note, progress, someOf } from "./parts.js";
+import { badge, card, figures, hasEnded, note, progress, someOf } from "./parts.js";
 import { heatMapCard, memoryCard } from "./workers.js";
 
 /** At any instant someone waits for someone. Only a wait this long deserves a warning. */
@@ -56,6 +56,7 @@ function view({ status, history, charts }, { measure, cancelError }) {
     error && firstError(error, status),
     !hasEnded(status) && status.state !== "queued" && activity(status, barrier, isHeldUp),
     status.state !== "queued" && totals(status),
+    request(status),
     ...chartCards(charts, history),
     workers.length > 0 &&
       el("div", { class: "pair" }, heatMapCard(workers, measure, awaited), memoryCard(workers)),
@@ -72,6 +73,18 @@ function header(job) {
     note(job.program, ", submitted ", moment(job.submitted_unix_seconds)),
     !hasEnded(job) && el("button", { "data-cancel": job.job }, "Cancel job"),
   );
+}
+
+/** What was asked for. Options that are unset or off are left out. */
+function request({ input, output, options }) {
+  const set = Object.entries(options).filter(([, value]) => value !== null && value !== false);
+  const rows = [
+    ["Input", input],
+    ["Output", output],
+    ["Options", set.map(([name, value]) => `${name}=${value}`).join(" ")],
+  ];
+  const row = ([label, text]) => el("div", {}, el("dt", {}, label), el("dd", {}, text));
+  return card("request", "Input and output", el("dl", { class: "fields" }, rows.map(row)));
 }
 
 function alert(id, tone, title, text) {

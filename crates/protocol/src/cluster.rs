@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, AttemptPlan, ClusterStatus, CoordinatorId, Incarnation, JobHistory, JobId, JobKey, JobSetup,
-    JobSpec, JobStatus, Orders, Permit, Progress, Rank, Term,
+    JobSpec, JobStatus, Orders, Permit, Progress, Rank, SubmissionKey, Term,
 };
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
-/// Beacons are hints: only the log says who leads.
+/// Beacons are hints: only the log says who leads. They are CBOR with the names of their fields, so that a
+/// version that adds a field with a default and this one can read each other's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Beacon {
     pub coordinator: CoordinatorId,
@@ -28,6 +29,9 @@ pub struct Beacon {
     pub url: String,
     /// Its last beacon says so, and no standby need wait for it.
     pub has_left: bool,
+    /// How many entries of the log a leader knows to be durable, so that the loss of the last can be noticed.
+    /// A standby gives 0, since it may have read an entry that was not yet synced.
+    pub log_length: u64,
 }
 
 impl Beacon {
@@ -38,11 +42,13 @@ impl Beacon {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a beacon is plain data")
+        let mut bytes = Vec::new();
+        ciborium::into_writer(self, &mut bytes).expect("a beacon is plain data");
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Beacon> {
-        postcard::from_bytes(bytes).ok()
+        ciborium::from_reader(bytes).ok()
     }
 }
 
@@ -154,7 +160,7 @@ pub struct Duty {
 /// Every request may be repeated, to the same coordinator or another, without harm.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    Submit(JobId, Box<JobSpec>),
+    Submit(JobId, Box<JobSpec>, SubmissionKey),
     Cluster,
     Status(JobId),
     /// Like `Status`, but answered after a tenth of a second, or as soon as the job has ended.
@@ -163,6 +169,10 @@ pub enum Request {
     Cancel(JobId),
     /// For a job that has ended, this is read from the store.
     History(JobId),
+    /// For a job that is done: whether its output folder still holds the files that it published.
+    CheckOutput(JobId),
+    /// For a job that is done: whether its input is still the files that it read.
+    CheckInput(JobId),
 }
 
 /// With `in_doubt` the sender may have been deposed, and the client looks for a newer leader.
@@ -170,9 +180,31 @@ pub enum Request {
 pub enum Reply {
     NotLeader,
     Submitted,
+    /// Another submission has put the same job in the log under this id.
+    SubmittedBefore(Box<JobStatus>),
+    Checked(Finding),
     Refused(String),
     NoSuchJob,
-    Job { status: Box<JobStatus>, in_doubt: bool },
-    Cluster { status: ClusterStatus, in_doubt: bool },
-    History { history: Box<JobHistory>, in_doubt: bool },
+    Job {
+        status: Box<JobStatus>,
+        in_doubt: bool,
+    },
+    Cluster {
+        status: ClusterStatus,
+        in_doubt: bool,
+    },
+    History {
+        history: Box<JobHistory>,
+        in_doubt: bool,
+    },
+}
+
+/// How some files compare with what the log has recorded of them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Finding {
+    Unchanged,
+    /// It holds a sentence that says how they differ.
+    Changed(String),
+    /// It holds the reason why they could not be listed.
+    Unknown(String),
 }

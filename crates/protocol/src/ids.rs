@@ -30,6 +30,12 @@ identifier! {
     JobKey(u64)
 }
 identifier! {
+    /// A random number that a client draws for each submission. It tells a request that is repeated after a
+    /// lost reply from a later submission of the same job.
+    #[derive(Copy)]
+    SubmissionKey(u64)
+}
+identifier! {
     /// Starts at 1 and rises with each rollback. Nothing from one attempt is accepted in another.
     #[derive(Copy)]
     Attempt(u32)

@@ -1,8 +1,10 @@
 //! What `status --json` and `--report` show. The field names are a public interface.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CheckupStatus, JobId, Phases};
+use crate::{Attempt, CheckupStatus, JobId, OptionValue, Phases};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -60,6 +62,12 @@ impl JobState {
 pub struct JobStatus {
     pub job: JobId,
     pub program: String,
+    /// The URL of the edges. This and the next two fields have no credentials in them.
+    pub input: String,
+    /// The URL of the output folder.
+    pub output: String,
+    /// The program's parameters and the job's options, by name. One that is left to the cluster is `None`.
+    pub options: BTreeMap<String, Option<OptionValue>>,
     pub state: JobState,
     /// Why the job is queued, recovering, paused or failed.
     pub reason: Option<String>,

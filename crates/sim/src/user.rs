@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use lockstep_protocol::{Reply, Request};
+use lockstep_protocol::{Reply, Request, SubmissionKey};
 
 use crate::client::Client;
 use crate::coverage::Seen;
@@ -38,7 +38,7 @@ async fn own(process: Rc<Process>, job: usize) {
 /// Gives false if the queue is full, and otherwise returns once the job is refused or has ended.
 async fn submit(process: &Rc<Process>, client: &mut Client, job: usize) -> bool {
     let (dice, plan) = (&process.world.dice, &process.world.scenario.jobs[job]);
-    let request = Request::Submit(plan.id.clone(), plan.spec.clone().into());
+    let request = Request::Submit(plan.id.clone(), plan.spec.clone().into(), SubmissionKey::default());
     if !process.world.scenario.has_rival(job) && dice.one_in(4) {
         let (mut twin, request) = (Client::new(process, job), request.clone());
         process.spawn(async move { drop(twin.call(request).await) });

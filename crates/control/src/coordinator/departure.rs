@@ -41,9 +41,16 @@ impl Departure {
     }
 
     /// Says whether that is done, or not worth waiting for any more.
-    pub fn say_farewell(&mut self, config: &Config, id: CoordinatorId, term: Option<Term>) -> bool {
+    pub fn say_farewell(
+        &mut self,
+        config: &Config,
+        id: CoordinatorId,
+        term: Option<Term>,
+        log_length: u64,
+    ) -> bool {
         let now = self.io.clock().real;
-        let start = || (Task::start(&self.io, |io| say_farewell(io, config.clone(), id, term)), now);
+        let start =
+            || (Task::start(&self.io, |io| say_farewell(io, config.clone(), id, term, log_length)), now);
         let (farewell, began) = self.farewell.get_or_insert_with(start);
         farewell.poll().is_some() || now - *began >= FAREWELL_PATIENCE
     }

@@ -29,11 +29,10 @@ use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Reply, Request, 
 use self::departure::Departure;
 use self::leader::Leader;
 use self::membership::Membership;
-use self::presence::Presence;
+use self::presence::{Figures, Presence};
 use crate::io::{Io, Operation, OperationId, Outcome, ProcessName};
 use crate::ledger::{Entry, Leadership, Ledger};
 use crate::log::Log;
-use crate::periods::beat_interval;
 use crate::{ConnectionId, Machine, Tick};
 
 #[derive(Clone, Debug)]
@@ -78,7 +77,7 @@ pub enum Action {
     /// Close the connection after what was sent on it.
     Close(ConnectionId),
     Perform(OperationId, Operation),
-    /// The log cannot be read, for this reason. End the process.
+    /// The log cannot be used, for this reason. End the process.
     Exit(String),
     /// End the process, with success.
     Leave,
@@ -106,7 +105,7 @@ impl Coordinator {
         let io = Io::new(now, seed);
         Coordinator {
             id: CoordinatorId(io.nonce()),
-            log: Log::new(&io, &config.store_url, beat_interval(config.failure_timeout)),
+            log: Log::new(&io, &config.store_url, config.failure_timeout),
             membership: Membership::new(&io, config.failure_timeout),
             term: None,
             presence: None,
@@ -175,8 +174,8 @@ impl Coordinator {
             self.enter_term();
         }
         self.membership.step(&mut self.outbox);
-        let workers = self.membership.beacon_count();
-        let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(workers));
+        let figures = Figures { workers: self.membership.beacon_count(), log_length: self.ledger().length };
+        let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(figures));
         match &mut self.leader {
             Some(leader) => leader.step(&self.config, &mut self.log, &mut self.membership, &mut self.outbox),
             None => self.membership.reassure_knockers(&mut self.outbox),
@@ -200,7 +199,7 @@ impl Coordinator {
         if let Some(leader) = self.leader.take() {
             leader.resign(&mut self.outbox);
         }
-        if departure.say_farewell(&self.config, self.id, own_term) {
+        if departure.say_farewell(&self.config, self.id, own_term, self.log.ledger().length) {
             self.outbox.push_back(Action::Leave);
         }
         ControlFlow::Break(())
@@ -218,7 +217,7 @@ impl Coordinator {
         if leader.as_ref().is_some_and(|leader| leader.coordinator == self.id) {
             tracing::info!("leading in term {term}, at {}", self.config.address);
             self.membership.lead(ledger);
-            self.presence = Some(Presence::leading(&self.io, &self.config, self.id, term));
+            self.presence = Some(Presence::leading(&self.io, &self.config, self.id, term, ledger.length));
             self.leader = Some(Leader::new(&self.io, &self.config, self.id, ledger));
         } else {
             self.membership.stand_by();

@@ -21,9 +21,16 @@ const BEACON_LIFE_TIMEOUTS: u32 = 12;
 /// However long the failure timeout, a standby learns this soon that the leader has left.
 const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The fields of a [`Beacon`] that change within a term.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Figures {
+    pub workers: u32,
+    pub log_length: u64,
+}
+
 /// One coordinator's beacon throughout one term.
 pub(super) struct Presence {
-    workers: Rc<Cell<u32>>,
+    figures: Rc<Cell<Figures>>,
     leader_beacon: Rc<RefCell<Option<Beacon>>>,
     /// Ends only for a standby, with its reason for a bid.
     beat: Task<&'static str>,
@@ -31,12 +38,12 @@ pub(super) struct Presence {
 }
 
 impl Presence {
-    pub fn leading(io: &Io, config: &Config, id: CoordinatorId, term: Term) -> Presence {
-        let workers = Rc::default();
-        let beacon = OwnBeacon { config: config.clone(), id, term: Some(term), workers: Rc::clone(&workers) };
+    pub fn leading(io: &Io, config: &Config, id: CoordinatorId, term: Term, log_length: u64) -> Presence {
+        let figures = Rc::new(Cell::new(Figures { workers: 0, log_length }));
+        let beacon = OwnBeacon { config: config.clone(), id, term: Some(term), figures: Rc::clone(&figures) };
         let sweep = Task::start(io, |io| sweep_beacons(io, config.clone()));
         let beat = Task::start(io, |io| lead(io, beacon));
-        Presence { workers, leader_beacon: Rc::default(), beat, sweep: Some(sweep) }
+        Presence { figures, leader_beacon: Rc::default(), beat, sweep: Some(sweep) }
     }
 
     pub fn standing_by(
@@ -46,12 +53,12 @@ impl Presence {
         leader: Option<Leadership>,
         is_starting: bool,
     ) -> Presence {
-        let workers = Rc::default();
-        let beacon = OwnBeacon { config: config.clone(), id, term: None, workers: Rc::clone(&workers) };
+        let figures = Rc::default();
+        let beacon = OwnBeacon { config: config.clone(), id, term: None, figures: Rc::clone(&figures) };
         let leader_beacon = Rc::default();
         let beat =
             Task::start(io, |io| await_vacancy(io, beacon, leader, Rc::clone(&leader_beacon), is_starting));
-        Presence { workers, leader_beacon, beat, sweep: None }
+        Presence { figures, leader_beacon, beat, sweep: None }
     }
 
     pub fn leader_beacon(&self) -> Option<Beacon> {
@@ -59,8 +66,8 @@ impl Presence {
     }
 
     /// Gives a reason once this standby should bid for the lead.
-    pub fn poll(&mut self, workers: u32) -> Option<&'static str> {
-        self.workers.set(workers);
+    pub fn poll(&mut self, figures: Figures) -> Option<&'static str> {
+        self.figures.set(figures);
         Task::take_result(&mut self.sweep);
         self.beat.poll().copied()
     }
@@ -69,9 +76,15 @@ impl Presence {
 /// Writes a coordinator's last beacon. A standby does so too, since it may have a bid on its way to the log.
 ///
 /// A leader's keeps its term, or clients would take a deposed leader's beacon for the newest.
-pub(super) async fn say_farewell(io: Io, config: Config, id: CoordinatorId, term: Option<Term>) {
+pub(super) async fn say_farewell(
+    io: Io,
+    config: Config,
+    id: CoordinatorId,
+    term: Option<Term>,
+    log_length: u64,
+) {
     io.await_puts(&config.store_url, Beacon::FOLDER).await;
-    let own = OwnBeacon { config, id, term, workers: Rc::default() };
+    let own = OwnBeacon { config, id, term, figures: Rc::new(Cell::new(Figures { workers: 0, log_length })) };
     io.persist(|| own.put(&io, Beacon { has_left: true, ..own.next(&io) })).await.ok();
 }
 
@@ -79,7 +92,7 @@ struct OwnBeacon {
     config: Config,
     id: CoordinatorId,
     term: Option<Term>,
-    workers: Rc<Cell<u32>>,
+    figures: Rc<Cell<Figures>>,
 }
 
 impl OwnBeacon {
@@ -88,12 +101,14 @@ impl OwnBeacon {
     }
 
     fn next(&self, io: &Io) -> Beacon {
+        let Figures { workers, log_length } = self.figures.get();
         Beacon {
             coordinator: self.id,
             address: self.config.address.clone(),
             term: self.term,
             beat: io.nonce(),
-            workers: self.workers.get(),
+            workers,
+            log_length: if self.term.is_some() { log_length } else { 0 },
             has_left: false,
             version: lockstep_protocol::VERSION,
             url: self.config.url.clone(),
@@ -105,12 +120,15 @@ impl OwnBeacon {
     }
 }
 
+/// Writes the beacon at intervals, and as soon as the log has grown.
 async fn lead(io: Io, own: OwnBeacon) -> &'static str {
     loop {
+        let announced = own.figures.get().log_length;
         if let Err(error) = own.write(&io).await {
             tracing::warn!("cannot write this coordinator's beacon: {error}");
         }
-        io.sleep(beat_interval(own.config.failure_timeout)).await;
+        let has_grown = || own.figures.get().log_length > announced;
+        io.sleep_unless(beat_interval(own.config.failure_timeout), has_grown).await;
     }
 }
 
@@ -145,8 +163,11 @@ async fn await_vacancy(
                 let (beat, followers) =
                     beacon.map_or((None, 0), |beacon| (Some(beacon.beat), beacon.workers));
                 silent_for = if beat == last_beat { silent_for + round } else { Duration::ZERO };
-                outnumbered_for =
-                    if own.workers.get() > followers { outnumbered_for + round } else { Duration::ZERO };
+                outnumbered_for = if own.figures.get().workers > followers {
+                    outnumbered_for + round
+                } else {
+                    Duration::ZERO
+                };
                 last_beat = beat;
             }
             Err(_) => (silent_for, outnumbered_for, looked_at) = (Duration::ZERO, Duration::ZERO, None),

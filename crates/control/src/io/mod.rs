@@ -167,8 +167,13 @@ impl Io {
     }
 
     pub async fn sleep(&self, duration: Duration) {
+        self.sleep_unless(duration, || false).await;
+    }
+
+    /// The sleep ends early in the first step in which `is_woken` holds.
+    pub async fn sleep_unless(&self, duration: Duration, is_woken: impl Fn() -> bool) {
         let deadline = self.now() + duration;
-        until(|| self.has_reached(deadline)).await;
+        until(|| is_woken() || self.has_reached(deadline)).await;
     }
 
     /// Waits for the puts begun so far in one folder of a store, so that a delete does not overtake them.
@@ -239,6 +244,16 @@ impl Pending {
                 None if several.is_empty() => Poll::Ready(None),
                 None => Poll::Pending,
             }
+        })
+        .await
+    }
+
+    /// `None` if the operation is not answered in time.
+    pub async fn within(self, io: &Io, patience: Duration) -> Option<Outcome> {
+        let deadline = io.now() + patience;
+        poll_fn(|_| match self.take_outcome() {
+            None if !io.has_reached(deadline) => Poll::Pending,
+            outcome => Poll::Ready(outcome),
         })
         .await
     }

@@ -47,7 +47,13 @@ pub enum Answer {
     Done,
     Bytes(Bytes),
     Objects(Vec<Object>),
-    Input { listing: Bytes, estimated_edges: u64, prepared: Option<PreparedGraph> },
+    /// The paths of `files` are whole URLs.
+    Input {
+        listing: Bytes,
+        files: Vec<Object>,
+        estimated_edges: u64,
+        prepared: Option<PreparedGraph>,
+    },
     Gone(bool),
 }
 

@@ -84,6 +84,7 @@ impl Preparation {
                 let partitions = listed.partitions(workers);
                 let start = Start {
                     listing: listed.path,
+                    input: listed.fingerprint,
                     prepared: listed.prepared,
                     partitions,
                     workers,

@@ -16,10 +16,10 @@ use lockstep_store::Error;
 
 use super::status::Meter;
 use super::{Context, LiveAttempt, failure, input};
-use crate::Tick;
 use crate::io::{Io, Task};
-use crate::ledger::{Commit, JobEvent, JobRecord, Stage};
+use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Stage};
 use crate::output::{Output, claim, commit};
+use crate::{Tick, fingerprint};
 
 /// How long a job that has nothing to publish waits for its output's store. Its claim then stays behind,
 /// for the next job to find stale.
@@ -72,7 +72,7 @@ impl Precommit {
 
 #[derive(Default)]
 pub(super) struct Ending {
-    publication: Option<Task<Result<(), Error>>>,
+    publication: Option<Task<Result<Fingerprint, Error>>>,
     release: Option<Task<()>>,
     stopping_since: Option<Tick>,
 }
@@ -88,13 +88,12 @@ impl Ending {
     ) -> Option<JobEvent> {
         meter.show_ending(record);
         if let Some(commit) = record.commit.as_ref().filter(|_| record.stage == Stage::Committed) {
-            let start =
-                || Task::start(io, |io| commit::publish(io, output.clone(), record.key, commit.clone()));
+            let start = || Task::start(io, |io| publish(io, output.clone(), record.key, commit.clone()));
             let publication = self.publication.get_or_insert_with(start);
             let result = publication.poll().cloned();
             meter.show(JobState::Writing, None);
             meter.obstruct(publication.obstacle());
-            let event = result?.map_or_else(|error| failure(error.to_string()), |()| JobEvent::Published);
+            let event = result?.map_or_else(|error| failure(error.to_string()), JobEvent::Published);
             meter.stop();
             return Some(event);
         }
@@ -115,6 +114,12 @@ impl Ending {
         meter.obstruct(release.obstacle());
         is_over.then_some(JobEvent::Ended)
     }
+}
+
+async fn publish(io: Io, output: Output, key: JobKey, commit: Commit) -> Result<Fingerprint, Error> {
+    let parts = commit.parts.len() as u64;
+    commit::publish(io.clone(), output.clone(), key, commit).await?;
+    Ok(fingerprint::of_published(&io, &output, parts).await)
 }
 
 /// An output that refuses us may be the very reason why an uncommitted job fails.

@@ -3,7 +3,9 @@
 use lockstep_protocol::{JobSpec, PreparedGraph};
 use lockstep_store::Error;
 
+use crate::fingerprint;
 use crate::io::{Answer, Io, Operation};
+use crate::ledger::Fingerprint;
 
 const EDGES_PER_PARTITION: u64 = 1 << 20;
 
@@ -14,6 +16,7 @@ const AMPLE_PARTITIONS: u32 = 4096;
 pub(super) struct Listed {
     /// In the store.
     pub path: String,
+    pub fingerprint: Fingerprint,
     pub prepared: Option<PreparedGraph>,
     estimated_edges: u64,
 }
@@ -40,10 +43,15 @@ pub(super) async fn list(
 ) -> Result<Listed, Error> {
     let input = spec.input;
     let answer = match spec.checkup {
-        Some(_) => Answer::Input { listing: Default::default(), estimated_edges: 0, prepared: None },
+        Some(_) => Answer::Input {
+            listing: Default::default(),
+            files: Vec::new(),
+            estimated_edges: 0,
+            prepared: None,
+        },
         None => io.persist(|| io.start(Operation::ListInput(input.clone()))).await?,
     };
-    let Answer::Input { listing, estimated_edges, prepared } = answer else {
+    let Answer::Input { listing, files, estimated_edges, prepared } = answer else {
         panic!("the driver answered a listing with {answer:?}")
     };
     let (store, path) = (io.store(&store_url), format!("{job_folder}/input-{:016x}", io.nonce()));
@@ -51,6 +59,7 @@ pub(super) async fn list(
     let is_undirected = input.undirected || prepared.is_some_and(|graph| graph.is_undirected);
     Ok(Listed {
         path,
+        fingerprint: fingerprint::of_input(files, &spec.output),
         prepared,
         estimated_edges: estimated_edges.saturating_mul(1 + u64::from(is_undirected)),
     })
@@ -69,7 +78,14 @@ mod tests {
     #[test]
     fn a_wide_cluster_cuts_finely_only_what_is_large() {
         let each = |estimated_edges, workers| {
-            Listed { path: String::new(), prepared: None, estimated_edges }.partitions(workers) / workers
+            Listed {
+                path: String::new(),
+                fingerprint: Fingerprint::default(),
+                prepared: None,
+                estimated_edges,
+            }
+            .partitions(workers)
+                / workers
         };
         assert_eq!([16, 256, 512, 1000, 2000].map(|workers| each(268_000_000, workers)), [16, 16, 8, 4, 4]);
         assert_eq!(each(60_000_000_000, 800), 72);

@@ -1,10 +1,13 @@
 //! What the log holds: each decision that must outlive the coordinator that made it.
+//!
+//! Later releases read these types, and all that they contain, by the names of their fields and variants. Give
+//! a new field a default, and see [`crate::sealed::FORMAT`] before any other change.
 
 use std::sync::Arc;
 
 use lockstep_protocol::{
     Attempt, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState, JobStatus,
-    PreparedGraph, Rank, SavedFile, Term, WorkerInfo,
+    PreparedGraph, Rank, SavedFile, SubmissionKey, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +18,7 @@ pub enum Entry {
     Submitted {
         id: JobId,
         key: JobKey,
+        submission: SubmissionKey,
         spec: Box<JobSpec>,
         unix_seconds: f64,
     },
@@ -51,8 +55,8 @@ pub enum JobEvent {
     CheckpointDamaged(CheckpointId),
     /// From here on the job cannot be cancelled, and any leader publishes exactly these files.
     Committed(Commit),
-    /// `_SUCCESS` is in the output folder.
-    Published,
+    /// `_SUCCESS` is in the output folder, which holds these files.
+    Published(Fingerprint),
     /// The job will end in this state, once its staging and its claim are gone.
     Stopping {
         state: JobState,
@@ -65,6 +69,8 @@ pub enum JobEvent {
 pub struct Start {
     /// The path in the store of the input's listing.
     pub listing: String,
+    /// Of the files in that listing, which is itself deleted when the job ends.
+    pub input: Fingerprint,
     /// If the input is one.
     pub prepared: Option<PreparedGraph>,
     pub partitions: u32,
@@ -92,6 +98,14 @@ pub struct Seat {
     pub input_bytes_before: u64,
 }
 
+/// Enough of a set of files to tell later whether it is still the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    pub files: u64,
+    /// A hash of their names, sizes and versions.
+    pub digest: u64,
+}
+
 /// Paths in the job's staging folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
@@ -103,7 +117,8 @@ pub struct Commit {
 /// What a leader has measured of a job. It rides along with each decision, for the next leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
-    /// Its attempt is 0 before the first, and it lists workers only once the job is done with them.
+    /// Its attempt is 0 before the first, and it lists workers only once the job is done with them. It leaves
+    /// out what the job's spec says.
     pub status: JobStatus,
     /// Whether the job has reached its first superstep.
     pub loaded: bool,

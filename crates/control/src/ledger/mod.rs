@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     Attempt, Checkpoint, CheckpointId, JobId, JobKey, JobSpec, JobState, JobStatus, Phases, Rank, SavedFile,
-    Term,
+    SubmissionKey, Term,
 };
 
 pub use self::entry::*;
@@ -34,6 +34,7 @@ pub struct Ledger {
 pub struct JobRecord {
     pub id: JobId,
     pub key: JobKey,
+    pub submission: SubmissionKey,
     pub spec: JobSpec,
     /// How many jobs were submitted before this one.
     pub number: usize,
@@ -45,6 +46,8 @@ pub struct JobRecord {
     /// The last two, oldest first.
     pub checkpoints: Vec<Checkpoint>,
     pub commit: Option<Commit>,
+    /// Of the output, once it is whole.
+    pub published: Option<Fingerprint>,
     pub tally: Tally,
 }
 
@@ -110,8 +113,8 @@ impl Ledger {
     fn apply(&mut self, entry: Entry) {
         match entry {
             Entry::Leader(leadership) => self.leader = Some(leadership),
-            Entry::Submitted { id, key, spec, unix_seconds } => {
-                let mut record = JobRecord::new(id.clone(), key, *spec, self.jobs.len());
+            Entry::Submitted { id, key, submission, spec, unix_seconds } => {
+                let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.jobs.len());
                 record.tally.status.submitted_unix_seconds = unix_seconds;
                 assert!(self.jobs.insert(id.clone(), record).is_none(), "job {id} was submitted twice");
                 self.open_jobs.push(id);
@@ -133,7 +136,7 @@ impl Ledger {
 }
 
 impl JobRecord {
-    fn new(id: JobId, key: JobKey, spec: JobSpec, number: usize) -> JobRecord {
+    fn new(id: JobId, key: JobKey, submission: SubmissionKey, spec: JobSpec, number: usize) -> JobRecord {
         let status = JobStatus {
             job: id.clone(),
             program: spec.program.name.clone(),
@@ -143,6 +146,7 @@ impl JobRecord {
         JobRecord {
             id,
             key,
+            submission,
             spec,
             number,
             stage: Stage::Active,
@@ -152,6 +156,7 @@ impl JobRecord {
             graph: Vec::new(),
             checkpoints: Vec::new(),
             commit: None,
+            published: None,
             tally: Tally { status, ..Tally::default() },
         }
     }
@@ -195,7 +200,7 @@ impl JobRecord {
             }
             JobEvent::CheckpointDamaged(id) => self.checkpoints.retain(|checkpoint| checkpoint.id != id),
             JobEvent::Committed(commit) => (self.stage, self.commit) = (Stage::Committed, Some(commit)),
-            JobEvent::Published => self.stage = Stage::Published,
+            JobEvent::Published(files) => (self.stage, self.published) = (Stage::Published, Some(files)),
             JobEvent::Stopping { state, reason } => self.stage = Stage::Stopping { state, reason },
             JobEvent::Ended => {
                 self.stage = Stage::Ended;

@@ -12,7 +12,7 @@ use super::Output;
 use crate::io::{Io, Pending};
 use crate::ledger::Commit;
 
-const SUCCESS: &str = "_SUCCESS";
+pub(crate) const SUCCESS: &str = "_SUCCESS";
 const MOST_COPIES_AT_ONCE: usize = 64;
 
 /// Stages the file that will become `_SUCCESS`, and gives its name for the commit entry.

@@ -14,7 +14,7 @@ pub(crate) mod claim;
 pub(crate) mod commit;
 
 use lockstep_protocol::JobKey;
-use lockstep_store::{Error, split_url};
+use lockstep_store::{Error, Object, split_url};
 
 use crate::io::Io;
 
@@ -58,6 +58,13 @@ impl Output {
     fn claimant(&self, path: &str) -> Option<JobKey> {
         let digits = path.strip_prefix(&self.claims())?.strip_prefix("/claim-")?;
         u64::from_str_radix(digits, 16).ok().map(JobKey)
+    }
+
+    /// The files that the output folder holds now, by their paths within it.
+    pub async fn files(&self, io: &Io) -> Result<Vec<Object>, Error> {
+        let mut files = io.store(&self.parent_url).list(&self.name).await?;
+        files.iter_mut().for_each(|file| drop(file.path.drain(..=self.name.len())));
+        Ok(files)
     }
 
     async fn check_empty(&self, io: &Io) -> Result<(), Error> {

@@ -98,7 +98,7 @@ fn a_job_is_queued_with_a_reason_from_its_first_entry_on() {
 #[test]
 fn a_wide_job_shows_that_it_is_half_loaded_without_waiting_for_routine_reports() {
     let mut world = World::with_workers(500);
-    world.ask(Request::Submit(id("job"), spec("out", 500).into()));
+    world.ask(Request::Submit(id("job"), spec("out", 500).into(), SUBMISSION));
     for fraction in [0.0, 0.25, 0.5, 0.75] {
         for executor in world.executors.values_mut() {
             (executor.progress.phase, executor.progress.loaded_fraction) = (Phase::Loading, fraction);

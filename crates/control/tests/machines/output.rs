@@ -87,7 +87,7 @@ fn a_leader_frozen_at_any_operation_cannot_touch_the_folder_once_a_later_job_has
         let mut world = World::with_workers(2);
         world.add_coordinator();
         world.freeze_after = Some(operations);
-        world.send(0, Request::Submit(id("job"), spec("out", 2).into()));
+        world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
         world.run(MOMENT);
         world.finish();
         if !world.coordinators[0].is_frozen {
@@ -119,8 +119,9 @@ fn a_leader_frozen_at_any_operation_cannot_touch_the_folder_once_a_later_job_has
 fn of_two_clusters_that_race_for_a_folder_exactly_one_gets_it() {
     let mut world = World::with_workers(2);
     let other = add_other_cluster(&mut world);
-    let submissions = [0, other]
-        .map(|coordinator| world.send(coordinator, Request::Submit(id("job"), spec("out", 2).into())));
+    let submissions = [0, other].map(|coordinator| {
+        world.send(coordinator, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION))
+    });
     world.run(TIMEOUT);
     assert_eq!(submissions.map(|it| world.reply(it)), [const { Some(Reply::Submitted) }; 2]);
     let states = [0, other].map(|coordinator| {
@@ -163,7 +164,7 @@ fn a_stale_claim_is_broken_even_if_its_clusters_store_is_down_at_first() {
     world.storage.objects.extend(with_claim.into_iter().filter(|(path, _)| path.contains("/claim-")));
     let other = add_other_cluster(&mut world);
     world.storage.down_url = Some("/store");
-    world.send(other, Request::Submit(id("job"), spec("out", 2).into()));
+    world.send(other, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
     world.run(60 * SECOND);
     world.storage.down_url = None;
     world.run(2 * SECOND);

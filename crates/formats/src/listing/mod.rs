@@ -138,10 +138,7 @@ impl Listing {
 
     /// Fails if a listed file now has another version. One that is gone matters only if it is read again.
     pub fn check_unchanged(&self) -> Result<()> {
-        let sets = self.sets().map(|(_, set)| set).chain(self.prepared_folder().map(|folder| &folder.set));
-        for listed in
-            sets.chain(&self.initial).chain(self.bv_graph().into_iter().flat_map(|graph| &graph.sets))
-        {
+        for listed in self.all_sets() {
             for now in FileSet::find(&listed.url)?.files {
                 if let Ok(index) = listed.files.binary_search_by(|file| file.path.cmp(&now.path))
                     && (listed.files[index].bytes, &listed.files[index].version) != (now.bytes, &now.version)
@@ -154,6 +151,17 @@ impl Listing {
             }
         }
         Ok(())
+    }
+
+    /// Every file of the input, with its whole URL as its path.
+    pub fn files(&self) -> Vec<Object> {
+        let with_url = |set: &FileSet, file: &Object| Object { path: set.url_of(file), ..file.clone() };
+        self.all_sets().flat_map(|set| set.files.iter().map(move |file| with_url(set, file))).collect()
+    }
+
+    fn all_sets(&self) -> impl Iterator<Item = &FileSet> {
+        let sets = self.sets().map(|(_, set)| set).chain(self.prepared_folder().map(|folder| &folder.set));
+        sets.chain(&self.initial).chain(self.bv_graph().into_iter().flat_map(|graph| &graph.sets))
     }
 
     fn bv_graph(&self) -> Option<&BvGraph> {

@@ -174,7 +174,9 @@ impl CoordinatorRoutes {
                     json!({"error": "this coordinator is a standby", "leader": self.leader_url().await});
                 return respond::json(StatusCode::SERVICE_UNAVAILABLE, &body);
             }
-            Reply::Submitted => unreachable!("no route submits"),
+            Reply::Submitted | Reply::SubmittedBefore(_) | Reply::Checked(_) => {
+                unreachable!("no route submits a job or checks its files")
+            }
         };
         respond::with(StatusCode::OK, respond::JSON, json.clone())
     }

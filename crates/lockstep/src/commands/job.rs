@@ -4,8 +4,9 @@ use std::ops::ControlFlow;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use lockstep_node::Client;
-use lockstep_protocol::{JobId, JobState, JobStatus};
+use lockstep_node::{Client, RUN_ANEW, Submission, Submitted};
+use lockstep_protocol::{Finding, JobId, JobState, JobStatus};
+use lockstep_store::mask_credentials;
 
 use crate::args::{CancelArgs, Choice, StatusArgs, StoreArg, SubmitArgs, WaitArgs};
 use crate::display::{self, Progress};
@@ -13,11 +14,50 @@ use crate::display::{self, Progress};
 pub fn submit(args: SubmitArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
     let mut client = Client::connect(&args.store.url)?;
-    let job = client.submit(submission)?;
-    if let Some(link) = client.link(Some(&job)) {
+    let submitted = client.submit(submission)?;
+    if let Some(link) = client.link(Some(&submitted.id)) {
         display::note(display::link(&link));
     }
-    display::result(job)
+    display::result(&submitted.id)?;
+    let Some(mut status) = submitted.earlier else { return Ok(()) };
+    review_earlier(&mut client, &status)?;
+    if status.state == JobState::Done {
+        status.reason = client.output_fault(&status.job)?;
+    }
+    if status.state.has_ended() { check_success(&status) } else { Ok(()) }
+}
+
+/// Submits a job for a command that will then wait for it.
+pub fn submit_to_follow(client: &mut Client, submission: Submission) -> Result<Submitted> {
+    let submitted = client.submit(submission)?;
+    submitted.earlier.iter().try_for_each(|status| review_earlier(client, status))?;
+    Ok(submitted)
+}
+
+/// Says that a submission has given an earlier job. It fails if that job's answer is for other input files
+/// than the submission now names.
+fn review_earlier(client: &mut Client, status: &JobStatus) -> Result<()> {
+    let job = &status.job;
+    display::warning(format_args!(
+        "no new job was started: job {job} is an earlier job, which was already submitted at {} and is {}",
+        display::moment(status.submitted_unix_seconds),
+        status.state.name()
+    ));
+    match status.state {
+        JobState::Done => match client.check_input(job)? {
+            Finding::Unchanged => {}
+            Finding::Unknown(why) => {
+                display::warning(format_args!("cannot tell whether the input has changed since: {why}"))
+            }
+            Finding::Changed(how) => match client.output_fault(job)? {
+                Some(fault) => bail!("job {job} is done, but {how}, and {fault}"),
+                None => bail!("job {job} is done, but {how}, so its output is out of date; {RUN_ANEW}"),
+            },
+        },
+        JobState::Failed | JobState::Cancelled => display::note(format_args!("Note that {RUN_ANEW}.")),
+        _ => {}
+    }
+    Ok(())
 }
 
 pub fn token(store: StoreArg) -> Result<()> {
@@ -26,12 +66,12 @@ pub fn token(store: StoreArg) -> Result<()> {
 
 pub fn status(args: StatusArgs) -> Result<()> {
     let mut client = Client::connect(&args.store.url)?;
-    display::result(match (args.job, args.json) {
+    display::result(mask_credentials(&match (args.job, args.json) {
         (Some(job), true) => serde_json::to_string(&client.status(&job)?)?,
         (Some(job), false) => display::job_text(&client.status(&job)?),
         (None, true) => serde_json::to_string(&client.cluster_status()?)?,
         (None, false) => display::cluster_text(&client.cluster_status()?),
-    })
+    }))
 }
 
 pub fn wait(args: WaitArgs) -> Result<()> {
@@ -60,22 +100,31 @@ pub fn cancel(args: CancelArgs) -> Result<()> {
     Ok(())
 }
 
-/// Reports on a job that has ended, and succeeds only if it is done.
+/// Reports on a job that has ended, and succeeds only if it is done and its output is there.
 pub fn conclude(status: &JobStatus, report: Option<&Path>) -> Result<()> {
-    if status.state == JobState::Done {
+    let verdict = check_success(status);
+    if verdict.is_ok() {
         display::note(display::summary(status));
     }
     if let Some(path) = report {
-        std::fs::write(path, serde_json::to_string(status)? + "\n").with_context(|| {
-            format!(
-                "the job is {}, but {} cannot be written",
-                display::state_and_reason(status),
-                path.display()
-            )
-        })?;
+        std::fs::write(path, mask_credentials(&serde_json::to_string(status)?) + "\n").with_context(
+            || {
+                format!(
+                    "the job is {}, but {} cannot be written",
+                    display::state_and_reason(status),
+                    path.display()
+                )
+            },
+        )?;
     }
-    if status.state != JobState::Done {
-        bail!("{} {}", status.program, display::state_and_reason(status));
+    verdict
+}
+
+/// The status is as [`Client::wait`] gives it, so a job that is done has a reason only if its output is at fault.
+fn check_success(status: &JobStatus) -> Result<()> {
+    match (status.state, &status.reason) {
+        (JobState::Done, None) => Ok(()),
+        (JobState::Done, Some(fault)) => bail!("job {} is done, but {fault}", status.job),
+        _ => bail!("{} {}", status.program, display::state_and_reason(status)),
     }
-    Ok(())
 }

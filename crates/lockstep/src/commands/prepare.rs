@@ -1,7 +1,7 @@
 //! `prepare`: a job whose output is the loaded graph, on a local cluster or a running one.
 
 use anyhow::Result;
-use lockstep_node::{Client, Submission};
+use lockstep_node::{Client, Submission, Submitted};
 
 use crate::args::PrepareArgs;
 use crate::commands::{job, run};
@@ -13,10 +13,12 @@ pub fn prepare(args: PrepareArgs) -> Result<()> {
         None => run::run_locally(submission, None, args.resources, &args.policy)?,
         Some(url) => {
             let mut client = Client::connect(url)?;
-            let id = client.submit(submission)?;
-            display::note(format_args!(
-                "submitted as job {id}, which goes on even if this command is stopped"
-            ));
+            let Submitted { id, earlier } = job::submit_to_follow(&mut client, submission)?;
+            if earlier.is_none() {
+                display::note(format_args!(
+                    "submitted as job {id}, which goes on even if this command is stopped"
+                ));
+            }
             job::follow(&mut client, &id)?
         }
     };

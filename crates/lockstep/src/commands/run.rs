@@ -70,10 +70,10 @@ impl Runner {
 
     /// Always gives the status of a job that has ended, made up here if the cluster could not give one.
     pub fn run(&mut self, submission: Submission) -> JobStatus {
-        let mut latest = JobStatus { program: submission.spec.program.name.clone(), ..JobStatus::default() };
+        let mut latest = lockstep_node::describe(&submission.spec, JobStatus::default());
         let sender = self.sender.clone();
         self.in_background(move |client| {
-            let job = client.submit(submission)?;
+            let job = job::submit_to_follow(client, submission)?.id;
             let last = client.wait(&job, |status, link| {
                 let mut events =
                     link.map(Event::PageLink).into_iter().chain([Event::Status(status.clone().into())]);

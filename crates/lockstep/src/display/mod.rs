@@ -5,6 +5,7 @@ mod status;
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use lockstep_node::PageLink;
@@ -28,6 +29,15 @@ pub fn result(line: impl Display) -> Result<()> {
 /// Writes a line to standard error, in one piece, since other processes may share it.
 pub fn note(line: impl Display) {
     logging::say(Level::INFO, line.to_string());
+}
+
+pub fn warning(what: impl Display) {
+    logging::say(Level::WARN, format!("warning: {what}"));
+}
+
+/// Gives a time in UTC, such as `2031-05-04T02:00:00Z`.
+pub fn moment(unix_seconds: f64) -> impl Display {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix_seconds as u64))
 }
 
 pub fn error(what: impl Display) {

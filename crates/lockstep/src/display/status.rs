@@ -1,9 +1,9 @@
 //! A job's or a cluster's status, as text.
 
 use indicatif::{HumanBytes, HumanCount};
-use lockstep_protocol::{ClusterStatus, JobStatus, Seconds};
+use lockstep_protocol::{ClusterStatus, JobStatus, OptionValue, Seconds};
 
-use super::{state_and_reason, superstep, table, unsaved};
+use super::{moment, state_and_reason, superstep, table, unsaved};
 
 /// For a job that is done: where its time went.
 pub fn summary(status: &JobStatus) -> String {
@@ -16,7 +16,8 @@ pub fn job_text(status: &JobStatus) -> String {
     let checkpoint = status.checkpoint_superstep.map_or("none".into(), |at| format!("at superstep {at}"));
     let position =
         format!("superstep\t{}; last checkpoint {checkpoint}{}", superstep(status), unsaved(status));
-    let text = table(&headline, [position].iter().chain(&facts(status)).map(|fact| format!("  {fact}")));
+    let facts = request(status).into_iter().chain([position]).chain(facts(status));
+    let text = table(&headline, facts.map(|fact| format!("  {fact}")));
     if status.workers.is_empty() {
         return text;
     }
@@ -48,6 +49,20 @@ pub fn cluster_text(status: &ClusterStatus) -> String {
         table("WORKER\tADDRESS\tTHREADS\tMEMORY\tJOB", workers),
         table("JOB\tPROGRAM\tSUPERSTEP\tTIME\tSTATE", jobs)
     )
+}
+
+/// What was asked for and when, in the form of [`facts`]. Options that are unset or off are left out.
+fn request(status: &JobStatus) -> [String; 4] {
+    let options = Vec::from_iter(status.options.iter().filter_map(|(name, value)| match value {
+        None | Some(OptionValue::Flag(false)) => None,
+        Some(value) => Some(format!("{name}={value}")),
+    }));
+    [
+        format!("submitted\t{}", moment(status.submitted_unix_seconds)),
+        format!("input\t{}", status.input),
+        format!("output\t{}", status.output),
+        format!("options\t{}", options.join(" ")),
+    ]
 }
 
 /// Each is a label and a text, with a tab between.

@@ -3,19 +3,21 @@
 //! Every request is safe to repeat, so a call simply asks whoever seems to lead until one answers.
 
 mod finder;
+mod log_check;
 
 use std::io;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{
-    Beacon, ClusterStatus, CodeKind, CoordinatorId, FromCoordinator, JobHistory, JobId, JobSpec, JobStatus,
-    Reply, Request, ToCoordinator, VERSION, channel,
+    Beacon, ClusterStatus, CodeKind, CoordinatorId, Finding, FromCoordinator, JobHistory, JobId, JobSpec,
+    JobState, JobStatus, Reply, Request, SubmissionKey, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::Stream;
 use lockstep_store::{Bytes, Store, code};
 
 use self::finder::Finder;
+use self::log_check::LogCheck;
 use crate::{Error, connection, host, http};
 
 /// Long enough for a standby to take over, at the default failure timeout.
@@ -32,12 +34,22 @@ const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 const SHORTEST_RETRY_DELAY: Duration = Duration::from_millis(2);
 const LONGEST_RETRY_DELAY: Duration = Duration::from_millis(250);
 
+/// The remedy for a job that has ended without leaving what the user wants.
+pub const RUN_ANEW: &str = "a job runs only once, so to compute it anew, submit it under another --job-id";
+
 pub struct Submission {
     /// `None` draws a new one.
     pub id: Option<JobId>,
     pub spec: JobSpec,
     /// What the spec names by [`code::hash`], if anything. It is in the store before the job is in the log.
     pub code: Option<Bytes>,
+}
+
+/// A job that is in the log.
+pub struct Submitted {
+    pub id: JobId,
+    /// The job's status, if an earlier submission had put it there and this one has started nothing.
+    pub earlier: Option<JobStatus>,
 }
 
 /// Where the leader shows a job, or the cluster.
@@ -78,15 +90,17 @@ impl Client {
     }
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
-    pub fn submit(&mut self, submission: Submission) -> Result<JobId, Error> {
+    pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
         let Submission { id, spec, code } = submission;
         let id = id.unwrap_or_else(|| JobId(format!("job-{:012x}", host::random() >> 16)));
         id.check().map_err(Error::Refused)?;
         if let Some(code) = code {
             self.upload_code(&id, &code)?;
         }
-        match self.call(Request::Submit(id.clone(), Box::new(spec)), Some(CHANGE_PATIENCE)) {
-            Ok(Reply::Submitted) => Ok(id),
+        let request = Request::Submit(id.clone(), Box::new(spec), SubmissionKey(host::random()));
+        match self.call(request, Some(CHANGE_PATIENCE)) {
+            Ok(Reply::Submitted) => Ok(Submitted { id, earlier: None }),
+            Ok(Reply::SubmittedBefore(status)) => Ok(Submitted { id, earlier: Some(*status) }),
             Ok(other) => Err(unexpected(&other)),
             Err(Error::Unavailable(why)) => Err(Error::Unavailable(format!(
                 "{why}. To be sure of one job, submit again with --job-id {id}"
@@ -121,18 +135,60 @@ impl Client {
         }
     }
 
-    /// Shows about ten statuses a second, and the last at once. Gives the last, or the one that
+    /// Shows about ten statuses a second until the job has ended. Gives the last, or the one that
     /// `on_status` breaks at. It waits for a coordinator for as long as it takes, and the link follows the leader.
+    ///
+    /// A job that is done is given with a `reason` if its output is not there: see [`Client::output_fault`].
     pub fn wait(
         &mut self,
         job: &JobId,
         mut on_status: impl FnMut(&JobStatus, Option<PageLink>) -> ControlFlow<()>,
     ) -> Result<JobStatus, Error> {
         let mut status = self.call_about(job, Request::Status, None)?;
-        while on_status(&status, self.link(Some(job))).is_continue() && !status.state.has_ended() {
+        loop {
+            if status.state == JobState::Done {
+                status.reason = self.output_fault(job)?;
+            }
+            if on_status(&status, self.link(Some(job))).is_break() || status.state.has_ended() {
+                return Ok(status);
+            }
             status = self.call_about(job, Request::Watch, None)?;
         }
-        Ok(status)
+    }
+
+    /// For a job that is done: why its output cannot be relied on, unless it is still as it was published.
+    /// The coordinator looks, so this process need not reach the output's storage.
+    pub fn output_fault(&mut self, job: &JobId) -> Result<Option<String>, Error> {
+        let mut first_failure = None;
+        loop {
+            match self.check(Request::CheckOutput(job.clone()), None)? {
+                Finding::Unchanged => return Ok(None),
+                Finding::Changed(how) => return Ok(Some(format!("{how}; {RUN_ANEW}"))),
+                Finding::Unknown(why) => {
+                    if first_failure.is_none() {
+                        tracing::warn!("cannot yet check the output of job {job}: {why}; trying again");
+                    }
+                    if first_failure.get_or_insert_with(Instant::now).elapsed() > CHANGE_PATIENCE {
+                        return Ok(Some(format!(
+                            "the coordinator cannot check that its output is there: {why}"
+                        )));
+                    }
+                    std::thread::sleep(LONGEST_RETRY_DELAY);
+                }
+            }
+        }
+    }
+
+    /// For a job that is done: whether its input is still the files that it read.
+    pub fn check_input(&mut self, job: &JobId) -> Result<Finding, Error> {
+        self.check(Request::CheckInput(job.clone()), Some(CHANGE_PATIENCE))
+    }
+
+    fn check(&mut self, request: Request, patience: Option<Duration>) -> Result<Finding, Error> {
+        match self.call(request, patience)? {
+            Reply::Checked(finding) => Ok(finding),
+            other => Err(unexpected(&other)),
+        }
     }
 
     /// Gives the job's last status once it has ended: cancelled, or failed if that came first.
@@ -158,7 +214,10 @@ impl Client {
         let began = Instant::now();
         let mut trouble = "none has announced itself there".to_owned();
         let mut has_looked = false;
+        let mut log_check = LogCheck::new();
         loop {
+            // A process that turns this one away is alive, and its refusal says more than the log could.
+            let mut is_turned_away = false;
             if let Some(leader) = self.finder.leader().cloned() {
                 check_version(&request, &leader)?;
                 let reply_patience =
@@ -176,7 +235,10 @@ impl Client {
                             leader.address
                         )));
                     }
-                    Err(error) => trouble = format!("the last leader, at {}: {error}", leader.address),
+                    Err(error) => {
+                        is_turned_away = error.is_refusal();
+                        trouble = format!("the last leader, at {}: {error}", leader.address);
+                    }
                 }
             }
             if std::mem::replace(&mut has_looked, true) {
@@ -190,6 +252,9 @@ impl Client {
                 }
                 Err(error) => trouble = error.to_string(),
                 Ok(()) => {}
+            }
+            if !is_turned_away && let Some(fault) = log_check.poll(self.finder.store()) {
+                return Err(Error::Refused(format!("no coordinator answers, and {fault}")));
             }
             // A store that has never named a coordinator is more likely a slip than an outage.
             let patience =
@@ -250,7 +315,7 @@ impl Client {
 
 /// A user's binary is built apart from its cluster, which could not even read the request of another version.
 fn check_version(request: &Request, leader: &Beacon) -> Result<(), Error> {
-    let Request::Submit(_, spec) = request else { return Ok(()) };
+    let Request::Submit(_, spec, _) = request else { return Ok(()) };
     if leader.version != VERSION && spec.program.code.is_some_and(|code| code.kind == CodeKind::Executable) {
         return Err(Error::Refused(format!(
             "this program speaks protocol {VERSION}, and the cluster {}; build it with the cluster's version \

@@ -89,7 +89,7 @@ fn apply(world: &World, cluster: usize, entry: Entry, memories_in_sight: &[u64])
 fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
     let plan = &world.scenario.jobs[job.index];
     ensure!(job.end.is_none(), "{event:?} is logged after the job's end");
-    let is_of_ending = matches!(event, JobEvent::Stopping { .. } | JobEvent::Published | JobEvent::Ended);
+    let is_of_ending = matches!(event, JobEvent::Stopping { .. } | JobEvent::Published(_) | JobEvent::Ended);
     ensure!(job.is_active() || is_of_ending, "{event:?} is logged after the job's fate was decided");
     match event {
         JobEvent::Started(start) => {
@@ -138,7 +138,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             (job.commit, job.decided_at) = (Some(commit), Some(world.now()));
             world.see(Seen::Committed);
         }
-        JobEvent::Published => {
+        JobEvent::Published(_) => {
             ensure!(job.has_published_success, "the log says published, but there is no _SUCCESS");
         }
         JobEvent::Stopping { reason, .. } => {

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, ClusterStatus, JobHistory, JobId, JobState, JobStatus, Reply, Request, Usage, WorkerInfo,
-    WorkerStatus,
+    Attempt, ClusterStatus, Finding, JobHistory, JobId, JobState, JobStatus, Reply, Request, Usage,
+    WorkerInfo, WorkerStatus,
 };
 use lockstep_store::Error;
 
@@ -24,7 +24,7 @@ use crate::job::Job;
 use crate::job::history::{self, Historian};
 use crate::ledger::{Entry, JobRecord, Ledger, Stage};
 use crate::log::{Log, Ticket};
-use crate::{ConnectionId, Tick};
+use crate::{ConnectionId, Tick, describe, fingerprint};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -54,6 +54,7 @@ struct Caller {
     since: Tick,
     vetting: Option<Task<Result<(), Error>>>,
     recalling: Option<Task<Result<JobHistory, Error>>>,
+    checking: Option<Task<Finding>>,
     ticket: Option<Ticket>,
 }
 
@@ -78,6 +79,7 @@ impl Desk {
                 since: self.io.now(),
                 vetting: None,
                 recalling: None,
+                checking: None,
                 ticket: None,
             },
         );
@@ -145,8 +147,18 @@ impl Caller {
 
     fn rule(&mut self, io: &Io, view: &View, ledger: &Ledger) -> Ruling {
         let id = match &self.request {
-            Request::Submit(id, spec) => {
-                return submission::rule(io, view.config, ledger, id, spec, self.since, &mut self.vetting);
+            Request::Submit(id, spec, key) => {
+                return match ledger.jobs.get(id) {
+                    Some(record) => Ruling::Tell(submission::rule_again(view, record, spec, *key)),
+                    None => submission::rule(
+                        io,
+                        view.config,
+                        ledger,
+                        (id, spec, *key),
+                        self.since,
+                        &mut self.vetting,
+                    ),
+                };
             }
             Request::Cluster => {
                 return Ruling::Tell(Reply::Cluster {
@@ -154,12 +166,19 @@ impl Caller {
                     in_doubt: view.in_doubt,
                 });
             }
-            Request::Status(id) | Request::Watch(id) | Request::Cancel(id) | Request::History(id) => id,
+            Request::Status(id)
+            | Request::Watch(id)
+            | Request::Cancel(id)
+            | Request::History(id)
+            | Request::CheckOutput(id)
+            | Request::CheckInput(id) => id,
         };
         let Some(record) = ledger.jobs.get(id) else { return Ruling::TellIfStillLeading(Reply::NoSuchJob) };
         let is_open = record.stage != Stage::Ended;
         match self.request {
             Request::History(_) => self.rule_history(io, view, record),
+            Request::CheckOutput(_) => self.rule_check(|| fingerprint::check_output(io, record)),
+            Request::CheckInput(_) => self.rule_check(|| fingerprint::check_input(io, record)),
             Request::Cancel(_) if record.commit.is_some() || record.tally.status.state == JobState::Done => {
                 Ruling::Tell(Reply::Refused(format!("job {id} cannot be cancelled: its output is committed")))
             }
@@ -169,6 +188,15 @@ impl Caller {
                 status: Box::new(view.job(record)),
                 in_doubt: view.in_doubt && is_open,
             }),
+        }
+    }
+
+    /// A deposed leader may not know yet that the job is done, so its failure to check is not final.
+    fn rule_check(&mut self, start: impl FnOnce() -> Task<Finding>) -> Ruling {
+        match self.checking.get_or_insert_with(start).poll().cloned() {
+            None => Ruling::Wait,
+            Some(unknown @ Finding::Unknown(_)) => Ruling::TellIfStillLeading(Reply::Checked(unknown)),
+            Some(finding) => Ruling::Tell(Reply::Checked(finding)),
         }
     }
 
@@ -196,7 +224,7 @@ impl View<'_> {
     fn job(&self, record: &JobRecord) -> JobStatus {
         let open = self.jobs.iter().find(|job| *job.id() == record.id);
         let status = open.map_or_else(|| record.tally.status.clone(), |job| job.status(self.membership));
-        JobStatus { attempt: status.attempt.max(Attempt(1)), ..status }
+        describe(&record.spec, JobStatus { attempt: status.attempt.max(Attempt(1)), ..status })
     }
 
     fn cluster(&self, ledger: &Ledger) -> ClusterStatus {

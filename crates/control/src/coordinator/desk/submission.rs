@@ -2,34 +2,46 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobId, JobKey, JobSpec, Reply, check_worker_counts};
+use lockstep_protocol::{JobId, JobKey, JobSpec, Reply, SubmissionKey, check_worker_counts};
 use lockstep_store::Error;
 
-use super::Ruling;
+use super::{Ruling, View};
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::retention::check_spared;
 use crate::io::{Io, Task};
-use crate::ledger::{Entry, Ledger};
+use crate::ledger::{Entry, JobRecord, Ledger};
 use crate::output::{Output, claim};
 
 /// If the output's store is too slow to vet, the job is accepted, and its claim has the last word.
 const VETTING_PATIENCE: Duration = Duration::from_secs(2);
 
+/// For an id that is in the log already.
+pub(super) fn rule_again(
+    view: &View,
+    record: &JobRecord,
+    spec: &JobSpec,
+    submission: SubmissionKey,
+) -> Reply {
+    if record.spec != *spec {
+        let what = if record.spec.program.code == spec.program.code { "options" } else { "code" };
+        Reply::Refused(format!("job {} exists, with other {what}; choose another id", record.id))
+    } else if record.submission == submission {
+        Reply::Submitted
+    } else {
+        Reply::SubmittedBefore(Box::new(view.job(record)))
+    }
+}
+
+/// For an id that is not in the log.
 pub(super) fn rule(
     io: &Io,
     config: &Config,
     ledger: &Ledger,
-    id: &JobId,
-    spec: &JobSpec,
+    (id, spec, submission): (&JobId, &JobSpec, SubmissionKey),
     since: Tick,
     vetting: &mut Option<Task<Result<(), Error>>>,
 ) -> Ruling {
-    if let Some(record) = ledger.jobs.get(id) {
-        let what = if record.spec.program.code == spec.program.code { "options" } else { "code" };
-        let other = || Reply::Refused(format!("job {id} exists, with other {what}; choose another id"));
-        return Ruling::Tell(if record.spec == *spec { Reply::Submitted } else { other() });
-    }
     let checked = id
         .check()
         .and(check_worker_counts(spec.workers, spec.min_workers))
@@ -47,6 +59,7 @@ pub(super) fn rule(
         _ => Ruling::Log(Entry::Submitted {
             id: id.clone(),
             key: JobKey(io.nonce()),
+            submission,
             spec: Box::new(spec.clone()),
             unix_seconds: config.unix_seconds(io),
         }),

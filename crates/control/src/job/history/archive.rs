@@ -8,7 +8,7 @@ use lockstep_store::Error;
 
 use crate::io::{Io, Pending};
 use crate::ledger::JobRecord;
-use crate::sealed::{seal, unseal};
+use crate::sealed::{Unreadable, seal, unseal};
 
 /// Padded to this, so that the order of names is that of terms.
 const TERM_DIGITS: usize = 10;
@@ -53,9 +53,14 @@ impl Shelf {
         objects.sort_by(|a, b| b.path.cmp(&a.path));
         for object in objects {
             match store.get(&object.path).await.map(|bytes| unseal(self.key.0, &bytes)) {
-                Ok(Some(history)) => return Ok(Some(history)),
+                Ok(Ok((_, history))) => return Ok(Some(history)),
                 Err(error @ Error::Unavailable(_)) => return Err(error),
-                _ => tracing::warn!("{} is damaged or gone, and is passed over", object.path),
+                Ok(Err(Unreadable::Damaged)) | Err(_) => {
+                    tracing::warn!("{} is damaged or gone, and is passed over", object.path)
+                }
+                Ok(Err(_)) => {
+                    tracing::warn!("{} is from another version of Lockstep, and is passed over", object.path)
+                }
             }
         }
         Ok(None)

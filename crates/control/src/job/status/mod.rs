@@ -1,9 +1,11 @@
 //! What users are told of a job while it lasts. Nothing here decides anything.
 
+mod description;
 mod meter;
 pub(crate) mod narrator;
 mod unsaved;
 
+pub use self::description::describe;
 pub(super) use self::meter::Meter;
 pub(super) use self::narrator::Narrator;
 pub(super) use self::unsaved::Unsaved;

@@ -29,6 +29,8 @@ pub struct World {
     pub coordinators: Vec<Process<Coordinator>>,
     pub workers: Vec<Process<Worker>>,
     pub executors: BTreeMap<usize, Executor>,
+    /// The reason of each coordinator that has given up.
+    pub exits: BTreeMap<usize, String>,
     /// Coordinators that workers cannot reach, and ones that cannot reach any store.
     pub cut_from_workers: Vec<usize>,
     pub cut_from_stores: Vec<usize>,
@@ -186,7 +188,11 @@ impl World {
                 self.freeze_after = self.freeze_after.map(|left| left - u32::from(index == 0));
                 self.perform_for_coordinator(index, id, operation);
             }
-            coordinator::Action::Exit(_) | coordinator::Action::Leave => self.kill_coordinator(index),
+            coordinator::Action::Exit(reason) => {
+                self.exits.insert(index, reason);
+                self.kill_coordinator(index);
+            }
+            coordinator::Action::Leave => self.kill_coordinator(index),
         }
     }
 

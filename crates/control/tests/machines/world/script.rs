@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     AttemptPlan, CheckpointId, CheckpointPart, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat,
-    PartitionId, Phase, ProgramSpec, Reply, Request, SavedFile, Trouble,
+    PartitionId, Phase, ProgramSpec, Reply, Request, SavedFile, SubmissionKey, Trouble,
 };
 
 use super::{Executor, SECOND, World};
 
 /// Long enough for all that does not wait for a timeout.
 pub const MOMENT: Duration = Duration::from_millis(400);
+
+pub const SUBMISSION: SubmissionKey = SubmissionKey(1);
 
 pub fn id(name: &str) -> JobId {
     JobId(name.into())
@@ -66,7 +68,7 @@ impl World {
     }
 
     pub fn submit(&mut self, name: &str, spec: JobSpec) -> Reply {
-        let reply = self.ask(Request::Submit(id(name), spec.into()));
+        let reply = self.ask(Request::Submit(id(name), spec.into(), SUBMISSION));
         self.run(MOMENT);
         reply
     }

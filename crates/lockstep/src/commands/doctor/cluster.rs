@@ -31,7 +31,7 @@ pub(super) fn check(args: &DoctorArgs, id: JobId, report: &mut Report) -> Result
     let present = await_workers(&mut client, url)?;
     let interrupted = catch_signals()?;
     let submission = Submission { id: Some(id.clone()), spec: spec(args, &id), code: None };
-    let job = report.job.insert(client.submit(submission)?);
+    let job = report.job.insert(client.submit(submission)?.id);
     let status = follow(&mut client, job, &interrupted).inspect_err(|_| {
         within(TIDYING_PATIENCE, move || client.cancel(&id));
     })?;

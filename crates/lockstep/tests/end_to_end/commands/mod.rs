@@ -3,5 +3,6 @@
 mod doctor;
 mod jobs;
 mod local_cluster;
+mod resubmission;
 mod retention;
 mod usage;

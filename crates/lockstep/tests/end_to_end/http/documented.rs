@@ -21,6 +21,8 @@ fn documented(heading: &str, header: &str) -> BTreeSet<String> {
 /// Spelled as the page does: `seconds.total`, `workers[].name`.
 fn fields(value: &Value, path: &str) -> BTreeSet<String> {
     match value {
+        // Its names depend on the program.
+        Value::Object(_) if path.ends_with("options") => [path.to_owned()].into(),
         Value::Object(object) => (object.iter())
             .flat_map(|(name, value)| fields(value, format!("{path}.{name}").trim_start_matches('.')))
             .collect(),

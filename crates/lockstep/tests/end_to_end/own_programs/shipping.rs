@@ -195,6 +195,7 @@ fn a_users_binary_does_not_submit_to_a_cluster_of_another_version() {
         version: VERSION ^ 1,
         url: String::new(),
         has_left: false,
+        log_length: 0,
     };
     site.store("store").put(&Beacon::path(coordinator), beacon.encode().into()).unwrap();
     spawn(&site, &binary("katz"), "submit --store store --input in --output out --alpha 0.1")

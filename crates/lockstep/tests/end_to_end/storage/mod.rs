@@ -9,4 +9,5 @@ mod checkpoints;
 mod clocks;
 mod damage;
 mod full_disks;
+mod log_faults;
 mod outages;

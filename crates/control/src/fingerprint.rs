@@ -1,0 +1,92 @@
+//! Whether a job's output and input are still the files that it wrote and read.
+//!
+//! The log holds a fingerprint of each. It is made from names, sizes and the store's versions, so checking it
+//! takes one listing and reads no content. A file that is rewritten with the same bytes may count as changed.
+
+use std::time::Duration;
+
+use lockstep_protocol::Finding;
+use lockstep_store::{Error, Object};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::io::{Answer, Io, Operation, Task};
+use crate::ledger::{Fingerprint, JobRecord};
+use crate::output::Output;
+use crate::output::commit::SUCCESS;
+
+/// Listing some kinds of input reads much of them, and a client waits only so long for a reply.
+const INPUT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The job's own output is left out, since it may lie in the input's folder.
+pub(crate) fn of_input(mut files: Vec<Object>, output_url: &str) -> Fingerprint {
+    files.retain(|file| !file.path.strip_prefix(output_url).is_some_and(|rest| rest.starts_with('/')));
+    of(&files)
+}
+
+/// The number of files is that of the commit, so a part that is removed even before this listing is missed later.
+pub(crate) async fn of_published(io: &Io, output: &Output, parts: u64) -> Fingerprint {
+    let mut retries = io.retries();
+    loop {
+        match output_files(io, output).await {
+            Ok(files) => return Fingerprint { files: parts + 1, ..of(&files) },
+            Err(error) => retries.after(&error).await,
+        }
+    }
+}
+
+pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
+    let (published, url) = (record.published, record.spec.output.clone());
+    Task::start(io, |io| async move {
+        let Some(published) = published else { return Finding::Unknown("the job is not done".to_owned()) };
+        let output = Output::at(&url).expect("a submission's output has been checked");
+        let files = match output_files(&io, &output).await {
+            Ok(files) => files,
+            Err(error) => return Finding::Unknown(error.to_string()),
+        };
+        let (found, expected) = (files.len() as u64, published.files);
+        let how = match found {
+            _ if of(&files) == published => return Finding::Unchanged,
+            0 => "is gone".to_owned(),
+            _ if !files.iter().any(|file| file.path == SUCCESS) => {
+                format!("is incomplete: {SUCCESS} is gone")
+            }
+            _ if found < expected => {
+                format!(
+                    "is incomplete or has been replaced: it has {found} files, and the job wrote {expected}"
+                )
+            }
+            _ => "has been replaced or changed since the job wrote it".to_owned(),
+        };
+        Finding::Changed(format!("its output {url} {how}"))
+    })
+}
+
+pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
+    let (read, spec) = (record.start.as_ref().map(|start| start.input), record.spec.clone());
+    Task::start(io, |io| async move {
+        let Some(read) = read else { return Finding::Unknown("the job has not started".to_owned()) };
+        let url = &spec.input.edges;
+        match io.start(Operation::ListInput(spec.input.clone())).within(&io, INPUT_PATIENCE).await {
+            Some(Ok(Answer::Input { files, .. })) => match of_input(files, &spec.output) == read {
+                true => Finding::Unchanged,
+                false => Finding::Changed(format!("its input has changed since it read {url}")),
+            },
+            Some(Ok(other)) => panic!("the driver answered a listing with {other:?}"),
+            Some(Err(error)) => Finding::Unknown(error.to_string()),
+            None => Finding::Unknown(format!("listing {url} takes too long")),
+        }
+    })
+}
+
+/// Other tools leave hidden files in a folder, such as `.DS_Store` or `_metadata`, and readers skip them.
+async fn output_files(io: &Io, output: &Output) -> Result<Vec<Object>, Error> {
+    let mut files = output.files(io).await?;
+    files.retain(|file| file.path == SUCCESS || !file.path.starts_with(['.', '_']));
+    Ok(files)
+}
+
+/// The order of the files does not matter.
+fn of(files: &[Object]) -> Fingerprint {
+    let hash = |file: &Object| xxh3_64(format!("{}\0{}\0{}", file.path, file.bytes, file.version).as_bytes());
+    Fingerprint { files: files.len() as u64, digest: files.iter().map(hash).fold(0, u64::wrapping_add) }
+}

@@ -1,0 +1,73 @@
+//! The part of a job's status that says what was asked for. It comes from the spec, so no tally repeats it.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use lockstep_protocol::OptionValue::{self, Count, Flag, Text};
+use lockstep_protocol::{Ids, InputSpec, JobSpec, JobStatus};
+use lockstep_store::mask_credentials;
+
+/// The value of a parameter is hidden if its name, without dashes and underscores, ends in one of these.
+const SECRET_NAMES: [&str; 8] =
+    ["secret", "password", "token", "credential", "credentials", "apikey", "accesskey", "secretkey"];
+
+/// Fills in the program, the input, the output and the options, with credentials masked.
+pub fn describe(spec: &JobSpec, status: JobStatus) -> JobStatus {
+    JobStatus {
+        program: spec.program.name.clone(),
+        input: mask_credentials(&spec.input.edges),
+        output: mask_credentials(&spec.output),
+        options: options(spec),
+        ..status
+    }
+}
+
+/// The patterns name every field, so that a new option cannot be forgotten here.
+fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
+    let JobSpec {
+        program,
+        input: InputSpec { edges: _, vertices, initial: _, undirected, columns, header, ids },
+        output: _,
+        output_format,
+        workers,
+        min_workers,
+        checkpoint_every,
+        combine,
+        strict,
+        exchange,
+        vertex_timeout,
+        checkup: _,
+        prepare: _,
+    } = spec;
+    let word = |variant: &dyn Debug| Text(format!("{variant:?}").to_lowercase());
+    let of_job = [
+        ("vertices", vertices.as_deref().map(mask_credentials).map(Text)),
+        ("undirected", Some(Flag(*undirected))),
+        ("columns", (!columns.is_empty()).then(|| Text(columns.join(",")))),
+        ("header", header.map(Flag)),
+        ("ids", Some(word(ids))),
+        ("output_format", Some(word(output_format))),
+        ("workers", workers.map(|count| Count(count.into()))),
+        ("min_workers", min_workers.map(|count| Count(count.into()))),
+        ("checkpoint_every", checkpoint_every.map(Count)),
+        ("no_combiner", Some(Flag(!combine))),
+        ("strict", Some(Flag(*strict))),
+        ("exchange", exchange.map(|exchange| word(&exchange))),
+        ("vertex_timeout", vertex_timeout.map(|timeout| Text(format!("{}s", timeout.as_secs_f64())))),
+    ];
+    let mut options = BTreeMap::from_iter(of_job.map(|(name, value)| (name.to_owned(), value)));
+    for (name, text) in &program.parameters {
+        let key = if options.contains_key(name) { format!("param.{name}") } else { name.clone() };
+        options.insert(key, Some(Text(shown_parameter(name, text))));
+    }
+    options
+}
+
+/// Only the program knows a parameter's type, so its value stays text.
+fn shown_parameter(name: &str, text: &str) -> String {
+    let name = name.to_lowercase().replace(['-', '_'], "");
+    if SECRET_NAMES.iter().any(|secret| name.ends_with(secret)) {
+        return "***".to_owned();
+    }
+    mask_credentials(&text.replace(Ids::String.separator(), ","))
+}

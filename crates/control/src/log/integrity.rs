@@ -1,0 +1,105 @@
+//! Checks that the log in the store is whole.
+//!
+//! A reader stops at the first empty position, so it would take a hole for the end of the log. A position is
+//! known to have been written if a later one exists, if this coordinator has seen it, or if a leader's beacon
+//! gives the log a greater length.
+//!
+//! Invariant: a position is called missing only after a get that began after that evidence was in hand. An
+//! append that races with a check, or a listing that is out of date, can therefore cause no false alarm.
+
+use std::collections::BTreeMap;
+
+use lockstep_protocol::Beacon;
+use lockstep_store::{Bytes, Error};
+
+use super::link::{self, Cursor, Evidence};
+use super::{FOLDER, MOST_READS_AT_ONCE, path};
+use crate::io::Io;
+
+/// The store's version of the object at each position, as of one scrub.
+pub(super) type Versions = BTreeMap<u64, String>;
+
+/// Finds any missing object, and any of those with `checksums` that has been damaged or replaced. It lists the
+/// log, and reads only the objects whose versions are not those of the scrub `before`.
+pub(super) async fn scrub(
+    io: &Io,
+    store_url: &str,
+    checksums: &[u64],
+    before: &Versions,
+) -> Result<Versions, Error> {
+    let listing = io.store(store_url).list(FOLDER);
+    let announced = announced_length(io, store_url).await?;
+    let versions: Versions =
+        listing.await?.into_iter().filter_map(|it| Some((position_of(&it.path)?, it.version))).collect();
+    let (seen, last_listed) = (checksums.len() as u64, versions.keys().next_back().copied());
+    let length = last_listed.map_or(0, |last| last + 1).max(seen).max(announced);
+    let mut suspects = (0..length).filter(|position| match versions.get(position) {
+        Some(version) => *position < seen && before.get(position) != Some(version),
+        None => true,
+    });
+    loop {
+        let batch = suspects.by_ref().take(MOST_READS_AT_ONCE as usize);
+        let gets = Vec::from_iter(batch.map(|position| (position, find(io, store_url, &path(position)))));
+        if gets.is_empty() {
+            break;
+        }
+        for (position, get) in gets {
+            let Some(bytes) = get.await? else {
+                let evidence = match versions.range(position + 1..).next() {
+                    Some((later, _)) => Evidence::LaterEntry(*later),
+                    None if position < announced => Evidence::Beacon(announced),
+                    None => Evidence::ReadBefore,
+                };
+                return Err(link::missing(store_url, position, evidence));
+            };
+            if let Some(checksum) = checksums.get(position as usize)
+                && Cursor::after(store_url, &checksums[..position as usize]).verify(&bytes)?.checksum
+                    != *checksum
+            {
+                return Err(link::replaced(store_url, position));
+            }
+        }
+    }
+    Ok(versions)
+}
+
+/// Fails if the position is a hole. A takeover waits for this, so it does not list the log, which may be long.
+pub(super) async fn check_not_a_hole(io: &Io, store_url: &str, position: u64) -> Result<(), Error> {
+    let next = find(io, store_url, &path(position + 1));
+    let evidence = match (announced_length(io, store_url).await?, next.await?) {
+        (_, Some(_)) => Evidence::LaterEntry(position + 1),
+        (length, None) if length > position => Evidence::Beacon(length),
+        _ => return Ok(()),
+    };
+    let found = find(io, store_url, &path(position)).await?;
+    found.map(drop).ok_or_else(|| link::missing(store_url, position, evidence))
+}
+
+/// The greatest length that a leader's beacon gives the log. Beacons outlive their owners until a later leader
+/// deletes them, and that leader's own then gives a greater length.
+async fn announced_length(io: &Io, store_url: &str) -> Result<u64, Error> {
+    let beacons = io.store(store_url).list(Beacon::FOLDER).await?;
+    let mut length = 0;
+    for get in Vec::from_iter(beacons.iter().map(|beacon| find(io, store_url, &beacon.path))) {
+        let beacon = get.await?.and_then(|bytes| Beacon::decode(&bytes));
+        length = length.max(beacon.map_or(0, |beacon| beacon.log_length));
+    }
+    Ok(length)
+}
+
+/// Starts a get at once. An object that does not exist gives `None`.
+fn find(io: &Io, store_url: &str, path: &str) -> impl Future<Output = Result<Option<Bytes>, Error>> + use<> {
+    let get = io.store(store_url).get(path);
+    async {
+        match get.await {
+            Err(Error::NotFound(_)) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+}
+
+/// `None` for another file in the folder, such as an editor's backup of an entry.
+fn position_of(object_path: &str) -> Option<u64> {
+    let position = object_path.strip_prefix(FOLDER)?.strip_prefix('/')?.parse().ok()?;
+    (position < u64::MAX && path(position) == object_path).then_some(position)
+}

@@ -1,0 +1,122 @@
+//! The object at one position of the log, and what to tell the user when it is missing or unreadable.
+//!
+//! The objects form a hash chain: each holds the checksum of the one before it. An object from another store's
+//! log is therefore refused, even at its own position.
+
+use lockstep_protocol::Beacon;
+use lockstep_store::{Bytes, Error};
+use serde::{Deserialize, Serialize};
+
+use super::path;
+use crate::ledger::Entry;
+use crate::sealed::{FORMAT, Unreadable, seal, unseal_strictly};
+
+const REMEDY: &str = "restore it from a backup, or start the cluster on a new store";
+
+/// It is sealed with its position.
+#[derive(Serialize, Deserialize)]
+struct Body {
+    /// Lets a writer recognise its own object after a lost reply.
+    nonce: u64,
+    /// The checksum of the object before this one, or 0 for the first.
+    previous: u64,
+    entries: Vec<Entry>,
+}
+
+/// An object that has been verified or written.
+pub(super) struct Link {
+    pub checksum: u64,
+    pub entries: Vec<Entry>,
+}
+
+/// An object that [`decode`] reads at this position, for tests of the encoding. It is part of no chain.
+pub fn encode(position: u64, entries: Vec<Entry>) -> Bytes {
+    Cursor { store_url: String::new(), position, previous: 0 }.encode(0, entries).1
+}
+
+/// The entries in the object at one position, or `None` if it cannot be read.
+pub fn decode(position: u64, bytes: &[u8]) -> Option<Vec<Entry>> {
+    unseal_strictly::<Body>(position, bytes).ok().map(|(_, body)| body.entries)
+}
+
+/// A position in one store's log, with the checksum of the object before it.
+#[derive(Clone)]
+pub(super) struct Cursor {
+    pub store_url: String,
+    pub position: u64,
+    previous: u64,
+}
+
+impl Cursor {
+    /// The position that follows the objects with these checksums.
+    pub fn after(store_url: &str, checksums: &[u64]) -> Cursor {
+        let previous = checksums.last().copied().unwrap_or(0);
+        Cursor { store_url: store_url.to_owned(), position: checksums.len() as u64, previous }
+    }
+
+    pub fn advance(&mut self, link: &Link) {
+        (self.position, self.previous) = (self.position + 1, link.checksum);
+    }
+
+    pub fn encode(&self, nonce: u64, entries: Vec<Entry>) -> (Link, Bytes) {
+        let body = Body { nonce, previous: self.previous, entries };
+        let (checksum, bytes) = seal(self.position, &body);
+        (Link { checksum, entries: body.entries }, bytes.into())
+    }
+
+    pub fn verify(&self, bytes: &[u8]) -> Result<Link, Error> {
+        let Cursor { store_url, position, .. } = self;
+        let what = match unseal_strictly::<Body>(*position, bytes) {
+            Ok((checksum, Body { previous, entries, .. })) if previous == self.previous => {
+                return Ok(Link { checksum, entries });
+            }
+            Ok(_) => format!(
+                "does not follow the entry before it, so one of the two is from another store; {REMEDY}"
+            ),
+            Err(Unreadable::Damaged) => format!("is damaged, truncated or misplaced; {REMEDY}"),
+            Err(Unreadable::Unversioned) => format!(
+                "was written by an early version of Lockstep, whose log had no format number, and this \
+                 version reads only format {FORMAT}; finish its jobs with that version, and give this one a \
+                 new store"
+            ),
+            Err(Unreadable::OtherFormat(format)) => format!(
+                "is in format {format}, and this version of Lockstep reads only format {FORMAT}; use the {} \
+                 version that wrote it, or give this one a new store",
+                if format > FORMAT { "newer" } else { "older" }
+            ),
+            Err(Unreadable::Unknown(what)) => format!(
+                "holds something that this version of Lockstep does not know ({what}); use the newer version \
+                 that wrote it, or give this one a new store"
+            ),
+        };
+        Err(fault(store_url, *position, &what))
+    }
+}
+
+/// Why a position that is empty is known to have been written.
+pub(super) enum Evidence {
+    LaterEntry(u64),
+    ReadBefore,
+    /// A leader's beacon gives the log this length.
+    Beacon(u64),
+}
+
+pub(super) fn missing(store_url: &str, position: u64, evidence: Evidence) -> Error {
+    let what = match evidence {
+        Evidence::LaterEntry(later) => format!("is missing, although {} exists; {REMEDY}", path(later)),
+        Evidence::ReadBefore => format!("is missing, although this coordinator has seen it; {REMEDY}"),
+        Evidence::Beacon(length) => format!(
+            "is missing, although a leader recorded in {}/ that the log had {length} entries; {REMEDY}",
+            Beacon::FOLDER
+        ),
+    };
+    fault(store_url, position, &what)
+}
+
+pub(super) fn replaced(store_url: &str, position: u64) -> Error {
+    fault(store_url, position, &format!("has been replaced since this coordinator saw it; {REMEDY}"))
+}
+
+fn fault(store_url: &str, position: u64, what: &str) -> Error {
+    Error::Corrupt(format!("the cluster's log cannot be used: {store_url}/{} {what}", path(position)))
+}

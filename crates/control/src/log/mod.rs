@@ -1,0 +1,251 @@
+//! The numbered, create-only log in the store, which orders all decisions.
+//!
+//! Invariant: a coordinator tries to create position `n` only after applying all before it, and learns
+//! what is there before it goes on. So all agree on the log, and one that has been replaced cannot add to
+//! it: its successor's entry is in the way. Nothing is ever deleted, or a sleeper could write it again.
+//!
+//! The store may still lose or damage an object. A coordinator scrubs the log before its first decision and
+//! regularly after that, and one that may have fallen behind makes sure that it is not appending into a hole.
+//! Any fault that it finds ends the process.
+
+mod integrity;
+mod link;
+
+use std::time::Duration;
+
+use lockstep_store::Error;
+
+use self::integrity::Versions;
+use self::link::{Cursor, Link};
+pub use self::link::{decode, encode};
+use crate::io::{Io, Operation, Outcome, Task};
+use crate::ledger::{Entry, Ledger};
+use crate::periods::{beat_interval, scrub_interval};
+use crate::time::Tick;
+
+const MOST_READS_AT_ONCE: u64 = 64;
+
+/// An append that takes longer than this is worth telling users about.
+const SLOW_APPEND: Duration = Duration::from_secs(2);
+
+pub(crate) const FOLDER: &str = "log";
+
+pub fn path(position: u64) -> String {
+    format!("{FOLDER}/{position:012}")
+}
+
+/// The objects at consecutive positions.
+type Stretch = Vec<Link>;
+
+/// One coordinator's copy of the log, which it keeps up to date and tries to add to.
+pub(crate) struct Log {
+    io: Io,
+    store_url: String,
+    failure_timeout: Duration,
+    ledger: Ledger,
+    /// Of the object at each position that the ledger covers.
+    checksums: Vec<u64>,
+    scrub: Option<Task<Result<Versions, Error>>>,
+    /// What the latest scrub found, and the real time at which it ended.
+    scrubbed: Option<(Versions, Tick)>,
+    /// Whether this coordinator has been out of touch with the log since its last append, for long enough that
+    /// another may have taken over.
+    may_be_behind: bool,
+    access: Option<Task<Result<Stretch, Error>>>,
+    is_appending: bool,
+    /// The number of accesses begun, and the real time at which the latest began.
+    begun: (u64, Tick),
+    /// The same for the latest that has finished. The ledger was then no older than that moment.
+    finished: Option<(u64, Tick)>,
+    wanted: Ticket,
+}
+
+/// Stands for "some time after this was drawn".
+#[derive(Clone, Copy)]
+pub(crate) struct Ticket(u64);
+
+impl Log {
+    pub fn new(io: &Io, store_url: &str, failure_timeout: Duration) -> Log {
+        Log {
+            io: io.clone(),
+            store_url: store_url.to_owned(),
+            failure_timeout,
+            ledger: Ledger::default(),
+            checksums: Vec::new(),
+            scrub: None,
+            scrubbed: None,
+            may_be_behind: false,
+            access: None,
+            is_appending: false,
+            begun: (0, io.clock().real),
+            finished: None,
+            wanted: Ticket(1),
+        }
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Applies what has been read or appended. An error means that the log cannot be used.
+    pub fn poll(&mut self) -> Result<(), Error> {
+        self.may_be_behind |= self.unconfirmed_for() > self.failure_timeout;
+        if let Some(stretch) = Task::take_result(&mut self.access) {
+            for link in stretch? {
+                self.checksums.push(link.checksum);
+                self.ledger.extend(link.entries);
+            }
+            self.may_be_behind &= !self.is_appending;
+            self.is_appending = false;
+            self.finished = Some(self.begun);
+        }
+        if let Some(versions) = Task::take_result(&mut self.scrub) {
+            self.scrubbed = Some((versions?, self.io.clock().real));
+        }
+        Ok(())
+    }
+
+    /// Looks for others' entries, and scrubs the log, if it is time to.
+    pub fn check(&mut self) {
+        let now = self.io.clock().real;
+        let is_due =
+            self.wanted.0 > self.begun.0 || now >= self.begun.1 + beat_interval(self.failure_timeout);
+        if self.access.is_none() && is_due {
+            let from = self.end();
+            self.begin(|io| async move { outlast(&io, || read(&io, from.clone())).await });
+        }
+        let interval = scrub_interval(self.failure_timeout, self.ledger.length);
+        if self.scrub.is_none() && self.scrubbed.as_ref().is_none_or(|(_, ended)| now >= *ended + interval) {
+            let (url, checksums) = (self.store_url.clone(), self.checksums.clone());
+            let before = self.scrubbed.as_mut().map(|(versions, _)| std::mem::take(versions));
+            let before = before.unwrap_or_default();
+            self.scrub = Some(Task::start(&self.io, |io| async move {
+                outlast(&io, || integrity::scrub(&io, &url, &checksums, &before)).await
+            }));
+        }
+    }
+
+    /// Whether decisions made on the ledger as it stands can be appended.
+    pub fn is_ready(&self) -> bool {
+        self.finished.is_some() && self.scrubbed.is_some() && !self.is_appending
+    }
+
+    /// The entries show in the ledger once they are durable; if another's got there first, they never do.
+    pub fn append(&mut self, entries: Vec<Entry>) {
+        assert!(self.is_ready(), "decisions are made on a ledger that lacks none of our own");
+        let at = self.end();
+        let may_be_a_hole = self.may_be_behind || matches!(entries[..], [Entry::Leader(_)]);
+        self.is_appending = true;
+        self.begin(|io| async move {
+            if may_be_a_hole {
+                outlast(&io, || integrity::check_not_a_hole(&io, &at.store_url, at.position)).await?;
+            }
+            Ok(vec![append(&io, at, entries).await?])
+        });
+    }
+
+    pub fn ticket(&mut self) -> Ticket {
+        self.wanted = Ticket(self.begun.0 + 1);
+        self.wanted
+    }
+
+    /// For a leader: whether it is known to have still led after the ticket was drawn.
+    pub fn has_confirmed(&self, ticket: Ticket) -> bool {
+        self.finished.is_some_and(|(number, _)| number >= ticket.0)
+    }
+
+    /// For a leader: how long ago it was last known to lead, its own pauses included.
+    pub fn unconfirmed_for(&self) -> Duration {
+        self.finished.map_or(Duration::MAX, |(_, began)| self.io.clock().real - began)
+    }
+
+    /// Why an append is not getting through.
+    pub fn obstacle(&self) -> Option<String> {
+        let access = self.access.as_ref().filter(|_| self.is_appending)?;
+        let is_slow = self.io.clock().real - self.begun.1 > SLOW_APPEND;
+        let cause = access.obstacle().or_else(|| is_slow.then(|| format!("{} is slow", self.store_url)))?;
+        Some(format!("waiting to write the log to the store: {cause}"))
+    }
+
+    fn end(&self) -> Cursor {
+        Cursor::after(&self.store_url, &self.checksums)
+    }
+
+    fn begin<F: Future<Output = Result<Stretch, Error>> + 'static>(&mut self, access: impl FnOnce(Io) -> F) {
+        self.begun = (self.begun.0 + 1, self.io.clock().real);
+        self.access = Some(Task::start(&self.io, access));
+    }
+}
+
+/// Tries again after any error but a fault in the log. Even a refusal may pass, since credentials are renewed
+/// and permissions restored.
+async fn outlast<T, F: Future<Output = Result<T, Error>>>(
+    io: &Io,
+    try_once: impl Fn() -> F,
+) -> Result<T, Error> {
+    let as_passing = |error| match error {
+        Error::Corrupt(_) => error,
+        _ => Error::Unavailable(error.to_string()),
+    };
+    io.persist(|| async { try_once().await.map_err(as_passing) }).await
+}
+
+/// Gives the reason for which a coordinator of this version would refuse the store's log, if there is one and
+/// the store answers. It blocks on `perform`, which gives the outcomes of a batch of operations in their order.
+pub fn find_fault(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>) -> Option<String> {
+    let (io, url) = (Io::new(Tick::default(), 0), store_url.to_owned());
+    let mut task = Task::start(&io, |io| async move {
+        read(&io, Cursor::after(&url, &[])).await?;
+        integrity::scrub(&io, &url, &[], &Versions::new()).await
+    });
+    loop {
+        match task.poll() {
+            Some(Err(Error::Corrupt(reason))) => return Some(reason.clone()),
+            Some(_) => return None,
+            None => {}
+        }
+        let (ids, operations): (Vec<_>, _) = std::iter::from_fn(|| io.next_operation()).unzip();
+        ids.into_iter().zip(perform(operations)).for_each(|(id, outcome)| io.answer(id, outcome));
+    }
+}
+
+/// The ledger of any store, such as another cluster's, as far as its first empty position.
+pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Error> {
+    let mut ledger = Ledger::default();
+    read(io, Cursor::after(store_url, &[])).await?.into_iter().for_each(|link| ledger.extend(link.entries));
+    Ok(ledger)
+}
+
+/// Reads up to the first empty position: one get when nothing is new, and growing batches otherwise.
+async fn read(io: &Io, mut next: Cursor) -> Result<Stretch, Error> {
+    let store = io.store(&next.store_url);
+    let mut stretch = Stretch::new();
+    loop {
+        let positions = next.position..next.position + (stretch.len() as u64).clamp(1, MOST_READS_AT_ONCE);
+        for get in Vec::from_iter(positions.map(|position| store.get(&path(position)))) {
+            let link = match get.await {
+                Err(Error::NotFound(_)) => return Ok(stretch),
+                bytes => next.verify(&bytes?)?,
+            };
+            next.advance(&link);
+            stretch.push(link);
+        }
+    }
+}
+
+/// Gives the object that holds the position in the end, ours or another's.
+async fn append(io: &Io, at: Cursor, entries: Vec<Entry>) -> Result<Link, Error> {
+    let (store, path) = (io.store(&at.store_url), path(at.position));
+    let (link, bytes) = at.encode(io.nonce(), entries);
+    let mut retries = io.retries();
+    loop {
+        let Err(error) = store.create(&path, bytes.clone()).await else { return Ok(link) };
+        // No error says who holds the position: a put whose reply was lost collides with itself.
+        match store.get(&path).await {
+            Ok(found) if found != bytes => return at.verify(&found),
+            // In a folder an entry shows before it is synced. Only a collision vouches that it has been.
+            Ok(_) if matches!(error, Error::AlreadyExists(_)) => return Ok(link),
+            _ => retries.after(&error).await,
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! A log that has lost an entry, or holds one that is damaged, foreign or of another version.
+
+use std::time::Duration;
+
+use ciborium::Value;
+use lockstep_control::log;
+use lockstep_control::sealed::{FORMAT, seal, unseal};
+use lockstep_protocol::JobState::Done;
+use lockstep_protocol::Request;
+use lockstep_store::Bytes;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::world::*;
+
+fn url(position: u64) -> String {
+    format!("/store/{}", log::path(position))
+}
+
+fn length(world: &World) -> u64 {
+    world.storage.under("/store/log").len() as u64
+}
+
+fn log_of(world: &World) -> Vec<(String, Bytes)> {
+    let objects = world.storage.objects.clone().into_iter();
+    objects.filter(|(url, _)| url.starts_with("/store/log/")).collect()
+}
+
+fn with_finished_job() -> World {
+    with_finished_job_at(UNIX_TIME_AT_ZERO)
+}
+
+fn with_finished_job_at(unix_time: Duration) -> World {
+    let mut world = World::default();
+    world.add_coordinator_with(|config| config.unix_time_at_zero = unix_time);
+    world.add_worker();
+    world.run(SECOND);
+    world.submit("job", spec("out", 1));
+    world.finish();
+    world.assert_job(Done, 1, "");
+    world
+}
+
+/// A starting coordinator, a standby and the leader must each exit with the reason, and add nothing to the log.
+fn assert_all_refuse(harm: impl Fn(&mut World), reason: &str) {
+    for role in ["starting", "standby", "leader"] {
+        let mut world = with_finished_job();
+        match role {
+            "starting" => world.kill_coordinator(0),
+            "standby" => _ = world.add_coordinator(),
+            _ => {}
+        }
+        harm(&mut world);
+        let harmed = log_of(&world);
+        if role == "starting" {
+            world.add_coordinator();
+        }
+        world.run(3 * TIMEOUT);
+        let exit = world.exits.get(&(world.coordinators.len() - 1));
+        assert!(exit.is_some_and(|exit| exit.contains(reason)), "{role} gave {exit:?}, not {reason:?}");
+        assert!(log_of(&world) == harmed, "{role} wrote to the log");
+    }
+}
+
+#[test]
+fn any_run_of_missing_entries_is_refused_with_its_position() {
+    let length = length(&with_finished_job());
+    for first in 0..length {
+        for end in first + 1..=length {
+            let remove = |world: &mut World| {
+                (first..end).for_each(|position| drop(world.storage.objects.remove(&url(position))))
+            };
+            assert_all_refuse(remove, &format!("{} is missing", url(first)));
+        }
+    }
+}
+
+#[test]
+fn a_hole_is_refused_even_without_beacons() {
+    let harm = |world: &mut World| {
+        world.storage.delete_under("/store/coordinators");
+        world.storage.objects.remove(&url(1));
+    };
+    assert_all_refuse(harm, &format!("{} is missing, although {} exists", url(1), log::path(2)));
+}
+
+#[test]
+fn a_damaged_truncated_or_misplaced_entry_is_refused() {
+    let harms: [fn(&mut Vec<u8>, &Bytes); 4] = [
+        |bytes, _| bytes[20] ^= 1,
+        |bytes, _| bytes.truncate(bytes.len() / 2),
+        |bytes, _| bytes.clear(),
+        |bytes, first| *bytes = first.to_vec(),
+    ];
+    for harm in harms {
+        let harm = |world: &mut World| {
+            let mut bytes = world.storage.objects[&url(2)].to_vec();
+            harm(&mut bytes, &world.storage.objects[&url(0)]);
+            world.storage.objects.insert(url(2), bytes.into());
+        };
+        assert_all_refuse(harm, &format!("{} is damaged", url(2)));
+    }
+}
+
+#[test]
+fn an_entry_from_another_store_is_refused_at_its_own_position() {
+    let other = with_finished_job_at(DAY);
+    for position in 1..length(&other) {
+        let foreign = &other.storage.objects[&url(position)];
+        let harm = |world: &mut World| drop(world.storage.objects.insert(url(position), foreign.clone()));
+        assert_all_refuse(harm, if position == 1 { "restore it" } else { "from another store" });
+    }
+}
+
+#[test]
+fn a_store_of_another_version_is_refused_as_such() {
+    let replace_first = |change: fn(&[u8]) -> Vec<u8>| {
+        move |world: &mut World| {
+            let changed = change(&world.storage.objects[&url(0)]);
+            world.storage.objects.insert(url(0), changed.into());
+        }
+    };
+    let next_format = |object: &[u8]| {
+        let content = [b"LOCKSTEP", &(FORMAT + 1).to_le_bytes()[..], &object[20..]].concat();
+        [&xxh3_64_with_seed(&content, 0).to_le_bytes(), &content[..]].concat()
+    };
+    let new_field = |object: &[u8]| {
+        let mut body: Value = unseal(0, object).unwrap().1;
+        let entry = &mut body.as_map_mut().unwrap()[2].1.as_array_mut().unwrap()[0];
+        entry.as_map_mut().unwrap()[0].1.as_map_mut().unwrap().push(("zone".into(), "north".into()));
+        seal(0, &body).1
+    };
+    let unversioned = |_: &[u8]| include_bytes!("../recorded/log-unversioned").to_vec();
+    assert_all_refuse(replace_first(next_format), &format!("reads only format {FORMAT}; use the newer"));
+    assert_all_refuse(replace_first(new_field), "unknown field `zone`");
+    assert_all_refuse(replace_first(unversioned), "an early version of Lockstep");
+}
+
+#[test]
+fn a_standby_does_not_bid_into_a_hole_that_it_has_not_read() {
+    for later_entries in [true, false] {
+        let mut world = World::running(1, spec("out", 1));
+        let standby = world.add_coordinator();
+        world.run(SECOND);
+        let hole = length(&world);
+        world.cut_from_stores.push(standby);
+        world.finish();
+        world.kill_coordinator(0);
+        let end = if later_entries { hole + 1 } else { length(&world) };
+        (hole..end).for_each(|position| drop(world.storage.objects.remove(&url(position))));
+        world.cut_from_stores.clear();
+        world.run(3 * TIMEOUT);
+        assert!(world.exits[&standby].contains(&format!("{} is missing", url(hole))), "{:?}", world.exits);
+        assert!(!world.storage.objects.contains_key(&url(hole)));
+    }
+}
+
+#[test]
+fn a_deposed_leader_that_wakes_does_not_write_where_its_successors_entry_was() {
+    let mut world = World::running(1, spec("out", 1));
+    world.add_coordinator();
+    let hole = length(&world);
+    world.coordinators[0].is_frozen = true;
+    world.run(3 * TIMEOUT);
+    world.kill_coordinator(1);
+    world.storage.objects.remove(&url(hole)).expect("the successor's bid");
+    world.send(0, Request::Cancel(id("job")));
+    world.wake_coordinator(0);
+    world.run(TIMEOUT);
+    assert!(world.exits[&0].contains(&format!("{} is missing", url(hole))), "{:?}", world.exits);
+    assert!(!world.storage.objects.contains_key(&url(hole)));
+}
+
+#[test]
+fn a_restored_entry_and_stray_files_are_accepted() {
+    let mut world = with_finished_job();
+    let entry = world.storage.objects.remove(&url(2)).unwrap();
+    world.run(3 * TIMEOUT);
+    world.storage.objects.insert(url(2), entry.clone());
+    for stray in ["000000000099.bak", "99", "README"] {
+        world.storage.objects.insert(format!("/store/log/{stray}"), entry.clone());
+    }
+    world.add_coordinator();
+    world.run(3 * TIMEOUT);
+    assert_eq!(Vec::from_iter(world.exits.keys()), [&0]);
+    world.assert_job(Done, 1, "");
+}

@@ -1,0 +1,54 @@
+//! A job that is submitted again, and what has become of its output.
+
+use lockstep_protocol::JobState::{Done, Running};
+use lockstep_protocol::OptionValue::{Count, Text};
+use lockstep_protocol::{Finding, Reply, Request, SubmissionKey};
+
+use crate::world::*;
+
+fn check_output(world: &mut World) -> Finding {
+    match world.ask(Request::CheckOutput(id("job"))) {
+        Reply::Checked(finding) => finding,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_new_leader_tells_a_repeated_request_from_a_later_submission() {
+    let mut world = World::running(1, spec("out", 1));
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(TIMEOUT);
+    assert_eq!(world.submit("job", spec("out", 1)), Reply::Submitted);
+    let later = world.ask(Request::Submit(id("job"), spec("out", 1).into(), SubmissionKey(2)));
+    assert!(matches!(&later, Reply::SubmittedBefore(status) if status.state == Running), "{later:?}");
+}
+
+#[test]
+fn an_output_that_cannot_be_listed_is_neither_there_nor_gone() {
+    let mut world = World::running(2, spec("out", 2));
+    world.finish();
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.assert_job(Done, 1, "");
+    world.storage.down_url = Some("/data");
+    assert_eq!(check_output(&mut world), Finding::Unknown("the store is down".into()));
+    world.storage.down_url = None;
+    assert_eq!(check_output(&mut world), Finding::Unchanged);
+    world.storage.delete_under("/data/out");
+    assert_eq!(check_output(&mut world), Finding::Changed("its output /data/out is gone".into()));
+}
+
+#[test]
+fn the_status_shows_no_credentials_and_keeps_a_parameter_apart_from_an_option() {
+    let mut job = spec("out", 1);
+    job.input.edges = "az://box/edges?sig=hunter2".into();
+    job.input.vertices = Some("s3://key:hunter2@bucket/ids".into());
+    let parameters = [("db", "postgres://ann:hunter2@host/db"), ("api_key", "hunter2"), ("workers", "many")];
+    job.program.parameters = parameters.map(|(name, value)| (name.into(), value.into())).into();
+    let status = World::running(1, job).status();
+    assert!(!format!("{status:?}").contains("hunter2"), "{status:?}");
+    assert_eq!((&status.input[..], &status.output[..]), ("az://box/edges?***", "/data/out"));
+    assert_eq!(status.options["workers"], Some(Count(1)));
+    assert_eq!(status.options["param.workers"], Some(Text("many".into())));
+}

@@ -1,0 +1,110 @@
+//! Submitting a job again under its id, after its output or its input has been tampered with.
+
+use std::fs;
+
+use lockstep_protocol::JobState;
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, ENDLESS, Site};
+
+const JOB: &str = "checksum --iterations 3 --input edges --output out --output-format tsv --workers 2";
+const EARLIER: &str = "job nightly is an earlier job, which was already submitted at 20";
+
+fn with_finished_job(site: &Site) -> Cluster<'_> {
+    site.write("edges/a.tsv", "1\t2\n2\t3\n3\t4\n");
+    let cluster = Cluster::start(site, 2);
+    let first = cluster.lockstep(&format!("submit {JOB} --job-id nightly")).succeeded();
+    assert!(!first.stderr.contains("earlier"), "{}", first.stderr);
+    cluster.await_done("nightly");
+    cluster
+}
+
+#[track_caller]
+fn submit_again(cluster: &Cluster, code: i32, phrase: &str) {
+    let outcome = cluster.lockstep(&format!("submit {JOB} --job-id nightly"));
+    assert_eq!(outcome.exited_with(code, &[EARLIER, "is done", phrase]).stdout, "nightly\n");
+}
+
+#[test]
+fn no_command_succeeds_for_an_output_that_is_not_the_jobs_own() {
+    let site = Site::new();
+    let cluster = with_finished_job(&site);
+    let assert_fails = |fault: &str| {
+        submit_again(&cluster, 1, fault);
+        cluster.lockstep("wait nightly --report report.json").exited_with(1, &[fault, "another --job-id"]);
+        let report = site.report("report.json");
+        assert!(report.state == JobState::Done && report.reason.unwrap().contains(fault));
+    };
+    site.write("out/.DS_Store", "");
+    let part = site.names_in("out").pop().unwrap();
+    for (name, fault) in [(&part[..], "is incomplete or has been replaced"), ("_SUCCESS", "_SUCCESS is gone")]
+    {
+        let (place, aside) = (site.path("out").join(name), site.path("aside"));
+        fs::rename(&place, &aside).unwrap();
+        assert_fails(fault);
+        fs::rename(&aside, &place).unwrap();
+        submit_again(&cluster, 0, "");
+        cluster.await_done("nightly");
+    }
+
+    fs::remove_dir_all(site.path("out")).unwrap();
+    assert_fails("out is gone");
+    // The other job's files have the same names and sizes.
+    cluster.await_done(&cluster.submit(JOB));
+    assert_fails("has been replaced or changed");
+}
+
+#[test]
+fn submitting_again_fails_if_the_input_has_changed_but_not_if_it_is_gone() {
+    let site = Site::new();
+    let cluster = with_finished_job(&site);
+    site.write("edges/b.tsv", "4\t5\n");
+    submit_again(&cluster, 1, "its input has changed");
+    cluster.await_done("nightly");
+    fs::remove_file(site.path("edges/b.tsv")).unwrap();
+    submit_again(&cluster, 0, "");
+    site.write("edges/a.tsv", "1\t2\n2\t3\n3\t9\n");
+    submit_again(&cluster, 1, "its input has changed");
+    fs::remove_dir_all(site.path("edges")).unwrap();
+    submit_again(&cluster, 0, "cannot tell whether the input has changed");
+}
+
+#[test]
+fn submitting_again_succeeds_while_a_job_runs_and_fails_once_it_is_cancelled() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n2\t1\n");
+    let cluster = Cluster::start(&site, 1);
+    let line = format!("submit {ENDLESS} --input edges.tsv --output out --job-id nightly");
+    cluster.lockstep(&line).succeeded();
+    cluster.lockstep(&line).exited_with(0, &[EARLIER]);
+    cluster.lockstep("cancel nightly").succeeded();
+    cluster.lockstep(&line).exited_with(1, &[EARLIER, "is cancelled", "another --job-id"]);
+}
+
+#[test]
+fn run_on_a_kept_store_checks_the_output_of_an_earlier_job_even_within_the_input() {
+    let site = Site::new();
+    site.write("edges/a.tsv", "1\t2\n");
+    let line = "run wcc --input edges --output edges/out --workers 1 --store store --job-id nightly";
+    site.lockstep(line).succeeded();
+    site.lockstep(line).exited_with(0, &[EARLIER]);
+    fs::remove_dir_all(site.path("edges/out")).unwrap();
+    site.lockstep(line).exited_with(1, &[EARLIER, "out is gone"]);
+}
+
+#[test]
+fn the_status_and_the_report_show_the_input_the_output_and_the_options() {
+    let site = Site::new();
+    let cluster = with_finished_job(&site);
+    let status: Value = cluster.lockstep("status nightly --json").json();
+    let (input, output) = (site.path("edges").display().to_string(), site.path("out").display().to_string());
+    assert_eq!((&status["input"], &status["output"]), (&json!(input), &json!(output)));
+    let options = ["iterations", "workers", "output_format", "undirected", "min_workers"];
+    assert_eq!(
+        json!(options.map(|name| status["options"].get(name).unwrap())),
+        json!(["3", 2, "tsv", false, null])
+    );
+    assert_eq!(json!(site.report("report-nightly.json")), status);
+    let text = cluster.lockstep("status nightly").succeeded().stdout;
+    assert!([&input, &output, "iterations=3", "workers=2"].iter().all(|it| text.contains(it)), "{text}");
+}

@@ -1,0 +1,54 @@
+//! A log that cannot be used ends the coordinator, and every command gives the reason.
+
+use std::fs;
+
+use crate::support::{Cluster, Site};
+
+const JOB: &str = "wcc --input edges.tsv --workers 1";
+
+fn assert_commands_say(cluster: &Cluster, reason: &str) {
+    let log = cluster.site.names_in("store/log");
+    let (submit, run) = (format!("submit {JOB} --output next"), format!("run {JOB} --output next"));
+    let commands = ["coordinator", "status", "wait first", &submit, &run].map(|line| cluster.spawn(line));
+    for command in commands {
+        command.finish().exited_with(1, &[reason]);
+    }
+    assert_eq!(cluster.site.names_in("store/log"), log);
+}
+
+#[test]
+fn a_missing_entry_stops_the_cluster_with_the_reason_until_it_is_restored() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n");
+    let mut cluster = Cluster::new(&site, "store");
+    (0..2).for_each(|_| cluster.add_coordinator("--failure-timeout 2s"));
+    cluster.add_worker("w0", "--threads 1");
+    cluster.await_done(&cluster.submit(&format!("{JOB} --output out --job-id first")));
+
+    let (entry, aside) = (site.path("store/log/000000000002"), site.path("aside"));
+    fs::rename(&entry, &aside).unwrap();
+    let reason = "log/000000000002 is missing, although log/000000000003 exists";
+    for coordinator in std::mem::take(&mut cluster.coordinators) {
+        coordinator.finish().exited_with(1, &[reason]);
+    }
+    assert_commands_say(&cluster, reason);
+
+    fs::rename(&aside, &entry).unwrap();
+    let last = format!("log/{}", site.names_in("store/log").pop().unwrap());
+    fs::rename(site.path("store").join(&last), &aside).unwrap();
+    cluster.lockstep("coordinator").exited_with(1, &[&format!("{last} is missing")]);
+    fs::rename(&aside, site.path("store").join(&last)).unwrap();
+    cluster.add_coordinator("");
+    cluster.await_done("first");
+}
+
+#[test]
+fn a_store_from_before_the_log_had_a_format_is_refused_as_such() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n");
+    site.write(
+        "store/log/000000000000",
+        include_bytes!("../../../../control/tests/recorded/log-unversioned"),
+    );
+    assert_commands_say(&Cluster::new(&site, "store"), "was written by an early version of Lockstep");
+}
