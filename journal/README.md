@@ -46,6 +46,8 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [stragglers](stragglers.md): A worker that stays slow is evicted like a lost one, not relieved of some partitions.
 - [handover](handover.md): SIGTERM orders a checkpoint, and the job waits for it no longer than a rollback would cost.
 - [log-and-leadership](log-and-leadership.md): Safety rests on a create-only log alone, with no lease; beacons only decide when to take over.
+- [log-integrity](log-integrity.md): The log is a versioned hash chain in CBOR, which coordinators scrub and which clients read when nobody answers.
+- [earlier-jobs](earlier-jobs.md): The coordinator compares a finished job's files with fingerprints in the log before any command reports success.
 - [output-commit](output-commit.md): The output is published only by create-only copies from staging, which is deleted before the job ends.
 - [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.
 - [state-machines](state-machines.md): The coordinator and the worker are pure state machines, and a leader's step recomputes everything.
