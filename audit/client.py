@@ -60,7 +60,8 @@ class Client:
         except subprocess.TimeoutExpired as late:
             stdout, stderr = ((it or b"").decode(errors="replace") for it in (late.stdout, late.stderr))
             return {"asked": asked, "code": None, "stdout": stdout, "stderr": stderr[-400:]}
-        complaint = ran.stderr.strip()[-400:] if ran.returncode else ""
+        said = ran.stderr.strip() if ran.returncode else ""
+        complaint = said[:300] + said[300:][-400:]
         return {"asked": asked, "code": ran.returncode, "stdout": ran.stdout.strip(), "stderr": complaint}
 
     def call(self, *words, **how):

@@ -44,7 +44,8 @@ class Recorder:
             "submit", *words, "--output", self.output, "--job-id", self.job, binary=binary
         )
         self.note("submit", words=" ".join(map(str, words)), min_workers=min_workers, **reply)
-        return reply["code"] == 0 or None
+        # The id is printed for an earlier job that has failed too, although the exit code is then 1.
+        return reply["stdout"] == self.job or None
 
     def clash(self, over, words):
         """Submits another job that wants this one's `id` or `output`, and waits for it if it is accepted."""

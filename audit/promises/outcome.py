@@ -106,13 +106,22 @@ def output_only_grows(job):
             yield f"a file came after {SUCCESS}"
 
 
+def is_rightly_unsuccessful(job, submit):
+    """Whether a submission has given the job, but with exit code 1 for a reason that the record bears out."""
+    state, said = job.last("status").get("state"), submit.get("stderr", "")
+    if submit["code"] != 1 or not re.search(rf"is an earlier job, .* and is {state}$", said, re.M):
+        return False
+    is_changed = any(change["asked"] < submit["at"] for change in job.of("change"))
+    return state in ["failed", "cancelled"] or is_changed and "so its output is out of date" in said
+
+
 def is_one_job(job):
     """A submission may fail for a full queue, until it has been accepted, or for a fault."""
     accepted = []
     for submit in job.of("submit"):
         is_full = QUEUE_IS_FULL in submit.get("stderr", "") and not accepted
         faults = job.faults_in(submit.get("asked", 0), submit["at"], lasting_seconds=5)
-        if submit["code"] == 0:
+        if submit["code"] == 0 or is_rightly_unsuccessful(job, submit):
             accepted.append(submit["stdout"])
         elif not is_full and not any(fault.get("is_wide") for fault in faults):
             yield f"submit gave {submit}"
