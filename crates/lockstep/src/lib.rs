@@ -14,6 +14,7 @@ mod driven;
 mod local;
 mod logging;
 mod own_binary;
+mod own_build;
 
 #[doc(hidden)]
 pub use commands::command;

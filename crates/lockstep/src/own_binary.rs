@@ -8,6 +8,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
+use lockstep_node::own_program;
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{Code, CodeKind, Ids, ProgramSpec};
 
@@ -17,7 +18,7 @@ use crate::args::{
 };
 use crate::choice::ChosenProgram;
 use crate::commands::{exit_code, job, run, serve};
-use crate::{display, local, logging};
+use crate::{display, local, logging, own_build};
 
 /// The whole `main` of a binary that runs program `P`.
 ///
@@ -60,6 +61,7 @@ use crate::{display, local, logging};
 /// # assert_eq!(report.values[&3], 2);
 /// ```
 pub fn main<P: Program>() -> ExitCode {
+    own_program::restore_name();
     let command: Command<P> = args::parse();
     logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
     exit_code(match command {
@@ -68,11 +70,11 @@ pub fn main<P: Program>() -> ExitCode {
         Command::Status(args) => job::status(args),
         Command::Wait(args) => job::wait(args),
         Command::Cancel(args) => job::cancel(args),
-        Command::Coordinator(args) => serve::coordinator(args),
-        Command::Worker(args) => serve::worker(args),
+        Command::Coordinator(args) => serve::coordinator(args, own_build::of_users_binary()),
+        Command::Worker(args) => serve::worker(args, own_build::of_users_binary()),
         Command::Execute => execute::<P>(),
         Command::Sweep => local::sweep(),
-        Command::Protocol => display::result(lockstep_protocol::VERSION),
+        Command::Protocol => display::result(own_build::of_users_binary().source),
     })
 }
 
@@ -98,7 +100,7 @@ enum Command<P: Program> {
     Execute,
     #[command(hide = true)]
     Sweep,
-    /// Print the protocol's version, for a worker that is about to run this binary
+    /// Print the hash of Lockstep's source, for a worker that is about to run this binary
     #[command(hide = true)]
     Protocol,
 }

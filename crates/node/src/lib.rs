@@ -10,6 +10,7 @@
 //! | `event_loop` | The loop between a machine and its driver |
 //! | `connection`, `http` | The process's two ports |
 //! | `operations`, `host`, `notice` | Stores and inputs, what Linux tells, and SIGTERM |
+//! | `own_program` | Starting children that run the same code as their parent |
 
 mod client;
 mod connection;
@@ -20,6 +21,7 @@ mod host;
 mod http;
 mod notice;
 mod operations;
+pub mod own_program;
 mod worker;
 
 pub use client::{Client, PageLink, Submission};

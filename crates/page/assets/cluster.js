@@ -34,6 +34,7 @@ const WORKER_COLUMNS = [
   ["Address", (worker) => worker.address, "name minor"],
   ["Threads", (worker) => worker.threads, "number"],
   ["Memory limit", (worker) => bytes(worker.memory_bytes), "number"],
+  ["Build", (worker) => worker.build, "name minor"],
 ];
 
 function view({ workers, jobs }) {

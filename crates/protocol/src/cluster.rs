@@ -6,12 +6,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, AttemptPlan, ClusterStatus, CoordinatorId, Incarnation, JobHistory, JobId, JobKey, JobSetup,
-    JobSpec, JobStatus, Orders, Permit, Progress, Rank, Term,
+    Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, Incarnation, JobHistory, JobId, JobKey,
+    JobSetup, JobSpec, JobStatus, Orders, Permit, Progress, Rank, Term,
 };
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
-/// Beacons are hints: only the log says who leads.
+/// Beacons are hints: only the log says who leads. Processes of every version read them, to find
+/// out that they differ, so the fields must stay as they are.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Beacon {
     pub coordinator: CoordinatorId,
@@ -74,6 +75,7 @@ pub struct WorkerInfo {
     pub address: String,
     pub threads: u32,
     pub memory_bytes: u64,
+    pub build: Build,
 }
 
 /// All that a worker has to say, and its sign of life.
@@ -122,6 +124,8 @@ impl Work {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
     pub term: Term,
+    /// The leader's build. New jobs go only to workers that have it too.
+    pub build: Build,
     pub failure_timeout: Duration,
     /// How many the cluster has. The more there are, the less often each reports or searches the store.
     pub workers: u32,

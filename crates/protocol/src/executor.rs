@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Call, Credentials, JobId, JobKey, JobSpec, PartitionId, PreparedGraph, Rank};
+use crate::{Attempt, Build, Call, Credentials, JobId, JobKey, JobSpec, PartitionId, PreparedGraph, Rank};
 
 /// From a worker to its executor. An executor exits when its channel closes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,6 +70,7 @@ pub struct Resources {
     /// The limit for the worker and its executor together.
     pub memory_bytes: u64,
     pub scratch: PathBuf,
+    pub build: Build,
 }
 
 /// What one member needs to know of an attempt. It follows from the log before anyone acts on it.

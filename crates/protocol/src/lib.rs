@@ -3,6 +3,7 @@
 //! Control traffic is level-triggered: each message states all that its sender wants or knows, so
 //! one that is lost or repeated does no harm, and a new coordinator learns everything from the next.
 
+mod build;
 pub mod channel;
 mod checkup;
 mod cluster;
@@ -20,6 +21,7 @@ mod status;
 mod string_ids;
 mod timing;
 
+pub use build::*;
 pub use checkup::*;
 pub use cluster::*;
 pub use credentials::*;
@@ -35,5 +37,6 @@ pub use status::*;
 pub use string_ids::*;
 pub use timing::*;
 
-/// A hash of this crate's source. Binaries that differ in it may not understand each other.
+/// A hash of this crate's source. Binaries that differ in it may not understand each other, and refuse to talk.
+/// Those that agree in it may still differ in their [`Build`].
 pub const VERSION: u32 = include!(concat!(env!("OUT_DIR"), "/version.rs"));

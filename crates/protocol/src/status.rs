@@ -2,15 +2,36 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CheckupStatus, JobId, Phases};
+use crate::{Attempt, Build, CheckupStatus, JobId, Phases, WorkerBuild, describe_builds};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
+    /// The leader's build. New jobs go only to workers that have it too.
+    pub build: Build,
     pub workers: Vec<WorkerStatus>,
+    /// The workers that have lately called but cannot join, because their build has another protocol.
+    pub refused_workers: Vec<WorkerBuild>,
     pub jobs: Vec<JobStatus>,
     /// The most workers that have had leave to move saved state at once, under this leader.
     pub peak_store_transfers: u32,
     pub coordinator: Usage,
+}
+
+impl ClusterStatus {
+    /// Gives the name and build of each worker that gets no new jobs, whether it has joined or was refused.
+    pub fn of_other_builds(&self) -> impl Iterator<Item = (&str, Build)> {
+        let joined = self.workers.iter().map(|worker| (worker.name.as_str(), worker.build));
+        let refused = self.refused_workers.iter().map(|worker| (worker.name.as_str(), worker.build));
+        joined.filter(|(_, build)| *build != self.build).chain(refused)
+    }
+
+    /// Describes those workers for a user, if there are any.
+    pub fn build_warning(&self) -> Option<String> {
+        let (build, others) = (self.build, describe_builds(self.of_other_builds())?);
+        Some(format!(
+            "new jobs run only on workers of the coordinator's build {build}, but {others}; run one build everywhere"
+        ))
+    }
 }
 
 /// Of one process, since it started.
@@ -26,6 +47,7 @@ pub struct WorkerStatus {
     pub address: String,
     pub threads: u32,
     pub memory_bytes: u64,
+    pub build: Build,
     /// `None` for a worker that stands by.
     pub job: Option<JobId>,
 }
@@ -88,6 +110,8 @@ pub struct JobStatus {
     pub saving: Saving,
     /// The workers that now hold part of the job, or held it at its end.
     pub workers: Vec<MemberStatus>,
+    /// The build that all its workers have, from its start to its end. It is `None` until the job starts.
+    pub build: Option<Build>,
     /// What a checkup has found, once it has begun.
     pub checkup: Option<Box<CheckupStatus>>,
 }

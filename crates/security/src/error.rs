@@ -5,15 +5,17 @@ use std::io;
 use lockstep_protocol::VERSION;
 use rustls::{AlertDescription, CertificateError};
 
+use crate::Introduction;
+
 /// Each message speaks of the other end, and reads as well at the one that called as at the one that answered.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("it has another secret than this cluster's; check that both use the same store")]
     OtherSecret,
     #[error(
-        "it speaks protocol {0}, and this process {VERSION}; run the same version of Lockstep everywhere"
+        "it speaks protocol {}, and this process {VERSION}; run the same build of Lockstep everywhere", .0.version
     )]
-    OtherVersion(u32),
+    OtherVersion(Introduction),
     #[error("it does not speak Lockstep's TLS ({0})")]
     Garbage(String),
     #[error(transparent)]

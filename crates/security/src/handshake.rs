@@ -12,7 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustls::{ClientConnection, ServerConnection};
 
 use crate::terms::Terms;
-use crate::{Error, Identity, Stream};
+use crate::{Error, Identity, Introduction, Stream};
 
 /// Several times what either end sends.
 const MOST_RECEIVED_BYTES: u64 = 4 << 10;
@@ -63,9 +63,9 @@ impl Handshake {
         })
     }
 
-    /// Tells the other end that we speak another protocol than we do, for tests of how it refuses that.
-    pub fn claiming_version(mut self, version: u32) -> Handshake {
-        self.own_terms.version = version;
+    /// Tells the other end who this one is, in place of the default, which names nobody.
+    pub fn introducing(mut self, introduction: Introduction) -> Handshake {
+        self.own_terms.introduction = introduction;
         self
     }
 

@@ -18,6 +18,7 @@ pub use handshake::{Connection, Handshake};
 pub use identity::Identity;
 pub use secret::Secret;
 pub use stream::Stream;
+pub use terms::Introduction;
 
 #[cfg(test)]
 mod tests;

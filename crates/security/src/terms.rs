@@ -7,7 +7,7 @@ use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::sync::LazyLock;
 
-use lockstep_protocol::{Tls, VERSION, channel};
+use lockstep_protocol::{Tls, VERSION, WorkerBuild, channel};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -18,10 +18,25 @@ static NETWORK: LazyLock<Option<String>> = LazyLock::new(|| {
     Some(format!("{} {}", boot.trim(), fs::read_link("/proc/self/ns/net").ok()?.display()))
 });
 
+/// Who one end of a connection is. Every version sends this first and in this form, so that any two can say
+/// whom they refused, and why.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Introduction {
+    /// The protocol's version.
+    pub version: u32,
+    /// A worker gives this when it calls a coordinator.
+    pub worker: Option<WorkerBuild>,
+}
+
+impl Default for Introduction {
+    fn default() -> Introduction {
+        Introduction { version: VERSION, worker: None }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Terms {
-    /// First in every version, so that any two can tell each other why they part.
-    pub version: u32,
+    pub introduction: Introduction,
     pub tls: Tls,
     pub network: Option<String>,
     pub local: SocketAddr,
@@ -32,14 +47,17 @@ impl Terms {
     pub fn of(socket: &TcpStream, tls: Tls) -> io::Result<Terms> {
         let canonical = |address: SocketAddr| SocketAddr::new(address.ip().to_canonical(), address.port());
         let (local, remote) = (canonical(socket.local_addr()?), canonical(socket.peer_addr()?));
-        Ok(Terms { version: VERSION, tls, network: NETWORK.clone(), local, remote })
+        Ok(Terms { introduction: Introduction::default(), tls, network: NETWORK.clone(), local, remote })
     }
 
     /// Gives `None` for bytes that are not yet a whole message.
     pub fn decode(bytes: &[u8]) -> Result<Option<Terms>, Error> {
         match channel::receive(bytes) {
             Ok(VERSION) => Ok(Some(channel::receive(bytes)?)),
-            Ok(other) => Err(Error::OtherVersion(other)),
+            Ok(version) => {
+                let introduction = channel::receive(bytes).unwrap_or(Introduction { version, worker: None });
+                Err(Error::OtherVersion(introduction))
+            }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
             Err(error) => Err(error.into()),
         }

@@ -49,9 +49,10 @@ fn both_ends_learn_that_their_secrets_differ() {
 #[test]
 fn both_ends_learn_that_their_versions_differ() {
     let ours = identity(Tls::Auto);
-    let ends = begin(&ours, &ours, sockets()).map(|end| end.claiming_version(VERSION ^ 1));
+    let other = Introduction { version: VERSION ^ 1, worker: None };
+    let ends = begin(&ours, &ours, sockets()).map(|end| end.introducing(other.clone()));
     for outcome in complete(ends) {
-        assert!(matches!(outcome, Err(Error::OtherVersion(version)) if version == VERSION ^ 1));
+        assert!(matches!(outcome, Err(Error::OtherVersion(theirs)) if theirs.version == VERSION ^ 1));
     }
 }
 

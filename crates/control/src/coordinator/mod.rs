@@ -24,7 +24,9 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Reply, Request, Term, ToCoordinator};
+use lockstep_protocol::{
+    Beacon, Build, CoordinatorId, FromCoordinator, Reply, Request, Term, ToCoordinator, WorkerBuild,
+};
 
 use self::departure::Departure;
 use self::leader::Leader;
@@ -43,6 +45,8 @@ pub struct Config {
     pub address: String,
     /// Where it serves HTTP.
     pub url: String,
+    /// The jobs that this coordinator starts run on workers of this build alone.
+    pub build: Build,
     pub failure_timeout: Duration,
     pub max_queued_jobs: u32,
     pub max_store_transfers: u32,
@@ -67,6 +71,8 @@ pub enum Event {
     /// By a reader that, unlike a client, cannot look in the store for a newer leader. One over HTTP is such.
     Asked(ConnectionId, Box<Request>),
     Closed(ConnectionId),
+    /// A worker has called and was refused, because it speaks another protocol.
+    Refused(WorkerBuild),
     Answered(OperationId, Outcome),
     /// The machine is about to be taken away, as SIGTERM says.
     Notice,
@@ -107,7 +113,7 @@ impl Coordinator {
         Coordinator {
             id: CoordinatorId(io.nonce()),
             log: Log::new(&io, &config.store_url, beat_interval(config.failure_timeout)),
-            membership: Membership::new(&io, config.failure_timeout),
+            membership: Membership::new(&io, config.failure_timeout, config.build),
             term: None,
             presence: None,
             leader: None,
@@ -243,6 +249,7 @@ impl Machine for Coordinator {
                 }
             }
             Event::Answered(id, outcome) => self.io.answer(id, outcome),
+            Event::Refused(worker) => self.membership.note_refusal(worker),
             Event::Notice => {
                 self.departure.get_or_insert_with(|| Departure::begin(&self.io));
             }

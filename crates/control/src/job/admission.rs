@@ -2,6 +2,9 @@
 //!
 //! Jobs start in the order of submission. A job waits for as long as waiting could give it all the
 //! workers that it asked for: while others hold them, or while more are arriving.
+//!
+//! A job takes the build of the coordinator that starts it. Workers of other builds count as workers that the cluster
+//! has but that are not free, so a job does not start on the first few that an upgrade has replaced.
 
 use std::time::Duration;
 
@@ -68,18 +71,27 @@ impl Preparation {
         };
         let membership = context.membership;
         let stopped_for = |gap| !membership.expects_anyone() && membership.arrivals_have_stopped(gap);
+        let build = context.config.build;
         let cluster = Cluster {
-            free: context.free.len() as u32,
+            free: context.free.iter().filter(|worker| worker.build == build).count() as u32,
+            of_other_builds: membership.joined().filter(|worker| worker.build != build).count() as u32,
             present: membership.joined().count() as u32,
             most: membership.most_workers(),
             is_steady: stopped_for(ARRIVAL_GAP),
             is_complete: stopped_for(SHORTFALL_GRACE) && self.io.has_reached(self.since + SHORTFALL_GRACE),
         };
         let wait = |reason| Admission::Wait { reason, keeps_its_turn: true };
+        let with_builds = |reason| match membership.describe_others(build) {
+            Some(others) => format!(
+                "{reason}; only workers of the coordinator's build {build} can take the job, but {others}; \
+                 run one build everywhere"
+            ),
+            None => reason,
+        };
         match (size(&record.spec, &cluster), &context.ahead) {
-            (Size::Never(reason), _) => Admission::Fail(reason),
+            (Size::Never(reason), _) => Admission::Fail(with_builds(reason)),
             (_, Some(ahead)) => wait(format!("waiting behind job {ahead}")),
-            (Size::NotYet(reason), None) => wait(reason),
+            (Size::NotYet(reason), None) => wait(with_builds(reason)),
             (Size::Now { workers, min_workers }, None) => {
                 let partitions = listed.partitions(workers);
                 let start = Start {
@@ -89,6 +101,7 @@ impl Preparation {
                     workers,
                     min_workers,
                     cluster_workers: cluster.most,
+                    build,
                 };
                 let roster = staffing::first_roster(&start, &context.free);
                 Admission::Start(start, roster)
@@ -99,8 +112,11 @@ impl Preparation {
 
 /// Numbers of workers.
 struct Cluster {
+    /// These have the coordinator's build, and no job.
     free: u32,
     present: u32,
+    /// These are among those present.
+    of_other_builds: u32,
     most: u32,
     /// None has arrived just now.
     is_steady: bool,
@@ -119,7 +135,7 @@ enum Size {
 }
 
 fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
-    let Cluster { free, present, most, is_steady, is_complete } = *cluster;
+    let Cluster { free, present, of_other_builds, most, is_steady, is_complete } = *cluster;
     if present == 0 {
         return Size::NotYet("the cluster has no workers; start some with `lockstep worker`".to_owned());
     }
@@ -135,7 +151,7 @@ fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
             "the job needs {workers} workers, and this cluster has never had more than {most}; \
              start more workers, or ask for fewer"
         ))
-    } else if is_complete && free == present && free >= min_workers {
+    } else if is_complete && free + of_other_builds == present && free >= min_workers {
         Size::Now { workers, min_workers }
     } else {
         Size::NotYet(format!("waiting for {workers} workers; {free} of the cluster's {present} are free"))

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState, JobStatus,
-    PreparedGraph, Rank, SavedFile, Term, WorkerInfo,
+    Attempt, Build, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState,
+    JobStatus, PreparedGraph, Rank, SavedFile, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,9 @@ pub struct Start {
     pub min_workers: u32,
     /// The most workers that the cluster had had at once.
     pub cluster_workers: u32,
+    /// The build of the coordinator that listed the input. Every member of every attempt has it, so the listing, the
+    /// saved graph, the checkpoints and the messages are all read by the code that wrote them.
+    pub build: Build,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -128,6 +128,13 @@ impl Coordinators {
                 }
                 (self.highest_term, self.failure_timeout) = (directive.term, directive.failure_timeout);
                 self.workers = directive.workers;
+                if directive.build != self.info.build {
+                    self.complain(format!(
+                        "this worker has build {}, and the coordinator {}, so it gets no new jobs; run one build \
+                         everywhere",
+                        self.info.build, directive.build
+                    ));
+                }
                 return Some(directive);
             }
             FromCoordinator::Standby => {

@@ -13,8 +13,8 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 
 use lockstep_protocol::{
-    Directive, FromCoordinator, Incarnation, JobKey, Progress, Resources, ToCoordinator, ToExecutor, Trouble,
-    WorkerInfo,
+    Build, Directive, FromCoordinator, Incarnation, JobKey, Progress, Resources, ToCoordinator, ToExecutor,
+    Trouble, WorkerInfo,
 };
 
 use self::coordinators::Coordinators;
@@ -32,6 +32,7 @@ pub struct Config {
     pub threads: u32,
     pub memory_bytes: u64,
     pub scratch: PathBuf,
+    pub build: Build,
 }
 
 /// Names one of a worker's executors. At most one is alive, but a dead one's last words may come late.
@@ -84,12 +85,13 @@ impl Worker {
     /// No two processes may be given the same seed.
     pub fn new(config: Config, seed: u64, now: Tick) -> Worker {
         let io = Io::new(now, seed);
-        let Config { store_url, name, address, threads, memory_bytes, scratch } = config;
+        let Config { store_url, name, address, threads, memory_bytes, scratch, build } = config;
         let worker = name.clone();
-        let info = WorkerInfo { incarnation: Incarnation(io.nonce()), name, address, threads, memory_bytes };
+        let info =
+            WorkerInfo { incarnation: Incarnation(io.nonce()), name, address, threads, memory_bytes, build };
         Worker {
             coordinators: Coordinators::new(&io, &store_url, info),
-            resources: Resources { worker, store_url, threads, memory_bytes, scratch },
+            resources: Resources { worker, store_url, threads, memory_bytes, scratch, build },
             post: None,
             noticed_at: None,
             outbox: Outbox::new(),

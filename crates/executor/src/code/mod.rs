@@ -12,7 +12,7 @@ use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 
 use lockstep_engine::{Error, Result};
-use lockstep_protocol::{Code, CodeKind, Trouble};
+use lockstep_protocol::{Code, CodeKind, Resources, Trouble};
 use lockstep_store::Store;
 use rustix::fs::{MemfdFlags, memfd_create};
 
@@ -23,8 +23,13 @@ pub struct CodeFile(File);
 
 impl CodeFile {
     /// Waits out an outage of the store.
-    pub fn fetch(assignment: &Assignment, store_url: &str, job_folder: &str, code: Code) -> Result<CodeFile> {
-        let store = Store::open(store_url).map_err(failure::of_store)?;
+    pub fn fetch(
+        assignment: &Assignment,
+        resources: &Resources,
+        job_folder: &str,
+        code: Code,
+    ) -> Result<CodeFile> {
+        let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
         let get = || lockstep_store::code::fetch(&store, job_folder, code.hash).map_err(failure::of_code);
         let bytes = assignment.retry(Need::Essential, get)?;
         vet::machine(&bytes).map_err(Error::fatal)?;
@@ -32,7 +37,7 @@ impl CodeFile {
             |error| Error::Trouble(Trouble::Unfit(format!("cannot hold the program's code: {error}")));
         let file = CodeFile(in_memory(&bytes).map_err(unfit)?);
         if code.kind == CodeKind::Executable {
-            vet::version(&file.path()).map_err(Error::fatal)?;
+            vet::source(&file.path(), resources.build).map_err(Error::fatal)?;
         }
         Ok(file)
     }

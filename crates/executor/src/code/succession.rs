@@ -33,7 +33,7 @@ pub fn run(line: &Line, job: &Arc<JobSetup>, resources: &Resources, code: Code) 
     line.run_attempts(|assignment| {
         let binary = match &fetched {
             Some(binary) => binary,
-            None => fetched.insert(CodeFile::fetch(assignment, &resources.store_url, &job.folder, code)?),
+            None => fetched.insert(CodeFile::fetch(assignment, resources, &job.folder, code)?),
         };
         match give(binary, line, assignment, job, resources)? {}
     })

@@ -9,7 +9,7 @@ use std::process::{Command, Output, Stdio};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_protocol::VERSION;
+use lockstep_protocol::Build;
 
 /// Where an ELF header has its magic number, word size and byte order; and its instruction set.
 const ELF_IDENTITY: Range<usize> = 0..6;
@@ -31,13 +31,16 @@ pub fn machine(code: &[u8]) -> Result<(), String> {
 }
 
 /// Asks the binary itself, which also shows whether this machine has the libraries that it needs.
-pub fn version(binary: &Path) -> Result<(), String> {
+///
+/// The binary reads what the worker and the coordinator write, so it must have their source. Its dependencies may
+/// differ from theirs, because every member of the job runs this same binary.
+pub fn source(binary: &Path, build: Build) -> Result<(), String> {
     let answer = ask(binary).map_err(|error| format!("the program cannot start on a worker: {error}"))?;
-    match String::from_utf8_lossy(&answer.stdout).lines().last().and_then(|line| line.parse().ok()) {
-        Some(VERSION) => Ok(()),
+    match String::from_utf8_lossy(&answer.stdout).lines().last().and_then(|line| line.parse::<u32>().ok()) {
+        Some(source) if source == build.source => Ok(()),
         Some(other) => Err(format!(
-            "the program speaks protocol {other}, and a worker {VERSION}; build it with the workers' version \
-             of Lockstep"
+            "the program has another source of Lockstep ({other:08x}) than the workers' build {build}; build it \
+             with the workers' version of Lockstep"
         )),
         None => Err(format!(
             "the program does not start on a worker as `lockstep::main` would ({}): {}",

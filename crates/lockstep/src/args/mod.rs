@@ -25,7 +25,7 @@ pub use program::*;
 
 /// Runs PageRank, shortest paths and components on graphs too large for one machine.
 #[derive(Parser)]
-#[command(name = "lockstep", version, after_help = OVERVIEW)]
+#[command(name = "lockstep", version = crate::own_build::version(), after_help = OVERVIEW)]
 pub enum Command {
     /// Make a graph, rank it on a local cluster, and show the top pages
     Demo,

@@ -14,12 +14,15 @@ pub mod serve;
 
 use std::process::ExitCode;
 
+use lockstep_node::own_program;
+
 use crate::args::{self, Command, UsageError};
 use crate::choice::builtin;
-use crate::{display, driven, local, logging};
+use crate::{display, driven, local, logging, own_build};
 
 /// The whole of the `lockstep` binary.
 pub fn command() -> ExitCode {
+    own_program::restore_name();
     let command = args::parse();
     logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
     driven::watch(&command);
@@ -28,8 +31,8 @@ pub fn command() -> ExitCode {
         Command::Run(args) => run::run(args),
         Command::Prepare(args) => prepare::prepare(args),
         Command::Cluster(args) => serve::cluster(args),
-        Command::Coordinator(args) => serve::coordinator(args),
-        Command::Worker(args) => serve::worker(args),
+        Command::Coordinator(args) => serve::coordinator(args, own_build::of_command()),
+        Command::Worker(args) => serve::worker(args, own_build::of_command()),
         Command::Submit(args) => job::submit(args),
         Command::Status(args) => job::status(args),
         Command::Wait(args) => job::wait(args),

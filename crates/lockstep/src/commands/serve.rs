@@ -5,13 +5,15 @@ use std::thread;
 
 use anyhow::{Result, bail};
 use lockstep_node::{Client, CoordinatorOptions, WorkerOptions};
+use lockstep_protocol::Build;
 
 use crate::args::{ClusterArgs, CoordinatorArgs, WorkerArgs};
 use crate::display;
 use crate::local::{Alarm, ClusterPlan, LocalCluster};
 
-pub fn coordinator(args: CoordinatorArgs) -> Result<()> {
+pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
     Ok(lockstep_node::serve_coordinator(CoordinatorOptions {
+        build,
         store_url: args.store.url,
         listen: args.address.listen,
         advertise: args.address.advertise,
@@ -25,8 +27,9 @@ pub fn coordinator(args: CoordinatorArgs) -> Result<()> {
     })?)
 }
 
-pub fn worker(args: WorkerArgs) -> Result<()> {
+pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
     Ok(lockstep_node::serve_worker(WorkerOptions {
+        build,
         store_url: args.store.url,
         listen: args.address.listen,
         advertise: args.address.advertise,

@@ -37,15 +37,16 @@ pub fn cluster_text(status: &ClusterStatus) -> String {
     let workers = status.workers.iter().map(|worker| {
         let job = worker.job.as_ref().map_or("standing by", |job| &job.0);
         let memory = HumanBytes(worker.memory_bytes);
-        format!("{}\t{}\t{}\t{memory}\t{job}", worker.name, worker.address, worker.threads)
+        format!("{}\t{}\t{}\t{memory}\t{}\t{job}", worker.name, worker.address, worker.threads, worker.build)
     });
     let jobs = status.jobs.iter().map(|job| {
         let (seconds, state) = (job.seconds.total, state_and_reason(job));
         format!("{}\t{}\t{}\t{seconds:.1} s\t{state}", job.job, job.program, superstep(job))
     });
+    let warning = status.build_warning().map_or(String::new(), |warning| format!("WARNING: {warning}\n\n"));
     format!(
-        "{}\n\n{}",
-        table("WORKER\tADDRESS\tTHREADS\tMEMORY\tJOB", workers),
+        "{}\n\n{warning}{}",
+        table("WORKER\tADDRESS\tTHREADS\tMEMORY\tBUILD\tJOB", workers),
         table("JOB\tPROGRAM\tSUPERSTEP\tTIME\tSTATE", jobs)
     )
 }

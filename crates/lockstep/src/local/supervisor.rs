@@ -8,12 +8,12 @@ use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io::{self, PipeWriter};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
+use lockstep_node::own_program;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::process::{self, Pid, Signal, WaitOptions};
@@ -46,7 +46,6 @@ enum Role {
 
 struct Family {
     lineup: Lineup,
-    executable: PathBuf,
     /// `None` once the cluster is stopping.
     lifeline: Option<PipeWriter>,
     living: HashMap<Pid, (Role, String)>,
@@ -68,7 +67,6 @@ impl Supervisor {
         let workers = lineup.workers;
         let family = Arc::new(Mutex::new(Family {
             lineup,
-            executable: std::env::current_exe()?,
             lifeline: Some(lifeline),
             living: HashMap::new(),
             workers_started: 0,
@@ -153,7 +151,7 @@ impl Family {
 
     /// Raises an alarm and returns false if it cannot.
     fn start(&mut self, role: Role) -> bool {
-        let mut command = Command::new(&self.executable);
+        let mut command = own_program::command();
         let store = ["--store", &self.lineup.store_url];
         let name = match role {
             Role::Coordinator => {

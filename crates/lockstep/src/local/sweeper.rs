@@ -9,9 +9,10 @@ use std::io::{self, BufRead, BufReader, PipeWriter};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use anyhow::{Context, Result};
+use lockstep_node::own_program;
 use rayon::prelude::*;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -22,12 +23,8 @@ use crate::display;
 pub fn temporary_folder() -> Result<(String, PipeWriter)> {
     let (pipe, lifeline) = io::pipe()?;
     // Its own process group spares it a SIGKILL that is sent to the whole of ours.
-    let sweeper = Command::new(std::env::current_exe()?)
-        .arg("sweep")
-        .stdin(pipe)
-        .stdout(Stdio::piped())
-        .process_group(0)
-        .spawn()?;
+    let sweeper =
+        own_program::command().arg("sweep").stdin(pipe).stdout(Stdio::piped()).process_group(0).spawn()?;
     let mut answer = BufReader::new(sweeper.stdout.expect("it was piped")).lines();
     let path = answer.next().context("there is no temporary folder; set TMPDIR to a place for one")??;
     Ok((lockstep_store::absolute_url(&path)?, lifeline))

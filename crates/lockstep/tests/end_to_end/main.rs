@@ -16,6 +16,7 @@
 //! that moves shows that checkpoints and outages hold up no superstep. The [`campaign`] deals random faults on
 //! a `NetworkRig`. `scripts/test recovery` runs one folder, and `docs/guarantees.md` says what each test protects.
 
+mod builds;
 mod campaign;
 mod commands;
 mod documents;

@@ -12,7 +12,7 @@ use lockstep_protocol::{
     Beacon, ClusterStatus, CodeKind, CoordinatorId, FromCoordinator, JobHistory, JobId, JobSpec, JobStatus,
     Reply, Request, ToCoordinator, VERSION, channel,
 };
-use lockstep_security::Stream;
+use lockstep_security::{Introduction, Stream};
 use lockstep_store::{Bytes, Store, code};
 
 use self::finder::Finder;
@@ -244,7 +244,8 @@ impl Client {
         let identity =
             keyring.known().ok_or_else(|| io::Error::other("its secret is gone from the store"))?;
         let socket = connection::dial(&leader.address, FIRST_REPLY_PATIENCE)?;
-        connection::secure(socket, &identity, patience).inspect_err(|failure| keyring.heed(failure))
+        connection::secure(socket, &identity, Introduction::default(), patience)
+            .inspect_err(|failure| keyring.heed(failure))
     }
 }
 

@@ -10,7 +10,8 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
-use lockstep_security::{Connection, Error, Handshake};
+use lockstep_protocol::WorkerBuild;
+use lockstep_security::{Connection, Error, Handshake, Introduction};
 use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
@@ -67,8 +68,8 @@ impl Lobby {
         Ok(Lobby { listener, keyring, epoll, guests, arrivals: 0, most_guests, complaints })
     }
 
-    /// `admit` must not block.
-    pub fn run(mut self, admit: impl Fn(Connection)) -> ! {
+    /// Neither function may block.
+    pub fn run(mut self, admit: impl Fn(Connection), on_refusal: impl Fn(WorkerBuild)) -> ! {
         let mut events = Vec::with_capacity(EVENTS_IN_A_TURN);
         loop {
             let timeout = (!self.guests.is_empty()).then_some(&EXPIRY_INTERVAL);
@@ -76,7 +77,7 @@ impl Lobby {
             for event in events.drain(..) {
                 match event.data.u64() {
                     LISTENER => self.let_in(),
-                    number => self.hear(number).into_iter().for_each(&admit),
+                    number => self.hear(number, &on_refusal).into_iter().for_each(&admit),
                 }
             }
             self.turn_out();
@@ -104,13 +105,16 @@ impl Lobby {
     }
 
     /// Gives the guest's connection if it is proved, and has begun its first message.
-    fn hear(&mut self, number: u64) -> Option<Connection> {
+    fn hear(&mut self, number: u64, on_refusal: impl Fn(WorkerBuild)) -> Option<Connection> {
         let guest = self.guests.remove(&number)?;
         let from = guest.from;
         self.advance(number, guest).unwrap_or_else(|failure| {
             self.keyring.heed(&failure);
             if failure.is_refusal() {
                 self.complaints.make(format_args!("refused a connection from {from}"), &failure);
+            }
+            if let Error::OtherVersion(Introduction { worker: Some(worker), .. }) = failure {
+                on_refusal(worker);
             }
             None
         })

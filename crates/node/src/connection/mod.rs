@@ -15,7 +15,7 @@ use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use lockstep_protocol::channel;
-use lockstep_security::{Error, Handshake, Identity, Stream};
+use lockstep_security::{Error, Handshake, Identity, Introduction, Stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -39,8 +39,13 @@ pub(crate) fn dial(address: &str, patience: Duration) -> io::Result<TcpStream> {
 }
 
 /// Makes sure that what was dialled is a process of this cluster.
-pub(crate) fn secure(socket: TcpStream, identity: &Identity, patience: Duration) -> Result<Stream, Error> {
-    Ok(Handshake::as_client(identity, socket)?.complete(patience)?.stream)
+pub(crate) fn secure(
+    socket: TcpStream,
+    identity: &Identity,
+    introduction: Introduction,
+    patience: Duration,
+) -> Result<Stream, Error> {
+    Ok(Handshake::as_client(identity, socket)?.introducing(introduction).complete(patience)?.stream)
 }
 
 /// Runs a connection to its end: until it breaks, or `outgoing` has lost its sender and been sent.

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
+use lockstep_protocol::WorkerBuild;
 use lockstep_security::Connection;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -33,10 +34,12 @@ impl Port {
     }
 
     /// Calls `serve` for each connection that proves to be the cluster's, on a thread of that connection's own.
+    /// Calls `on_refusal`, which must not block, for each worker that has the secret but another protocol.
     pub fn accept_all(
         self,
         keyring: Keyring,
         serve: impl Fn(Connection) + Clone + Send + 'static,
+        on_refusal: impl Fn(WorkerBuild) + Send + 'static,
     ) -> Result<(), Error> {
         let admit = move |connection| {
             let serve = serve.clone();
@@ -45,7 +48,7 @@ impl Port {
             }
         };
         Lobby::new(self.listener, keyring)
-            .and_then(|lobby| spawn("accept", move || lobby.run(admit)))
+            .and_then(|lobby| spawn("accept", move || lobby.run(admit, on_refusal)))
             .map_err(|error| Error::Unavailable(format!("cannot accept connections: {error}")))
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lockstep_control::Tick;
 use lockstep_control::coordinator::{Config, Coordinator, Event};
-use lockstep_protocol::Tls;
+use lockstep_protocol::{Build, Tls};
 use lockstep_security::Secret;
 
 use self::door::Door;
@@ -27,6 +27,8 @@ const IDLE_CONNECTION: Duration = Duration::from_secs(120);
 #[derive(Clone, Debug)]
 pub struct CoordinatorOptions {
     pub store_url: String,
+    /// The build of this program.
+    pub build: Build,
     pub listen: String,
     /// The address that workers and clients dial, if not the one listened on.
     pub advertise: Option<String>,
@@ -59,6 +61,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         store_url: store.url().to_owned(),
         address: port.advertised.clone(),
         url: http_port.url.clone(),
+        build: options.build,
         failure_timeout: options.failure_timeout,
         max_queued_jobs: options.max_queued_jobs,
         max_store_transfers: options.max_store_transfers,
@@ -67,6 +70,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         ephemeral: options.ephemeral.then(host::own_process).flatten(),
         unix_time_at_zero: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
     };
+    tracing::info!("this coordinator has build {}", config.build);
     let coordinator = Coordinator::new(config, host::random(), Tick::default());
 
     let (inputs, inbox) = mpsc::channel();
@@ -79,6 +83,8 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let keyring = Keyring::new(store.clone(), Tls::default());
     keyring.adopt(&secret);
     let driver = CoordinatorDriver::new(door.clone(), operations);
-    port.accept_all(keyring, move |connection| door.serve(connection.stream, idle))?;
+    let messenger = door.clone();
+    let on_refusal = move |worker| messenger.tell(Event::Refused(worker));
+    port.accept_all(keyring, move |connection| door.serve(connection.stream, idle), on_refusal)?;
     event_loop::run(coordinator, driver, inbox)
 }

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::io;
 use std::net::TcpStream;
 use std::ops::ControlFlow;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
@@ -13,7 +12,7 @@ use lockstep_control::ConnectionId;
 use lockstep_control::worker::{Action, Event, ExecutorId, Worker};
 use lockstep_http::{Answer, WorkerHealth};
 use lockstep_protocol::{Call, Progress, ToCoordinator, ToExecutor};
-use lockstep_security::Stream;
+use lockstep_security::{Introduction, Stream};
 use parking_lot::Mutex;
 
 use super::executor::Executor;
@@ -35,22 +34,29 @@ pub(super) struct WorkerDriver {
     operations: Operations,
     keyring: Keyring,
     complaints: Arc<Mutex<Complaints>>,
-    program: PathBuf,
+    introduction: Introduction,
     outlets: Outlets<ToCoordinator>,
     /// Dropping one kills it.
     executors: HashMap<ExecutorId, Executor>,
 }
 
 impl WorkerDriver {
-    /// `program` is what executors are started from.
     pub fn new(
         inputs: Sender<Input>,
         operations: Operations,
         keyring: Keyring,
-        program: PathBuf,
+        introduction: Introduction,
     ) -> WorkerDriver {
         let (complaints, executors) = Default::default();
-        WorkerDriver { inputs, operations, keyring, complaints, program, outlets: Outlets::new(), executors }
+        WorkerDriver {
+            inputs,
+            operations,
+            keyring,
+            complaints,
+            introduction,
+            outlets: Outlets::new(),
+            executors,
+        }
     }
 
     pub fn teller(&self) -> impl Fn(Event) + Clone + Send + Sync + 'static {
@@ -62,8 +68,9 @@ impl WorkerDriver {
         let (outlet, outgoing) = mpsc::channel();
         self.outlets.open(id, outlet);
         let (tell, keyring, complaints) = (self.teller(), self.keyring.clone(), self.complaints.clone());
+        let introduction = self.introduction.clone();
         let converse = move || {
-            let error = match connect(&address, &keyring, &complaints) {
+            let error = match connect(&address, introduction, &keyring, &complaints) {
                 Ok(stream) => {
                     connection::serve(stream, outgoing, |message| tell(Event::Received(id, message)))
                 }
@@ -94,13 +101,9 @@ impl WorkerDriver {
             progress.own.peak_memory_bytes += own_bytes;
             tell_progress(Event::Progress(id, Box::new(progress)));
         };
-        match Executor::start(&self.program, on_progress, move |how| {
-            tell_exit(Event::ExecutorExited(id, how))
-        }) {
+        match Executor::start(on_progress, move |how| tell_exit(Event::ExecutorExited(id, how))) {
             Ok(executor) => drop(self.executors.insert(id, executor)),
-            Err(error) => {
-                self.teller()(Event::ExecutorUnavailable(id, format!("{}: {error}", self.program.display())))
-            }
+            Err(error) => self.teller()(Event::ExecutorUnavailable(id, error.to_string())),
         }
     }
 }
@@ -154,13 +157,18 @@ impl Driver<Worker> for WorkerDriver {
 }
 
 /// A coordinator that is gone is no news, but one that cannot be talked to needs an operator.
-fn connect(address: &str, keyring: &Keyring, complaints: &Mutex<Complaints>) -> io::Result<Stream> {
+fn connect(
+    address: &str,
+    introduction: Introduction,
+    keyring: &Keyring,
+    complaints: &Mutex<Complaints>,
+) -> io::Result<Stream> {
     let complain =
         |why: &_| complaints.lock().make(format_args!("cannot join the coordinator at {address}"), why);
     let identity = keyring.load().map_err(|error| io::Error::other(error).into());
     let identity = identity.inspect_err(complain)?;
-    let secured =
-        connection::secure(connection::dial(address, DIAL_PATIENCE)?, &identity, HANDSHAKE_PATIENCE);
+    let socket = connection::dial(address, DIAL_PATIENCE)?;
+    let secured = connection::secure(socket, &identity, introduction, HANDSHAKE_PATIENCE);
     Ok(secured.inspect_err(|failure| {
         keyring.heed(failure);
         if failure.is_refusal() {

@@ -7,8 +7,7 @@ use std::io::{self, BufReader};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::Path;
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, ExitStatus};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 
@@ -17,6 +16,7 @@ use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use crate::event_loop::spawn;
+use crate::own_program;
 
 pub(super) struct Executor {
     /// Taken by the thread that reaps it, so that no signal can go to a pid that is another's by then.
@@ -27,13 +27,12 @@ pub(super) struct Executor {
 impl Executor {
     /// Call this on a thread that lasts as long as the worker: the child is killed when that thread ends.
     pub fn start(
-        program: &Path,
         mut on_progress: impl FnMut(Progress) + Send + 'static,
         on_exit: impl FnOnce(String) + Send + 'static,
     ) -> io::Result<Executor> {
         let (channel, childs_end) = UnixStream::pair()?;
         let writer = channel.try_clone()?;
-        let mut command = Command::new(program);
+        let mut command = own_program::command();
         command.arg("execute").stdin(OwnedFd::from(childs_end));
         // SAFETY: between fork and exec the closure makes two system calls, and neither locks nor allocates.
         unsafe {

@@ -10,8 +10,8 @@ use std::{env, thread};
 
 use lockstep_control::Tick;
 use lockstep_control::worker::{Config, Event, Worker};
-use lockstep_protocol::Tls;
-use lockstep_security::Secret;
+use lockstep_protocol::{Build, Tls, WorkerBuild};
+use lockstep_security::{Connection, Introduction, Secret};
 
 use self::driver::{Input, WorkerDriver};
 use crate::connection::Keyring;
@@ -26,6 +26,8 @@ const HELLO_PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Clone, Debug)]
 pub struct WorkerOptions {
     pub store_url: String,
+    /// The build of this program.
+    pub build: Build,
     pub listen: String,
     /// The address that peers dial, if not the one listened on.
     pub advertise: Option<String>,
@@ -47,8 +49,6 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let operations = Operations::default();
     let store = operations.store(&options.store_url)?;
-    let program =
-        env::current_exe().map_err(|error| Error::Refused(format!("cannot find this program: {error}")))?;
     let scratch = make_scratch(options.scratch.unwrap_or_else(env::temp_dir))?;
     let port = Port::open(&options.listen, options.advertise)?;
     let cores = || thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
@@ -59,9 +59,15 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         threads: options.threads.unwrap_or_else(cores),
         memory_bytes: options.memory_bytes.unwrap_or_else(host::machine_memory_bytes),
         scratch,
+        build: options.build,
     };
     let _span = tracing::error_span!("worker", worker = config.name).entered();
-    tracing::info!("worker {} is listening at {}", config.name, config.address);
+    tracing::info!(
+        "worker {} is listening at {}, and has build {}",
+        config.name,
+        config.address,
+        config.build
+    );
 
     let (inputs, inbox) = mpsc::channel();
     if let Some(listen) = &options.http {
@@ -72,12 +78,16 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     }
     let peers = inputs.clone();
     let keyring = Keyring::new(store, options.tls);
-    port.accept_all(keyring.clone(), move |connection| {
+    let take_call = move |connection: Connection| {
         if let Ok((call, socket)) = connection.take_call(HELLO_PATIENCE) {
             peers.send(Input::Peer(call, socket)).ok();
         }
-    })?;
-    let driver = WorkerDriver::new(inputs, operations, keyring, program);
+    };
+    port.accept_all(keyring.clone(), take_call, drop)?;
+    // A handshake has room for only a few kilobytes.
+    let worker = WorkerBuild { name: config.name.chars().take(255).collect(), build: config.build };
+    let introduction = Introduction { worker: Some(worker), ..Introduction::default() };
+    let driver = WorkerDriver::new(inputs, operations, keyring, introduction);
     let tell = driver.teller();
     notice.pass_to(move || tell(Event::Notice));
     event_loop::run(Worker::new(config, host::random(), Tick::default()), driver, inbox)

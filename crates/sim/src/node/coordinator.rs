@@ -36,6 +36,7 @@ pub fn start(node: &Node, process: &Rc<Process>, address: String) {
         store_url: node.store_url.to_owned(),
         url: format!("http://{address}"),
         address,
+        build: Default::default(),
         failure_timeout: world.scenario.failure_timeout,
         max_queued_jobs: world.scenario.max_queued_jobs,
         max_store_transfers: world.scenario.max_store_transfers,

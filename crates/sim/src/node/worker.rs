@@ -1,7 +1,6 @@
 //! Drives the real [`Worker`], and hands its peers' calls to its executor.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::rc::Rc;
 
 use lockstep_control::worker::{Action, Config, Event, ExecutorId, Worker};
@@ -37,7 +36,8 @@ pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_byt
     let (world, clock) = (&process.world, Clock::draw(process));
     let listener = world.network.workers.listen(process, &address);
     let (store_url, name) = (node.store_url.to_owned(), node.name.clone());
-    let config = Config { store_url, name, address, threads: 1, memory_bytes, scratch: PathBuf::new() };
+    let (scratch, build) = Default::default();
+    let config = Config { store_url, name, address, threads: 1, memory_bytes, scratch, build };
     let mut driver = Driver {
         machine: Worker::new(config, world.dice.seed(), clock.now()),
         node: node.clone(),

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, ClusterStatus, JobHistory, JobId, JobState, JobStatus, Reply, Request, Usage, WorkerInfo,
-    WorkerStatus,
+    Attempt, ClusterStatus, JobHistory, JobId, JobState, JobStatus, Reply, Request, Usage, WorkerBuild,
+    WorkerInfo, WorkerStatus,
 };
 use lockstep_store::Error;
 
@@ -196,7 +196,8 @@ impl View<'_> {
     fn job(&self, record: &JobRecord) -> JobStatus {
         let open = self.jobs.iter().find(|job| *job.id() == record.id);
         let status = open.map_or_else(|| record.tally.status.clone(), |job| job.status(self.membership));
-        JobStatus { attempt: status.attempt.max(Attempt(1)), ..status }
+        let build = record.start.as_ref().map(|start| start.build);
+        JobStatus { attempt: status.attempt.max(Attempt(1)), build, ..status }
     }
 
     fn cluster(&self, ledger: &Ledger) -> ClusterStatus {
@@ -209,12 +210,17 @@ impl View<'_> {
             address: worker.address.clone(),
             threads: worker.threads,
             memory_bytes: worker.memory_bytes,
+            build: worker.build,
             job: job_of.get(&worker.incarnation).map(|id| (*id).clone()),
         };
         let mut records: Vec<&JobRecord> =
             ledger.jobs.values().filter(|job| !self.retention.has_expired(job)).collect();
         records.sort_by_key(|record| record.number);
+        let refused =
+            self.membership.refused().map(|(name, build)| WorkerBuild { name: name.to_owned(), build });
         ClusterStatus {
+            build: self.config.build,
+            refused_workers: refused.collect(),
             workers: self.membership.joined().map(worker_status).collect(),
             jobs: records.into_iter().map(|record| self.job(record)).collect(),
             peak_store_transfers: self.peak_store_transfers,

@@ -48,7 +48,7 @@ impl Membership {
         assignment_of: impl Fn(Incarnation) -> Option<Assignment>,
         outbox: &mut Outbox,
     ) {
-        let term = self.term.expect("only a leader directs");
+        let (term, build) = (self.term.expect("only a leader directs"), self.build);
         let (now, failure_timeout, workers) =
             (self.io.now(), self.failure_timeout, self.contacts.len() as u32);
         let interval = heartbeat_interval(failure_timeout, workers);
@@ -63,7 +63,7 @@ impl Membership {
             let before = contact.told.replace(Told { at: now, duty, in_doubt }).and_then(|told| told.duty);
             let is_new_attempt = attempt_of(before) != attempt_of(duty);
             let assignment = is_new_attempt.then(|| assignment_of(contact.worker.incarnation)).flatten();
-            let directive = Directive { term, failure_timeout, workers, in_doubt, assignment, duty };
+            let directive = Directive { term, build, failure_timeout, workers, in_doubt, assignment, duty };
             outbox.push_back(Action::Send(connection, FromCoordinator::Directive(directive)));
         };
         let Some(only) = only else {

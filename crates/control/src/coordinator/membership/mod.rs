@@ -3,13 +3,14 @@
 //! Invariant: at most one connection for each name. The first to hold a name keeps it until its
 //! connection closes or falls silent, so two live workers with one name never take turns.
 
+mod builds;
 mod directives;
 mod register;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_protocol::{FromCoordinator, Incarnation, JobKey, Report, Term, WorkerInfo};
+use lockstep_protocol::{Build, FromCoordinator, Incarnation, JobKey, Report, Term, WorkerInfo};
 use rustc_hash::FxHashMap;
 
 use self::directives::Told;
@@ -42,6 +43,8 @@ pub(crate) enum Standing {
 pub(crate) struct Membership {
     io: Io,
     failure_timeout: Duration,
+    /// This coordinator's.
+    build: Build,
     /// The term in which this coordinator leads.
     term: Option<Term>,
     contacts: BTreeMap<ConnectionId, Contact>,
@@ -54,6 +57,8 @@ pub(crate) struct Membership {
     last_arrival: Tick,
     wave_began: Tick,
     most_workers: u32,
+    /// The workers that speak another protocol, by name, with their build and the time of their last call.
+    refused: BTreeMap<String, (Build, Tick)>,
     register: Register,
 }
 
@@ -71,10 +76,11 @@ struct Contact {
 }
 
 impl Membership {
-    pub fn new(io: &Io, failure_timeout: Duration) -> Membership {
+    pub fn new(io: &Io, failure_timeout: Duration, build: Build) -> Membership {
         Membership {
             io: io.clone(),
             failure_timeout,
+            build,
             term: None,
             contacts: BTreeMap::new(),
             by_name: BTreeMap::new(),
@@ -84,6 +90,7 @@ impl Membership {
             last_arrival: io.now(),
             wave_began: io.now(),
             most_workers: 0,
+            refused: BTreeMap::new(),
             register: Register::default(),
         }
     }
@@ -152,11 +159,16 @@ impl Membership {
         contact.heard_at = self.io.now();
         self.term?;
         if !std::mem::replace(&mut contact.has_joined, true) {
-            self.register.note(
-                self.io.now(),
-                &contact.worker.name,
-                format_args!("joined, at {}", contact.worker.address),
-            );
+            let (now, own, WorkerInfo { name, address, build, .. }) =
+                (self.io.now(), self.build, &contact.worker);
+            if *build == own {
+                self.register.note(now, name, format_args!("joined, at {address}"));
+            } else {
+                let warning = format_args!(
+                    "joined, at {address}, but gets no new jobs: it has build {build}, and this coordinator {own}"
+                );
+                self.register.warn(now, name, warning);
+            }
             if self.expected.remove(&contact.worker.name).is_some() {
                 self.returns_end = self.io.now() + 2 * beat_interval(self.failure_timeout);
             }
@@ -192,10 +204,12 @@ impl Membership {
             self.contacts.iter().filter(|(_, contact)| is_silent(contact)).map(|(id, _)| *id).collect();
         for connection in silent {
             if let Some(contact) = self.remove(connection).filter(|contact| contact.has_joined) {
-                self.register.note_silence(self.io.now(), &contact.worker.name, self.failure_timeout);
+                let warning = format_args!("was silent for {:?}", self.failure_timeout);
+                self.register.warn(self.io.now(), &contact.worker.name, warning);
             }
             outbox.push_back(Action::Close(connection));
         }
+        self.forget_old_refusals();
         // Of many workers, some always have a slow answer from the store.
         let extended = |deadline: Tick| self.returns_end.clamp(deadline, deadline + self.failure_timeout);
         self.expected.retain(|_, (_, deadline)| !self.io.has_reached(extended(*deadline)));

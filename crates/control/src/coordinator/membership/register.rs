@@ -22,10 +22,10 @@ impl Register {
         }
     }
 
-    pub fn note_silence(&mut self, now: Tick, worker: &str, timeout: Duration) {
+    pub fn warn(&mut self, now: Tick, worker: &str, what: Arguments) {
         match self.count(now) {
-            true => tracing::warn!(worker, "worker {worker} was silent for {timeout:?}"),
-            false => tracing::debug!(worker, "worker {worker} was silent for {timeout:?}"),
+            true => tracing::warn!(worker, "worker {worker} {what}"),
+            false => tracing::debug!(worker, "worker {worker} {what}"),
         }
     }
 

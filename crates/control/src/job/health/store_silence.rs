@@ -31,7 +31,8 @@ impl StoreSilence {
             let is_silent = move |it: &Progress| it.phase != Phase::Finished && it.store_silence > least;
             attempt.reports().filter(move |(_, work)| is_silent(&work.progress)).map(|(rank, _)| rank)
         };
-        let others = attempt.seats().len() - silent_for(timeout).count() + context.free.len();
+        let spares = context.free.iter().filter(|worker| worker.build == record.started().build).count();
+        let others = attempt.seats().len() - silent_for(timeout).count() + spares;
         if others < record.started().min_workers as usize {
             self.was_scarce_at = now;
         }

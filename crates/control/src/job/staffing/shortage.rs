@@ -34,7 +34,7 @@ impl Shortage {
                 )
             }
             Shortage::Memory { footprint, room } => {
-                let mut memories = known_memories(attempt, context);
+                let mut memories = known_memories(start, attempt, context);
                 // One that is restarting, or has yet to find a new leader, may be larger than all of these.
                 let membership = context.membership;
                 let awaits_absentees = is_patient
@@ -59,6 +59,14 @@ impl Shortage {
                 }
             }
         };
+        let need = match context.membership.describe_others(start.build) {
+            Some(others) => format!(
+                "{need}; the job began with build {} and can use no other, but {others}; start workers of the job's \
+                 build, or cancel the job and submit it again",
+                start.build
+            ),
+            None => need,
+        };
         let barred = context.membership.joined().find_map(|worker| bars.on(worker));
         Staffing::Pause(match barred {
             Some(bar) => format!("{need} ({}, and will be tried again)", bar.reason),
@@ -68,8 +76,9 @@ impl Shortage {
 }
 
 /// Largest first. Busy workers and lost members count.
-fn known_memories(attempt: &LiveAttempt, context: &Context) -> Vec<u64> {
+fn known_memories(start: &Start, attempt: &LiveAttempt, context: &Context) -> Vec<u64> {
     let known = attempt.seats().iter().map(|seat| &seat.worker).chain(context.membership.joined());
+    let known = known.filter(|worker| worker.build == start.build);
     let by_name: BTreeMap<_, _> = known.map(|worker| (&worker.name, worker.memory_bytes)).collect();
     let mut memories: Vec<u64> = by_name.into_values().collect();
     memories.sort_by_key(|bytes| Reverse(*bytes));

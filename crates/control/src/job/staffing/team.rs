@@ -1,5 +1,7 @@
 //! Which worker takes which rank.
 //!
+//! Invariant: every member has the build that the job began with.
+//!
 //! Invariant: when there is a spare with the memory for each vacant rank, every rank has the same
 //! partitions as before. Sums are then taken in the same order, and results keep their bits. A rank
 //! that stays vacant goes to the last member, so that all others keep their ranks, and so their neighbours.
@@ -64,7 +66,7 @@ pub(super) fn assemble<'a>(
         let proven = if is_proven { held.len() as u32 } else { 0 };
         Holder { held, capacity: capacity(footprint, worker.memory_bytes).max(proven) }
     };
-    spares.retain(|spare| is_eligible(spare));
+    spares.retain(|spare| spare.build == start.build && is_eligible(spare));
     let mut namesakes: BTreeMap<&str, &WorkerInfo> =
         spares.iter().map(|spare| (&*spare.name, *spare)).collect();
     let keeper = |old: &OldRank<'a>| {

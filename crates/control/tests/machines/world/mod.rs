@@ -10,7 +10,7 @@ use lockstep_control::coordinator::{self, Coordinator};
 use lockstep_control::io::{Answer, Operation, OperationId};
 use lockstep_control::worker::{self, Worker};
 use lockstep_control::{ConnectionId, Tick};
-use lockstep_protocol::{FromCoordinator, Reply, Request, ToCoordinator};
+use lockstep_protocol::{Build, FromCoordinator, Reply, Request, ToCoordinator};
 
 pub use self::process::Executor;
 use self::process::Process;
@@ -54,6 +54,7 @@ impl World {
             store_url: "/store".into(),
             address: index.to_string(),
             url: format!("http://{index}"),
+            build: Build::default(),
             failure_timeout: TIMEOUT,
             max_queued_jobs: 2,
             max_store_transfers: 2,
@@ -77,6 +78,7 @@ impl World {
             threads: 1,
             memory_bytes: 100 << 20,
             scratch: "/scratch".into(),
+            build: Build::default(),
         };
         adjust(&mut config);
         self.workers.push(Process::new(Worker::new(config, 1000 + index as u64, self.now)));

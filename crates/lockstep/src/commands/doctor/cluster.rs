@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use lockstep_node::{Client, Submission};
-use lockstep_protocol::{CheckupSpec, InputSpec, JobId, JobSpec, JobState, JobStatus, Problem, ProgramSpec};
+use lockstep_protocol::{
+    CheckupSpec, ClusterStatus, InputSpec, JobId, JobSpec, JobState, JobStatus, Problem, ProgramSpec,
+};
 use lockstep_store::Store;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -28,7 +30,15 @@ pub(super) fn check(args: &DoctorArgs, id: JobId, report: &mut Report) -> Result
     let url = &args.store.url;
     let store = Store::open(url)?;
     let mut client = Client::of(store.clone());
-    let present = await_workers(&mut client, url)?;
+    let cluster = await_workers(&mut client, url)?;
+    let others = cluster.of_other_builds().map(|(name, _)| name.to_owned()).collect();
+    report.problems.extend(cluster.build_warning().map(|text| Problem { workers: others, text }));
+    let usable = cluster.workers.into_iter().filter(|worker| worker.build == cluster.build);
+    let present: Vec<String> = usable.map(|worker| worker.name).collect();
+    if present.is_empty() {
+        // No worker could run the checkup, and the report says why.
+        return Ok(());
+    }
     let interrupted = catch_signals()?;
     let submission = Submission { id: Some(id.clone()), spec: spec(args, &id), code: None };
     let job = report.job.insert(client.submit(submission)?);
@@ -40,26 +50,28 @@ pub(super) fn check(args: &DoctorArgs, id: JobId, report: &mut Report) -> Result
     within(TIDYING_PATIENCE, move || store.delete_folder(&folder));
 
     let checkup = status.checkup.clone().unwrap_or_default();
-    (report.problems, report.cluster) = (checkup.problems, checkup.measurements);
+    let is_explained = !checkup.problems.is_empty();
+    report.problems.extend(checkup.problems);
+    report.cluster = checkup.measurements;
     if status.state == JobState::Done {
         report.problems.extend(absentees(args.workers, present, &status));
-    } else if report.problems.is_empty() {
+    } else if !is_explained {
         bail!("the checkup is {}", display::state_and_reason(&status));
     }
     Ok(())
 }
 
-/// Gives their names.
-fn await_workers(client: &mut Client, url: &str) -> Result<Vec<String>> {
-    let (mut workers, began) = (client.cluster_status()?.workers, Instant::now());
-    while workers.is_empty() {
+/// Gives the first status that shows a worker of any build.
+fn await_workers(client: &mut Client, url: &str) -> Result<ClusterStatus> {
+    let (mut cluster, began) = (client.cluster_status()?, Instant::now());
+    while cluster.workers.is_empty() && cluster.refused_workers.is_empty() {
         if began.elapsed() > WORKER_PATIENCE {
             bail!("the cluster has no workers; start some with `lockstep worker --store {url}`");
         }
         thread::sleep(POLL_INTERVAL);
-        workers = client.cluster_status()?.workers;
+        cluster = client.cluster_status()?;
     }
-    Ok(workers.into_iter().map(|worker| worker.name).collect())
+    Ok(cluster)
 }
 
 /// A second signal ends the process at once.

@@ -62,7 +62,7 @@ fn help_has_examples_and_the_version_is_the_package_s() {
     }
     assert_eq!(
         site.lockstep("--version").succeeded().stdout,
-        format!("lockstep {}\n", env!("CARGO_PKG_VERSION"))
+        format!("lockstep {} (build {})\n", env!("CARGO_PKG_VERSION"), env!("LOCKSTEP_BUILD"))
     );
 }
 

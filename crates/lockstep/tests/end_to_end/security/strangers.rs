@@ -7,10 +7,10 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Beacon, Incarnation, JobId, JobKey, PeerHello, Rank, Request, Tls, ToCoordinator, VERSION,
-    WorkerInfo, channel,
+    Attempt, Beacon, Build, Incarnation, JobId, JobKey, PeerHello, Rank, Request, Tls, ToCoordinator,
+    VERSION, WorkerInfo, channel,
 };
-use lockstep_security::{Handshake, Identity, Secret};
+use lockstep_security::{Handshake, Identity, Introduction, Secret};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::support::network_rig::{CHECKSUM, Job, NetworkRig};
@@ -37,7 +37,14 @@ fn leader(rig: &NetworkRig) -> Beacon {
 /// What a worker would say first to each of the [`NODES`].
 fn greetings(rig: &NetworkRig) -> [Vec<u8>; 2] {
     let (name, address) = ("stranger".into(), "127.0.0.1:1".into());
-    let worker = WorkerInfo { incarnation: Incarnation(1), name, address, threads: 1, memory_bytes: 1 << 30 };
+    let worker = WorkerInfo {
+        incarnation: Incarnation(1),
+        name,
+        address,
+        threads: 1,
+        memory_bytes: 1 << 30,
+        build: Build::default(),
+    };
     let peer = PeerHello { job: JobKey(1), attempt: Attempt(1), from: Rank(1), to: Rank(0), is_ready: true };
     [channel::encode(&ToCoordinator::Hello(leader(rig).coordinator, worker)), channel::encode(&peer)]
 }
@@ -112,12 +119,13 @@ fn a_worker_of_another_version_cannot_join_or_link_though_it_has_the_secret_and_
     let why = format!("it speaks protocol {OTHER}, and this process {VERSION}");
     let [ours, theirs] = ["store", "other"].map(|name| rig.place.store(name));
     let identity = Identity::of(&Secret::read_or_create(&ours).unwrap(), Tls::Auto);
+    let other = || Introduction { version: OTHER, worker: None };
 
     // This one does not give up on learning the cluster's version, as a real one would.
     for (node, greeting) in NODES.into_iter().zip(greetings(&rig)) {
         for _ in 0..20 {
             let knock = Handshake::as_client(&identity, TcpStream::connect(rig.port(node)).unwrap()).unwrap();
-            let mut stream = &knock.claiming_version(OTHER).complete(PATIENCE).unwrap().stream;
+            let mut stream = &knock.introducing(other()).complete(PATIENCE).unwrap().stream;
             stream.socket().set_read_timeout(Some(PATIENCE)).unwrap();
             let _it_may_have_hung_up = stream.write_all(&greeting).and_then(|()| stream.flush());
             let answer = stream.read(&mut [0]).map_err(|error| error.kind());
@@ -134,7 +142,7 @@ fn a_worker_of_another_version_cannot_join_or_link_though_it_has_the_secret_and_
     let worker = rig.place.site.spawn("worker --store other");
     front.set_nonblocking(true).unwrap();
     let (call, _) = eventually(|| front.accept().map_err(|error| error.to_string()));
-    let _answered = Handshake::as_server(&identity, call).unwrap().claiming_version(OTHER).complete(PATIENCE);
+    let _answered = Handshake::as_server(&identity, call).unwrap().introducing(other()).complete(PATIENCE);
     worker.await_log(&why);
     assert_undisturbed(&rig, job);
 }
