@@ -54,6 +54,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 ## Operations
 
 - [authentication](authentication.md): Every connection begins with mutual TLS, on one raw key that is derived from a secret in the store.
+- [builds](builds.md): A build is a hash of all shipped source and dependencies, and a job stays with the build of the coordinator that started it.
 - [http](http.md): One thread serves HTTP, and callers share paced questions to the coordinator rather than a cache.
 - [history](history.md): Times are added up at the barrier and supersteps merge into spans, so a job's history stays small.
 - [job-page](job-page.md): The coordinator draws the charts with plotters, and the browser builds the rest from the API.

@@ -22,6 +22,7 @@ submission, which is about when they hand over. All 40 gave the same bits, and n
 **Versions.** A number that people must raise gets forgotten, so the protocol's version is a hash of that crate's source. The worker
 asks the binary for it before `exec`, which also turns a missing shared library into the loader's own message. That alone would
 not do: the same binary is the client, and a coordinator may be unable to read its request. So the beacon has the version too.
+The worker has since come to ask for [a hash of all the source](builds.md).
 
 ## Finding the vertex
 

@@ -16,3 +16,6 @@ mod shapes;
 mod words;
 
 pub use library::Library;
+
+#[cfg(test)]
+mod tests;

@@ -11,8 +11,7 @@ use crate::{
 };
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
-/// Beacons are hints: only the log says who leads. Processes of every version read them, to find
-/// out that they differ, so the fields must stay as they are.
+/// Beacons are hints: only the log says who leads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Beacon {
     pub coordinator: CoordinatorId,
