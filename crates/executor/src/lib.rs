@@ -91,7 +91,7 @@ fn run_program(
     let mut executor = None;
     line.run_attempts(|assignment| {
         let build = &|spec: &ProgramSpec| {
-            let fetch = |code| CodeFile::fetch(assignment, &resources, &job.folder, code);
+            let fetch = |code| CodeFile::fetch(assignment, resources, &job.folder, code);
             let library = spec.code.filter(|code| code.kind == CodeKind::Library).map(fetch).transpose()?;
             find_program(spec, library.as_ref().map(CodeFile::path).as_deref()).map_err(Error::fatal)
         };
