@@ -1,5 +1,6 @@
 //! Programs such as users write: binaries in Rust, and libraries compiled from Python.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -9,7 +10,12 @@ use super::{Outcome, Process, Site};
 /// One of this crate's example targets.
 pub fn binary(name: &str) -> PathBuf {
     let path = Path::new(env!("CARGO_BIN_EXE_lockstep")).with_file_name("examples").join(name);
-    assert!(path.exists(), "{name} is not built; try `cargo build --examples`");
+    // `cargo test NAME` does not build examples, and workers refuse one that was built from an older source.
+    let (bytes, build) = (fs::read(&path).unwrap_or_default(), env!("LOCKSTEP_BUILD").as_bytes());
+    assert!(
+        bytes.windows(build.len()).any(|text| text == build),
+        "{name} is not built, or is out of date; use `scripts/test NAME`, or run `cargo build --examples` first"
+    );
     path
 }
 
