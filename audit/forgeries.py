@@ -38,6 +38,25 @@ def lose_a_message(job):
     having(job, "wait", code=0)["report"]["messages_received"] -= 1
 
 
+def fail_a_submission(state, more=""):
+    """The last submission of a job that is done, on an unchanged input, exits with 1 and blames an earlier job."""
+
+    def lie(job):
+        having(job, "wait", code=0)
+        if job.of("change"):
+            raise LookupError
+        said = f"job {job.name} is an earlier job, which was already submitted and is {state}\n{more}"
+        job.of("submit")[-1].update(code=1, stderr=said)
+
+    return lie
+
+
+def fail_the_first_submission(job):
+    having(job, "status", state="cancelled")
+    said = f"job {job.name} is an earlier job, which was already submitted and is cancelled"
+    job.of("submit")[0].update(code=1, stderr=said)
+
+
 def mark_late(job):
     having(job, "wait", code=0)
     for listing in job.of("listing"):
@@ -233,7 +252,13 @@ LIES = {
         lambda job: after_a_checkpoint(job).update(state="running", workers=[])
     ],
     "a wait has a reason": [lambda job: after_a_checkpoint(job).update(state="paused", reason=None)],
-    "a retried submit is one job": [lambda job: job.last("submit").update(stdout="another")],
+    "a retried submit is one job": [
+        lambda job: job.last("submit").update(stdout="another"),
+        fail_a_submission("failed"),
+        fail_a_submission("done", "so its output is out of date"),
+        fail_a_submission("done", "its output is gone"),
+        fail_the_first_submission,
+    ],
     "a job keeps its id and its folder": [
         lambda job: having(job, "clash", over="id").update(code=0),
         lambda job: having(job, "clash", over="output").update(code=0, wait_code=0),

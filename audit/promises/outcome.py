@@ -109,7 +109,9 @@ def output_only_grows(job):
 def is_rightly_unsuccessful(job, submit):
     """Whether a submission has given the job, but with exit code 1 for a reason that the record bears out."""
     state, said = job.last("status").get("state"), submit.get("stderr", "")
-    if submit["code"] != 1 or not re.search(rf"is an earlier job, .* and is {state}$", said, re.M):
+    is_repeated = submit is not job.of("submit")[0]
+    says_so = re.search(rf"is an earlier job, .* and is {state}$", said, re.M)
+    if submit["code"] != 1 or not is_repeated or not says_so:
         return False
     is_changed = any(change["asked"] < submit["at"] for change in job.of("change"))
     return state in ["failed", "cancelled"] or is_changed and "so its output is out of date" in said
