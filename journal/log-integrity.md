@@ -27,6 +27,11 @@ checksum of the one before it.
 A leader that finds a hole behind it could go on, since it has the whole ledger in memory. It exits instead, because no successor could
 take over from it, and the operator should learn that while a backup still has the entry.
 
+The first version refused a sound store in three cases, each of which we then showed in a test. A damaged beacon could give too great a length,
+so beacons now have a checksum. The beacon of a leader whose store had been emptied under it stopped every later coordinator, so one that finds
+neither a secret nor a log deletes the beacons. A mount that caches "not found", as NFS clients do, made a standby take an entry for a hole, so
+it now lists the log and asks again. We tested that last case on a model of such a cache, and not on NFS.
+
 ## Telling the user
 
 The exiting coordinator could leave its reason in the store. But such a note goes out of date when the entry is restored, and it would

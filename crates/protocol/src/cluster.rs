@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Attempt, AttemptPlan, Build, ClusterStatus, CoordinatorId, Incarnation, JobHistory, JobId, JobKey,
@@ -12,7 +13,8 @@ use crate::{
 
 /// What each coordinator overwrites in the store several times a failure timeout, so as to be found.
 /// Beacons are hints: only the log says who leads. They are CBOR with the names of their fields, so that a
-/// version that adds a field with a default and this one can read each other's.
+/// version that adds a field with a default and this one can read each other's. A checksum comes first, since a
+/// damaged `log_length` would make coordinators refuse a log that is whole.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Beacon {
     pub coordinator: CoordinatorId,
@@ -44,11 +46,12 @@ impl Beacon {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         ciborium::into_writer(self, &mut bytes).expect("a beacon is plain data");
-        bytes
+        [&xxh3_64(&bytes).to_le_bytes(), &bytes[..]].concat()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Beacon> {
-        ciborium::from_reader(bytes).ok()
+        let (checksum, body) = bytes.split_first_chunk()?;
+        (u64::from_le_bytes(*checksum) == xxh3_64(body)).then(|| ciborium::from_reader(body).ok())?
     }
 }
 

@@ -6,6 +6,7 @@
 //!
 //! Invariant: a position is called missing only after a get that began after that evidence was in hand. An
 //! append that races with a check, or a listing that is out of date, can therefore cause no false alarm.
+//! Nor can a mount that remembers an earlier miss: see [`find_written`].
 
 use std::collections::BTreeMap;
 
@@ -39,7 +40,7 @@ pub(super) async fn scrub(
     });
     loop {
         let batch = suspects.by_ref().take(MOST_READS_AT_ONCE as usize);
-        let gets = Vec::from_iter(batch.map(|position| (position, find(io, store_url, &path(position)))));
+        let gets = Vec::from_iter(batch.map(|position| (position, find_written(io, store_url, position))));
         if gets.is_empty() {
             break;
         }
@@ -63,7 +64,8 @@ pub(super) async fn scrub(
     Ok(versions)
 }
 
-/// Fails if the position is a hole. A takeover waits for this, so it does not list the log, which may be long.
+/// Fails if the position is a hole. A takeover waits for this, so it lists the log, which may be long, only to
+/// confirm a hole.
 pub(super) async fn check_not_a_hole(io: &Io, store_url: &str, position: u64) -> Result<(), Error> {
     let next = find(io, store_url, &path(position + 1));
     let evidence = match (announced_length(io, store_url).await?, next.await?) {
@@ -71,7 +73,7 @@ pub(super) async fn check_not_a_hole(io: &Io, store_url: &str, position: u64) ->
         (length, None) if length > position => Evidence::Beacon(length),
         _ => return Ok(()),
     };
-    let found = find(io, store_url, &path(position)).await?;
+    let found = find_written(io, store_url, position).await?;
     found.map(drop).ok_or_else(|| link::missing(store_url, position, evidence))
 }
 
@@ -85,6 +87,23 @@ async fn announced_length(io: &Io, store_url: &str) -> Result<u64, Error> {
         length = length.max(beacon.map_or(0, |beacon| beacon.log_length));
     }
     Ok(length)
+}
+
+/// Starts a get at once for a position that is known to have been written, and tries twice. An NFS client repeats
+/// an earlier "not found" from its cache until it looks at the folder again, which a listing makes it do.
+fn find_written(
+    io: &Io,
+    store_url: &str,
+    position: u64,
+) -> impl Future<Output = Result<Option<Bytes>, Error>> {
+    let first_try = find(io, store_url, &path(position));
+    async move {
+        if let Some(bytes) = first_try.await? {
+            return Ok(Some(bytes));
+        }
+        io.store(store_url).list(FOLDER).await?;
+        find(io, store_url, &path(position)).await
+    }
 }
 
 /// Starts a get at once. An object that does not exist gives `None`.

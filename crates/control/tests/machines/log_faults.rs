@@ -184,3 +184,31 @@ fn a_restored_entry_and_stray_files_are_accepted() {
     assert_eq!(Vec::from_iter(world.exits.keys()), [&0]);
     world.assert_job(Done, 1, "");
 }
+
+#[test]
+fn a_standby_takes_over_although_its_mount_has_cached_that_an_entry_is_absent() {
+    let mut world = World::running(1, spec("out", 1));
+    let standby = world.add_coordinator();
+    world.run(SECOND);
+    world.storage.cached_misses.insert(url(length(&world)));
+    world.finish();
+    world.kill_coordinator(0);
+    world.run(4 * TIMEOUT);
+    assert_eq!(world.exits.get(&standby), None);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn a_damaged_beacon_is_no_evidence_of_a_missing_entry() {
+    let mut world = with_finished_job();
+    world.kill_coordinator(0);
+    let beacon = format!("/store/coordinators/{}", world.storage.under("/store/coordinators")[0]);
+    let mut bytes = world.storage.objects[&beacon].to_vec();
+    // The last byte is the log's length.
+    *bytes.last_mut().unwrap() += 5;
+    world.storage.objects.insert(beacon, bytes.into());
+    let successor = world.add_coordinator();
+    world.run(3 * TIMEOUT);
+    assert_eq!(world.exits.get(&successor), None);
+    world.assert_job(Done, 1, "");
+}

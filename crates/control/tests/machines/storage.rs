@@ -20,6 +20,8 @@ pub struct Storage {
     pub loses_replies: bool,
     /// What those left behind, which may not outlast a power cut until a second try has collided with it.
     pub unsynced: BTreeSet<String>,
+    /// Objects that a get does not find until their folder is listed, as when an NFS client has cached a miss.
+    pub cached_misses: BTreeSet<String>,
     pub input_has_changed: bool,
     pub dead_pids: Vec<u32>,
     /// The targets of all copies that took effect, in order.
@@ -72,8 +74,10 @@ impl Storage {
         let url = format!("{root}/{path}");
         let content = self.objects.get(&url).cloned().ok_or_else(|| Error::NotFound(url.clone()));
         match call {
+            StoreCall::Get if self.cached_misses.contains(&url) => return Err(Error::NotFound(url)),
             StoreCall::Get => return content.map(Answer::Bytes),
             StoreCall::List => {
+                self.cached_misses.retain(|missed| !missed.starts_with(&url));
                 let object = |name: String| {
                     let content = &self.objects[&format!("{url}/{name}")];
                     Object {

@@ -6,10 +6,11 @@ mod driver;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use lockstep_control::Tick;
 use lockstep_control::coordinator::{Config, Coordinator, Event};
-use lockstep_protocol::{Build, Tls};
+use lockstep_control::{Tick, log};
+use lockstep_protocol::{Beacon, Build, Tls};
 use lockstep_security::Secret;
+use lockstep_store::Store;
 
 use self::door::Door;
 use self::driver::CoordinatorDriver;
@@ -52,6 +53,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let operations = Operations::default();
     let store = operations.store(&options.store_url)?;
+    await_store(|| forget_emptied_cluster(&store))?;
     // The secret comes first, so that a folder that is new is made private.
     let secret = await_store(|| Secret::read_or_create(&store))?;
     await_store(|| store.check_atomic_create())?;
@@ -87,4 +89,27 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let on_refusal = move |worker| messenger.tell(Event::Refused(worker));
     port.accept_all(keyring, move |connection| door.serve(connection.stream, idle), on_refusal)?;
     event_loop::run(coordinator, driver, inbox)
+}
+
+/// A leader whose store is emptied while it runs writes its beacon there again before it exits. A store that has
+/// neither a secret nor a log is new, so that beacon must not count as evidence that entries were lost.
+///
+/// This comes before the secret is made, so a coordinator that finds a secret finds no such beacon.
+fn forget_emptied_cluster(store: &Store) -> lockstep_store::Result<()> {
+    use lockstep_store::Error::NotFound;
+    let absent = |found: lockstep_store::Result<()>| match found {
+        Err(NotFound(_)) => Ok(true),
+        found => found.map(|()| false),
+    };
+    if !absent(Secret::read(store).map(drop))? || !absent(store.head(&log::path(0)).map(drop))? {
+        return Ok(());
+    }
+    for object in store.list(Beacon::FOLDER)? {
+        match store.get(&object.path).map(|bytes| Beacon::decode(&bytes)) {
+            Ok(Some(_)) => store.delete(&object.path)?,
+            Ok(None) | Err(NotFound(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }

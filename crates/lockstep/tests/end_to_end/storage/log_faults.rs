@@ -52,3 +52,18 @@ fn a_store_from_before_the_log_had_a_format_is_refused_as_such() {
     );
     assert_commands_say(&Cluster::new(&site, "store"), "was written by an early version of Lockstep");
 }
+
+#[test]
+fn a_store_that_was_emptied_is_new_even_if_the_last_leader_wrote_its_beacon_again() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n");
+    let old = Cluster::start(&site, 1);
+    old.await_done(&old.submit(&format!("{JOB} --output out")));
+    drop(old);
+    fs::rename(site.path("store"), site.path("old")).unwrap();
+    fs::create_dir(site.path("store")).unwrap();
+    fs::rename(site.path("old/coordinators"), site.path("store/coordinators")).unwrap();
+
+    let new = Cluster::start(&site, 1);
+    new.await_done(&new.submit(&format!("{JOB} --output next")));
+}
