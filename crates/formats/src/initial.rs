@@ -1,17 +1,20 @@
-//! Files of initial values: rows of an id and a number, such as an earlier job wrote. Further columns are ignored.
+//! Files of initial values: rows of an id and a number, such as an earlier job wrote.
 //!
 //! Each row is in exactly one [`InitialSplit`]. Text is cut at lines, and a Parquet file is one split.
 
 use std::ops::Range;
 
 use lockstep_program::Number;
+use lockstep_protocol::InputSpec;
 use lockstep_store::{Object, Store};
 
 use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
 use crate::listing::find::{self, FileSet};
 use crate::output::read_parquet_part;
-use crate::{Error, Listing, Result, Values};
+use crate::parquet::Footer;
+use crate::reader::columns::{Choice, Request, Table};
+use crate::{Error, Listing, Result, Values, Weights, text};
 
 const TEXT_SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
 
@@ -19,6 +22,7 @@ const TEXT_SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
 pub struct InitialReader {
     store: Store,
     set: FileSet,
+    request: Request,
 }
 
 pub struct InitialSplit {
@@ -35,8 +39,15 @@ impl InitialSplit {
 
 impl InitialReader {
     /// `None` if the job has no initial values.
-    pub fn new(listing: &Listing) -> Result<Option<InitialReader>> {
-        let open = |set: &FileSet| Ok(InitialReader { store: find::open(&set.root)?, set: set.clone() });
+    pub fn new(listing: &Listing, input: &InputSpec) -> Result<Option<InitialReader>> {
+        if !matches!(input.initial_columns.len(), 0 | 2) {
+            let names = &input.initial_columns;
+            return Err(Error::BadInput(format!("--initial-columns takes an id and a value, not {names:?}")));
+        }
+        let request =
+            Request::new(Table::InitialValues, input, Weights::Ignored, listing.look.initial.as_ref());
+        let open =
+            |set: &FileSet| Ok(InitialReader { store: find::open(&set.root)?, set: set.clone(), request });
         listing.initial.as_ref().map(open).transpose()
     }
 
@@ -52,21 +63,51 @@ impl InitialReader {
     }
 
     pub fn read(&self, split: &InitialSplit) -> Result<Vec<(u64, Number)>> {
-        let object = self.set.files[split.file].clone();
+        let (file, first_bytes, encoding) = self.open(split.file)?;
+        if encoding == Encoding::Plain {
+            return text::read_initial(&file, first_bytes, split.bytes.clone(), &self.request);
+        }
+        let mut bytes = first_bytes;
+        file.read(bytes.len() as u64..file.object.bytes, &mut bytes)?;
+        let chosen = self.parquet_columns(&file, bytes[..bytes.len().min(GLANCE_BYTES as usize)].to_vec())?;
+        read_parquet(&file.url, bytes, chosen)
+    }
+
+    /// Reads the top of each file until one shows its columns.
+    pub(crate) fn first_choice(&self) -> Result<Option<Choice>> {
+        for index in 0..self.set.files.len() {
+            match self.open(index)? {
+                (file, first_bytes, Encoding::Plain) => text::read_top(&file, first_bytes, &self.request)?,
+                (file, first_bytes, _) => drop(self.parquet_columns(&file, first_bytes)?),
+            }
+            if let Some(choice) = self.request.first_choice.get() {
+                return Ok(Some(choice.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives the file with its first bytes, and whether it is plain text or Parquet.
+    fn open(&self, index: usize) -> Result<(InputFile, Vec<u8>, Encoding)> {
+        let (object, mut first_bytes) = (self.set.files[index].clone(), Vec::new());
         let file = InputFile { store: self.store.clone(), url: self.set.url_of(&object), object };
-        // From a byte earlier, which shows whether a line starts with the split.
-        let (start, mut bytes) = (split.bytes.start.saturating_sub(1), Vec::new());
-        file.read(start..split.bytes.end, &mut bytes)?;
+        file.read(0..GLANCE_BYTES, &mut first_bytes)?;
         let named = Encoding::from_name(&file.object.path);
-        match (named, if split.bytes.start == 0 { Encoding::from_first_bytes(&bytes) } else { named }) {
-            (Encoding::Plain, Encoding::Plain) => read_text(&file, &split.bytes, bytes),
-            (Encoding::Parquet, Encoding::Parquet) => read_parquet(&file.url, bytes),
+        match (named, Encoding::from_first_bytes(&first_bytes)) {
+            (Encoding::Plain, Encoding::Plain) | (Encoding::Parquet, Encoding::Parquet) => {
+                Ok((file, first_bytes, named))
+            }
             (Encoding::Parquet, _) => Err(damaged(&file.url, named, "it starts as none does")),
             _ => Err(Error::BadInput(format!(
                 "{} cannot give initial values, which are plain text, or Parquet in files named *.parquet",
                 file.url
             ))),
         }
+    }
+
+    fn parquet_columns(&self, file: &InputFile, first_bytes: Vec<u8>) -> Result<[usize; 2]> {
+        let columns = Footer::read(file, first_bytes)?.initial_columns(&file.url, &self.request);
+        columns.map_err(|why| Error::BadInput(format!("{} cannot give initial values: {why}", file.url)))
     }
 }
 
@@ -90,65 +131,20 @@ pub(crate) fn check_complete(set: &FileSet) -> Result<()> {
     }
 }
 
-fn read_parquet(url: &str, bytes: Vec<u8>) -> Result<Vec<(u64, Number)>> {
+fn read_parquet(url: &str, bytes: Vec<u8>, chosen: [usize; 2]) -> Result<Vec<(u64, Number)>> {
     fn rows<T: Into<Number>>(ids: Vec<u64>, values: Vec<T>) -> Vec<(u64, Number)> {
         ids.into_iter().zip(values.into_iter().map(Into::into)).collect()
     }
     let refuse = |why: &str| {
         Error::BadInput(format!(
-            "{url} cannot give initial values ({why}); they need an id and then a number, 64 bits each"
+            "{url} cannot give initial values ({why}); they need an id and a number, 64 bits each"
         ))
     };
-    let mut part = read_parquet_part(bytes.into()).map_err(|why| refuse(&why))?;
+    let mut part = read_parquet_part(bytes.into(), chosen).map_err(|why| refuse(&why))?;
     match part.columns.swap_remove(0) {
         Values::F64(values) => Ok(rows(part.ids, values)),
         Values::U64(values) => Ok(rows(part.ids, values)),
         Values::I64(values) => Ok(rows(part.ids, values)),
-        Values::Text(_) => Err(refuse("its second column is text")),
+        Values::Text(_) => Err(refuse("its values are text")),
     }
-}
-
-/// `bytes` are those of `range`, and the one before if there is one.
-fn read_text(file: &InputFile, range: &Range<u64>, mut bytes: Vec<u8>) -> Result<Vec<(u64, Number)>> {
-    let skipped = match range.start {
-        0 => 0,
-        _ => memchr::memchr(b'\n', &bytes).map_or(bytes.len(), |newline| newline + 1),
-    };
-    if skipped == bytes.len() {
-        return Ok(Vec::new());
-    }
-    let (mut end, mut more) = (range.end, Vec::new());
-    while bytes.last() != Some(&b'\n') && end < file.object.bytes {
-        more.clear();
-        end += file.read(end..end + GLANCE_BYTES, &mut more)?;
-        bytes.extend(more.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default());
-    }
-
-    let text = String::from_utf8_lossy(&bytes[skipped..]);
-    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
-    let mut rows = Vec::new();
-    for (nth, line) in lines.filter(|line| !line.is_empty() && !line.starts_with('#')).enumerate() {
-        let is_header =
-            || range.start == 0 && nth == 0 && line.starts_with(|it: char| it.is_alphabetic() || it == '"');
-        match parse_row(line) {
-            Some(row) => rows.push(row),
-            None if is_header() => {}
-            None => {
-                return Err(Error::BadInput(format!(
-                    "{} has the line {line:?}; initial values are an id and a number, with a tab, a comma or \
-                     a space between",
-                    file.url,
-                    line = line.chars().take(80).collect::<String>(),
-                )));
-            }
-        }
-    }
-    Ok(rows)
-}
-
-fn parse_row(line: &str) -> Option<(u64, Number)> {
-    let (id, rest) = line.split_once(['\t', ',', ' '])?;
-    let value = rest.trim_start_matches(' ').split(['\t', ',', ' ']).next()?;
-    let integer = value.parse().map(Number::U64).or_else(|_| value.parse().map(Number::I64));
-    Some((id.parse().ok()?, integer.or_else(|_| value.parse().map(Number::F64)).ok()?))
 }

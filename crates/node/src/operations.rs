@@ -69,6 +69,7 @@ impl Operations {
                     listing: listing.to_bytes().into(),
                     estimated_edges: listing.estimated_edges(),
                     prepared: listing.prepared_graph(),
+                    reading: listing.reading().into(),
                 })
             }
             Operation::CheckInput(bytes) => {

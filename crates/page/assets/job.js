@@ -5,7 +5,7 @@ import { CARD_FRAME_PX, chartCards } from "./charts.js";
 import { el } from "./dom.js";
 import { eventsCard } from "./events.js";
 import { bytes, count, duration, exact, moment, plural } from "./format.js";
-import { badge, figures, hasEnded, note, progress, someOf } from "./parts.js";
+import { badge, card, figures, hasEnded, note, progress, someOf, table } from "./parts.js";
 import { heatMapCard, memoryCard } from "./workers.js";
 
 /** At any instant someone waits for someone. Only a wait this long deserves a warning. */
@@ -59,6 +59,7 @@ function view({ status, history, charts }, { measure, cancelError }) {
     ...chartCards(charts, history),
     workers.length > 0 &&
       el("div", { class: "pair" }, heatMapCard(workers, measure, awaited), memoryCard(workers)),
+    readingCard(status.reading),
     eventsCard(history),
   ];
 }
@@ -95,6 +96,20 @@ function activity(job, barrier, isHeldUp) {
     : "No worker is waiting for another.";
   const line = el("p", { id: "barrier", class: isHeldUp ? "alert paused" : "note" }, waiting);
   return el("section", { class: "card" }, progress(job), (barrier || job.state === "running") && line);
+}
+
+/** Which columns the job took for what, so that a wrong choice can be seen. */
+function readingCard({ columns, first_edge: edge }) {
+  const weight = edge?.weight ? `, with weight ${edge.weight}` : "";
+  const role = ({ role }) => (role === "weight" ? "weight, if the program uses weights" : role.replace("_", " "));
+  const chosen = table(
+    columns,
+    ["Read as", role],
+    ["Column", ({ position, name }) => (name === null ? `${position}` : `${position}: ${name}`)],
+    ["First file", ({ file }) => file],
+  );
+  const first = edge && note(`The first edge is ${edge.source} → ${edge.target}${weight}.`);
+  return (edge || columns.length > 0) && card("reading", "Columns", columns.length > 0 && chosen, first);
 }
 
 function totals(job) {

@@ -123,8 +123,15 @@ pub struct InputSpec {
     pub initial: Option<String>,
     /// Each edge also counts in the other direction.
     pub undirected: bool,
-    /// Names of the source, target and optionally weight columns; empty for the first two or three.
+    /// The source, the target and perhaps the weight, by name or by position from 1. If this or one of the
+    /// next two is empty, the files' own column names decide.
     pub columns: Vec<String>,
+    /// The column of `vertices` that holds the ids.
+    pub vertex_column: Option<String>,
+    /// The columns of `initial` that hold the ids and the values.
+    pub initial_columns: Vec<String>,
+    /// Whether text is quoted as in CSV; `None` decides for each file by its delimiter and its header.
+    pub quotes: Option<bool>,
     /// Whether text files start with a header; `None` decides for each file by its first line.
     pub header: Option<bool>,
     pub ids: Ids,

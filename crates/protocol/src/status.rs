@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CheckupStatus, JobId, Phases};
+use crate::{Attempt, CheckupStatus, JobId, Phases, Reading};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -77,6 +77,8 @@ pub struct JobStatus {
     pub loaded_fraction: f64,
     /// Bytes of input files read, over all attempts.
     pub input_bytes_read: u64,
+    /// Which columns the job took for what, once it has started.
+    pub reading: Box<Reading>,
     pub vertices: u64,
     pub edges: u64,
     pub messages_sent: u64,

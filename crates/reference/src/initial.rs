@@ -8,7 +8,7 @@ use crate::vertices::Vertices;
 
 /// By index, with `None` for a vertex that the files do not name. `None` if the job has no such files.
 pub(crate) fn read(input: &InputSpec, vertices: &Vertices) -> Result<Option<Vec<Option<f64>>>, Error> {
-    let Some(reader) = InitialReader::new(&Listing::list(input)?)? else { return Ok(None) };
+    let Some(reader) = InitialReader::new(&Listing::list(input)?, input)? else { return Ok(None) };
     let mut values = vec![None; vertices.len()];
     for split in reader.splits() {
         for (id, number) in reader.read(&split)? {

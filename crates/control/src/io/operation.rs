@@ -3,7 +3,7 @@
 //! Several operations may be in flight, and they may take effect in any order. A driver answers each
 //! exactly once, however late.
 
-use lockstep_protocol::{InputSpec, PreparedGraph};
+use lockstep_protocol::{InputSpec, PreparedGraph, Reading};
 use lockstep_store::{Bytes, Error, Object};
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +47,7 @@ pub enum Answer {
     Done,
     Bytes(Bytes),
     Objects(Vec<Object>),
-    Input { listing: Bytes, estimated_edges: u64, prepared: Option<PreparedGraph> },
+    Input { listing: Bytes, estimated_edges: u64, prepared: Option<PreparedGraph>, reading: Box<Reading> },
     Gone(bool),
 }
 

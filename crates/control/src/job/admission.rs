@@ -85,6 +85,7 @@ impl Preparation {
                 let start = Start {
                     listing: listed.path,
                     prepared: listed.prepared,
+                    reading: listed.reading,
                     partitions,
                     workers,
                     min_workers,

@@ -1,6 +1,6 @@
 //! A job's input is listed once, so that all members and attempts read the same versions of its files.
 
-use lockstep_protocol::{JobSpec, PreparedGraph};
+use lockstep_protocol::{JobSpec, PreparedGraph, Reading};
 use lockstep_store::Error;
 
 use crate::io::{Answer, Io, Operation};
@@ -15,6 +15,7 @@ pub(super) struct Listed {
     /// In the store.
     pub path: String,
     pub prepared: Option<PreparedGraph>,
+    pub reading: Box<Reading>,
     estimated_edges: u64,
 }
 
@@ -40,10 +41,15 @@ pub(super) async fn list(
 ) -> Result<Listed, Error> {
     let input = spec.input;
     let answer = match spec.checkup {
-        Some(_) => Answer::Input { listing: Default::default(), estimated_edges: 0, prepared: None },
+        Some(_) => Answer::Input {
+            listing: Default::default(),
+            estimated_edges: 0,
+            prepared: None,
+            reading: Box::default(),
+        },
         None => io.persist(|| io.start(Operation::ListInput(input.clone()))).await?,
     };
-    let Answer::Input { listing, estimated_edges, prepared } = answer else {
+    let Answer::Input { listing, estimated_edges, prepared, reading } = answer else {
         panic!("the driver answered a listing with {answer:?}")
     };
     let (store, path) = (io.store(&store_url), format!("{job_folder}/input-{:016x}", io.nonce()));
@@ -52,6 +58,7 @@ pub(super) async fn list(
     Ok(Listed {
         path,
         prepared,
+        reading,
         estimated_edges: estimated_edges.saturating_mul(1 + u64::from(is_undirected)),
     })
 }
@@ -69,7 +76,9 @@ mod tests {
     #[test]
     fn a_wide_cluster_cuts_finely_only_what_is_large() {
         let each = |estimated_edges, workers| {
-            Listed { path: String::new(), prepared: None, estimated_edges }.partitions(workers) / workers
+            Listed { path: String::new(), prepared: None, reading: Box::default(), estimated_edges }
+                .partitions(workers)
+                / workers
         };
         assert_eq!([16, 256, 512, 1000, 2000].map(|workers| each(268_000_000, workers)), [16, 16, 8, 4, 4]);
         assert_eq!(each(60_000_000_000, 800), 72);

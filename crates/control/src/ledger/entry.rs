@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lockstep_protocol::{
     Attempt, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState, JobStatus,
-    PreparedGraph, Rank, SavedFile, Term, WorkerInfo,
+    PreparedGraph, Rank, Reading, SavedFile, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +67,8 @@ pub struct Start {
     pub listing: String,
     /// If the input is one.
     pub prepared: Option<PreparedGraph>,
+    /// Which columns the listing took for what.
+    pub reading: Box<Reading>,
     pub partitions: u32,
     pub workers: u32,
     pub min_workers: u32,

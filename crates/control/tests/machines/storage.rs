@@ -53,9 +53,12 @@ impl Storage {
             Operation::ListInput(input) if input.edges == "/missing" => {
                 Err(Error::Refused("no such input".into()))
             }
-            Operation::ListInput(_) => {
-                Ok(Answer::Input { listing: Bytes::new(), estimated_edges: 1000, prepared: None })
-            }
+            Operation::ListInput(_) => Ok(Answer::Input {
+                listing: Bytes::new(),
+                estimated_edges: 1000,
+                prepared: None,
+                reading: Box::default(),
+            }),
             Operation::CheckInput(_) if self.input_has_changed => {
                 Err(Error::Refused("the input changed".into()))
             }

@@ -30,7 +30,7 @@ pub fn read(
     plan: &Plan,
 ) -> Result<InitialValues> {
     let Some(url) = &job.spec.input.initial else { return Ok(InitialValues::default()) };
-    let open = || InitialReader::new(&read_listing(store, job)?).map_err(failure::of_input);
+    let open = || InitialReader::new(&read_listing(store, job)?, &job.spec.input).map_err(failure::of_input);
     let reader = assignment.retry(Need::Essential, open)?.expect("the listing is of the job's input");
     let splits = reader.splits();
     let costs = Vec::from_iter(splits.iter().map(InitialSplit::bytes));

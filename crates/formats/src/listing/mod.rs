@@ -2,16 +2,18 @@
 
 mod checks;
 pub(crate) mod find;
+mod look;
 mod split;
 
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
-use lockstep_protocol::{Ids, InputSpec, PreparedGraph};
+use lockstep_protocol::{Ids, InputSpec, PreparedGraph, Reading};
 use lockstep_store::Object;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::checks::Role;
 use self::find::FileSet;
+use self::look::Look;
 pub use self::split::Split;
 use crate::bvgraph::BvGraph;
 use crate::file::damaged;
@@ -30,6 +32,7 @@ pub struct Listing {
     pub(crate) initial: Option<FileSet>,
     /// If there is one, the edges and vertices are those of its base.
     pub(crate) lift: Option<Lift>,
+    pub(crate) look: Look,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +45,7 @@ pub(crate) enum Edges {
 
 impl Listing {
     /// Fails if the edges are missing or have no bytes, or if the vertices or initial values are missing.
+    /// It also fails if the first rows of an input cannot be read, or do not settle which column is which.
     /// Of a graph in WebGraph's format, this reads all of the offsets, or else all of the graph.
     pub fn list(input: &InputSpec) -> Result<Listing> {
         let recipe = Recipe::from_url(&input.edges)?;
@@ -77,7 +81,14 @@ impl Listing {
         let vertices = beside_edges(&input.vertices, Role::Vertices)?;
         let initial = beside_edges(&input.initial, Role::Initial)?;
         initial.iter().try_for_each(initial::check_complete)?;
-        Ok(Listing { edges, vertices, initial, lift: recipe.and_then(|recipe| recipe.lift()) })
+        let lift = recipe.and_then(|recipe| recipe.lift());
+        let listing = Listing { edges, vertices, initial, lift, look: Look::default() };
+        Ok(Listing { look: Look::at(&listing, input)?, ..listing })
+    }
+
+    /// Which columns were taken for what, and the first edge.
+    pub fn reading(&self) -> Reading {
+        self.look.reading()
     }
 
     /// If the input is one.

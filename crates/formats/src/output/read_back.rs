@@ -64,7 +64,7 @@ impl StringIds<'_> {
 
 fn read(name: &str, bytes: Bytes, strings: Option<StringIds>) -> Result<Part> {
     match name.rsplit_once('.') {
-        Some((_, "parquet")) => guarded(|| read_parquet(bytes, strings))
+        Some((_, "parquet")) => guarded(|| read_parquet(bytes, strings, None))
             .map_err(|detail| damaged(name, Encoding::Parquet, detail)),
         Some((_, "tsv")) => read_delimited(name, &bytes, b'\t', strings),
         Some((_, "csv")) => read_delimited(name, &bytes, b',', strings),
@@ -72,12 +72,16 @@ fn read(name: &str, bytes: Bytes, strings: Option<StringIds>) -> Result<Part> {
     }
 }
 
-/// The error says what is wrong with it.
-pub(crate) fn read_parquet_part(bytes: Bytes) -> Result<Part, String> {
-    guarded(|| read_parquet(bytes, None))
+/// Reads only the id and the value in the `chosen` leaf columns. The error says what is wrong with the file.
+pub(crate) fn read_parquet_part(bytes: Bytes, chosen: [usize; 2]) -> Result<Part, String> {
+    guarded(|| read_parquet(bytes, None, Some(chosen)))
 }
 
-fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, ParquetError> {
+fn read_parquet(
+    bytes: Bytes,
+    strings: Option<StringIds>,
+    chosen: Option<[usize; 2]>,
+) -> Result<Part, ParquetError> {
     let file = SerializedFileReader::new(bytes)?;
     let not_a_part = || ParquetError::General("its columns are not an id and values".to_owned());
     let heads = file.metadata().file_metadata().schema_descr().columns();
@@ -108,7 +112,8 @@ fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, Parque
         true => ids(index).map(Values::U64),
         false => values(index),
     };
-    Ok(Part { ids: ids(0)?, columns: (1..heads.len()).map(column).collect::<Result<_, _>>()? })
+    let (id, others) = chosen.map_or((0, 1..heads.len()), |[id, value]| (id, value..value + 1));
+    Ok(Part { ids: ids(id)?, columns: others.map(column).collect::<Result<_, _>>()? })
 }
 
 fn read_column<T: DataType>(file: &impl FileReader, index: usize) -> Result<Vec<T::T>, ParquetError> {

@@ -20,7 +20,7 @@ pub(crate) use self::column::Number;
 use self::group::Group;
 pub(crate) use self::guard::guarded;
 pub(crate) use self::pages::CheckedPages;
-use self::schema::choose_columns;
+use self::schema::{choose_columns, column_names, leaf};
 use self::window::Window;
 use crate::file::InputFile;
 use crate::reader::batch::{NumberOf, Sink};
@@ -55,6 +55,19 @@ impl Footer {
     pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {
         self.metadata.file_metadata().schema().get_fields().iter().map(|field| field.name())
     }
+
+    /// Where the id and the initial value are among the file's leaf columns.
+    pub(crate) fn initial_columns(&self, url: &str, request: &Request) -> Result<[usize; 2], String> {
+        let schema = self.metadata.file_metadata().schema_descr();
+        let names = column_names(schema);
+        let columns = request.by_name(url, &names)?;
+        let index = |field: usize| {
+            let leaf = leaf(schema, field, Number::of);
+            leaf.map(|leaf| leaf.index)
+                .ok_or_else(|| format!("column {:?} does not hold numbers", names[field]))
+        };
+        Ok([index(columns.source)?, index(columns.target.expect("an initial value has a column"))?])
+    }
 }
 
 pub(crate) fn read(
@@ -67,7 +80,7 @@ pub(crate) fn read(
 ) -> Result<()> {
     let least_snap_rows = if file.store.is_local() { 0 } else { BUCKET_SNAP_ROWS };
     let window = Window::new(file, first_bytes.clone());
-    let chosen = choose_columns(metadata.file_metadata().schema_descr(), request, strings)
+    let chosen = choose_columns(window.url(), metadata.file_metadata().schema_descr(), request, strings)
         .map_err(|problem| Error::BadInput(format!("{}: {problem}", window.url())))?;
     let bounds = group_bounds(metadata.row_groups())
         .filter(|bounds| bounds.last().copied() == metadata.file_metadata().num_rows().try_into().ok())

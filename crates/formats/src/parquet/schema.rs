@@ -46,17 +46,16 @@ impl Chosen<'_> {
 }
 
 pub(super) fn choose_columns<'a>(
+    url: &str,
     schema: &'a SchemaDescriptor,
     request: &Request,
     strings: Option<NumberOf<'a>>,
 ) -> Result<Chosen<'a>, String> {
-    let names: Vec<&str> = schema.root_schema().get_fields().iter().map(|field| field.name()).collect();
-    let columns = request.by_name(&names)?;
+    let names = column_names(schema);
+    let columns = request.by_name(url, &names)?;
     let refusal = |field: usize, what: &str, remedy: &str| {
-        format!(
-            "column {:?} does not hold {what}; {remedy}, or choose --columns from {names:?}",
-            names[field]
-        )
+        let (name, option) = (names[field], request.table.option());
+        format!("column {name:?} does not hold {what}; {remedy}, or choose {option} from {names:?}")
     };
     let id = |field| match strings {
         None => leaf(schema, field, |it| Number::of(it).filter(|it| it.is_integer()).map(IdKind::Integer))
@@ -82,8 +81,12 @@ pub(super) fn choose_columns<'a>(
     })
 }
 
+pub(super) fn column_names(schema: &SchemaDescriptor) -> Vec<&str> {
+    schema.root_schema().get_fields().iter().map(|field| field.name()).collect()
+}
+
 /// `None` unless the column of a top-level `field` is of some kind.
-fn leaf<Kind>(
+pub(super) fn leaf<Kind>(
     schema: &SchemaDescriptor,
     field: usize,
     kind_of: impl Fn(&ColumnDescriptor) -> Option<Kind>,

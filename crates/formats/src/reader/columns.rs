@@ -1,23 +1,82 @@
-//! Which columns of a file hold the source, the target and the weight: one rule for text and Parquet.
+//! Which columns of a file hold what: one rule for text and Parquet, and for edges, vertices and initial values.
+//!
+//! The user's choice comes first, and then the [well-known names](super::names). Positions decide only where a
+//! file has no names. Whatever these leave open is refused, with the option that would settle it.
 
-use crate::reader::batch::{Content, Weights};
+use std::sync::OnceLock;
 
-const WELL_KNOWN_ENDS: [(&str, &str); 3] = [("src", "dst"), ("source", "target"), ("from", "to")];
+use lockstep_protocol::{ChosenColumn, ColumnRole, Ids, InputSpec};
+use serde::{Deserialize, Serialize};
 
-/// pandas stores its row labels after the real columns, where they could pass for weights.
-const PANDAS_INDEX: &str = "__index_level_0__";
+use super::batch::Weights;
+use super::names;
 
-/// What the job wants from a file.
-#[derive(Clone, Debug)]
-pub(crate) struct Request {
-    pub(crate) content: Content,
-    pub(crate) weights: Weights,
-    /// The user's two or three column names, or none.
-    pub(crate) names: Vec<String>,
-    pub(crate) header: Option<bool>,
+/// What the rows of a table are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Table {
+    Edges,
+    Vertices,
+    InitialValues,
 }
 
-/// Positions, from 0. A vertex is a source without a target.
+impl Table {
+    fn roles(self) -> &'static [ColumnRole] {
+        match self {
+            Table::Edges => &[ColumnRole::Source, ColumnRole::Target, ColumnRole::Weight],
+            Table::Vertices => &[ColumnRole::Vertex],
+            Table::InitialValues => &[ColumnRole::InitialId, ColumnRole::InitialValue],
+        }
+    }
+
+    /// How many columns each row must have.
+    pub(crate) fn needed_columns(self) -> usize {
+        self.roles().len().min(2)
+    }
+
+    pub(crate) fn option(self) -> &'static str {
+        match self {
+            Table::Edges => "--columns SOURCE,TARGET[,WEIGHT]",
+            Table::Vertices => "--vertex-column ID",
+            Table::InitialValues => "--initial-columns ID,VALUE",
+        }
+    }
+
+    pub(crate) fn needs(self) -> &'static str {
+        match self {
+            Table::Edges => "a source and a target",
+            Table::Vertices => "an id",
+            Table::InitialValues => "an id and a value",
+        }
+    }
+}
+
+/// What the job wants from the files of one input.
+#[derive(Clone, Debug)]
+pub(crate) struct Request {
+    pub(crate) table: Table,
+    pub(crate) weights: Weights,
+    pub(crate) ids: Ids,
+    /// The names or positions that the user gave, if any.
+    pub(crate) names: Vec<String>,
+    pub(crate) header: Option<bool>,
+    pub(crate) quotes: Option<bool>,
+    /// The choice for the input's first file, which the listing makes and all other files must agree with.
+    pub(crate) first_choice: OnceLock<Choice>,
+}
+
+/// The columns that were chosen in one file, whatever the program.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Choice {
+    file: String,
+    /// This is empty if the file does not name its columns.
+    names: Vec<String>,
+    /// How many columns the header or the first row has.
+    width: usize,
+    /// These count from 0, and are in the order of [`Table::roles`].
+    positions: Vec<usize>,
+}
+
+/// Positions, from 0. A vertex is a source without a target, and an initial value is read as its target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Columns {
     pub(crate) source: usize,
@@ -32,57 +91,211 @@ impl Columns {
     }
 }
 
-pub(crate) fn has_well_known_ends(present: &[&str]) -> bool {
-    let has = |name: &str| present.iter().any(|column| column.eq_ignore_ascii_case(name));
-    WELL_KNOWN_ENDS.iter().any(|(source, target)| has(source) && has(target))
+impl Request {
+    pub(crate) fn new(table: Table, input: &InputSpec, weights: Weights, first: Option<&Choice>) -> Request {
+        let (names, header) = match table {
+            Table::Edges => (input.columns.clone(), input.header),
+            // What the user says about the edges' header must not cost the other inputs their first row.
+            Table::Vertices => (Vec::from_iter(input.vertex_column.clone()), None),
+            Table::InitialValues => (input.initial_columns.clone(), None),
+        };
+        let first_choice = first.cloned().map_or_else(OnceLock::new, OnceLock::from);
+        Request { table, weights, ids: input.ids, names, header, quotes: input.quotes, first_choice }
+    }
+
+    /// The user's columns, from 0, if all of them are given as positions.
+    pub(crate) fn positions(&self) -> Option<Vec<usize>> {
+        let position = |name: &String| name.parse::<usize>().ok()?.checked_sub(1);
+        self.names.iter().map(position).collect::<Option<_>>().filter(|_| !self.names.is_empty())
+    }
+
+    /// Whether a line with these fields names the wanted columns, so that it must be a header.
+    pub(crate) fn is_named_by(&self, fields: &[&str]) -> bool {
+        let has = |is_wanted: &dyn Fn(&str) -> bool| fields.iter().any(|field| is_wanted(field));
+        if !self.names.is_empty() && self.positions().is_none() {
+            return self.names.iter().all(|name| has(&|field| field.eq_ignore_ascii_case(name)));
+        }
+        match self.table {
+            Table::Edges => has(&names::is_source) && has(&names::is_target),
+            _ => has(&|field| names::IDS.iter().any(|ids| names::is_among(field, ids))),
+        }
+    }
+
+    /// Chooses among the `width` columns of a file that does not name them.
+    pub(crate) fn by_position(&self, file: &str, width: usize) -> Result<Columns, String> {
+        let positions = match self.positions() {
+            Some(positions) => positions,
+            None if self.names.is_empty() => self.leading(width)?,
+            None => {
+                return Err(format!(
+                    "choosing the columns {:?} needs a header that names them, and this line is none; add one, or \
+                     give positions from 1 in {}",
+                    self.names,
+                    self.table.option()
+                ));
+            }
+        };
+        if let Some(beyond) = positions.iter().find(|&&at| at >= width).filter(|_| !self.names.is_empty()) {
+            return Err(format!("there is no column {}, as this row has {width}; count from 1", beyond + 1));
+        }
+        self.settle(Choice { file: file.to_owned(), names: Vec::new(), width, positions })
+    }
+
+    /// Chooses among the columns that a header or a schema names.
+    pub(crate) fn by_name(&self, file: &str, present: &[&str]) -> Result<Columns, String> {
+        if present.len() < self.table.needed_columns() {
+            return Err(format!("each row needs {}, but the columns are {present:?}", self.table.needs()));
+        }
+        let data: Vec<usize> = (0..present.len()).filter(|&at| !names::is_row_label(present[at])).collect();
+        let positions = if !self.names.is_empty() {
+            self.as_given(present)?
+        } else if data.len() >= self.table.needed_columns()
+            && names::only_count(&Vec::from_iter(data.iter().map(|&at| present[at])))
+        {
+            self.leading(data.len())?.into_iter().filter_map(|nth| data.get(nth).copied()).collect()
+        } else {
+            self.by_well_known_names(file, present, &data)?
+        };
+        let names = present.iter().map(|&name| name.to_owned()).collect();
+        self.settle(Choice { file: file.to_owned(), names, width: present.len(), positions })
+    }
+
+    fn leading(&self, width: usize) -> Result<Vec<usize>, String> {
+        if self.table == Table::Edges && width > 3 {
+            return Err(format!(
+                "there are {width} columns, and no names say which are the source and the target; pass {} with \
+                 positions from 1, such as --columns 1,2",
+                self.table.option()
+            ));
+        }
+        Ok((0..self.table.roles().len()).collect())
+    }
+
+    fn as_given(&self, present: &[&str]) -> Result<Vec<usize>, String> {
+        let option = self.table.option();
+        let find = |name: &String| {
+            let all = || 0..present.len();
+            let mut found: Vec<usize> = all().filter(|&at| present[at] == name).collect();
+            if found.is_empty() {
+                found.extend(all().filter(|&at| present[at].eq_ignore_ascii_case(name)));
+            }
+            match found[..] {
+                [at] => Ok(at),
+                [] => Err(format!("there is no column {name:?}; choose {option} from {present:?}")),
+                _ => Err(format!(
+                    "{present:?} has several columns {name:?}; give positions from 1 in {option}"
+                )),
+            }
+        };
+        let positions = self.positions().filter(|all| all.iter().all(|&at| at < present.len()));
+        self.names.iter().map(find).collect::<Result<_, _>>().or_else(|error| positions.ok_or(error))
+    }
+
+    /// `data` are the columns that are not row labels.
+    fn by_well_known_names(
+        &self,
+        file: &str,
+        present: &[&str],
+        data: &[usize],
+    ) -> Result<Vec<usize>, String> {
+        let all = |is_wanted: &dyn Fn(&str) -> bool| {
+            Vec::from_iter(data.iter().copied().filter(|&at| is_wanted(present[at])))
+        };
+        let best = |lists: [&[&str]; 2]| {
+            let mut found = lists.into_iter().map(|words| all(&|name| names::is_among(name, words)));
+            found.find(|found| !found.is_empty()).unwrap_or_default()
+        };
+        let unsettled = || {
+            let (needs, option) = (self.table.needs(), self.table.option());
+            format!("the names of the columns {present:?} do not say which are {needs}; pass {option}")
+        };
+        match self.table {
+            Table::Edges => {
+                let (&[source], &[target]) = (&all(&names::is_source)[..], &all(&names::is_target)[..])
+                else {
+                    return Err(unsettled());
+                };
+                if let [weight] = best(names::WEIGHTS)[..] {
+                    return Ok(vec![source, target, weight]);
+                }
+                let mut others = all(&|name| !names::is_among(name, &names::EDGE_LABELS));
+                others.retain(|at| ![source, target].contains(at));
+                if self.weights == Weights::Ignored || others.is_empty() {
+                    return Ok(vec![source, target]);
+                }
+                let ends = format!("--columns {},{}", present[source], present[target]);
+                Err(format!(
+                    "this job uses weights, and the names of the columns {present:?} do not say which holds them; \
+                     pass {ends},WEIGHT to choose one, or {ends} to give every edge a weight of 1"
+                ))
+            }
+            Table::Vertices => match (data, &best(names::IDS)[..]) {
+                (&[id], _) | (_, &[id]) => Ok(vec![id]),
+                _ => Err(unsettled()),
+            },
+            Table::InitialValues => match (data, &best(names::IDS)[..], &best(names::VALUES)[..]) {
+                (_, &[id], &[value]) => Ok(vec![id, value]),
+                (&[one, other], &[id], []) => Ok(vec![id, one + other - id]),
+                (&[one, other], [], &[value]) => Ok(vec![one + other - value, value]),
+                // A program that has several values names them itself, and the first is the one to start from.
+                (_, [0], []) if data.len() > 2 && is_part_of_an_output(file) => Ok(vec![0, 1]),
+                _ => Err(unsettled()),
+            },
+        }
+    }
+
+    /// Checks `choice` against the first file's, and leaves out a weight that the program does not use.
+    fn settle(&self, choice: Choice) -> Result<Columns, String> {
+        let used = if self.weights == Weights::Ignored { 2 } else { 3 };
+        let first = self.first_choice.get_or_init(|| choice.clone());
+        if !(0..used).all(|role| choice.agrees_with(first, role)) {
+            let describe = |choice: &Choice| {
+                Vec::from_iter(choice.describe(self.table).iter().map(ToString::to_string)).join(", ")
+            };
+            return Err(format!(
+                "here {}, but in {} {}; give all files the same header, or pass {}",
+                describe(&choice),
+                first.file,
+                describe(first),
+                self.table.option()
+            ));
+        }
+        let position = |role| choice.positions.get(role).copied().filter(|_| role < used);
+        let columns = Columns { source: choice.positions[0], target: position(1), weight: position(2) };
+        if columns.target == Some(columns.source) {
+            return Err(format!(
+                "one column cannot be both {}; correct {}",
+                self.table.needs(),
+                self.table.option()
+            ));
+        }
+        Ok(columns)
+    }
 }
 
-impl Request {
-    /// The columns of a file that does not name them.
-    pub(crate) fn by_position(&self) -> Columns {
-        match self.content {
-            Content::Edges => self.edge_columns(0, 1, Some(2)),
-            Content::Vertices => Columns { source: 0, target: None, weight: None },
-        }
+fn is_part_of_an_output(file: &str) -> bool {
+    let number = file.rsplit_once("/part-").and_then(|(_, rest)| rest.strip_suffix(".parquet"));
+    number.is_some_and(|number| number.parse::<u32>().is_ok())
+}
+
+impl Choice {
+    pub(crate) fn describe(&self, table: Table) -> Vec<ChosenColumn> {
+        let chosen = table.roles().iter().zip(&self.positions).filter(|&(_, &at)| at < self.width);
+        let describe = |(&role, &at): (&ColumnRole, &usize)| ChosenColumn {
+            role,
+            file: self.file.clone(),
+            position: at as u32 + 1,
+            name: self.names.get(at).cloned(),
+        };
+        chosen.map(describe).collect()
     }
 
-    /// The columns that the user named; else those with well-known names; else the first two or three.
-    pub(crate) fn by_name(&self, present: &[&str]) -> Result<Columns, String> {
-        let needed = if self.content == Content::Edges { 2 } else { 1 };
-        if present.len() < needed {
-            return Err(format!("an edge needs a source and a target, but the columns are {present:?}"));
-        }
-        if self.content == Content::Vertices {
-            return Ok(self.by_position());
-        }
-        if let [source, target, weight @ ..] = &self.names[..] {
-            let find = |name: &String| {
-                present
-                    .iter()
-                    .position(|column| column == name)
-                    .ok_or_else(|| format!("there is no column {name:?}; choose --columns from {present:?}"))
-            };
-            return Ok(self.edge_columns(
-                find(source)?,
-                find(target)?,
-                weight.first().map(find).transpose()?,
-            ));
-        }
-        let find = |name: &str| present.iter().position(|column| column.eq_ignore_ascii_case(name));
-        let well_known = WELL_KNOWN_ENDS.iter().find_map(|(source, target)| find(source).zip(find(target)));
-        let (source, target) = well_known.unwrap_or((0, 1));
-        let third_is_spare =
-            source.max(target) == 1 && present.get(2).is_some_and(|name| *name != PANDAS_INDEX);
-        let weight = find("weight").or(third_is_spare.then_some(2));
-        if weight == Some(source) || weight == Some(target) {
-            return Err(format!(
-                "cannot tell which of {present:?} are the source and target; pass --columns"
-            ));
-        }
-        Ok(self.edge_columns(source, target, weight))
-    }
-
-    fn edge_columns(&self, source: usize, target: usize, weight: Option<usize>) -> Columns {
-        Columns { source, target: Some(target), weight: weight.filter(|_| self.weights != Weights::Ignored) }
+    /// Two files agree on a role if its column has the same name or the same position in both, or neither has one.
+    fn agrees_with(&self, other: &Choice, role: usize) -> bool {
+        let [own, others] = [self, other].map(|choice| choice.positions.get(role).copied());
+        let [own_name, others_name] = [(self, own), (other, others)].map(|(it, at)| it.names.get(at?));
+        own == others
+            || own_name.zip(others_name).is_some_and(|(one, other)| one.eq_ignore_ascii_case(other))
+            || own.is_none_or(|at| at >= self.width) && others.is_none_or(|at| at >= other.width)
     }
 }

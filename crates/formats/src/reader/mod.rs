@@ -2,6 +2,7 @@
 
 pub(crate) mod batch;
 pub(crate) mod columns;
+pub(crate) mod names;
 pub(crate) mod opened;
 
 use std::ops::ControlFlow;
@@ -12,7 +13,7 @@ use lockstep_protocol::InputSpec;
 use lockstep_store::Store;
 
 use self::batch::{Batch, Content, NumberOf, Sink, Weights};
-use self::columns::Request;
+use self::columns::{Choice, Request, Table};
 use self::opened::{Opened, RecentFiles};
 use crate::bvgraph::BvGraph;
 use crate::file::encoding::Encoding;
@@ -47,7 +48,7 @@ struct Source {
 
 impl Reader {
     pub fn new(listing: &Listing, input: &InputSpec, weights: Weights) -> Result<Reader> {
-        let names = input.columns.clone();
+        let names = &input.columns;
         if !matches!(names.len(), 0 | 2 | 3) {
             return Err(Error::BadInput(format!(
                 "--columns takes the names of the source, the target and optionally the weight, not {names:?}"
@@ -61,9 +62,8 @@ impl Reader {
                 recent: RecentFiles::default(),
             })
         };
-        let edges = Request { content: Content::Edges, weights, names, header: input.header };
-        // What the user says about the edges' header must not cost a list of vertices its first id.
-        let vertices = Request { content: Content::Vertices, weights, names: Vec::new(), header: None };
+        let edges = Request::new(Table::Edges, input, weights, listing.look.edges.as_ref());
+        let vertices = Request::new(Table::Vertices, input, weights, listing.look.vertices.as_ref());
         Ok(Reader {
             edges: match &listing.edges {
                 Edges::Files(set) => EdgeSource::Files(source(set, edges)?),
@@ -111,7 +111,22 @@ impl Reader {
         self.read_base(split, Some(number_of), sink)
     }
 
-    fn read_base(&self, split: &Split, strings: Option<NumberOf<'_>>, sink: &mut Sink<'_>) -> Result<()> {
+    /// The columns that were chosen in the first file of this content that has been read.
+    pub(crate) fn first_choice(&self, content: Content) -> Option<Choice> {
+        let source = match (content, &self.edges) {
+            (Content::Edges, EdgeSource::Files(source)) => source,
+            (Content::Edges, _) => return None,
+            (Content::Vertices, _) => self.vertices.as_ref()?,
+        };
+        source.request.first_choice.get().cloned()
+    }
+
+    pub(crate) fn read_base(
+        &self,
+        split: &Split,
+        strings: Option<NumberOf<'_>>,
+        sink: &mut Sink<'_>,
+    ) -> Result<()> {
         let Source { store, set, request, recent } = match (split.content, &self.edges) {
             (Content::Edges, EdgeSource::Generated(graph, weights)) => {
                 generated::read(graph, *weights, split, sink);

@@ -1,58 +1,98 @@
 //! Cutting a line into fields.
 //!
-//! A line has one kind of delimiter throughout. That makes errors of `1 2 0,5` and `1,000 2,000`, which
-//! would otherwise be read as the wrong edges.
+//! A file has one delimiter throughout. That makes errors of `1 2 0,5` and `1,000 2,000`, which would
+//! otherwise be read as the wrong edges. Every delimiter but the space can have an empty field beside it.
+
+use memchr::memchr;
+
+use super::grammar::{Problem, excerpt};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Delimiter {
-    /// Any run of spaces and tabs.
-    Blanks,
-    /// One comma, with or without blanks around it.
-    Comma,
-    /// One tab, so that fields may be empty or hold spaces.
-    Tab,
+pub(super) struct Dialect {
+    /// This is a tab, a comma or a semicolon, or else a space, which stands for any run of spaces.
+    pub(super) delimiter: u8,
+    /// Whether a field that starts with a quote is quoted as in RFC 4180. If that is not known, it is an error.
+    pub(super) quotes: Option<bool>,
+    /// Whether spaces around a field are dropped. They are part of a string id.
+    pub(super) trims: bool,
 }
 
-impl Delimiter {
-    /// For a line that starts with a number: whatever follows that.
-    pub(super) fn of_row(line: &[u8]) -> Delimiter {
-        let line = trim_start(line);
-        let end = line.iter().position(|&byte| is_blank(byte) || byte == b',').unwrap_or(line.len());
-        if trim_start(&line[end..]).starts_with(b",") { Delimiter::Comma } else { Delimiter::Blanks }
-    }
+#[derive(Clone, Copy)]
+pub(super) struct Field<'a> {
+    /// This lacks the quotes around the field, but any inside it are still doubled.
+    pub(super) text: &'a [u8],
+    pub(super) is_quoted: bool,
+}
 
-    pub(super) fn of_header(line: &[u8]) -> Delimiter {
-        if line.contains(&b',') {
-            Delimiter::Comma
-        } else if line.contains(&b'\t') && !line.windows(2).any(|pair| pair == b"\t\t") {
-            Delimiter::Tab
-        } else {
-            Delimiter::Blanks
+impl Dialect {
+    /// Gives `take` each field of `line` with its position, and returns how many there are.
+    #[inline]
+    pub(super) fn split<'a>(
+        self,
+        line: &'a [u8],
+        mut take: impl FnMut(usize, Field<'a>),
+    ) -> Result<usize, Problem> {
+        let is_spaced = self.delimiter == b' ';
+        let (mut rest, mut count) = (if is_spaced { trim_spaces(line) } else { line }, 0);
+        loop {
+            if self.trims || is_spaced {
+                rest = skip_spaces(rest);
+            }
+            let field;
+            (field, rest) = match (rest.first(), self.quotes) {
+                (Some(b'"'), None) => return Err(Problem::UnclearQuote(excerpt(line))),
+                (Some(b'"'), Some(true)) => {
+                    self.quoted_field(rest).ok_or_else(|| Problem::StrayQuote(excerpt(line)))?
+                }
+                _ => {
+                    // Numbers are too short for a vectorised search to pay.
+                    let end = match self.trims {
+                        true => rest.iter().position(|&byte| byte == self.delimiter),
+                        false => memchr(self.delimiter, rest),
+                    };
+                    let (text, rest) = rest.split_at(end.unwrap_or(rest.len()));
+                    (
+                        Field { text: if self.trims { text.trim_ascii() } else { text }, is_quoted: false },
+                        rest,
+                    )
+                }
+            };
+            take(count, field);
+            count += 1;
+            let Some((_delimiter, after)) = rest.split_first() else { return Ok(count) };
+            rest = after;
         }
     }
 
-    fn is(self, byte: u8) -> bool {
-        match self {
-            Delimiter::Blanks => is_blank(byte),
-            Delimiter::Comma => byte == b',',
-            Delimiter::Tab => byte == b'\t',
+    /// Gives the field that opens `text` with a quote, and the rest from its delimiter on.
+    fn quoted_field(self, text: &[u8]) -> Option<(Field<'_>, &[u8])> {
+        let (quoted, mut rest) = text.split_at(quoted_bytes(text)?);
+        if self.trims && self.delimiter != b' ' {
+            rest = skip_spaces(rest);
         }
+        let field = Field { text: &quoted[1..quoted.len() - 1], is_quoted: true };
+        rest.first().is_none_or(|&byte| byte == self.delimiter).then_some((field, rest))
     }
 
-    /// The fields of `line`, without the blanks and quotes around them. Delimiters inside quotes are text.
-    pub(super) fn fields(self, line: &[u8]) -> impl Iterator<Item = &[u8]> {
-        let mut rest = Some(line);
-        std::iter::from_fn(move || {
-            let text = if self == Delimiter::Tab { rest? } else { trim_start(rest?) };
-            let quoted_bytes = quoted_bytes(text);
-            let end =
-                text[quoted_bytes..].iter().position(|&byte| self.is(byte)).map(|end| end + quoted_bytes);
-            rest = end.map(|end| &text[end + 1..]);
-            Some(match text[..end.unwrap_or(text.len())].trim_ascii() {
-                [b'"', inside @ .., b'"'] => inside,
-                field => field,
-            })
-        })
+    /// The fields of a line that may be a header.
+    pub(super) fn names(self, line: &[u8]) -> Result<Vec<String>, Problem> {
+        let mut names = Vec::new();
+        self.split(line, |_, field| {
+            let name = String::from_utf8_lossy(field.text.trim_ascii());
+            names.push(if field.is_quoted { name.replace("\"\"", "\"") } else { name.into_owned() });
+        })?;
+        Ok(names)
+    }
+}
+
+/// Each tab, comma, semicolon and space of `line` that is outside quotes, in order.
+pub(super) fn possible_delimiters(line: &[u8]) -> Vec<u8> {
+    let (mut found, mut rest) = (Vec::new(), line);
+    loop {
+        rest = &rest[quoted_bytes(rest).unwrap_or(0)..];
+        let Some(at) = rest.iter().position(|byte| b"\t,; ".contains(byte)) else { return found };
+        found.push(rest[at]);
+        rest = &rest[at + 1..];
     }
 }
 
@@ -62,7 +102,7 @@ pub(super) fn could_be_header(line: &[u8]) -> bool {
         word.trim_start_matches(['-', '+', '.']).starts_with(|first: char| first.is_ascii_digit())
             || word.parse::<f64>().is_ok()
     };
-    as_text(line).is_some_and(|line| !line.split([' ', '\t', ',', '"', '\'']).any(resembles_number))
+    as_text(line).is_some_and(|line| !line.split([' ', '\t', ',', ';', '"', '\'']).any(resembles_number))
 }
 
 /// `None` for bytes that no text file would hold.
@@ -72,21 +112,20 @@ pub(super) fn as_text(bytes: &[u8]) -> Option<&str> {
         .filter(|text| !text.chars().any(|letter| letter.is_control() && letter != '\t'))
 }
 
-/// The length of the quoted string that opens `text`, in which `""` stands for a quote; 0 if there is none.
-fn quoted_bytes(text: &[u8]) -> usize {
+/// The length of the quoted string that opens `text`, in which `""` stands for a quote. It is 0 if there is
+/// none, and `None` if the string does not end.
+fn quoted_bytes(text: &[u8]) -> Option<usize> {
     let mut end = 0;
-    while text.get(end) == Some(&b'"')
-        && let Some(inside) = memchr::memchr(b'"', &text[end + 1..])
-    {
-        end += inside + 2;
+    while text.get(end) == Some(&b'"') {
+        end += memchr(b'"', &text[end + 1..])? + 2;
     }
-    end
+    Some(end)
 }
 
-fn is_blank(byte: u8) -> bool {
-    byte == b' ' || byte == b'\t'
+fn skip_spaces(text: &[u8]) -> &[u8] {
+    &text[text.iter().take_while(|&&byte| byte == b' ').count()..]
 }
 
-fn trim_start(text: &[u8]) -> &[u8] {
-    &text[text.iter().take_while(|&&byte| is_blank(byte)).count()..]
+fn trim_spaces(text: &[u8]) -> &[u8] {
+    skip_spaces(&text[..text.len() - text.iter().rev().take_while(|&&byte| byte == b' ').count()])
 }

@@ -1,8 +1,12 @@
 //! The general parser, which defines what every line means. Faster routes must agree with it.
 
-use super::fields::{Delimiter, as_text};
+use std::ops::RangeInclusive;
+
+use lockstep_protocol::Ids;
+
+use super::fields::{Dialect, Field, as_text};
 use crate::reader::batch::{Rows, Weights, check_weight};
-use crate::reader::columns::{Columns, Request};
+use crate::reader::columns::{Columns, Request, Table};
 
 pub(super) const MAX_LINE_BYTES: usize = 1 << 20;
 const MAX_EXCERPT_BYTES: usize = 60;
@@ -11,7 +15,7 @@ const MAX_EXCERPT_BYTES: usize = 60;
 pub(super) enum Problem {
     #[error(
         "{0:?} is not a vertex id; ids are whole numbers separated by tabs, commas or spaces. \
-         If this line is a header, pass --header; if it is a comment, start it with #; \
+         If this line is a header, make it the first and only one, and pass --header; if it is a comment, start it with #; \
          if the file is DIMACS, end its name in .gr; if the ids are strings, pass --ids string"
     )]
     NotAnId(String),
@@ -19,16 +23,17 @@ pub(super) enum Problem {
     IdOutOfRange(String),
     #[error("{0:?} is not a vertex id; write ids as whole numbers, without a sign, a point or an exponent")]
     FractionalId(String),
+    #[error("{0:?} has too few columns; each row needs {1}, and the delimiter of the file's first line")]
+    TooFewColumns(String, &'static str),
     #[error(
-        "{0:?} has too few columns; an edge needs a source and a target, separated by a tab, comma or space"
+        "{line:?} has {found} columns, but the file's first line has {expected}; give every row the same columns \
+         and delimiter, and quote text that holds the delimiter"
     )]
-    TooFewColumns(String),
+    Ragged { line: String, found: usize, expected: usize },
     #[error("the weight {0:?} {1}")]
     Weight(String, &'static str),
     #[error("{0}")]
     Columns(String),
-    #[error("--columns needs a header that names the columns, and this is none; add one, or pass --header")]
-    NoHeader,
     #[error(
         "the line is longer than {MAX_LINE_BYTES} bytes; check that this is a list with one row on each line"
     )]
@@ -37,15 +42,35 @@ pub(super) enum Problem {
     CarriageReturn,
     #[error("this is not text; the input must be Parquet, or UTF-8 text that is plain, gzip or zstd")]
     NotText,
-    #[error("{0:?} has an empty id; correct or remove the line")]
+    #[error("{0:?} has an empty id, or a null for one; correct or remove the line")]
     EmptyId(String),
-    #[error("{0:?} has a stray quote; double the quotes inside a quoted id, and keep each row on one line")]
+    #[error(
+        "{0:?} has a stray quote; double the quotes inside a quoted field, and keep each row on one line. \
+         If the file does not quote its fields, pass --no-quotes"
+    )]
     StrayQuote(String),
     #[error(
-        "{0:?} has more columns than expected; separate ids that hold commas or spaces by tabs, or quote \
-         them in CSV. If the file has other columns, name them in a header and pass --header"
+        "{0:?} has a field that starts with a quote; pass --quotes if the file is quoted as CSV is, or \
+         --no-quotes if the quote is part of the text"
     )]
-    TooManyColumns(String),
+    UnclearQuote(String),
+    #[error(
+        "{0:?} could be split at several delimiters; add a header, quote the ids, or separate them by tabs"
+    )]
+    UnclearDelimiter(String),
+    #[error(
+        "{0:?} repeats the header; remove the line, or keep the files that were joined in a folder instead"
+    )]
+    RepeatedHeader(String),
+    #[error("{0:?} could be a comment or a row; with string ids, comments must come before the first row")]
+    LateComment(String),
+    #[error("{0:?} is not a number, as an initial value must be; correct or remove the line")]
+    NotAValue(String),
+    #[error(
+        "{0:?} has more columns than expected; separate ids that hold commas or spaces by tabs, or quote \
+         them in CSV. If the file has other columns, choose among them with {1}"
+    )]
+    TooManyColumns(String, &'static str),
     #[error(transparent)]
     Declared(#[from] super::declared::Problem),
 }
@@ -58,90 +83,173 @@ pub(super) struct BadLine {
 
 /// How to read the rows of one file.
 pub(super) struct Grammar {
+    pub(super) dialect: Dialect,
     pub(super) columns: Columns,
     pub(super) weights: Weights,
-    /// The header's, when other columns must be counted past. Otherwise each line shows its own.
-    delimiter: Option<Delimiter>,
+    /// How many fields a row may have. With any other number, its columns may have shifted.
+    pub(super) widths: RangeInclusive<usize>,
+    /// The fields of the first line, if it is a header.
+    pub(super) header: Option<Vec<String>>,
+    table: Table,
+    /// How many fields the first line has.
+    first_width: usize,
+    /// Whether the columns have names, in a header or in a comment.
+    is_named: bool,
+    /// Whether text after the ids is an error, as it is most likely the rest of an id that holds the delimiter.
+    refuses_further_text: bool,
 }
 
 impl Grammar {
-    pub(super) fn without_header(request: &Request) -> Result<Grammar, Problem> {
-        if !request.names.is_empty() {
-            return Err(Problem::NoHeader);
+    pub(super) fn new(
+        request: &Request,
+        dialect: Dialect,
+        columns: Columns,
+        first_width: usize,
+        is_named: bool,
+        header: Option<Vec<String>>,
+    ) -> Grammar {
+        let Request { table, weights, .. } = *request;
+        let needed = table.needed_columns();
+        let widths = match table {
+            _ if !columns.are_leading() => first_width..=first_width,
+            // An edge may lack its weight.
+            Table::Edges if first_width <= 3 => needed..=if is_named { first_width } else { 3 },
+            Table::Vertices | Table::InitialValues if !is_named => needed..=usize::MAX,
+            _ => first_width..=first_width,
+        };
+        let refuses_further_text = request.ids == Ids::String && !is_named && request.names.is_empty();
+        Grammar {
+            dialect,
+            columns,
+            weights,
+            widths,
+            header,
+            table,
+            first_width,
+            is_named,
+            refuses_further_text,
         }
-        Ok(Grammar { columns: request.by_position(), weights: request.weights, delimiter: None })
-    }
-
-    pub(super) fn from_header(line: &[u8], request: &Request) -> Result<Grammar, Problem> {
-        let delimiter = Delimiter::of_header(line);
-        let names: Vec<_> = delimiter.fields(line).map(String::from_utf8_lossy).collect();
-        let mut names: Vec<&str> = names.iter().map(AsRef::as_ref).collect();
-        if names.len() == 2 && request.names.is_empty() {
-            // A third field is a weight even if the header does not name it.
-            names.push("");
-        }
-        let columns = request.by_name(&names).map_err(Problem::Columns)?;
-        let delimiter = (!columns.are_leading()).then_some(delimiter);
-        Ok(Grammar { columns, weights: request.weights, delimiter })
-    }
-
-    /// Parses the whole lines of `text` until `rows` is full, and returns the bytes that they took.
-    pub(super) fn parse_lines(&self, text: &[u8], rows: &mut Rows) -> Result<usize, BadLine> {
-        let mut start = 0;
-        for end in memchr::memchr_iter(b'\n', text) {
-            if rows.is_full() {
-                break;
-            }
-            self.parse_line(&text[start..end], rows).map_err(|problem| BadLine { start, problem })?;
-            start = end + 1;
-        }
-        Ok(start)
     }
 
     /// `line` comes without its newline.
     pub(super) fn parse_line(&self, line: &[u8], rows: &mut Rows) -> Result<(), Problem> {
-        let Some(line) = significant(line)? else { return Ok(()) };
+        let Some([source, target, weight]) = self.fields_with_numbers(line)? else { return Ok(()) };
+        let id = |field: Option<Field>| field.map_or(Ok(0), |field| parse_id(field.text));
+        rows.push(id(source)?, id(target)?, self.weight(weight)?);
+        Ok(())
+    }
+
+    /// As [`Self::wanted_fields`] where ids are numbers. A blank line or a comment gives `None`.
+    pub(super) fn fields_with_numbers<'a>(
+        &self,
+        line: &'a [u8],
+    ) -> Result<Option<WantedFields<'a>>, Problem> {
+        let line = checked_line(line)?;
+        // If the first column may hold text, then `#rust` may be the start of a row.
+        let starts_with_id = self.columns.source == 0 || self.columns.target == Some(0);
+        if line.trim_ascii().is_empty() || starts_with_id && is_comment(line) {
+            return Ok(None);
+        }
+        self.wanted_fields(line).map(Some)
+    }
+
+    /// Every column of [`Self::columns`] has its field, but a weight may be missing.
+    #[inline]
+    pub(super) fn wanted_fields<'a>(&self, line: &'a [u8]) -> Result<WantedFields<'a>, Problem> {
+        let mut dialect = self.dialect;
+        if dialect.delimiter == b' ' || dialect.delimiter == b'\t' && dialect.trims && !self.is_named {
+            // Lists of numbers mix lines that have tabs with lines that have spaces.
+            dialect.delimiter = if line.contains(&b'\t') { b'\t' } else { b' ' };
+            if dialect != self.dialect && !dialect.trims {
+                return Err(Problem::UnclearDelimiter(excerpt(line)));
+            }
+        }
         let Columns { source, target, weight } = self.columns;
-        let wanted = [Some(source), target, weight];
-        let last = source.max(target.max(weight).unwrap_or(0));
-        let mut found = [None; 3];
-        let delimiter = self.delimiter.unwrap_or_else(|| Delimiter::of_row(line));
-        for (column, field) in delimiter.fields(line).take(last + 1).enumerate() {
-            for (found, wanted) in found.iter_mut().zip(wanted) {
+        let (mut found, mut filled, mut has_further_text) = ([None; 3], 0, false);
+        let width = dialect.split(line, |column, field| {
+            for (found, wanted) in found.iter_mut().zip([Some(source), target, weight]) {
                 if wanted == Some(column) {
                     *found = Some(field);
                 }
             }
+            if !field.text.is_empty() {
+                filled = column + 1;
+                has_further_text |= self.refuses_further_text
+                    && column >= self.table.needed_columns()
+                    && as_number(field.text.trim_ascii()).is_none();
+            }
+        })?;
+        // A list without names may end its lines with a delimiter.
+        let width = if self.is_named { width } else { width.min(filled.max(*self.widths.end())) };
+        // Between spaces, an empty field shows only as a wider gap.
+        let may_hide_a_gap = dialect.delimiter == b' '
+            && width < self.first_width
+            && (line.starts_with(b" ") || line.trim_ascii_end().windows(2).any(|pair| pair == b"  "));
+        if width < self.table.needed_columns() {
+            Err(Problem::TooFewColumns(excerpt(line), self.table.needs()))
+        } else if has_further_text {
+            Err(Problem::TooManyColumns(excerpt(line), self.table.option()))
+        } else if !self.widths.contains(&width) || may_hide_a_gap {
+            Err(Problem::Ragged { line: excerpt(line), found: width, expected: self.first_width })
+        } else {
+            Ok(found)
         }
-        let id = |field: Option<&[u8]>| parse_id(field.ok_or_else(|| Problem::TooFewColumns(excerpt(line)))?);
-        let source = id(found[0])?;
-        let target = if target.is_some() { id(found[1])? } else { 0 };
-        let weight =
-            found[2].filter(|field| !field.is_empty()).map(|field| parse_weight(field, self.weights));
-        rows.push(source, target, weight.transpose()?);
-        Ok(())
     }
+
+    /// An empty field is a missing weight.
+    pub(super) fn weight(&self, field: Option<Field<'_>>) -> Result<Option<f64>, Problem> {
+        let text = field.map(|field| field.text.trim_ascii()).filter(|text| !text.is_empty());
+        text.map(|text| parse_weight(text, self.weights)).transpose()
+    }
+}
+
+/// The source, the target and the weight.
+pub(super) type WantedFields<'a> = [Option<Field<'a>>; 3];
+
+/// Gives `parse_line` the whole lines of `text` until `rows` is full, and returns the bytes that they took.
+pub(super) fn parse_each_line(
+    text: &[u8],
+    rows: &mut Rows,
+    parse_line: impl Fn(&[u8], &mut Rows) -> Result<(), Problem>,
+) -> Result<usize, BadLine> {
+    let mut start = 0;
+    for end in memchr::memchr_iter(b'\n', text) {
+        if rows.is_full() {
+            break;
+        }
+        parse_line(&text[start..end], rows).map_err(|problem| BadLine { start, problem })?;
+        start = end + 1;
+    }
+    Ok(start)
+}
+
+fn as_number(field: &[u8]) -> Option<f64> {
+    str::from_utf8(field).ok()?.parse().ok()
 }
 
 pub(super) fn parse_weight(field: &[u8], weights: Weights) -> Result<f64, Problem> {
-    let weight = str::from_utf8(field).ok().and_then(|text| text.parse().ok());
-    check_weight(weight.unwrap_or(f64::NAN), weights).map_err(|fault| Problem::Weight(excerpt(field), fault))
+    check_weight(as_number(field).unwrap_or(f64::NAN), weights)
+        .map_err(|fault| Problem::Weight(excerpt(field), fault))
 }
 
-/// The line without its trailing blanks, or `None` if it is blank or a comment.
-pub(super) fn significant(line: &[u8]) -> Result<Option<&[u8]>, Problem> {
+/// The line without the carriage return that may end it.
+pub(super) fn checked_line(line: &[u8]) -> Result<&[u8], Problem> {
     if line.len() > MAX_LINE_BYTES {
         return Err(Problem::TooLong);
     }
-    let line = line.trim_ascii_end();
+    let line = line.strip_suffix(b"\r").unwrap_or(line);
     // In a file whose lines end in a bare CR, all edges but the first would pass for further columns.
-    if line.contains(&b'\r') {
+    if memchr::memchr(b'\r', line).is_some() {
         return Err(Problem::CarriageReturn);
     }
-    Ok(match line.trim_ascii_start() {
-        [] | [b'#' | b'%', ..] => None,
-        _ => Some(line),
-    })
+    Ok(line)
+}
+
+pub(super) fn is_comment(line: &[u8]) -> bool {
+    /// A spreadsheet writes these in place of an id that it could not compute.
+    const ERROR_VALUES: [&[u8]; 4] = [b"#N/A", b"#REF!", b"#VALUE!", b"#NAME?"];
+    let line = &line[line.iter().take_while(|&&byte| byte == b' ').count()..];
+    matches!(line, [b'#' | b'%', ..]) && !ERROR_VALUES.iter().any(|value| line.starts_with(value))
 }
 
 pub(super) fn parse_id(field: &[u8]) -> Result<u64, Problem> {

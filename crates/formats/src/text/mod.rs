@@ -11,17 +11,19 @@ mod lines;
 mod portable;
 mod stream;
 mod strings;
+mod top;
 
 use std::ops::{ControlFlow, Range};
 
-use self::grammar::{BadLine, Grammar, Problem, significant};
+use lockstep_program::Number;
+
+use self::grammar::{BadLine, Problem, excerpt, parse_each_line, parse_id};
 use self::lines::{Lines, Stop};
 use self::stream::Stream;
-use self::strings::StringGrammar;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::reader::batch::{Content, NumberOf, Rows, Sink};
-use crate::reader::columns::Request;
+use crate::reader::columns::{Request, Table};
 use crate::{Error, Result};
 
 pub(crate) const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -39,10 +41,10 @@ pub(crate) fn read_plain(
         return Ok(());
     }
     let read = || {
-        let mut lines = Lines::new(Stream::plain(file, first_bytes.len() as u64..range.end), 0, first_bytes);
+        let mut lines = lines_from_top(file, first_bytes, &range);
         let Some(parse) = parser(&mut lines, range.end, file, request, strings)? else { return Ok(()) };
         skip_to(&mut lines, file, &range)?;
-        read_rows(&mut lines, range.end, request.content, parse, sink).map(drop)
+        read_rows(&mut lines, range.end, content_of(request), parse, sink).map(drop)
     };
     read().map_err(|stop| explain(stop, file, Encoding::Plain))
 }
@@ -58,7 +60,7 @@ pub(crate) fn read_compressed(
     let read = || {
         let mut lines = Lines::new(Stream::whole(file, encoding, first_bytes)?, 0, Vec::new());
         let Some(parse) = parser(&mut lines, u64::MAX, file, request, strings)? else { return Ok(()) };
-        read_rows(&mut lines, u64::MAX, request.content, parse, sink).map(drop)
+        read_rows(&mut lines, u64::MAX, content_of(request), parse, sink).map(drop)
     };
     read().map_err(|stop| explain(stop, file, encoding))
 }
@@ -74,39 +76,60 @@ fn parser<'a>(
     request: &Request,
     strings: Option<NumberOf<'a>>,
 ) -> Result<Option<Parser<'a>>, Stop> {
-    if lines.peek_line()?.starts_with(BYTE_ORDER_MARK) {
-        lines.consume(BYTE_ORDER_MARK.len());
-    }
-    Ok(match strings {
-        None => read_top(lines, end, request)?.map(|grammar| -> Parser {
-            Box::new(move |text, rows| fastest::parse_some_lines(text, &grammar, rows))
-        }),
-        Some(number_of) => {
-            StringGrammar::read_top(lines, end, &file.url, request)?.map(|grammar| -> Parser {
-                Box::new(move |text, rows| grammar.parse_lines(text, number_of, rows))
-            })
+    Ok(top::read(lines, end, &file.url, request)?.map(|grammar| -> Parser {
+        match strings {
+            None => Box::new(move |text, rows| fastest::parse_some_lines(text, &grammar, rows)),
+            Some(number_of) => Box::new(move |text, rows| {
+                parse_each_line(text, rows, |line, rows| grammar.parse_string_line(line, number_of, rows))
+            }),
         }
-    })
+    }))
 }
 
-fn read_top(lines: &mut Lines<'_>, end: u64, request: &Request) -> Result<Option<Grammar>, Stop> {
-    loop {
-        let offset = lines.offset();
-        let stop = |problem| Stop::Line { offset, problem };
-        let Some((_newline, line)) = lines.peek_line()?.split_last().filter(|_| offset < end) else {
-            return Ok(None);
-        };
-        let Some(line) = significant(line).map_err(stop)? else {
-            lines.skip_line()?;
-            continue;
-        };
-        if !request.header.unwrap_or_else(|| fields::could_be_header(line)) {
-            return Grammar::without_header(request).map(Some).map_err(stop);
+fn content_of(request: &Request) -> Content {
+    if request.table == Table::Edges { Content::Edges } else { Content::Vertices }
+}
+
+/// Reads only as far as it takes for `request` to choose the file's columns.
+pub(crate) fn read_top(file: &InputFile, first_bytes: Vec<u8>, request: &Request) -> Result<()> {
+    let top = top::read(&mut lines_from_top(file, first_bytes, &(0..0)), u64::MAX, &file.url, request);
+    top.map(drop).map_err(|stop| explain(stop, file, Encoding::Plain))
+}
+
+/// Reads the initial values whose lines start in `range`. `first_bytes` is a prefix of the file.
+pub(crate) fn read_initial(
+    file: &InputFile,
+    first_bytes: Vec<u8>,
+    range: Range<u64>,
+    request: &Request,
+) -> Result<Vec<(u64, Number)>> {
+    let read = || {
+        let (mut lines, mut rows) = (lines_from_top(file, first_bytes, &range), Vec::new());
+        let Some(grammar) = top::read(&mut lines, range.end, &file.url, request)? else { return Ok(rows) };
+        skip_to(&mut lines, file, &range)?;
+        while lines.offset() < range.end {
+            let offset = lines.offset();
+            let stop = |problem| Stop::Line { offset, problem };
+            let Some((_newline, line)) = lines.peek_line()?.split_last() else { break };
+            if let Some([Some(id), Some(value), _]) = grammar.fields_with_numbers(line).map_err(stop)? {
+                rows.push((parse_id(id.text).map_err(stop)?, parse_value(value.text).map_err(stop)?));
+            }
+            let bytes = line.len() + 1;
+            lines.consume(bytes);
         }
-        let grammar = Grammar::from_header(line, request).map_err(stop)?;
-        lines.skip_line()?;
-        return Ok(Some(grammar));
-    }
+        Ok(rows)
+    };
+    read().map_err(|stop| explain(stop, file, Encoding::Plain))
+}
+
+fn parse_value(field: &[u8]) -> Result<Number, Problem> {
+    let text = str::from_utf8(field).unwrap_or_default();
+    let integer = text.parse().map(Number::U64).or_else(|_| text.parse().map(Number::I64));
+    integer.or_else(|_| text.parse().map(Number::F64)).map_err(|_| Problem::NotAValue(excerpt(field)))
+}
+
+fn lines_from_top<'a>(file: &'a InputFile, first_bytes: Vec<u8>, range: &Range<u64>) -> Lines<'a> {
+    Lines::new(Stream::plain(file, first_bytes.len() as u64..range.end), 0, first_bytes)
 }
 
 /// Moves on to the first line that starts in `range` or later.

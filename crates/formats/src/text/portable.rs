@@ -4,7 +4,7 @@
 use super::grammar::{BadLine, Grammar};
 use crate::reader::batch::Rows;
 
-/// As [`Grammar::parse_lines`], for rows in the leading columns.
+/// As [`parse_each_line`](super::grammar::parse_each_line) with the general parser, for rows in the leading columns.
 pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
     let mut rest = text;
     while !rest.is_empty() && !rows.is_full() {
@@ -24,15 +24,22 @@ pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Re
 /// Returns what follows the line, if it was taken.
 fn parse_common_line<'a>(text: &'a [u8], grammar: &Grammar, rows: &mut Rows) -> Option<&'a [u8]> {
     let (source, mut rest) = number(text)?;
-    let (mut target, mut weight) = (0, None);
+    let (mut target, mut weight, mut width) = (0, None, 1);
     if grammar.columns.target.is_some() {
-        let [separator @ (b'\t' | b' ' | b','), after @ ..] = rest else { return None };
-        (target, rest) = number(after)?;
-        if let Some(after) = rest.strip_prefix(&[*separator]) {
-            let third;
-            (third, rest) = number(after)?;
-            weight = grammar.columns.weight.map(|_| third as f64);
+        let delimiter = [grammar.dialect.delimiter];
+        (target, rest) = number(rest.strip_prefix(&delimiter)?)?;
+        width = 2;
+        while let Some(after) = rest.strip_prefix(&delimiter) {
+            let further;
+            (further, rest) = number(after)?;
+            if grammar.columns.weight == Some(width) {
+                weight = Some(further as f64);
+            }
+            width += 1;
         }
+    }
+    if !grammar.widths.contains(&width) {
+        return None;
     }
     let ([b'\n', rest @ ..] | [b'\r', b'\n', rest @ ..]) = rest else { return None };
     rows.push(source, target, weight);

@@ -8,7 +8,7 @@ use crate::support::{Folder, assert_bad_input, gzip};
 
 fn read(folder: &Folder, name: &str) -> Result<Vec<(u64, Number)>> {
     let input = InputSpec { initial: Some(folder.input(name).edges), ..folder.write("edges", "1 2\n") };
-    let reader = InitialReader::new(&Listing::list(&input)?)?.unwrap();
+    let reader = InitialReader::new(&Listing::list(&input)?, &input)?.unwrap();
     Ok(reader.splits().iter().map(|split| reader.read(split)).collect::<Result<Vec<_>>>()?.concat())
 }
 

@@ -23,15 +23,29 @@ pub struct InputArgs {
     /// Count each edge in the other direction too
     #[arg(long)]
     undirected: bool,
-    /// The names of the columns to read [default: the first two or three]
+    /// The columns to read, by name or by position from 1. With two, every weight is 1 [default: well-known
+    /// names such as src, dst and weight, or the order of two or three columns that have no names]
     #[arg(long, value_name = "SRC,DST[,WEIGHT]", value_parser = column_names)]
     columns: Option<ColumnNames>,
+    /// The column of --vertices that holds the ids, by name or by position from 1
+    #[arg(long, value_name = "ID", requires = "vertices")]
+    vertex_column: Option<String>,
+    /// The columns of --initial that hold the ids and the values, by name or by position from 1
+    #[arg(long, value_name = "ID,VALUE", value_parser = initial_column_names)]
+    initial_columns: Option<ColumnNames>,
     /// The first line of each text file is a header [default: judged by that line]
     #[arg(long, conflicts_with = "no_header")]
     header: bool,
     /// Text files have no header
     #[arg(long)]
     no_header: bool,
+    /// Text is quoted as in CSV [default: yes, but string ids between tabs or spaces need this or --no-quotes
+    /// if one starts with a quote]
+    #[arg(long, conflicts_with = "no_quotes")]
+    quotes: bool,
+    /// Quotes in text are characters like any other
+    #[arg(long)]
+    no_quotes: bool,
 }
 
 impl InputArgs {
@@ -43,6 +57,9 @@ impl InputArgs {
                 "--initial takes numbers for ids, so it cannot go with --ids string".into(),
             ));
         }
+        if initial.is_none() && self.initial_columns.is_some() {
+            return Err(UsageError("--initial-columns needs --initial".into()));
+        }
         Ok(InputSpec { initial, ..self.to_spec() })
     }
 
@@ -53,6 +70,9 @@ impl InputArgs {
             initial: None,
             undirected: self.undirected,
             columns: self.columns.clone().unwrap_or_default(),
+            vertex_column: self.vertex_column.clone(),
+            initial_columns: self.initial_columns.clone().unwrap_or_default(),
+            quotes: (self.quotes || self.no_quotes).then_some(self.quotes),
             header: (self.header || self.no_header).then_some(self.header),
             ids: self.ids,
         }
@@ -66,4 +86,8 @@ fn column_names(text: &str) -> Result<ColumnNames, &'static str> {
     let names: Vec<String> = text.split(',').map(String::from).collect();
     let is_valid = (2..=3).contains(&names.len()) && !names.iter().any(String::is_empty);
     is_valid.then_some(names).ok_or("expected two or three names, such as src,dst or src,dst,weight")
+}
+
+fn initial_column_names(text: &str) -> Result<ColumnNames, &'static str> {
+    column_names(text).ok().filter(|names| names.len() == 2).ok_or("expected two names, such as id,value")
 }

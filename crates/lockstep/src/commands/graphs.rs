@@ -1,7 +1,7 @@
 //! `generate` and `verify`. Each prints what it found as one line of JSON.
 
 use anyhow::Result;
-use lockstep_formats::Files;
+use lockstep_formats::{Files, Listing};
 use lockstep_reference::verify_by_conditions;
 use serde_json::json;
 
@@ -25,6 +25,8 @@ pub fn verify(args: VerifyArgs) -> Result<()> {
     if args.by_conditions && program.name != "sssp" {
         return Err(UsageError("--by-conditions is for sssp alone".into()).into());
     }
+    let reading = Listing::list(&input)?.reading();
+    reading.sentences().iter().for_each(display::note);
     let (verified, verdict) = if args.by_conditions {
         (verify_by_conditions(&program, &input, &args.output)?, "meets the conditions of shortest paths")
     } else {
@@ -38,5 +40,6 @@ pub fn verify(args: VerifyArgs) -> Result<()> {
         "vertices": verified.vertices,
         "edges": verified.edges,
         "worst_relative_error": verified.worst_relative_error,
+        "reading": reading,
     }))
 }

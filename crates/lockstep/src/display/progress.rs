@@ -17,6 +17,7 @@ pub struct Progress {
     bar: ProgressBar,
     last_line: Option<(JobState, Attempt, Instant)>,
     link: Option<PageLink>,
+    has_shown_reading: bool,
 }
 
 impl Progress {
@@ -25,6 +26,7 @@ impl Progress {
             bar: ProgressBar::new(BAR_STEPS).with_finish(ProgressFinish::AndClear),
             last_line: None,
             link: None,
+            has_shown_reading: false,
         }
     }
 
@@ -37,6 +39,11 @@ impl Progress {
     }
 
     pub fn show(&mut self, status: &JobStatus) {
+        if !self.has_shown_reading {
+            let sentences = status.reading.sentences();
+            self.has_shown_reading = !sentences.is_empty();
+            sentences.iter().for_each(|sentence| self.bar.suspend(|| note(sentence)));
+        }
         if status.state.has_ended() {
             return;
         }

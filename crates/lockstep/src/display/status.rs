@@ -17,6 +17,7 @@ pub fn job_text(status: &JobStatus) -> String {
     let position =
         format!("superstep\t{}; last checkpoint {checkpoint}{}", superstep(status), unsaved(status));
     let text = table(&headline, [position].iter().chain(&facts(status)).map(|fact| format!("  {fact}")));
+    let text = status.reading.sentences().iter().fold(text, |text, sentence| format!("{text}\n  {sentence}"));
     if status.workers.is_empty() {
         return text;
     }

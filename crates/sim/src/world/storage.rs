@@ -193,7 +193,12 @@ impl Request {
             Operation::ListInput(input) => {
                 let job = world.scenario.jobs.iter().find(|job| job.spec.input == *input);
                 let prepared = job.expect("each input is some job's").prepared;
-                Ok(Answer::Input { listing: self.listing(&input.edges), estimated_edges: 0, prepared })
+                Ok(Answer::Input {
+                    listing: self.listing(&input.edges),
+                    estimated_edges: 0,
+                    prepared,
+                    reading: Box::default(),
+                })
             }
             Operation::CheckInput(listing) => {
                 let (path, _): (&str, Option<Duration>) = postcard::from_bytes(listing).expect("a listing");

@@ -196,7 +196,8 @@ impl View<'_> {
     fn job(&self, record: &JobRecord) -> JobStatus {
         let open = self.jobs.iter().find(|job| *job.id() == record.id);
         let status = open.map_or_else(|| record.tally.status.clone(), |job| job.status(self.membership));
-        JobStatus { attempt: status.attempt.max(Attempt(1)), ..status }
+        let reading = record.start.as_ref().map(|start| start.reading.clone()).unwrap_or_default();
+        JobStatus { attempt: status.attempt.max(Attempt(1)), reading, ..status }
     }
 
     fn cluster(&self, ledger: &Ledger) -> ClusterStatus {

@@ -48,7 +48,7 @@ pub(super) fn is_supported() -> bool {
     is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi1") && is_x86_feature_detected!("popcnt")
 }
 
-/// As [`Grammar::parse_lines`], for edges in the leading columns.
+/// As [`parse_each_line`](crate::text::grammar::parse_each_line) with the general parser, for edges in the leading columns.
 #[target_feature(enable = "avx2,bmi1,popcnt")]
 pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
     let mut newlines = [0; STRETCH_BYTES + 8];
@@ -158,26 +158,32 @@ impl<'a> Window<'a> {
         };
         let (source_end, target_end) = (next_non_digit(), next_non_digit());
         let ids = self.ids(source_end, target_end)?;
-        let separator = line[source_end];
-        if !matches!(separator, b'\t' | b' ' | b',') {
+        let separator = grammar.dialect.delimiter;
+        if line[source_end] != separator {
             return None;
         }
+        let pair = (*grammar.widths.start() == 2).then_some((ids, None));
         if target_end == newline {
-            return Some((ids, None));
+            return pair;
         }
 
-        let end = newline - usize::from(*line[..LINE_BYTES - 1].get(newline - 1)? == b'\r');
+        let mut end = newline - usize::from(*line[..LINE_BYTES - 1].get(newline - 1)? == b'\r');
         if target_end == end {
-            return Some((ids, None));
+            return pair;
         }
         if line[target_end] != separator {
             return None;
         }
-        if grammar.columns.weight.is_none() {
-            let first_carriage_return = bits_equal(line, b'\r').trailing_zeros() as usize;
-            return (first_carriage_return >= end).then_some((ids, None));
+        let marks = [next_non_digit(), next_non_digit()];
+        match *grammar.widths.end() {
+            3 if grammar.columns.weight.is_some() => {}
+            3 if marks[0] == end || line[marks[0]] == b'.' && marks[1] == end => return Some((ids, None)),
+            _ => end = self.end_of_third_field(target_end, end, grammar)?,
         }
-        let weight = match self.short_decimal(target_end + 1, [next_non_digit(), next_non_digit()], end) {
+        if grammar.columns.weight.is_none() {
+            return Some((ids, None));
+        }
+        let weight = match self.short_decimal(target_end + 1, marks, end) {
             Some(weight) => weight,
             None => {
                 let weight = str::from_utf8(&line[target_end + 1..end]).ok()?.parse().ok()?;
@@ -185,6 +191,22 @@ impl<'a> Window<'a> {
             }
         };
         Some((ids, Some(weight)))
+    }
+
+    /// Gives `None` unless the line has as many fields as the grammar allows, and they can be counted by their
+    /// delimiters alone.
+    #[target_feature(enable = "avx2,bmi1,popcnt")]
+    fn end_of_third_field(self, target_end: usize, end: usize, grammar: &Grammar) -> Option<usize> {
+        let (line, separator, within) = (self.line(), grammar.dialect.delimiter, (1 << end) - 1);
+        let separators = bits_equal(line, separator) & within;
+        let mut unusual = bits_equal(line, b'\r') | bits_equal(line, b'"');
+        if separator == b' ' {
+            unusual |= bits_equal(line, b'\t') | separators & (separators | 1 << end) >> 1;
+        }
+        let width = separators.count_ones() as usize + 1;
+        let later = (separators | 1 << end) >> (target_end + 1);
+        (unusual & within == 0 && grammar.widths.contains(&width))
+            .then_some(target_end + 1 + later.trailing_zeros() as usize)
     }
 
     /// The numbers that end at the line's first two bytes that are not digits.

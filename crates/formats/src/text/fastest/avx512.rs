@@ -26,10 +26,7 @@ pub(super) fn is_supported() -> bool {
 /// Parses such lines from the start of `text`, and returns their bytes. It stops up to three lines before
 /// any other line or a full batch, and a little before the end of `text`.
 #[target_feature(enable = "avx512vbmi,avx512vbmi2,avx512dq,popcnt")]
-pub(super) fn parse_pairs(text: &[u8], rows: &mut Rows) -> usize {
-    let Some(&separator @ (b'\t' | b' ' | b',')) = text.iter().find(|byte| !byte.is_ascii_digit()) else {
-        return 0;
-    };
+pub(super) fn parse_pairs(text: &[u8], separator: u8, rows: &mut Rows) -> usize {
     let expected = cast::<_, [u8; 8]>([[separator, b'\n']; 4]);
     let mut marks = Marks { count: 0, positions: [u8::MAX; _], bytes: [0; _] };
     let (mut start, mut row) = (0, rows.count);

@@ -2,28 +2,28 @@
 
 use std::ops::ControlFlow;
 
+use lockstep_protocol::InputSpec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
 use super::*;
 use crate::reader::batch::{BATCH_ROWS, Batch, Content, Weights};
-use crate::reader::columns::Request;
+use crate::reader::columns::{Request, Table};
+use crate::text::top::FirstLine;
 
 /// Bytes that mean something in a line, the digits' neighbours, and a digit with its top bit set.
-const DISTURBANCES: &[u8] = b"09 \t,\r\n.-e#\"/:\0\xb1";
+const DISTURBANCES: &[u8] = b"09 \t,;\r\n.-e#\"/:\0\xb1";
 
 type Parser = fn(&[u8], &Grammar, &mut Rows) -> Result<usize, BadLine>;
 /// Sources, targets and the bits of weights.
 type Parsed = Vec<[Vec<u64>; 3]>;
 
 /// The batches, or the error. The first batch has `room` rows to spare, so that its end falls in `text`.
-fn parse_all(parser: Parser, text: &[u8], weights: Weights, room: usize) -> Result<Parsed, BadLine> {
-    let request = Request { content: Content::Edges, weights, names: Vec::new(), header: None };
-    let grammar = Grammar::without_header(&request).unwrap();
+fn parse_all(parser: Parser, text: &[u8], grammar: &Grammar, room: usize) -> Result<Parsed, BadLine> {
     let mut rows = Rows { count: BATCH_ROWS - room, ..Rows::new() };
     let (mut batches, mut start) = (Vec::new(), 0);
     while start < text.len() {
-        start += parser(&text[start..], &grammar, &mut rows)
+        start += parser(&text[start..], grammar, &mut rows)
             .map_err(|bad| BadLine { start: start + bad.start, ..bad })?;
         if rows.is_full() || start == text.len() {
             let _ = rows.flush(Content::Edges, &mut |batch| {
@@ -36,22 +36,42 @@ fn parse_all(parser: Parser, text: &[u8], weights: Weights, room: usize) -> Resu
     Ok(batches)
 }
 
+/// Each kind of first line that leads to the fast parsers: without names, and with two, three and more.
+fn grammars(delimiter: &str) -> Vec<Grammar> {
+    let mut grammars = Vec::new();
+    for first_line in ["1 2 3", "src dst", "src dst weight", "src dst weight seen"] {
+        for weights in [Weights::Ignored, Weights::Any, Weights::NonNegative] {
+            let request = &Request::new(Table::Edges, &InputSpec::default(), weights, None);
+            let line = first_line.replace(' ', delimiter);
+            grammars.push(FirstLine { line: line.as_bytes(), url: "edges", request }.grammar(b"").unwrap());
+        }
+    }
+    grammars
+}
+
+/// The delimiter is the first that `text` has.
 fn assert_parsers_agree(text: &[u8], room: usize) {
+    let delimiter = text.iter().find(|byte| b"\t ,;".contains(byte)).map_or('\t', |&byte| byte.into());
+    grammars(&delimiter.to_string()).iter().for_each(|grammar| assert_agree_under(grammar, text, room));
+}
+
+fn assert_agree_under(grammar: &Grammar, text: &[u8], room: usize) {
     let mut parsers: Vec<Parser> = vec![parse_some_lines, portable::parse_lines];
     #[cfg(target_arch = "x86_64")]
     if avx2::is_supported() {
         // SAFETY: the processor has the features.
         parsers.push(|text, grammar, rows| unsafe { avx2::parse_lines(text, grammar, rows) });
     }
-    for weights in [Weights::Ignored, Weights::Any, Weights::NonNegative] {
-        let expected = parse_all(|text, grammar, rows| grammar.parse_lines(text, rows), text, weights, room);
-        for &parser in &parsers {
-            assert!(
-                parse_all(parser, text, weights, room) == expected,
-                "{weights:?}: {}",
-                text.escape_ascii()
-            );
-        }
+    let general: Parser =
+        |text, grammar, rows| parse_each_line(text, rows, |line, rows| grammar.parse_line(line, rows));
+    let expected = parse_all(general, text, grammar, room);
+    for parser in parsers {
+        let Grammar { weights, header, .. } = grammar;
+        assert!(
+            parse_all(parser, text, grammar, room) == expected,
+            "{weights:?} under {header:?}: {}",
+            text.escape_ascii()
+        );
     }
 }
 
@@ -80,7 +100,7 @@ fn weight() -> impl Strategy<Value = String> {
 fn common_lines() -> impl Strategy<Value = Vec<u8>> {
     let rows = prop::collection::vec((id(), id(), weight()), 1..400);
     let weighted_one_in = select(vec![1, 7, u64::MAX, u64::MAX]);
-    (rows, select(vec!['\t', ' ', ',']), select(vec!["\n", "\n", "\r\n"]), weighted_one_in, 0..64u32)
+    (rows, select(vec!['\t', ' ', ',', ';']), select(vec!["\n", "\n", "\r\n"]), weighted_one_in, 0..64u32)
         .prop_map(|(rows, separator, newline, weighted_one_in, shift)| {
             let lines = rows.into_iter().map(|(source, target, weight)| {
                 let weight = if source % weighted_one_in == 0 {
@@ -130,12 +150,23 @@ fn ids_of_every_length_and_around_the_limit_agree_in_every_lane() {
 
 #[test]
 fn every_byte_in_every_place_of_a_line_agrees() {
-    for line in [&b"12\t34"[..], b"12,34,5.6\r"] {
-        for place in 0..line.len() {
-            for byte in 0..=u8::MAX {
-                let mut line = line.to_vec();
-                line[place] = byte;
-                assert_parsers_agree(&among_plain_lines(&line, 5), 100);
+    for delimiter in ["\t", " ", ",", ";"] {
+        let grammars = grammars(delimiter);
+        for line in ["12 34", "12 34 5.6\r", "12 34 5.6 78", "1 2 3 4 5"].map(|it| it.replace(' ', delimiter))
+        {
+            // The lines around it must have as many fields as the grammar asks, or none would reach it.
+            for grammar in &grammars {
+                let plain = vec!["1234567"; *grammar.widths.start()].join(delimiter) + "\n";
+                let mut text =
+                    [plain.repeat(5), line.clone(), "\n".into(), plain.repeat(20)].concat().into_bytes();
+                for place in (5 * plain.len()..).take(line.len()) {
+                    let original = text[place];
+                    for byte in 0..=u8::MAX {
+                        text[place] = byte;
+                        assert_agree_under(grammar, &text, 100);
+                    }
+                    text[place] = original;
+                }
             }
         }
     }

@@ -1,0 +1,91 @@
+//! A look at the first rows of each input, when it is listed.
+//!
+//! The look uses the job's own readers, so what it reports is what the workers will read. It refuses columns
+//! that cannot be settled before any worker is given the job.
+
+use std::cell::RefCell;
+use std::ops::ControlFlow;
+
+use lockstep_protocol::{FirstEdge, Ids, InputSpec, Reading};
+use serde::{Deserialize, Serialize};
+
+use super::{Edges, Listing};
+use crate::reader::batch::{Batch, Content, Weights};
+use crate::reader::columns::{Choice, Table};
+use crate::{Error, InitialReader, Reader, Result};
+
+/// The first edge goes into every status, so very long string ids are cut short.
+const MOST_SHOWN_CHARACTERS: usize = 200;
+
+/// An input has no choice if it is not a table, or if none of its files has a header or a row.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Look {
+    pub(crate) edges: Option<Choice>,
+    pub(crate) vertices: Option<Choice>,
+    pub(crate) initial: Option<Choice>,
+    first_edge: Option<FirstEdge>,
+}
+
+impl Look {
+    pub(super) fn at(listing: &Listing, input: &InputSpec) -> Result<Look> {
+        let mut look = Look::default();
+        if matches!(listing.edges, Edges::Files(_)) {
+            // The program is not known here. If the weights are at fault, only a program that reads them fails.
+            (look.edges, look.first_edge) = match first_rows(listing, input, Content::Edges, Weights::Any) {
+                Err(Error::BadInput(_)) => first_rows(listing, input, Content::Edges, Weights::Ignored)?,
+                outcome => outcome?,
+            };
+        }
+        if listing.vertices.is_some() {
+            look.vertices = first_rows(listing, input, Content::Vertices, Weights::Ignored)?.0;
+        }
+        if let Some(reader) = InitialReader::new(listing, input)? {
+            look.initial = reader.first_choice()?;
+        }
+        Ok(look)
+    }
+
+    pub(super) fn reading(&self) -> Reading {
+        let choices = [
+            (&self.edges, Table::Edges),
+            (&self.vertices, Table::Vertices),
+            (&self.initial, Table::InitialValues),
+        ];
+        let columns =
+            choices.into_iter().filter_map(|(choice, table)| Some(choice.as_ref()?.describe(table)));
+        Reading { columns: columns.flatten().collect(), first_edge: self.first_edge.clone() }
+    }
+}
+
+/// Reads files until one gives a batch.
+fn first_rows(
+    listing: &Listing,
+    input: &InputSpec,
+    content: Content,
+    weights: Weights,
+) -> Result<(Option<Choice>, Option<FirstEdge>)> {
+    let reader = Reader::new(listing, input, weights)?;
+    let strings = RefCell::new(Vec::new());
+    let number_of = |id: &str| {
+        let mut strings = strings.borrow_mut();
+        strings.push(String::from_iter(id.chars().take(MOST_SHOWN_CHARACTERS)));
+        strings.len() as u64 - 1
+    };
+    let has_strings = input.ids == Ids::String;
+    let show = |id: u64| if has_strings { strings.borrow()[id as usize].clone() } else { id.to_string() };
+    let (mut has_rows, mut first_edge) = (false, None);
+    for (file, _) in listing.wholes().iter().filter(|(file, _)| file.content == content) {
+        reader.read_base(file, has_strings.then_some(&number_of), &mut |batch| {
+            if let Batch::Edges { sources, targets, weights } = batch {
+                let weight = weights.first().map(|weight| format!("{weight:?}"));
+                first_edge = Some(FirstEdge { source: show(sources[0]), target: show(targets[0]), weight });
+            }
+            has_rows = true;
+            ControlFlow::Break(())
+        })?;
+        if has_rows {
+            break;
+        }
+    }
+    Ok((reader.first_choice(content), first_edge))
+}

@@ -1,0 +1,68 @@
+//! The column names that settle what a column holds. `docs/input.md` lists them for users.
+//!
+//! Case and punctuation do not count, and words for "vertex" may stand around a word for its role, so
+//! `FromNodeId` and `src_id` are sources. Other words may not: `valid_from` and `src_port` are no vertices.
+
+const VERTEX_WORDS: [&str; 6] = ["id", "node", "vertex", "page", "url", "user"];
+const SOURCE_WORDS: [&str; 4] = ["src", "source", "from", "origin"];
+const TARGET_WORDS: [&str; 6] = ["dst", "dest", "destination", "target", "tgt", "to"];
+
+/// Each list of names is tried only if no column has a name from the list before it.
+pub(super) const WEIGHTS: [&[&str]; 2] =
+    [&["weight", "weights", "edgeweight"], &["cost", "distance", "dist", "length"]];
+pub(super) const IDS: [&[&str]; 2] = [&["id", "vertexid", "nodeid"], &["vertex", "node"]];
+pub(super) const VALUES: [&[&str]; 2] = [&["value"], &["rank", "pagerank", "score"]];
+
+/// These label an edge, so nobody means them as weights.
+pub(super) const EDGE_LABELS: [&str; 3] = ["id", "edgeid", "index"];
+
+/// pandas, Arrow, DuckDB, Polars, Spark and R put these before a number to name a column that has no name.
+const NUMBERING_PREFIXES: [&str; 7] = ["", "f", "col", "column", "c", "v", "x"];
+
+fn normalised(name: &str) -> String {
+    name.chars().filter(|letter| letter.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
+pub(super) fn is_among(name: &str, words: &[&str]) -> bool {
+    words.contains(&normalised(name).as_str())
+}
+
+pub(super) fn is_source(name: &str) -> bool {
+    names_an_end(name, &SOURCE_WORDS)
+}
+
+pub(super) fn is_target(name: &str) -> bool {
+    names_an_end(name, &TARGET_WORDS)
+}
+
+fn names_an_end(name: &str, role_words: &[&str]) -> bool {
+    let name = normalised(name);
+    let rest = without_vertex_words(&name);
+    role_words.iter().filter_map(|word| rest.strip_prefix(word)).any(|it| without_vertex_words(it).is_empty())
+}
+
+fn without_vertex_words(mut name: &str) -> &str {
+    while let Some(rest) = VERTEX_WORDS.iter().find_map(|word| name.strip_prefix(word)) {
+        name = rest;
+    }
+    name
+}
+
+/// Whether this is what pandas or R calls the row labels that it writes beside the data.
+pub(super) fn is_row_label(name: &str) -> bool {
+    name.is_empty() || name.starts_with("__index_level_") || name.starts_with("Unnamed: ")
+}
+
+/// Whether the names only count the columns, as `0, 1, 2` or `column_1, column_2` do. Two columns may
+/// also be counted as vertices, as in `node1, node2`.
+pub(crate) fn only_count(names: &[&str]) -> bool {
+    let names: Vec<String> = names.iter().map(|name| normalised(name)).collect();
+    [0, 1].into_iter().any(|first: usize| {
+        let prefix = names.first().and_then(|name| name.strip_suffix(&first.to_string()));
+        prefix.is_some_and(|prefix| {
+            (NUMBERING_PREFIXES.contains(&prefix)
+                || names.len() == 2 && without_vertex_words(prefix).is_empty())
+                && names.iter().zip(first..).all(|(name, number)| *name == format!("{prefix}{number}"))
+        })
+    })
+}

@@ -1,0 +1,183 @@
+//! What the top of a text file says about its rows: their delimiter, whether there is a header, and the columns.
+
+use lockstep_protocol::Ids;
+
+use super::BYTE_ORDER_MARK;
+use super::fields::{Dialect, could_be_header, possible_delimiters};
+use super::grammar::{Grammar, Problem, checked_line, excerpt, is_comment};
+use super::lines::{Lines, Stop};
+use crate::reader::columns::{Request, Table};
+use crate::reader::names;
+
+/// Passes over what comes before the first row. `None` means that no row starts before `end`.
+pub(super) fn read(
+    lines: &mut Lines<'_>,
+    end: u64,
+    url: &str,
+    request: &Request,
+) -> Result<Option<Grammar>, Stop> {
+    if lines.peek_line()?.starts_with(BYTE_ORDER_MARK) {
+        lines.consume(BYTE_ORDER_MARK.len());
+    }
+    // If the first column may hold text, then `#rust` may be the start of a row.
+    let starts_with_number =
+        request.ids != Ids::String && request.positions().is_none_or(|positions| positions.contains(&0));
+    let mut last_comment = Vec::new();
+    loop {
+        let offset = lines.offset();
+        let stop = |problem| Stop::Line { offset, problem };
+        let Some((_newline, line)) = lines.peek_line()?.split_last().filter(|_| offset < end) else {
+            return Ok(None);
+        };
+        let line = checked_line(line).map_err(stop)?;
+        if matches!(line, [b'#'] | [b'#' | b'%', b' ', ..]) || starts_with_number && is_comment(line) {
+            last_comment = line.trim_ascii_start()[1..].to_vec();
+        } else if !line.trim_ascii().is_empty() {
+            let grammar = FirstLine { line, url, request }.grammar(&last_comment).map_err(stop)?;
+            if grammar.header.is_some() {
+                lines.skip_line()?;
+            }
+            return Ok(Some(grammar));
+        }
+        lines.skip_line()?;
+    }
+}
+
+/// The first line that is neither blank nor a comment.
+pub(super) struct FirstLine<'a> {
+    pub(super) line: &'a [u8],
+    pub(super) url: &'a str,
+    pub(super) request: &'a Request,
+}
+
+impl FirstLine<'_> {
+    /// `comment` is the last comment before the line, without its mark.
+    pub(super) fn grammar(&self, comment: &[u8]) -> Result<Grammar, Problem> {
+        let FirstLine { line, url, request } = *self;
+        let has_strings = request.ids == Ids::String;
+        let mut dialect = self.dialect_of(line);
+        // A quoted header shows that the file's writer quotes.
+        let as_header = Dialect { quotes: dialect.quotes.or(Some(true)), ..dialect };
+        let header = as_header.names(line).unwrap_or_default();
+        let in_comment = self.names_in(comment, header.len());
+        if self.is_header(&borrowed(&header), in_comment.is_some())? {
+            let columns =
+                request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(Problem::Columns)?;
+            dialect = if dialect.names(line).is_ok() { dialect } else { as_header };
+            return Ok(Grammar::new(request, dialect, columns, header.len(), true, Some(header)));
+        }
+
+        if has_strings {
+            dialect.delimiter = self.delimiter_of_string_row(dialect.delimiter)?;
+            dialect.quotes = self.quotes(dialect.delimiter);
+        } else if line.contains(&0) {
+            return Err(Problem::NotText);
+        }
+        let mut fields = dialect.names(line)?;
+        let columns = match &in_comment {
+            Some(names) => request.by_name(url, &borrowed(names)),
+            None => {
+                // A list without names may end its lines with a delimiter.
+                while request.names.is_empty()
+                    && fields.len() > 3
+                    && fields.pop_if(|it| it.is_empty()).is_some()
+                {}
+                request.by_position(url, fields.len())
+            }
+        };
+        let columns = columns.map_err(|why| Problem::Columns(format!("in {:?}, {why}", excerpt(line))))?;
+        Ok(Grammar::new(request, dialect, columns, fields.len(), in_comment.is_some(), None))
+    }
+
+    fn is_named_csv(&self) -> bool {
+        [".csv", ".csv.gz", ".csv.zst"].iter().any(|ending| self.url.ends_with(ending))
+    }
+
+    fn dialect_of(&self, line: &[u8]) -> Dialect {
+        let found = possible_delimiters(line);
+        let punctuation = found.iter().copied().find(|byte| b",;".contains(byte));
+        let delimiter = match punctuation {
+            Some(delimiter) if self.is_named_csv() && found[0] != b'\t' => delimiter,
+            _ if found.contains(&b'\t') => b'\t',
+            Some(delimiter) => delimiter,
+            None if found.is_empty() && self.is_named_csv() => b',',
+            None if self.request.table == Table::Vertices && self.request.ids == Ids::String => b'\t',
+            None => b' ',
+        };
+        Dialect { delimiter, quotes: self.quotes(delimiter), trims: self.request.ids != Ids::String }
+    }
+
+    /// Some writers of tabs and spaces quote as in CSV, and others write every string as it is.
+    fn quotes(&self, delimiter: u8) -> Option<bool> {
+        let is_clear = self.request.ids != Ids::String || b",;".contains(&delimiter);
+        self.request.quotes.or(is_clear.then_some(true))
+    }
+
+    /// SNAP and NumPy name the columns in a comment. It counts if it names them all, and the wanted ones among them.
+    fn names_in(&self, comment: &[u8], width: usize) -> Option<Vec<String>> {
+        let names = Dialect { quotes: Some(true), ..self.dialect_of(comment) }.names(comment).ok()?;
+        let is_header = could_be_header(comment) && self.request.is_named_by(&borrowed(&names));
+        (is_header && names.len() == width).then_some(names)
+    }
+
+    fn is_header(&self, fields: &[&str], is_named_in_comment: bool) -> Result<bool, Problem> {
+        let request = self.request;
+        if let Some(is_header) = request.header {
+            return Ok(is_header);
+        }
+        if request.is_named_by(fields) {
+            return Ok(true);
+        }
+        if request.ids != Ids::String {
+            return Ok(could_be_header(self.line));
+        }
+        if is_named_in_comment {
+            return Ok(false);
+        }
+        if !request.names.is_empty() && request.table == Table::Vertices {
+            return Ok(request.positions().is_none());
+        }
+        if !request.names.is_empty() && request.positions().is_none() {
+            return Ok(true);
+        }
+        // No column is named by a number, a URL, a path or a mail address.
+        let is_data = |field: &&str| {
+            field.parse().is_ok_and(f64::is_finite)
+                || field.starts_with('/')
+                || field.contains("://")
+                || field.split_once('@').is_some_and(|(user, host)| !user.is_empty() && host.contains('.'))
+        };
+        let labelled = fields.strip_prefix(&[""]).unwrap_or(fields);
+        if fields.is_empty()
+            || fields.iter().any(is_data) && !(names::only_count(labelled) && labelled[0] == "0")
+        {
+            return Ok(false);
+        }
+        Err(Problem::Columns(format!(
+            "{fields:?} could be a header or the first row; {}",
+            match request.table {
+                Table::Edges => "pass --no-header if it is an edge, or else --columns SOURCE,TARGET[,WEIGHT]",
+                _ => "pass --vertex-column 1 if it is a row, or else --vertex-column NAME",
+            }
+        )))
+    }
+
+    /// A string id may hold any delimiter, so a row that has several kinds does not show which is the file's.
+    fn delimiter_of_string_row(&self, likeliest: u8) -> Result<u8, Problem> {
+        if self.request.table == Table::Vertices {
+            let has_one_column = self.request.positions().is_none_or(|positions| positions == [0]);
+            let whole_lines = if self.is_named_csv() { b',' } else { b'\t' };
+            return Ok(if has_one_column { whole_lines } else { likeliest });
+        }
+        let mut others = possible_delimiters(self.line.trim_ascii());
+        others.retain(|&byte| byte != likeliest && !(self.is_named_csv() && b" \t".contains(&byte)));
+        if likeliest == b'\t' || others.is_empty() {
+            return Ok(likeliest);
+        }
+        Err(Problem::UnclearDelimiter(excerpt(self.line)))
+    }
+}
+
+fn borrowed(names: &[String]) -> Vec<&str> {
+    names.iter().map(String::as_str).collect()
+}
