@@ -61,10 +61,10 @@ pub fn edges(input: &[u8]) -> Option<()> {
     read_all(&input, weights).or(read_all(&by_name, weights)).map(drop)
 }
 
-/// Of two ids and perhaps a weight, with one and the same byte between them.
+/// Of two ids and perhaps a weight, between tabs or between spaces, as a file that starts with tabs allows.
 fn parse_simple(line: &str, weights: Weights) -> Option<(u64, u64, f64)> {
     let id = |field: &str| field.parse().ok().filter(|_| !field.starts_with('+'));
-    let delimiter = line.chars().find(|letter| matches!(letter, ' ' | '\t' | ','))?;
+    let delimiter = line.chars().find(|letter| matches!(letter, ' ' | '\t'))?;
     let (source, target, weight) = match line.split(delimiter).collect::<Vec<_>>()[..] {
         [source, target] => (source, target, 1.0),
         [source, target, weight] => (source, target, weight.parse().ok().filter(|&it: &f64| it >= 0.0)?),

@@ -90,7 +90,8 @@ impl InitialReader {
     /// Gives the file with its first bytes, and whether it is plain text or Parquet.
     fn open(&self, index: usize) -> Result<(InputFile, Vec<u8>, Encoding)> {
         let (object, mut first_bytes) = (self.set.files[index].clone(), Vec::new());
-        let file = InputFile { store: self.store.clone(), url: self.set.url_of(&object), object };
+        let file =
+            InputFile { store: self.store.clone(), url: self.set.url_of(&object), object, is_glance: false };
         file.read(0..GLANCE_BYTES, &mut first_bytes)?;
         let named = Encoding::from_name(&file.object.path);
         match (named, Encoding::from_first_bytes(&first_bytes)) {

@@ -5,11 +5,11 @@ mod served;
 #[path = "formats/support.rs"]
 mod support;
 
-use lockstep_formats::Weights;
+use lockstep_formats::{Listing, Reader, Weights};
 use lockstep_protocol::{InputSpec, OutputFormat};
 use lockstep_store::Store;
 use lockstep_testkit::Direction;
-use support::{encode, gzip, read, sample_edges};
+use support::{encode, gzip, read_splits, sample_edges};
 
 #[test]
 fn however_a_file_is_split_each_byte_is_fetched_about_once_and_in_few_requests() {
@@ -24,10 +24,20 @@ fn however_a_file_is_split_each_byte_is_fetched_about_once_and_in_few_requests()
             let file_bytes = content.len() as u64;
             store.put(path, content.into()).unwrap();
             let input = InputSpec { edges: format!("{bucket}/{path}"), ..InputSpec::default() };
+            let gets = || proxy.requests().iter().filter(|line| line.starts_with("GET")).count() as u64;
+            let before = (gets(), proxy.bytes_carried(Direction::FromTarget));
+            let listing = Listing::list(&input).unwrap();
+            // The look at the first rows reads at most a page of each column, however large the file is.
+            let (requests, bytes) =
+                (gets() - before.0, proxy.bytes_carried(Direction::FromTarget) - before.1);
+            assert!(requests <= 8 && bytes <= 1 << 20, "listing {path}: {requests} GETs, {bytes} bytes");
             for splits in [1, 3, 500] {
-                let gets = || proxy.requests().iter().filter(|line| line.starts_with("GET")).count() as u64;
                 let before = (gets(), proxy.bytes_carried(Direction::FromTarget));
-                assert!(read(&input, Weights::Any, splits).unwrap().edges == edges, "{path} in {splits}");
+                let reader = Reader::new(&listing, &input, Weights::Any).unwrap();
+                assert!(
+                    read_splits(&reader, &listing.splits(splits)).unwrap().edges == edges,
+                    "{path} in {splits}"
+                );
                 let (requests, bytes) =
                     (gets() - before.0, proxy.bytes_carried(Direction::FromTarget) - before.1);
 

@@ -100,7 +100,12 @@ fn one_file(name: &str, suffix: &str) -> Result<Option<FileSet>> {
 }
 
 fn open(set: &FileSet) -> Result<InputFile> {
-    Ok(InputFile { store: find::open(&set.root)?, object: set.files[0].clone(), url: set.url.clone() })
+    Ok(InputFile {
+        store: find::open(&set.root)?,
+        object: set.files[0].clone(),
+        url: set.url.clone(),
+        is_glance: false,
+    })
 }
 
 /// Edge lists are named `.graph` too.

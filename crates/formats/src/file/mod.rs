@@ -25,6 +25,8 @@ pub(crate) struct InputFile {
     pub(crate) store: Store,
     pub(crate) object: Object,
     pub(crate) url: String,
+    /// Whether only the first rows are wanted, so that large reads would be wasted.
+    pub(crate) is_glance: bool,
 }
 
 impl InputFile {
@@ -40,13 +42,18 @@ impl InputFile {
         Ok(range.end - range.start)
     }
 
+    /// Whether it pays to read much more than is needed just now, to make fewer requests.
+    pub(crate) fn reads_ahead(&self) -> bool {
+        !self.store.is_local() && !self.is_glance
+    }
+
     pub(crate) fn read_bytes(&self) -> u64 {
-        if self.store.is_local() { FOLDER_READ_BYTES } else { BUCKET_READ_BYTES }
+        if self.reads_ahead() { BUCKET_READ_BYTES } else { FOLDER_READ_BYTES }
     }
 
     /// The least that is worth a read of its own.
     pub(crate) fn grain_bytes(&self) -> u64 {
-        if self.store.is_local() { 1 } else { BUCKET_GRAIN_BYTES }
+        if self.reads_ahead() { BUCKET_GRAIN_BYTES } else { 1 }
     }
 
     /// Moves both ends to the nearest grain, or to the file's end. Ranges that tiled the file still do.

@@ -64,7 +64,8 @@ fn first_rows(
     content: Content,
     weights: Weights,
 ) -> Result<(Option<Choice>, Option<FirstEdge>)> {
-    let reader = Reader::new(listing, input, weights)?;
+    let mut reader = Reader::new(listing, input, weights)?;
+    reader.is_glance = true;
     let strings = RefCell::new(Vec::new());
     let number_of = |id: &str| {
         let mut strings = strings.borrow_mut();

@@ -13,7 +13,7 @@ use parquet::file::reader::{ChunkReader, Length};
 use super::guarded;
 use crate::Error;
 use crate::file::encoding::Encoding;
-use crate::file::{BUCKET_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
+use crate::file::{BUCKET_READ_BYTES, FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
 
 #[derive(Clone)]
 pub(super) struct Window {
@@ -46,8 +46,9 @@ impl Window {
     /// Reads `range` at once if it is small, for the windows that are made from this one to share. Small
     /// row groups would otherwise cost a request for each column.
     pub(super) fn prefetch(&self, range: Range<u64>) -> Result<()> {
+        let most_bytes = if self.shared.file.is_glance { FOLDER_READ_BYTES } else { BUCKET_READ_BYTES };
         match range.end.checked_sub(range.start) {
-            Some(bytes @ ..=BUCKET_READ_BYTES) => self.at_least(range.start, bytes).map(drop),
+            Some(bytes) if bytes <= most_bytes => self.at_least(range.start, bytes).map(drop),
             _ => Ok(()),
         }
     }
@@ -75,7 +76,7 @@ impl Window {
         if start < *held_start || start + bytes > *held_start + held.len() as u64 {
             let file = &self.shared.file;
             // From a folder, a page is read when its header has told its size.
-            let least_bytes = if file.store.is_local() { 0 } else { BUCKET_READ_BYTES };
+            let least_bytes = if file.reads_ahead() { BUCKET_READ_BYTES } else { 0 };
             let passed =
                 start.checked_sub(*held_start).map_or(held.len(), |passed| held.len().min(passed as usize));
             let mut buffer = rest_of(std::mem::take(held), passed);

@@ -117,7 +117,7 @@ impl Request {
         }
         match self.table {
             Table::Edges => has(&names::is_source) && has(&names::is_target),
-            _ => has(&|field| names::IDS.iter().any(|ids| names::is_among(field, ids))),
+            _ => has(&names::is_id),
         }
     }
 

@@ -30,6 +30,8 @@ pub struct Reader {
     vertices: Option<Source>,
     lift: Option<Lift>,
     input: InputSpec,
+    /// Whether the caller will stop after the first batch.
+    pub(crate) is_glance: bool,
 }
 
 enum EdgeSource {
@@ -76,6 +78,7 @@ impl Reader {
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
             lift: listing.lift,
             input: input.clone(),
+            is_glance: false,
         })
     }
 
@@ -140,7 +143,8 @@ impl Reader {
             (Content::Vertices, _) => self.vertices.as_ref().expect("the split is of this reader's listing"),
         };
         let object = set.files[split.file].clone();
-        let file = InputFile { store: store.clone(), url: set.url_of(&object), object };
+        let file =
+            InputFile { store: store.clone(), url: set.url_of(&object), object, is_glance: self.is_glance };
 
         let opened = match split.pieces {
             1 => Arc::new(Opened::read(&file, true)?),

@@ -27,11 +27,19 @@ pub(super) fn is_among(name: &str, words: &[&str]) -> bool {
     words.contains(&normalised(name).as_str())
 }
 
-pub(super) fn is_source(name: &str) -> bool {
+pub(crate) fn is_weight(name: &str) -> bool {
+    WEIGHTS.iter().any(|words| is_among(name, words))
+}
+
+pub(crate) fn is_id(name: &str) -> bool {
+    IDS.iter().any(|words| is_among(name, words))
+}
+
+pub(crate) fn is_source(name: &str) -> bool {
     names_an_end(name, &SOURCE_WORDS)
 }
 
-pub(super) fn is_target(name: &str) -> bool {
+pub(crate) fn is_target(name: &str) -> bool {
     names_an_end(name, &TARGET_WORDS)
 }
 

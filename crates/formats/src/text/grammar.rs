@@ -35,6 +35,11 @@ pub(super) enum Problem {
     #[error("{0}")]
     Columns(String),
     #[error(
+        "{0}. If this line is a row of string ids, pass --ids string; if it is a comment, start it with #; \
+         if the file is DIMACS, end its name in .gr"
+    )]
+    UnknownHeader(String),
+    #[error(
         "the line is longer than {MAX_LINE_BYTES} bytes; check that this is a list with one row on each line"
     )]
     TooLong,

@@ -61,8 +61,11 @@ impl FirstLine<'_> {
         let header = as_header.names(line).unwrap_or_default();
         let in_comment = self.names_in(comment, header.len());
         if self.is_header(&borrowed(&header), in_comment.is_some())? {
-            let columns =
-                request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(Problem::Columns)?;
+            let columns = request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(|why| {
+                let is_a_guess =
+                    !has_strings && request.header.is_none() && !request.is_named_by(&borrowed(&header));
+                if is_a_guess { Problem::UnknownHeader(why) } else { Problem::Columns(why) }
+            })?;
             dialect = if dialect.names(line).is_ok() { dialect } else { as_header };
             return Ok(Grammar::new(request, dialect, columns, header.len(), true, Some(header)));
         }

@@ -15,17 +15,36 @@ fn read(folder: &Folder, name: &str) -> Result<Vec<(u64, Number)>> {
 #[test]
 fn text_may_have_a_header_comments_and_more_columns() {
     let folder = Folder::new();
-    folder.write("a.csv", "# last night\nid,rank\r\n1,0.5\r\n\n2\t18446744073709551615\t7\n3  -4\n4, inf");
+    folder.write("a.csv", "# last night\nid,rank,n\r\n1,0.5,\r\n\n2,18446744073709551615,7\n3,-4,\n4, inf,");
     let rows = [(1, F64(0.5)), (2, U64(u64::MAX)), (3, I64(-4)), (4, F64(f64::INFINITY))];
     assert_eq!(read(&folder, "a.csv"), Ok(rows.into()));
+}
+
+#[test]
+fn the_id_and_the_value_are_found_by_name() {
+    let folder = Folder::new();
+    folder.python(
+        "write = lambda name, **columns: pq.write_table(pa.table(columns), name + '.parquet')
+write('ages', age=[30], id=[7])
+write('wide', tags=[{'x': 1, 'y': 2}], value=[30], id=[7], other=[1.5])
+write('part-00000', id=[7], distance=[30], hops=[2])",
+    );
+    for name in ["ages.parquet", "wide.parquet", "part-00000.parquet"] {
+        assert_eq!(read(&folder, name), Ok(vec![(7, I64(30))]), "{name}");
+    }
+    for text in ["age,id\n30,7\n", ",page,rank\n0,7,30\n", "7\t30\t2\n"] {
+        folder.write("text", text);
+        assert_eq!(read(&folder, "text"), Ok(vec![(7, U64(30))]), "{text:?}");
+    }
 }
 
 #[test]
 fn each_line_is_in_one_split_wherever_the_cut_falls() {
     const SPLIT_BYTES: usize = 8 << 20;
     let folder = Folder::new();
+    let comments = ("#".repeat(9_999) + "\n").repeat(SPLIT_BYTES / 10_000 + 2);
     for rows_start in SPLIT_BYTES - 13..SPLIT_BYTES + 2 {
-        folder.write("a.tsv", "#".repeat(rows_start - 1) + "\n11\t12\n13\t14\n15\t16");
+        folder.write("a.tsv", comments[..rows_start - 1].to_owned() + "\n11\t12\n13\t14\n15\t16");
         assert_eq!(read(&folder, "a.tsv"), Ok(vec![(11, U64(12)), (13, U64(14)), (15, U64(16))]));
     }
 }
@@ -34,12 +53,14 @@ fn each_line_is_in_one_split_wherever_the_cut_falls() {
 fn what_is_not_a_whole_set_of_ids_and_numbers_is_refused() {
     let folder = Folder::new();
     for (name, content, phrase) in [
-        ("words", &b"1 0.5\n2 half\n"[..], "\"2 half\""),
-        ("first", b"1 half\n", "\"1 half\""),
-        ("second", b"id value\nid value\n", "\"id value\""),
-        ("gap", b"1,,2\n", "\"1,,2\""),
+        ("words", &b"1 0.5\n2 half\n"[..], "line 2: \"half\""),
+        ("first", b"1 half\n", "line 1: \"half\""),
+        ("second", b"id value\nid value\n", "line 2: \"id\""),
+        ("gap", b"1,,2\n", "line 1: \"\" is not a number"),
+        ("tabs", b"1\t\t2\n", "line 1: \"\" is not a number"),
+        ("unclear", b"id,age,height\n1,2,3\n", "--initial-columns"),
         ("a.gz", &gzip(b"1 2\n"), "plain text, or Parquet"),
-        ("a.parquet", b"PAR1 and no more", "cannot give initial values"),
+        ("a.parquet", b"PAR1 and no more", "not a Parquet file"),
     ] {
         folder.write(name, content);
         assert_bad_input(read(&folder, name), &[name, phrase]);

@@ -1,6 +1,7 @@
 //! The crate through its public interface, on real files.
 
 mod bvgraph;
+mod columns;
 mod compressed;
 mod dimacs;
 mod folders;
@@ -11,6 +12,7 @@ mod listing;
 mod matrix_market;
 mod output;
 mod parquet;
+mod random_tables;
 mod splits;
 mod strings;
 mod support;

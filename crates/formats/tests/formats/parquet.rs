@@ -71,8 +71,8 @@ fn every_integer_type_holds_ids_and_weights_up_to_its_limit() {
     folder.python(
         "for bits in [8, 16, 32, 64]:
     for kind, limit in [(f'uint{bits}', 2**bits - 1), (f'int{bits}', 2**(bits - 1) - 1)]:
-        pq.write_table(pa.table({name: pa.array([limit], kind) for name in 'abc'}), kind)
-pq.write_table(pa.table({'a': [1], 'b': [2], 'c': pa.array([0.1], 'float32')}), 'float32')",
+        pq.write_table(pa.table({name: pa.array([limit], kind) for name in '012'}), kind)
+pq.write_table(pa.table({'0': [1], '1': [2], '2': pa.array([0.1], 'float32')}), 'float32')",
     );
     for bits in [8, 16, 32, 64] {
         let unsigned = u64::MAX >> (64 - bits);
@@ -89,20 +89,22 @@ fn columns_are_chosen_by_option_then_by_name_then_by_position() {
     folder.python(
         "write = lambda name, **columns: pq.write_table(pa.table(columns), name)
 write('named', tags=[{'x': 7, 'y': 8}], weight=[0.5], Target=[2], other=[9], Source=[1])
-write('pandas', a=[1], b=[2], __index_level_0__=[9])
-write('labelled', a=[1], b=[2], label=['x'])
+write('pandas', src=[1], dst=[2], __index_level_0__=[9])
+write('labelled', src=[1], dst=[2], weight=['x'])
+write('unknown', a=[1], b=[2])
 write('ids', id=[4, 5])
-write('no-rows', a=pa.array([], 'int64'), b=pa.array([], 'int64'))",
+write('no-rows', src=pa.array([], 'int64'), dst=pa.array([], 'int64'))",
     );
     assert_eq!(edges(&folder.input("named")), [(1, 2, 0.5)]);
     assert_eq!(edges(&with_columns(folder.input("named"), &["other", "Source"])), [(9, 1, 1.0)]);
     assert_eq!(edges(&folder.input("pandas")), [(1, 2, 1.0)]);
     assert_eq!(edges(&folder.input("no-rows")), []);
+    assert_bad_input(read(&folder.input("unknown"), Weights::Ignored, 1), &["[\"a\", \"b\"]", "--columns"]);
 
     let input = InputSpec { vertices: Some(folder.input("ids").edges), ..folder.input("labelled") };
     let graph = read(&input, Weights::Ignored, 3).unwrap();
     assert_eq!((graph.edges, graph.vertices), (vec![(1, 2, 1.0)], vec![4, 5]));
-    assert_bad_input(read(&input, Weights::Any, 1), &["\"label\" does not hold", "--columns"]);
+    assert_bad_input(read(&input, Weights::Any, 1), &["\"weight\" does not hold", "--columns"]);
 }
 
 #[test]
@@ -111,27 +113,27 @@ fn bad_columns_and_values_are_named() {
     folder.python(
         "import datetime, decimal
 def write(name, good, bad, column):
-    columns = {'a': [1] * 20_001, 'b': [2] * 20_001, column: [good] * 20_000 + [bad]}
+    columns = {'src': [1] * 20_001, 'dst': [2] * 20_001, column: [good] * 20_000 + [bad]}
     pq.write_table(pa.table(columns), name, row_group_size=9_000, store_decimal_as_integer=True)
-write('null', 1, None, 'b')
-write('negative', 1, -5, 'a')
-write('nan', 1.0, float('nan'), 'c')
-write('downhill', 1, -1, 'c')
+write('null', 1, None, 'dst')
+write('negative', 1, -5, 'src')
+write('nan', 1.0, float('nan'), 'weight')
+write('downhill', 1, -1, 'weight')
 not_ids = dict(float=1.0, text='1', list=[1], date=datetime.date(2020, 1, 1), decimal=decimal.Decimal('1.5'))
 for name, value in not_ids.items():
-    write(name, value, value, 'a')
+    write(name, value, value, 'src')
 pq.write_table(pa.table({'a': [1]}), 'one-column')",
     );
     let refuses = |name, phrases: &[&str]| {
         assert_bad_input(read(&folder.input(name), Weights::NonNegative, 2), phrases)
     };
-    refuses("null", &["null, row 20001, column \"b\"", "is null"]);
-    refuses("negative", &["row 20001, column \"a\"", "-5 is out of range"]);
-    refuses("nan", &["row 20001, column \"c\"", "not a number"]);
-    refuses("downhill", &["row 20001, column \"c\"", "is negative"]);
+    refuses("null", &["null, row 20001, column \"dst\"", "is null"]);
+    refuses("negative", &["row 20001, column \"src\"", "-5 is out of range"]);
+    refuses("nan", &["row 20001, column \"weight\"", "not a number"]);
+    refuses("downhill", &["row 20001, column \"weight\"", "is negative"]);
     refuses("one-column", &["a source and a target", "[\"a\"]"]);
     for name in ["float", "text", "list", "date", "decimal"] {
-        refuses(name, &[name, "\"a\" does not hold integers", "[\"a\", \"b\"]"]);
+        refuses(name, &[name, "\"src\" does not hold integers", "[\"src\", \"dst\"]"]);
     }
 }
 

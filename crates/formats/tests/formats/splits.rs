@@ -25,7 +25,7 @@ proptest! {
     #[test]
     fn every_count_of_splits_reads_each_line_once(
         top in "\u{feff}?(# 1 2\n){0,2}(src dst cost\r?\n)?",
-        rows in "(([0-9]{1,6}[ \t][0-9]{1,19}( [0-9])?|# 3 4| |)\r?\n){0,12}5 6\n?",
+        rows in "(([0-9]{1,6}( [0-9]{1,19}( [0-9])?|\t[0-9]{1,19}(\t[0-9])?)|# 3 4| |)\r?\n){0,12}5 6\n?",
     ) {
         let text = top + &rows;
         let folder = Folder::new();
@@ -41,7 +41,8 @@ proptest! {
 fn lines_longer_than_a_read_or_a_split_are_read_once() {
     let folder = Folder::new();
     let filler = "9 9 ".repeat(100_000);
-    let input = folder.write("edges", format!("# {filler}\nsrc dst\n1 2 3 {filler}\n# {filler}\n4 5\n"));
+    let input = folder
+        .write("edges", format!("# {filler}\nsrc,dst,weight,note\n1,2,3,{filler}\n# {filler}\n4,5,,\n"));
     for count in [1, 2, 5, 40] {
         assert_eq!(read(&input, Weights::Any, count).unwrap().edges, [(1, 2, 3.0), (4, 5, 1.0)]);
     }
@@ -96,7 +97,7 @@ fn reading_stops_when_the_sink_breaks() {
 #[test]
 fn lines_beyond_4_gib_are_read() {
     let folder = Folder::new();
-    let input = folder.write("edges.tsv", "1 2\n".repeat(4096));
+    let input = folder.write("edges.tsv", "1 2\n".repeat(8192));
     let tail: String = (0..1 << 16).map(|line| format!("{line:07} {line:07}\n")).collect();
     let file = std::fs::File::options().write(true).open(&input.edges).unwrap();
     file.write_all_at(tail.as_bytes(), 1 << 32).unwrap();

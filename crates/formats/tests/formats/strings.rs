@@ -1,34 +1,12 @@
 //! Files whose ids are strings.
 
-use std::cell::RefCell;
-use std::ops::ControlFlow;
+use lockstep_formats::Weights;
+use lockstep_protocol::InputSpec;
 
-use lockstep_formats::{Batch, Listing, Reader, Result, Weights};
-use lockstep_protocol::{Ids, InputSpec};
+use crate::support::{Folder, assert_bad_input, gzip, read, string_edges as edges, with_columns};
 
-use crate::support::{Folder, assert_bad_input, gzip, read, with_columns};
-
-/// Each edge as `source|target|weight`.
-fn edges(input: InputSpec) -> Result<Vec<String>> {
-    let input = InputSpec { ids: Ids::String, ..input };
-    let (listing, strings, mut edges) = (Listing::list(&input)?, RefCell::new(Vec::new()), Vec::new());
-    let number_of = |id: &str| {
-        strings.borrow_mut().push(id.to_owned());
-        strings.borrow().len() as u64 - 1
-    };
-    for split in listing.splits(5) {
-        Reader::new(&listing, &input, Weights::Any)?.read_strings(&split, &number_of, &mut |batch| {
-            let (Batch::Edges { sources, targets, weights }, strings) = (batch, strings.borrow()) else {
-                panic!("no vertices are listed")
-            };
-            for row in 0..sources.len() {
-                let [source, target] = [sources, targets].map(|ids| &strings[ids[row] as usize]);
-                edges.push(format!("{source}|{target}|{}", weights.get(row).unwrap_or(&1.0)));
-            }
-            ControlFlow::Continue(())
-        })?;
-    }
-    Ok(edges)
+fn without_header(input: InputSpec) -> InputSpec {
+    InputSpec { header: Some(false), ..input }
 }
 
 #[test]
@@ -38,14 +16,17 @@ fn every_byte_of_an_id_is_kept_but_the_quotes_of_csv() {
         ("a.tsv", "\u{feff}# note\n\n#a\t\"a\"\n# a\t a, b \t2\r\n", ["#a|\"a\"|1", "# a| a, b |2"]),
         ("b.csv", "\"a,\"\"b\"\"\",c\td\n5\" disk,\"\"\"\", 2\n", ["a,\"b\"|c\td|1", "5\" disk|\"|2"]),
         ("c.txt", "a  b\n c,d e 2", ["a|b|1", "c,d|e|2"]),
-        ("d.txt", "note,Target,Source\nx,b,a\ny,Target,Source\n", ["a|b|1", "Source|Target|1"]),
     ] {
-        assert_eq!(edges(folder.write(name, text)).unwrap(), expected);
-        assert_eq!(edges(folder.write(&format!("{name}.gz"), gzip(text.as_bytes()))).unwrap(), expected);
+        for input in [folder.write(name, text), folder.write(&format!("{name}.gz"), gzip(text.as_bytes()))] {
+            let quotes = name.ends_with(".tsv").then_some(false);
+            assert_eq!(edges(InputSpec { quotes, ..without_header(input) }).unwrap(), expected);
+        }
     }
+    let like_names = folder.write("d.txt", "id,Target,Source\nx,b,a\ny,Target,Source\n");
+    assert_eq!(edges(like_names).unwrap(), ["a|b|1", "Source|Target|1"]);
     let named = folder.write("named.tsv", "link\tpage\nb\ta\n");
     assert_eq!(edges(with_columns(named.clone(), &["page", "link"])).unwrap(), ["a|b|1"]);
-    assert_eq!(edges(named).unwrap(), ["link|page|1", "b|a|1"]);
+    assert_eq!(edges(without_header(named)).unwrap(), ["link|page|1", "b|a|1"]);
 }
 
 #[test]
@@ -60,7 +41,7 @@ fn a_row_that_could_be_misread_is_an_error_that_names_its_line() {
         (b"a\tb\n\tb\n", "empty id"),
         (b"a\tb\n\xff\tb\n", "UTF-8"),
     ] {
-        assert_bad_input(edges(folder.write("edges", text)), &["line 2", problem]);
+        assert_bad_input(edges(without_header(folder.write("edges", text))), &["line 2", problem]);
     }
     assert_bad_input(edges(folder.write("roads.gr", "p sp 1 0\n")), &["leave out --ids string"]);
 }
@@ -70,13 +51,13 @@ fn parquet_ids_must_be_of_the_kind_that_the_job_says_and_not_null() {
     let folder = Folder::new();
     folder.python(
         r#"
-pl.DataFrame({"a": ["", "two\nlines"], "b": ["x", "x"]}).write_parquet("strings.parquet")
-pl.DataFrame({"a": ["x", None], "b": ["x", "x"]}).write_parquet("null.parquet")
-pl.DataFrame({"a": ["x"], "b": [1]}).write_parquet("mixed.parquet")
+pl.DataFrame({"src": ["", "two\nlines"], "dst": ["x", "x"]}).write_parquet("strings.parquet")
+pl.DataFrame({"src": ["x", None], "dst": ["x", "x"]}).write_parquet("null.parquet")
+pl.DataFrame({"src": ["x"], "dst": [1]}).write_parquet("mixed.parquet")
 "#,
     );
     assert_eq!(edges(folder.input("strings.parquet")).unwrap(), ["|x|1", "two\nlines|x|1"]);
     assert_bad_input(read(&folder.input("strings.parquet"), Weights::Any, 1), &["pass --ids string"]);
     assert_bad_input(edges(folder.input("null.parquet")), &["row 2", "null"]);
-    assert_bad_input(edges(folder.input("mixed.parquet")), &["\"b\" does not hold strings"]);
+    assert_bad_input(edges(folder.input("mixed.parquet")), &["\"dst\" does not hold strings"]);
 }

@@ -1,12 +1,13 @@
 //! Files in a temporary folder, and reading all of them.
 
+use std::cell::RefCell;
 use std::fs;
 use std::io::Write;
 use std::ops::ControlFlow;
 use std::process::Command;
 
 use lockstep_formats::{Batch, EdgeWriter, Error, Listing, Reader, Result, Split, Weights};
-use lockstep_protocol::{InputSpec, OutputFormat};
+use lockstep_protocol::{Ids, InputSpec, OutputFormat};
 use tempfile::TempDir;
 
 pub type Edge = (u64, u64, f64);
@@ -79,6 +80,29 @@ pub fn edges(input: &InputSpec) -> Vec<Edge> {
     let whole = read(input, Weights::Any, 1).unwrap();
     assert!(read(input, Weights::Any, 7).unwrap() == whole, "{} differs when split", input.edges);
     whole.edges
+}
+
+/// Each edge as `source|target|weight`.
+pub fn string_edges(input: InputSpec) -> Result<Vec<String>> {
+    let input = InputSpec { ids: Ids::String, ..input };
+    let (listing, strings, mut edges) = (Listing::list(&input)?, RefCell::new(Vec::new()), Vec::new());
+    let number_of = |id: &str| {
+        strings.borrow_mut().push(id.to_owned());
+        strings.borrow().len() as u64 - 1
+    };
+    for split in listing.splits(5) {
+        Reader::new(&listing, &input, Weights::Any)?.read_strings(&split, &number_of, &mut |batch| {
+            let (Batch::Edges { sources, targets, weights }, strings) = (batch, strings.borrow()) else {
+                panic!("no vertices are listed")
+            };
+            for row in 0..sources.len() {
+                let [source, target] = [sources, targets].map(|ids| &strings[ids[row] as usize]);
+                edges.push(format!("{source}|{target}|{}", weights.get(row).unwrap_or(&1.0)));
+            }
+            ControlFlow::Continue(())
+        })?;
+    }
+    Ok(edges)
 }
 
 pub fn with_columns(input: InputSpec, names: &[&str]) -> InputSpec {

@@ -12,8 +12,9 @@ fn every_dialect_gives_the_same_edges() {
         "1\t2\n3\t4\t0.5\n",
         "1 2\n3 4 .5",
         "1,2\r\n3,4,5e-1\r\n",
-        "1,2,\n3,4,0.5,ignored,\"a, b\"\n",
-        "  1 \t 2  \n\n \t\r\n3   4\t\t0.5 \n\n",
+        "1,2,\n3,4,0.5,\n",
+        "1;2\n3;4;0.5\n",
+        "  1 \t 2  \n\n \t\r\n3   4  0.5 \n\n",
         "1 , 2\n3,\t4 ,0.5\n",
         "# comment\n% another\n1 2\n  # 5 6\n3 4 0.5\n#",
         "\u{feff}1 2\n0000000000000000000000003 4 0.5\n",
@@ -34,9 +35,9 @@ fn a_bad_line_is_named_with_its_file_its_number_and_a_remedy() {
     for (line, phrase) in [
         ("1 x", "\"x\" is not a vertex id"),
         ("src dst", "pass --header"),
-        ("1;2", "tabs, commas or spaces"),
+        ("1;2", "the delimiter of the file's first line"),
         ("7", "needs a source and a target"),
-        ("1,,2", "\"\" is not a vertex id"),
+        ("1\t\t2", "\"\" is not a vertex id"),
         ("1,000 2,000", "is not a vertex id"),
         ("1 18446744073709551616", "out of range"),
         ("-1 2", "out of range"),
@@ -47,7 +48,7 @@ fn a_bad_line_is_named_with_its_file_its_number_and_a_remedy() {
         ("1 2 0,5", "not a number"),
         ("1 2 3\r4 5 6", "carriage return"),
         ("# comment\r4 5", "carriage return"),
-        ("\0\0\0\0", "not text"),
+        ("\0\0 \0\0", "not text"),
     ] {
         let good = "10 20\n".repeat(500);
         let input = folder.write("edges.tsv", format!("# comment\n\n{good}{line}\n{good}"));
@@ -69,7 +70,7 @@ fn line_numbers_are_true_far_into_a_split_file() {
 #[test]
 fn a_malformed_first_edge_never_passes_for_a_header() {
     let folder = Folder::new();
-    for line in ["1 x", "x 1", "1x 2y", "-1 -2", "1;2", "nan nan", "x y 0.5", "'1','2'", "x", "\u{1} \u{2}"] {
+    for line in ["1 x", "x 1", "1x 2y", "-1 -2", "1|2", "nan nan", "x y 0.5", "'1','2'", "x", "\u{1} \u{2}"] {
         let input = folder.write("edges", format!("{line}\n3 4\n"));
         assert_bad_input(read(&input, Weights::Ignored, 1), &["line 1:"]);
     }
@@ -134,7 +135,7 @@ fn weights_have_the_bits_that_the_standard_library_gives() {
 }
 
 #[test]
-fn vertices_are_the_first_column_whatever_is_said_of_the_edges() {
+fn vertices_are_read_alike_whatever_is_said_of_the_edges() {
     let folder = Folder::new();
     folder.write("vertices/a", "7\n# comment\n18446744073709551615\tname\n");
     folder.write("vertices/b", "id,label\n9,x");

@@ -8,18 +8,16 @@ use lockstep_protocol::{Ids, InputSpec};
 use super::{Role, split_path};
 use crate::file::InputFile;
 use crate::listing::find::{self, FileSet};
+use crate::reader::names;
 use crate::reader::opened::Opened;
 use crate::{Error, Result, recognise};
 
-const EDGE_COLUMNS: [&str; 8] = ["src", "dst", "source", "target", "destination", "from", "to", "weight"];
-const VERTEX_COLUMNS: [&str; 3] = ["id", "vertex", "node"];
-
 pub(super) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> {
-    let needed: &[&str] = match role {
+    let is_needed: fn(&str) -> bool = match role {
         // The readers refuse a file that lacks a column which the user has named.
         Role::Edges if !input.columns.is_empty() => return Ok(()),
-        Role::Edges => &EDGE_COLUMNS,
-        Role::Vertices | Role::Initial => &VERTEX_COLUMNS,
+        Role::Edges => |key| names::is_source(key) || names::is_target(key) || names::is_weight(key),
+        Role::Vertices | Role::Initial => names::is_id,
     };
     // The partitions of one dataset have the same columns, so one file for each key is enough to look at.
     let mut found_in_a_file = Vec::new();
@@ -27,16 +25,22 @@ pub(super) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> 
         let url = set.url_of(object);
         let folders = split_path(&url).0.trim_end_matches('/').rsplit('/');
         for (key, value) in folders.map_while(|folder| folder.split_once('=')) {
-            let Some(&column) = needed.iter().find(|column| column.eq_ignore_ascii_case(key)) else {
+            if !is_needed(key) {
                 continue;
-            };
+            }
+            let column = key.to_ascii_lowercase();
             // Beside numeric ids, `source=web` says where the rows came from.
             if found_in_a_file.contains(&column) || input.ids != Ids::String && value.parse::<f64>().is_err()
             {
                 continue;
             }
-            let file = InputFile { store: find::open(&set.root)?, object: object.clone(), url: url.clone() };
-            if !has_column(&file, column)? {
+            let file = InputFile {
+                store: find::open(&set.root)?,
+                object: object.clone(),
+                url: url.clone(),
+                is_glance: true,
+            };
+            if !has_column(&file, &column)? {
                 let alternative = match role {
                     Role::Edges => {
                         ", or, if it is no part of the graph, name the right columns with --columns"

@@ -3,6 +3,7 @@
 mod bad_input;
 mod buckets;
 mod bvgraph;
+mod columns;
 mod formats;
 mod generated;
 mod initial;

@@ -61,10 +61,25 @@ fn strings_in_every_format_give_the_answers_of_their_numbers() {
     let by_string = "sssp --predecessors --source a,b --source 日本";
     let cluster = Cluster::start(&site, 3);
     let cases = [
-        ("checksum", "checksum", "edges.tsv --vertices listed.txt", "--output-format csv"),
-        (&by_number, by_string, "edges.csv --vertices listed.txt", "--output-format tsv --exchange relayed"),
+        (
+            "checksum",
+            "checksum",
+            "edges.tsv --no-quotes --vertices listed.txt --vertex-column 1",
+            "--output-format csv",
+        ),
+        (
+            &by_number,
+            by_string,
+            "edges.csv --vertices listed.txt --vertex-column 1",
+            "--output-format tsv --exchange relayed",
+        ),
         ("wcc", "wcc", "polars.parquet --vertices listed.parquet", ""),
-        ("cdlp --undirected", "cdlp --undirected", "plain.parquet --vertices listed.txt", "--workers 1"),
+        (
+            "cdlp --undirected",
+            "cdlp --undirected",
+            "plain.parquet --vertices listed.txt --vertex-column 1",
+            "--workers 1",
+        ),
     ];
     for (case, (numeric, program, input, how)) in cases.into_iter().enumerate() {
         let job = format!("{numeric} --input numbers.tsv --vertices numbers.txt --output numbers-{case}");
@@ -76,7 +91,7 @@ fn strings_in_every_format_give_the_answers_of_their_numbers() {
         );
     }
     python(&site, COMPARE_OUTPUTS);
-    let other_graph = "verify checksum --ids string --input edges.tsv --output strings-0";
+    let other_graph = "verify checksum --ids string --input edges.tsv --no-quotes --output strings-0";
     site.lockstep(other_graph).exited_with(1, &["is not a vertex"]);
 }
 
@@ -88,7 +103,8 @@ fn what_does_not_go_with_string_ids_is_refused_with_advice() {
     let cluster = Cluster::start(&site, 2);
     for (case, (question, advice)) in [
         ("wcc --input words.tsv", "pass --ids string"),
-        ("sssp --source a,b --ids string --input words.tsv", "\"a,b\", which is not a vertex"),
+        ("wcc --ids string --input words.tsv", "pass --no-header"),
+        ("sssp --source a,b --ids string --input words.tsv --no-header", "\"a,b\", which is not a vertex"),
         ("wcc --ids string --input empty.tsv", "has no edges"),
         ("wcc --ids string --input generated:web?scale=10", "leave out --ids string"),
     ]

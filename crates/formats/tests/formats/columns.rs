@@ -1,0 +1,184 @@
+//! Which column is taken for what. A table is either read as its names say, or refused with the option to pass.
+
+use lockstep_formats::{Listing, Weights};
+use lockstep_protocol::InputSpec;
+
+use crate::support::{Folder, assert_bad_input, edges, read, string_edges, with_columns};
+
+#[test]
+fn an_empty_cell_does_not_shift_the_columns() {
+    let folder = Folder::new();
+    for delimiter in ["\t", ",", ";"] {
+        let write = |text: &str| folder.write("edges", text.replace('|', delimiter));
+        // There are enough rows for the vectorised parsers to take some.
+        let seen = write(&format!("src|dst|weight|seen\n{}", "1|2||1700000000\n".repeat(50)));
+        assert_eq!(edges(&seen), [(1, 2, 1.0); 50]);
+        assert_eq!(edges(&with_columns(seen, &["src", "dst", "weight"])), [(1, 2, 1.0); 50]);
+        for text in ["src|dst|weight\n3||2\n", "1|2|5\n3||2\n", "1|2\n|3|2\n"] {
+            assert_bad_input(read(&write(text), Weights::Ignored, 1), &["line 2", "\"\" is not a vertex id"]);
+        }
+    }
+}
+
+#[test]
+fn a_row_whose_columns_may_have_shifted_is_refused() {
+    let folder = Folder::new();
+    for (top, good, bad) in [
+        ("src dst weight seen\n", "1 2 3 4\n", "1 2  1700000000\n"),
+        ("src dst weight\n", "1 2 3\n", "3  2\n"),
+        ("", "1 2 3\n", " 3 2\n"),
+        ("src dst\n", "1 2\n", "1 5 6\n"),
+        ("src,dst,weight\n", "1,2,3\n", "1,2,0,5\n"),
+        ("", "1,2,3\n", "1,2,0,5\n"),
+        ("id,src,dst,weight\n", "1,2,3,4\n", "1,2,3\n"),
+        ("src,dst,note\n", "1,2,x\n", "1,2,\"two\n3,4,lines\"\n"),
+        ("", "1\t2\n", "1,000\n"),
+        ("src,dst\n", "1,2\n", "#N/A,2\n"),
+        ("src,dst\n", "1,2\n", "dst,src\n"),
+    ] {
+        let input = folder.write("edges", [top, &good.repeat(50), bad, &good.repeat(50)].concat());
+        let line = format!("line {}:", 51 + top.lines().count());
+        for weights in [Weights::Ignored, Weights::Any] {
+            assert_bad_input(read(&input, weights, 1), &[&line]);
+        }
+    }
+}
+
+#[test]
+fn names_decide_in_any_order_and_case() {
+    let folder = Folder::new();
+    for text in [
+        "id,source,destination,weight\n9,1,2,5\n",
+        "destination,source,cost\n2,1,5\n",
+        "src,dst,year,distance\n1,2,1999,5\n",
+        "length,TO_URL,from_url,Weight\n9,2,1,5\n",
+        "Unnamed: 0,page_id_from,page_id_to,weight,valid_from\n9,1,2,5,9\n",
+        "tag,src,dst,weight\n#rust,1,2,5\n",
+        "# Nodes: 2\n# ToNodeId\tFromNodeId\tweight\n2\t1\t5\n",
+        ",column0,column1,column2\n9,1,2,5\n",
+    ] {
+        assert_eq!(edges(&folder.write("edges", text)), [(1, 2, 5.0)], "{text:?}");
+    }
+    assert_eq!(edges(&folder.write("edges", "id,source,destination\n9,1,2\n")), [(1, 2, 1.0)]);
+    assert_eq!(edges(&with_columns(folder.write("edges", "#x,2,1,9,5\n"), &["3", "2", "5"])), [(1, 2, 5.0)]);
+}
+
+#[test]
+fn what_names_do_not_settle_is_refused_when_the_input_is_listed() {
+    let folder = Folder::new();
+    for (text, shown) in [
+        (",follower,followee\n0,1,2\n", "[\"\", \"follower\", \"followee\"]"),
+        ("cited,citing\n1,2\n", "\"cited\""),
+        ("source,from,to\n1,2,3\n", "\"from\""),
+        ("src,dst,dst\n1,2,3\n", "\"dst\", \"dst\""),
+        ("a,b,valid_from,valid_to\n1,2,3,4\n", "\"valid_to\""),
+        ("1 2 3 4\n", "4 columns"),
+    ] {
+        assert_bad_input(Listing::list(&folder.write("edges", text)), &[shown, "--columns"]);
+    }
+    let twice = folder.write("edges", "a,b,b\n1,2,3\n");
+    assert_bad_input(Listing::list(&with_columns(twice.clone(), &["a", "b"])), &["several columns \"b\""]);
+    assert_bad_input(Listing::list(&with_columns(twice.clone(), &["a", "a"])), &["cannot be both"]);
+    assert_eq!(edges(&with_columns(twice, &["1", "3"])), [(1, 3, 1.0)]);
+}
+
+#[test]
+fn an_unclear_weight_stops_only_a_program_that_uses_weights() {
+    let folder = Folder::new();
+    for text in ["src,dst,year\n1,2,7\n", "src,dst,cost,length\n1,2,7,7\n", "# from to sign\n1 2 7\n"] {
+        let input = folder.write("edges", text);
+        assert_eq!(read(&input, Weights::Ignored, 1).unwrap().edges, [(1, 2, 1.0)]);
+        assert_bad_input(read(&input, Weights::Any, 1), &[",WEIGHT to choose one", "a weight of 1"]);
+        assert_eq!(edges(&with_columns(input.clone(), &["1", "2"])), [(1, 2, 1.0)]);
+        assert_eq!(edges(&with_columns(input, &["1", "2", "3"])), [(1, 2, 7.0)]);
+    }
+    for weight in ["0,5", "NA", "NULL", "\\N"] {
+        let input = folder.write("edges", format!("src;dst;weight\n1;2;{weight}\n"));
+        assert_bad_input(read(&input, Weights::Any, 1), &["line 2", "is not a number"]);
+    }
+}
+
+#[test]
+fn the_files_of_a_folder_may_differ_in_order_but_not_in_meaning() {
+    let two = |first, second| {
+        let folder = Folder::new();
+        folder.write("a", first);
+        folder.write("b", second);
+        read(&folder.input(""), Weights::Any, 3).map(|graph| graph.edges)
+    };
+    assert_eq!(two("src,dst\n1,2\n", "DST\tSRC\n4\t3\n"), Ok(vec![(1, 2, 1.0), (3, 4, 1.0)]));
+    assert_eq!(two("src,dst\n1,2\n", "3,4\n"), Ok(vec![(1, 2, 1.0), (3, 4, 1.0)]));
+    assert_bad_input(two("dst,src\n2,1\n", "4,3\n"), &["/b, line 1", "/a the source is column 2"]);
+    assert_bad_input(two("src,dst,weight\n1,2,5\n", "src,dst\n3,4\n"), &["the same header"]);
+}
+
+#[test]
+fn the_ids_of_vertices_are_found_by_name() {
+    let folder = Folder::new();
+    folder.python("pq.write_table(pa.table({'age': [30], 'ID': [7]}), 'people.parquet')");
+    folder.write("people.csv", "age,id\n30,7\n");
+    folder.write("indexed.csv", ",person\n0,7\n");
+    folder.write("unclear.csv", "age,person\n30,7\n");
+    let vertices = |name, column: Option<&str>| {
+        let (vertices, vertex_column) = (Some(folder.input(name).edges), column.map(Into::into));
+        let input = InputSpec { vertices, vertex_column, ..folder.write("edges", "1 2\n") };
+        read(&input, Weights::Any, 1).map(|graph| graph.vertices)
+    };
+    for name in ["people.parquet", "people.csv", "indexed.csv"] {
+        assert_eq!(vertices(name, None), Ok(vec![7]), "{name}");
+    }
+    assert_bad_input(vertices("unclear.csv", None), &["[\"age\", \"person\"]", "--vertex-column"]);
+    assert_eq!(vertices("unclear.csv", Some("person")), Ok(vec![7]));
+}
+
+#[test]
+fn with_string_ids_a_first_line_is_settled_by_its_names_or_refused() {
+    let folder = Folder::new();
+    for (text, edge) in [
+        ("to_url,from_url\nb,a\n", "a|b|1"),
+        ("\"src\"\t\"dst\"\n\"a\"\t\"b\tc\"\n", "a|b\tc|1"),
+        ("# from\tto\n#a\t%b\n", "#a|%b|1"),
+        ("http://a\tb\n", "http://a|b|1"),
+        ("a b 2\n", "a|b|2"),
+    ] {
+        assert_eq!(string_edges(folder.write("edges", text)).unwrap(), [edge]);
+    }
+    for (text, phrase) in [
+        ("alice,bob\n", "pass --no-header"),
+        ("0,1\nalice,bob\n", "pass --no-header"),
+        ("http://a;b;0,5\n", "several delimiters"),
+        ("http://a\tknows\tb\n", "--columns"),
+        ("src,dst\na,b\ndst,src\n", "repeats the header"),
+        ("src\tdst\na\t\\N\n", "null"),
+        ("src\tdst\na\t\"b\"\n", "--no-quotes"),
+        ("src dst\na b\n# note\n", "comments must come before"),
+    ] {
+        assert_bad_input(string_edges(folder.write("edges", text)), &[phrase]);
+    }
+}
+
+#[test]
+fn a_listing_says_which_columns_it_took_and_gives_the_first_edge() {
+    let folder = Folder::new();
+    folder.write("edges/a", "");
+    let edges = folder.write("edges/b", "year,dst,src,weight\n1999,2,1,0.5\n").edges;
+    let [vertices, initial] =
+        [("people", "7\n"), ("ages", "age,id\n30,7\n")].map(|(name, text)| folder.write(name, text).edges);
+    let input = InputSpec {
+        vertices: Some(vertices.clone()),
+        initial: Some(initial.clone()),
+        ..folder.input("edges")
+    };
+    assert_eq!(
+        Listing::list(&input).unwrap().reading().sentences(),
+        [
+            format!(
+                "in {edges}, the source is column 3 \"src\", the target is column 2 \"dst\", the weight (if the \
+                 program uses weights) is column 4 \"weight\""
+            ),
+            format!("in {vertices}, the vertex is column 1"),
+            format!("in {initial}, the id is column 2 \"id\", the initial value is column 1 \"age\""),
+            "the first edge is 1 -> 2, with weight 0.5".to_owned(),
+        ]
+    );
+}
