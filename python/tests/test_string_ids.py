@@ -22,7 +22,7 @@ def reach(vertex: Vertex[VertexId, VertexId], messages: Messages[VertexId], {ori
 
 def run(origin, *options):
     Path("reach.py").write_text(PROGRAM.format(origin=origin))
-    Path("edges.tsv").write_text("a\tb,c\nb,c\té\n", encoding="utf-8")
+    Path("edges.tsv").write_text("src\tdst\na\tb,c\nb,c\té\n", encoding="utf-8")
     words = "lockstep run reach.py --ids string --input edges.tsv --output out --workers 2 --threads 1"
     return subprocess.run([*words.split(), *options], capture_output=True, text=True, check=False)
 

@@ -14,7 +14,7 @@ import lockstep
 
 pytestmark = pytest.mark.usefixtures("temporary")
 
-ROADS = {"a": [1, 2, 1, 4], "b": [2, 3, 3, 1], "km": [0.5, 2.0, 9.0, 1.0]}
+ROADS = {"src": [1, 2, 1, 4], "dst": [2, 3, 3, 1], "weight": [0.5, 2.0, 9.0, 1.0]}
 DISTANCES = {1: 0.0, 2: 0.5, 3: 2.5, 4: math.inf}
 
 
@@ -24,7 +24,7 @@ DISTANCES = {1: 0.0, 2: 0.5, 3: 2.5, 4: math.inf}
         pytest.param(pa.table, id="arrow"),
         pytest.param(lambda it: pa.table(it).to_reader(max_chunksize=1), id="reader"),
         pytest.param(pandas.DataFrame, id="pandas"),
-        pytest.param(lambda it: pandas.DataFrame(it).astype({"a": "category", "b": "Int8"}), id="narrow"),
+        pytest.param(lambda it: pandas.DataFrame(it).astype({"src": "category", "dst": "Int8"}), id="narrow"),
         pytest.param(polars.DataFrame, id="polars"),
         pytest.param(polars.LazyFrame, id="lazy"),
         pytest.param(lambda it: duckdb.from_arrow(pa.table(it)), id="duckdb"),
@@ -37,7 +37,7 @@ def test_any_kind_of_table_is_a_graph(make):
 
 
 def test_a_path_is_a_graph_and_its_options_are_passed_on(tmp_path):
-    (tmp_path / "edges.csv").write_text("7,8\n1,2\n")
+    (tmp_path / "edges.csv").write_text("0,1\n1,2\n")
     hops = lockstep.sssp(tmp_path / "edges.csv", 2, header=True, undirected=True, vertices=[5], workers=1)
     assert hops.to_dict() == {1: 1.0, 2: 0.0, 5: math.inf}
 

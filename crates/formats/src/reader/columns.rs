@@ -262,12 +262,9 @@ impl Request {
         }
         let position = |role| choice.positions.get(role).copied().filter(|_| role < used);
         let columns = Columns { source: choice.positions[0], target: position(1), weight: position(2) };
-        if columns.target == Some(columns.source) {
-            return Err(format!(
-                "one column cannot be both {}; correct {}",
-                self.table.needs(),
-                self.table.option()
-            ));
+        if (1..choice.positions.len()).any(|role| choice.positions[..role].contains(&choice.positions[role]))
+        {
+            return Err(format!("one column is chosen twice; correct {}", self.table.option()));
         }
         Ok(columns)
     }

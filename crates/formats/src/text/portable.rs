@@ -1,10 +1,11 @@
-//! Lines of plain whole numbers, on any processor, and for lists of vertices. Any other line, and so
-//! every error, is left to the general parser.
+//! Lines whose ids are plain whole numbers and that have no quotes, on any processor and in any order of
+//! columns. Any other line, and so every error, is left to the general parser.
 
-use super::grammar::{BadLine, Grammar};
+use super::grammar::{BadLine, Grammar, MAX_LINE_BYTES, parse_weight};
 use crate::reader::batch::Rows;
+use crate::reader::columns::Columns;
 
-/// As [`parse_each_line`](super::grammar::parse_each_line) with the general parser, for rows in the leading columns.
+/// As [`parse_each_line`](super::grammar::parse_each_line) with the general parser.
 pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
     let mut rest = text;
     while !rest.is_empty() && !rows.is_full() {
@@ -23,22 +24,31 @@ pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Re
 
 /// Returns what follows the line, if it was taken.
 fn parse_common_line<'a>(text: &'a [u8], grammar: &Grammar, rows: &mut Rows) -> Option<&'a [u8]> {
-    let (source, mut rest) = number(text)?;
-    let (mut target, mut weight, mut width) = (0, None, 1);
-    if grammar.columns.target.is_some() {
-        let delimiter = [grammar.dialect.delimiter];
-        (target, rest) = number(rest.strip_prefix(&delimiter)?)?;
-        width = 2;
-        while let Some(after) = rest.strip_prefix(&delimiter) {
-            let further;
-            (further, rest) = number(after)?;
-            if grammar.columns.weight == Some(width) {
-                weight = Some(further as f64);
+    let (Columns { source: source_at, target: target_at, weight: weight_at }, delimiter) =
+        (grammar.columns, grammar.dialect.delimiter);
+    let (mut source, mut target, mut weight, mut width, mut rest) = (0, 0, None, 0, text);
+    loop {
+        if width == source_at {
+            (source, rest) = number(rest)?;
+        } else if Some(width) == target_at {
+            (target, rest) = number(rest)?;
+        } else {
+            let end = rest.iter().position(|&byte| byte == delimiter || b"\t\n\r\"".contains(&byte))?;
+            if end == 0 && delimiter == b' ' {
+                return None;
             }
-            width += 1;
+            if Some(width) == weight_at && end > 0 {
+                weight = Some(parse_weight(&rest[..end], grammar.weights).ok()?);
+            }
+            rest = &rest[end..];
+        }
+        width += 1;
+        match rest.split_first() {
+            Some((&byte, after)) if byte == delimiter => rest = after,
+            _ => break,
         }
     }
-    if !grammar.widths.contains(&width) {
+    if !grammar.widths.contains(&width) || text.len() - rest.len() >= MAX_LINE_BYTES {
         return None;
     }
     let ([b'\n', rest @ ..] | [b'\r', b'\n', rest @ ..]) = rest else { return None };

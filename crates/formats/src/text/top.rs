@@ -33,7 +33,9 @@ pub(super) fn read(
         if matches!(line, [b'#'] | [b'#' | b'%', b' ', ..]) || starts_with_number && is_comment(line) {
             last_comment = line.trim_ascii_start()[1..].to_vec();
         } else if !line.trim_ascii().is_empty() {
-            let grammar = FirstLine { line, url, request }.grammar(&last_comment).map_err(stop)?;
+            let (line, text) = (&line.to_vec(), lines.peek_lines_before(u64::MAX)?);
+            let next_line = text.split(|&byte| byte == b'\n').nth(1).unwrap_or_default();
+            let grammar = FirstLine { line, next_line, url, request }.grammar(&last_comment).map_err(stop)?;
             if grammar.header.is_some() {
                 lines.skip_line()?;
             }
@@ -46,6 +48,8 @@ pub(super) fn read(
 /// The first line that is neither blank nor a comment.
 pub(super) struct FirstLine<'a> {
     pub(super) line: &'a [u8],
+    /// This is empty if it has not been read yet.
+    pub(super) next_line: &'a [u8],
     pub(super) url: &'a str,
     pub(super) request: &'a Request,
 }
@@ -53,7 +57,7 @@ pub(super) struct FirstLine<'a> {
 impl FirstLine<'_> {
     /// `comment` is the last comment before the line, without its mark.
     pub(super) fn grammar(&self, comment: &[u8]) -> Result<Grammar, Problem> {
-        let FirstLine { line, url, request } = *self;
+        let FirstLine { line, url, request, .. } = *self;
         let has_strings = request.ids == Ids::String;
         let mut dialect = self.dialect_of(line);
         // A quoted header shows that the file's writer quotes.
@@ -150,10 +154,12 @@ impl FirstLine<'_> {
                 || field.contains("://")
                 || field.split_once('@').is_some_and(|(user, host)| !user.is_empty() && host.contains('.'))
         };
+        // pandas writes `0,1` above columns that have no names, but that is an edge if the ids below are numbers.
         let labelled = fields.strip_prefix(&[""]).unwrap_or(fields);
-        if fields.is_empty()
-            || fields.iter().any(is_data) && !(names::only_count(labelled) && labelled[0] == "0")
-        {
+        let is_numbering = labelled.first() == Some(&"0")
+            && names::only_count(labelled)
+            && self.next_line.iter().any(u8::is_ascii_alphabetic);
+        if fields.is_empty() || fields.iter().any(is_data) && !is_numbering {
             return Ok(false);
         }
         Err(Problem::Columns(format!(

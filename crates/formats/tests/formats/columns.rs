@@ -78,7 +78,7 @@ fn what_names_do_not_settle_is_refused_when_the_input_is_listed() {
     }
     let twice = folder.write("edges", "a,b,b\n1,2,3\n");
     assert_bad_input(Listing::list(&with_columns(twice.clone(), &["a", "b"])), &["several columns \"b\""]);
-    assert_bad_input(Listing::list(&with_columns(twice.clone(), &["a", "a"])), &["cannot be both"]);
+    assert_bad_input(Listing::list(&with_columns(twice.clone(), &["a", "a"])), &["chosen twice"]);
     assert_eq!(edges(&with_columns(twice, &["1", "3"])), [(1, 3, 1.0)]);
 }
 
@@ -140,6 +140,7 @@ fn with_string_ids_a_first_line_is_settled_by_its_names_or_refused() {
         ("# from\tto\n#a\t%b\n", "#a|%b|1"),
         ("http://a\tb\n", "http://a|b|1"),
         ("a b 2\n", "a|b|2"),
+        ("0\t1\n", "0|1|1"),
     ] {
         assert_eq!(string_edges(folder.write("edges", text)).unwrap(), [edge]);
     }

@@ -124,9 +124,9 @@ fn a_kept_answer_serves_any_number_of_copies_until_the_base_changes() {
     };
     check(1, &[0, 1]).unwrap();
 
-    // The same version of the file, by its size and time, but not one that could be read.
+    // The same version of the file, by its size and time, but with other ranks if it were computed again.
     let modified = fs::metadata(&base).unwrap().modified().unwrap();
-    fs::write(&base, "0 1\nx y\n").unwrap();
+    fs::write(&base, "0 1\n1 1\n").unwrap();
     fs::File::open(&base).unwrap().set_modified(modified).unwrap();
     assert_eq!(check(2, &[0, 1, 1 << 40, (1 << 40) + 1]).unwrap().edges, 4);
 

@@ -5,17 +5,14 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 
-use super::grammar::{BadLine, Grammar, parse_each_line};
+use super::grammar::{BadLine, Grammar};
 use super::portable;
 use crate::reader::batch::Rows;
 
 /// Parses one or more of the whole lines in `text`, while `rows` has room, and returns their bytes.
 pub(super) fn parse_some_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Result<usize, BadLine> {
-    if !grammar.columns.are_leading() {
-        return parse_each_line(text, rows, |line, rows| grammar.parse_line(line, rows));
-    }
     #[cfg(target_arch = "x86_64")]
-    if grammar.columns.target.is_some() && avx2::is_supported() {
+    if grammar.columns.are_leading() && grammar.columns.target.is_some() && avx2::is_supported() {
         /// How far the slower parser goes before the faster one is tried again.
         const DETOUR_BYTES: usize = 32 << 10;
 

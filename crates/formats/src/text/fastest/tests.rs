@@ -9,6 +9,7 @@ use proptest::sample::{Index, select};
 use super::*;
 use crate::reader::batch::{BATCH_ROWS, Batch, Content, Weights};
 use crate::reader::columns::{Request, Table};
+use crate::text::grammar::parse_each_line;
 use crate::text::top::FirstLine;
 
 /// Bytes that mean something in a line, the digits' neighbours, and a digit with its top bit set.
@@ -36,14 +37,18 @@ fn parse_all(parser: Parser, text: &[u8], grammar: &Grammar, room: usize) -> Res
     Ok(batches)
 }
 
-/// Each kind of first line that leads to the fast parsers: without names, and with two, three and more.
+/// Each kind of first line that leads to the fast parsers: without names, and with two, three and more, and reordered.
 fn grammars(delimiter: &str) -> Vec<Grammar> {
     let mut grammars = Vec::new();
-    for first_line in ["1 2 3", "src dst", "src dst weight", "src dst weight seen"] {
+    for first_line in ["1 2 3", "src dst", "src dst weight", "src dst weight seen", "weight dst id src"] {
         for weights in [Weights::Ignored, Weights::Any, Weights::NonNegative] {
             let request = &Request::new(Table::Edges, &InputSpec::default(), weights, None);
             let line = first_line.replace(' ', delimiter);
-            grammars.push(FirstLine { line: line.as_bytes(), url: "edges", request }.grammar(b"").unwrap());
+            grammars.push(
+                FirstLine { line: line.as_bytes(), next_line: b"", url: "edges", request }
+                    .grammar(b"")
+                    .unwrap(),
+            );
         }
     }
     grammars
@@ -58,7 +63,7 @@ fn assert_parsers_agree(text: &[u8], room: usize) {
 fn assert_agree_under(grammar: &Grammar, text: &[u8], room: usize) {
     let mut parsers: Vec<Parser> = vec![parse_some_lines, portable::parse_lines];
     #[cfg(target_arch = "x86_64")]
-    if avx2::is_supported() {
+    if avx2::is_supported() && grammar.columns.are_leading() {
         // SAFETY: the processor has the features.
         parsers.push(|text, grammar, rows| unsafe { avx2::parse_lines(text, grammar, rows) });
     }
