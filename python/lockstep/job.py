@@ -19,13 +19,11 @@ class LoadOptions(TypedDict, total=False):
     """What `prepare` and every other job take. Each but `progress` is the command's option of that name."""
 
     vertices: Data
-    """Ids that are vertices even if they are in no edge: files, a table, or a list."""
+    """Ids that are vertices even if they are in no edge: files, a table's first column, or a list."""
     undirected: bool
     """Count each edge in the other direction too."""
     columns: Sequence[str]
     """The names of the source, the target and perhaps the weight. By default, as for files."""
-    vertex_column: str
-    """The column of `vertices` that holds the ids. By default, its name decides."""
     ids: Literal["number", "string"]
     """What the ids are. By default, numbers, unless the edges are a table of strings."""
     header: bool
@@ -49,8 +47,6 @@ class Options(LoadOptions, total=False):
     """A new or empty folder in which to keep the result. By default, it lasts as long as the `Result`."""
     initial: Data
     """For PageRank and other programs that can start from given values: ids and numbers, or a `Result`."""
-    initial_columns: Sequence[str]
-    """The columns of `initial` that hold the ids and the values. By default, their names decide."""
     checkpoint_every: int
     """Supersteps between checkpoints, or 0 for none. By default, by their measured cost."""
     strict: bool
@@ -87,8 +83,6 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
             "vertices": urls.get("vertices"),
             "initial": urls.get("initial"),
             "columns": columns and ",".join(columns),
-            "vertex_column": options.get("vertex_column"),
-            "initial_columns": ",".join(options.get("initial_columns", ())) or None,
             "ids": ids,
             "output": absolute_url(options["output"]),
         }
