@@ -31,7 +31,7 @@ pub fn edge_seeds() -> Seeds {
         written(OutputFormat::Tsv, false),
         written(OutputFormat::Tsv, true),
         written(OutputFormat::Csv, true),
-        b"\xef\xbb\xbf# note\r\n\r\n1 2 1e3\r\n \"3\" , 4\r\n% more\n5 6".to_vec(),
+        b"\xef\xbb\xbf# note\r\n\r\n1 2 1e3\r\n \"3\"  4\r\n% more\n5 6".to_vec(),
         b"name,target,source,weight\n\"a,b\",1,2,\n".to_vec(),
     ])
 }
@@ -42,8 +42,12 @@ pub fn edges(input: &[u8]) -> Option<()> {
     let padded = [&PLAIN_LINE.repeat(3), text, b"\n", &PLAIN_LINE.repeat(20)].concat();
     let found = read_all(&folder.write("padded", &padded), weights).map(|graph| graph.edges);
     let lines = padded.split(|&byte| byte == b'\n').map(String::from_utf8_lossy);
-    let rows: Vec<_> =
-        lines.filter(|line| !matches!(line.trim_ascii().bytes().next(), None | Some(b'#' | b'%'))).collect();
+    let is_comment = |line: &str| {
+        let line = line.trim_start_matches(' ');
+        line.starts_with(['#', '%'])
+            && !["#N/A", "#REF!", "#VALUE!", "#NAME?"].iter().any(|it| line.starts_with(it))
+    };
+    let rows: Vec<_> = lines.filter(|line| !line.trim_ascii().is_empty() && !is_comment(line)).collect();
     let expected: Vec<_> = rows.iter().map(|row| parse_simple(row, weights)).collect();
     match found {
         None => assert!(expected.contains(&None) || text.contains(&b'\r'), "simple lines were refused"),
