@@ -31,7 +31,7 @@ pub fn edge_seeds() -> Seeds {
         written(OutputFormat::Tsv, false),
         written(OutputFormat::Tsv, true),
         written(OutputFormat::Csv, true),
-        b"\xef\xbb\xbf# note\r\n\r\n1 2 1e3\r\n \"3\"  4\r\n% more\n5 6".to_vec(),
+        b"\xef\xbb\xbf# note\r\n\r\n1 2 1e3\r\n\"3\" 4\r\n% more\n5 6".to_vec(),
         b"name,target,source,weight\n\"a,b\",1,2,\n".to_vec(),
     ])
 }
