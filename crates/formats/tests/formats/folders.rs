@@ -89,14 +89,20 @@ fn a_column_of_the_graph_that_is_only_in_the_path_is_refused() {
     let folder = folder_of(&["headless/src=5/day=1/part-0.csv", "ids/id=5/part-0.csv"]);
     folder.python(
         r#"
-table = pa.table({"src": [1], "dst": [2], "weight": [3], "source": ["web"], "day": [4]})
+table = pa.table({"src": [1], "dst": [2], "weight": [3], "day": [4]})
 for key in table.column_names: pq.write_to_dataset(table, key, partition_cols=[key])
+pq.write_to_dataset(table.append_column("source", [["web"]]), "source", partition_cols=["source"])
+pq.write_to_dataset(table.rename_columns({"weight": "cost"}), "cost", partition_cols=["cost"])
 pq.write_table(table, "kept.parquet")
 "#,
     );
-    for (url, key) in
-        [("src", "src=1"), ("dst/*", "dst=2"), ("weight/weight=3", "weight=3"), ("headless", "src=5")]
-    {
+    for (url, key) in [
+        ("src", "src=1"),
+        ("dst/*", "dst=2"),
+        ("weight/weight=3", "weight=3"),
+        ("headless", "src=5"),
+        ("cost", "cost=3"),
+    ] {
         assert_bad_input(Listing::list(&folder.input(url)), &[key, "only in the folder's name"]);
     }
     let vertices = InputSpec { vertices: Some(folder.input("ids").edges), ..folder.input("day") };

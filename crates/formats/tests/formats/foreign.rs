@@ -116,6 +116,7 @@ fn lists_of_edges_that_resemble_another_format_are_read() {
         "{a}\t[b]\n",
         "p q 1\n",
     ] {
-        assert_eq!(read_strings(&folder.write("links", text)), Ok(()), "{text}");
+        let input = InputSpec { header: Some(false), ..folder.write("links", text) };
+        assert_eq!(read_strings(&input), Ok(()), "{text}");
     }
 }
