@@ -6,6 +6,7 @@
 pub(crate) mod declared;
 mod fastest;
 mod fields;
+mod first_row;
 mod grammar;
 mod lines;
 mod portable;

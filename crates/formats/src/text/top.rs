@@ -4,10 +4,13 @@ use lockstep_protocol::Ids;
 
 use super::BYTE_ORDER_MARK;
 use super::fields::{Dialect, could_be_header, possible_delimiters};
+use super::first_row;
 use super::grammar::{Grammar, Problem, checked_line, excerpt, is_comment};
 use super::lines::{Lines, Stop};
 use crate::reader::columns::{Request, Table};
-use crate::reader::names;
+
+/// How many rows are compared with a first line of string ids.
+const MOST_ROWS_BELOW: usize = 1000;
 
 /// Passes over what comes before the first row. `None` means that no row starts before `end`.
 pub(super) fn read(
@@ -34,8 +37,8 @@ pub(super) fn read(
             last_comment = line.trim_ascii_start()[1..].to_vec();
         } else if !line.trim_ascii().is_empty() {
             let (line, text) = (&line.to_vec(), lines.peek_lines_before(u64::MAX)?);
-            let next_line = text.split(|&byte| byte == b'\n').nth(1).unwrap_or_default();
-            let grammar = FirstLine { line, next_line, url, request }.grammar(&last_comment).map_err(stop)?;
+            let below = text.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default();
+            let grammar = FirstLine { line, below, url, request }.grammar(&last_comment).map_err(stop)?;
             if grammar.header.is_some() {
                 lines.skip_line()?;
             }
@@ -48,8 +51,8 @@ pub(super) fn read(
 /// The first line that is neither blank nor a comment.
 pub(super) struct FirstLine<'a> {
     pub(super) line: &'a [u8],
-    /// This is empty if it has not been read yet.
-    pub(super) next_line: &'a [u8],
+    /// The following lines, as far as they have been read.
+    pub(super) below: &'a [u8],
     pub(super) url: &'a str,
     pub(super) request: &'a Request,
 }
@@ -64,7 +67,7 @@ impl FirstLine<'_> {
         let as_header = Dialect { quotes: dialect.quotes.or(Some(true)), ..dialect };
         let header = as_header.names(line).unwrap_or_default();
         let in_comment = self.names_in(comment, header.len());
-        if self.is_header(&borrowed(&header), in_comment.is_some())? {
+        if self.is_header(&borrowed(&header), as_header, in_comment.is_some())? {
             let columns = request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(|why| {
                 let is_a_guess =
                     !has_strings && request.header.is_none() && !request.is_named_by(&borrowed(&header));
@@ -127,7 +130,12 @@ impl FirstLine<'_> {
         (is_header && names.len() == width).then_some(names)
     }
 
-    fn is_header(&self, fields: &[&str], is_named_in_comment: bool) -> Result<bool, Problem> {
+    fn is_header(
+        &self,
+        fields: &[&str],
+        dialect: Dialect,
+        is_named_in_comment: bool,
+    ) -> Result<bool, Problem> {
         let request = self.request;
         if let Some(is_header) = request.header {
             return Ok(is_header);
@@ -147,25 +155,20 @@ impl FirstLine<'_> {
         if !request.names.is_empty() && request.positions().is_none() {
             return Ok(true);
         }
-        // No column is named by a number, a URL, a path or a mail address.
-        let is_data = |field: &&str| {
-            field.parse().is_ok_and(f64::is_finite)
-                || field.starts_with('/')
-                || field.contains("://")
-                || field.split_once('@').is_some_and(|(user, host)| !user.is_empty() && host.contains('.'))
-        };
-        // pandas writes `0,1` above columns that have no names, but that is an edge if the ids below are numbers.
-        let labelled = fields.strip_prefix(&[""]).unwrap_or(fields);
-        let is_numbering = labelled.first() == Some(&"0")
-            && names::only_count(labelled)
-            && self.next_line.iter().any(u8::is_ascii_alphabetic);
-        if fields.is_empty() || fields.iter().any(is_data) && !is_numbering {
+        let positions = request.positions().unwrap_or(vec![0, 1]);
+        let ids = positions.iter().take(request.table.needed_columns()).filter_map(|&at| fields.get(at));
+        let below = self.below.split(|&byte| byte == b'\n').take(MOST_ROWS_BELOW);
+        let below = below.filter_map(|line| dialect.names(checked_line(line).ok()?).ok());
+        if fields.is_empty()
+            || first_row::is_row(fields, &Vec::from_iter(ids.copied()), &Vec::from_iter(below))
+        {
             return Ok(false);
         }
         Err(Problem::Columns(format!(
             "{fields:?} could be a header or the first row; {}",
             match request.table {
-                Table::Edges => "pass --no-header if it is an edge, or else --columns SOURCE,TARGET[,WEIGHT]",
+                Table::Edges =>
+                    "pass --no-header if it is an edge, or else name its columns in --columns SOURCE,TARGET[,WEIGHT]",
                 _ => "pass --vertex-column 1 if it is a row, or else --vertex-column NAME",
             }
         )))

@@ -159,6 +159,38 @@ fn with_string_ids_a_first_line_is_settled_by_its_names_or_refused() {
 }
 
 #[test]
+fn a_first_line_of_string_ids_is_an_edge_if_it_is_like_the_rows_below() {
+    let folder = Folder::new();
+    for text in [
+        "v17,v3\nv4,v5\n",
+        "v0 v1\nv1 v2\n",
+        "page_1\tpage_2\r\npage_2\tpage_3\r\n",
+        "example.com,example.de\na,b\n",
+        "bbc.co.uk,lemonde.fr\nox.ac.uk,b\n",
+        "10.0.0.1,10.0.0.2\n10.0.0.3,10.0.0.4\n",
+        "fe12ab9c,c0ffee00\na,b\n",
+        "alice,bob\nbob,carol\ncarol,alice\n",
+    ] {
+        assert_eq!(
+            string_edges(folder.write("edges", text)).unwrap().len(),
+            text.lines().count(),
+            "{text:?}"
+        );
+    }
+    for text in [
+        "follower,followee\na,b\nfollower,followee\n",
+        "word,synonym\nterm,word\n",
+        "user1,user2\nuser17,user3\n",
+        "tract2010,tract2020\nt1,t2\n",
+        "a.name,b.name\nexample.com,example.org\n",
+    ] {
+        assert_bad_input(string_edges(folder.write("edges", text)), &["pass --no-header"]);
+    }
+    let named = folder.write("edges", "from_url,to_url\nto_url,a\nb,from_url\n");
+    assert_eq!(string_edges(named).unwrap(), ["to_url|a|1", "b|from_url|1"]);
+}
+
+#[test]
 fn a_listing_says_which_columns_it_took_and_gives_the_first_edge() {
     let folder = Folder::new();
     folder.write("edges/a", "");

@@ -86,8 +86,7 @@ fn a_tap_reads_links_only_if_both_workers_turn_tls_off_and_never_reads_control()
         let edge = |(source, target): &(u64, u64)| format!("confidential{source}\tconfidential{target}\n");
         site.write("edges.tsv", graphs::random(500, 2000).0.iter().map(edge).collect::<String>());
         let cluster = tapped_cluster(&site, &control, &links, worker_options);
-        let job =
-            "wcc --input edges.tsv --ids string --no-header --workers 2 --output out --job-id confidential";
+        let job = "wcc --input edges.tsv --ids string --workers 2 --output out --job-id confidential";
         cluster.await_done(&cluster.submit(job));
         assert_eq!(links.has_seen("confidential"), is_readable);
         assert!(!control.has_seen("confidential"));
