@@ -3,6 +3,8 @@
 //! A line for which there is no such evidence is refused, and is never taken for a header. So two workers that
 //! see different numbers of rows below it cannot read the file in two ways.
 
+use std::net::IpAddr;
+
 use crate::reader::names;
 
 /// `ids` are the fields of `first` that would be ids, and `below` holds the fields of the rows that follow.
@@ -33,13 +35,14 @@ pub(super) fn is_row(first: &[&str], ids: &[&str], below: &[Vec<String>]) -> boo
     ids.iter().any(|id| others.iter().any(|other| have_one_form(id, other)))
 }
 
-/// Nobody names a column by a number, a URL, a path, a mail address, a host in a common domain or a hash.
+/// Nobody names a column by a number, a URL, a path, a mail or IP address, a host in a common domain or a hash.
 fn names_no_column(field: &str) -> bool {
     const COMMON_LABELS: [&str; 6] = ["com", "org", "net", "edu", "gov", "www"];
     let is_hash = field.len() >= 8
         && field.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
         && field.bytes().any(|byte| byte.is_ascii_digit());
     field.parse().is_ok_and(f64::is_finite)
+        || field.parse::<IpAddr>().is_ok()
         || field.starts_with('/')
         || field.contains("://")
         || field.split_once('@').is_some_and(|(user, host)| !user.is_empty() && host.contains('.'))
