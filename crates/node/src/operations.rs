@@ -82,6 +82,7 @@ impl Operations {
                     files: listing.files(),
                     estimated_edges: listing.estimated_edges(),
                     prepared: listing.prepared_graph(),
+                    reading: listing.reading().into(),
                 })
             }
             Operation::CheckInput(bytes) => {

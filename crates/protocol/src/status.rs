@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Build, CheckupStatus, JobId, OptionValue, Phases, WorkerBuild, describe_builds};
+use crate::{
+    Attempt, Build, CheckupStatus, JobId, OptionValue, Phases, Reading, WorkerBuild, describe_builds,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -107,6 +109,8 @@ pub struct JobStatus {
     pub loaded_fraction: f64,
     /// Bytes of input files read, over all attempts.
     pub input_bytes_read: u64,
+    /// Which columns the job took for what, once it has started.
+    pub reading: Box<Reading>,
     pub vertices: u64,
     pub edges: u64,
     pub messages_sent: u64,

@@ -98,6 +98,7 @@ impl Preparation {
                     listing: listed.path,
                     input: listed.fingerprint,
                     prepared: listed.prepared,
+                    reading: listed.reading,
                     partitions,
                     workers,
                     min_workers,

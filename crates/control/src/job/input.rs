@@ -1,6 +1,6 @@
 //! A job's input is listed once, so that all members and attempts read the same versions of its files.
 
-use lockstep_protocol::{JobSpec, PreparedGraph};
+use lockstep_protocol::{JobSpec, PreparedGraph, Reading};
 use lockstep_store::Error;
 
 use crate::fingerprint;
@@ -18,6 +18,7 @@ pub(super) struct Listed {
     pub path: String,
     pub fingerprint: Fingerprint,
     pub prepared: Option<PreparedGraph>,
+    pub reading: Box<Reading>,
     estimated_edges: u64,
 }
 
@@ -48,10 +49,11 @@ pub(super) async fn list(
             files: Vec::new(),
             estimated_edges: 0,
             prepared: None,
+            reading: Box::default(),
         },
         None => io.persist(|| io.start(Operation::ListInput(input.clone()))).await?,
     };
-    let Answer::Input { listing, files, estimated_edges, prepared } = answer else {
+    let Answer::Input { listing, files, estimated_edges, prepared, reading } = answer else {
         panic!("the driver answered a listing with {answer:?}")
     };
     let (store, path) = (io.store(&store_url), format!("{job_folder}/input-{:016x}", io.nonce()));
@@ -61,6 +63,7 @@ pub(super) async fn list(
         path,
         fingerprint: fingerprint::of_input(files, &spec.output),
         prepared,
+        reading,
         estimated_edges: estimated_edges.saturating_mul(1 + u64::from(is_undirected)),
     })
 }
@@ -82,6 +85,7 @@ mod tests {
                 path: String::new(),
                 fingerprint: Fingerprint::default(),
                 prepared: None,
+                reading: Box::default(),
                 estimated_edges,
             }
             .partitions(workers)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use lockstep_protocol::{
     Attempt, Build, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState,
-    JobStatus, PreparedGraph, Rank, SavedFile, SubmissionKey, Term, WorkerInfo,
+    JobStatus, PreparedGraph, Rank, Reading, SavedFile, SubmissionKey, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +73,8 @@ pub struct Start {
     pub input: Fingerprint,
     /// If the input is one.
     pub prepared: Option<PreparedGraph>,
+    /// Which columns the listing took for what.
+    pub reading: Box<Reading>,
     pub partitions: u32,
     pub workers: u32,
     pub min_workers: u32,

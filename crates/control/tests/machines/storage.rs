@@ -60,6 +60,7 @@ impl Storage {
                 files: Vec::new(),
                 estimated_edges: 1000,
                 prepared: None,
+                reading: Box::default(),
             }),
             Operation::CheckInput(_) if self.input_has_changed => {
                 Err(Error::Refused("the input changed".into()))

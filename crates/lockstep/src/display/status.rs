@@ -18,6 +18,7 @@ pub fn job_text(status: &JobStatus) -> String {
         format!("superstep\t{}; last checkpoint {checkpoint}{}", superstep(status), unsaved(status));
     let facts = request(status).into_iter().chain([position]).chain(facts(status));
     let text = table(&headline, facts.map(|fact| format!("  {fact}")));
+    let text = status.reading.sentences().iter().fold(text, |text, sentence| format!("{text}\n  {sentence}"));
     if status.workers.is_empty() {
         return text;
     }

@@ -198,6 +198,7 @@ impl Request {
                     files: Vec::new(),
                     estimated_edges: 0,
                     prepared,
+                    reading: Box::default(),
                 })
             }
             Operation::CheckInput(listing) => {

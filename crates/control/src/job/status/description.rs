@@ -26,7 +26,19 @@ pub fn describe(spec: &JobSpec, status: JobStatus) -> JobStatus {
 fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
     let JobSpec {
         program,
-        input: InputSpec { edges: _, vertices, initial: _, undirected, columns, header, ids },
+        input:
+            InputSpec {
+                edges: _,
+                vertices,
+                initial: _,
+                undirected,
+                columns,
+                vertex_column,
+                initial_columns,
+                quotes,
+                header,
+                ids,
+            },
         output: _,
         output_format,
         workers,
@@ -40,10 +52,14 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
         prepare: _,
     } = spec;
     let word = |variant: &dyn Debug| Text(format!("{variant:?}").to_lowercase());
+    let list = |names: &[String]| (!names.is_empty()).then(|| Text(names.join(",")));
     let of_job = [
         ("vertices", vertices.as_deref().map(mask_credentials).map(Text)),
         ("undirected", Some(Flag(*undirected))),
-        ("columns", (!columns.is_empty()).then(|| Text(columns.join(",")))),
+        ("columns", list(columns)),
+        ("vertex_column", vertex_column.clone().map(Text)),
+        ("initial_columns", list(initial_columns)),
+        ("quotes", quotes.map(Flag)),
         ("header", header.map(Flag)),
         ("ids", Some(word(ids))),
         ("output_format", Some(word(output_format))),
