@@ -28,7 +28,9 @@ fn edges_of(cuts: &Cuts, partitions: &[Partition]) -> Vec<(u64, u64, f64)> {
         for (sender, id) in partition.senders.iter().enumerate() {
             let its_edges =
                 (0..partition.degrees[sender] as usize).map(|nth| partition.out_edge(sender, nth));
-            edges.extend(its_edges.map(|(target, weight)| (id, target, weight)));
+            let its_edges = Vec::from_iter(its_edges.map(|(target, weight)| (id, target, weight)));
+            assert_eq!(its_edges, sorted(its_edges.clone()), "a sender's edges ascend by target");
+            edges.extend(its_edges);
         }
         for (hubs, block) in cuts.hubs().ids().chunks(BLOCK_SENDERS).zip(&partition.hub_blocks) {
             let mut later_edges = 0..;

@@ -35,8 +35,8 @@ pub fn build(manifest: &Manifest, options: BTreeMap<String, String>) -> Result<A
         ((1, 1), Some(Combiner::Min | Combiner::Max) | None, _) => {
             Parameters::build::<Native<Ordered, 1, 1>>(options).map(erase)
         }
-        ((..=4, ..=2), ..) => Parameters::build::<Native<Record, 4, 2>>(options).map(erase),
-        _ => Parameters::build::<Native<Record, MOST_WORDS, MOST_WORDS>>(options).map(erase),
+        ((..=4, ..=2), ..) => Parameters::build::<Native<Record<2>, 4, 2>>(options).map(erase),
+        _ => Parameters::build::<Native<Record<MOST_WORDS>, MOST_WORDS, MOST_WORDS>>(options).map(erase),
     }
 }
 
@@ -64,16 +64,19 @@ impl Shape<1> for FloatSum {
 }
 
 /// The least or the greatest of any kind of number, as the least of keys that sort like it.
+#[derive(Clone, Copy)]
 struct Ordered {
     /// What to invert in a negative number, because floats count those the other way.
     if_negative: Word,
     /// What to invert then: the sign, and for the greatest everything.
     always: Word,
-    /// With a combiner of floats, its identity. NaN counts as that, since it loses every comparison.
+    /// What a float that is NaN counts as. With a combiner that is the identity, since NaN loses every
+    /// comparison. Without one it is a single NaN, which sorts last, since the sign of a NaN is an accident.
     for_nan: Option<Word>,
 }
 
 const SIGN: Word = 1 << 63;
+const POSITIVE_NAN: Word = 0x7ff8 << 48;
 
 impl Ordered {
     fn new(number: Number, combiner: Option<Combiner>, identity: Option<Word>) -> Ordered {
@@ -81,7 +84,7 @@ impl Ordered {
         Ordered {
             if_negative: if number == Number::F64 { !SIGN } else { 0 },
             always: if combiner == Some(Combiner::Max) { !sign } else { sign },
-            for_nan: identity.filter(|_| number == Number::F64 && combiner.is_some()),
+            for_nan: (number == Number::F64).then(|| combiner.and(identity).unwrap_or(POSITIVE_NAN)),
         }
     }
 
@@ -118,26 +121,34 @@ impl Shape<1> for Ordered {
     }
 }
 
-struct Record;
+/// Any message. Without a combiner each field is held as its key, so that a vertex reads its messages in the
+/// order in which Python sorts tuples. With one the fields stay as they are, because the library merges them.
+struct Record<const M: usize> {
+    keys: Option<[Ordered; M]>,
+}
 
-impl<const M: usize> Shape<M> for Record {
+impl<const M: usize> Shape<M> for Record<M> {
     type Message = Words<M>;
     type Combiner = Combine<M>;
 
     const DELIVERY: Delivery = if M < MOST_WORDS { Delivery::AnyOrder } else { Delivery::NextSuperstep };
 
-    fn of(_: &Manifest) -> Self {
-        Record
+    fn of(manifest: &Manifest) -> Self {
+        let number = |nth: usize| manifest.message.get(nth).map_or(Number::U64, |field| field.number);
+        let keys = || std::array::from_fn(|nth| Ordered::new(number(nth), None, None));
+        Record { keys: manifest.combiner.is_none().then(keys) }
     }
 
     #[inline]
     fn pack(&self, words: Words<M>) -> Words<M> {
-        words
+        let Some(keys) = &self.keys else { return words };
+        Words(std::array::from_fn(|nth| keys[nth].pack(Words([words.0[nth]]))))
     }
 
     #[inline]
     fn unpack(&self, message: Words<M>) -> Words<M> {
-        message
+        let Some(keys) = &self.keys else { return message };
+        Words(std::array::from_fn(|nth| keys[nth].unpack(message.0[nth]).0[0]))
     }
 }
 

@@ -69,8 +69,8 @@ impl<'a, P: Program> Vertex<'a, P> {
         (self.edge)(nth)
     }
 
-    /// All out-edges, in the same order every time. The vertex stays free to send meanwhile. The program must
-    /// declare [`Edges::Own`].
+    /// All out-edges, in ascending order of target on any number of workers. The vertex stays free to send
+    /// meanwhile. The program must declare [`Edges::Own`].
     pub fn edges(&self) -> impl Iterator<Item = Edge> + use<'a, P> {
         const { assert!(matches!(P::EDGES, Edges::Own), "a program that reads its edges declares Edges::Own") };
         (0..self.out_degree).map(self.edge)

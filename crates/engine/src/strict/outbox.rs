@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use lockstep_graph::{BLOCK_SENDERS, OutEdges};
 use lockstep_net::Round;
 use lockstep_program::host::Host;
-use lockstep_program::{Number, Program, VertexId, combine_all};
+use lockstep_program::{Edges, Number, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
@@ -90,6 +90,9 @@ impl<'a, P: Program> Outbox<'a, P> {
     /// Addresses the message of each of some ascending `senders` to all its neighbours.
     pub fn send_along_edges<'m>(&mut self, senders: &[usize], message_of: impl Fn(usize) -> &'m P::Message) {
         let (partition, may_index) = (&self.shard.partition, self.settings.index.is_ok());
+        if self.program.declarations().edges == Edges::Own {
+            partition.index_by_target();
+        }
         let Ok(finding) = partition.find_edges(senders, may_index, |OutEdges { sender, rows, weights }| {
             let (targets, message) = (&partition.blocks[sender / BLOCK_SENDERS].targets, message_of(sender));
             for (nth, &row) in rows.iter().enumerate() {

@@ -4,7 +4,7 @@
 //! changes once built. So it is valid on any worker and in any attempt of its job, and can be saved
 //! while supersteps read it.
 
-use super::by_sender::{OutEdges, Side};
+use super::by_sender::{Order, OutEdges, Side};
 use crate::bytes::{put_array, put_count, take_array, take_count};
 use crate::compact::weights;
 use crate::{BLOCK_SENDERS, Block, Names, Packed, Renumbering, Strings};
@@ -66,12 +66,22 @@ impl Partition {
         ids + names + self.strings.heap_bytes() + blocks + size_of_val(&*self.degrees)
     }
 
-    /// The target and weight of one of a sender's edges. It indexes the sender's block.
+    /// The target and weight of one of a sender's edges, which are in ascending order of target. Duplicate edges
+    /// are in the order of their weights' bits. It indexes the sender's block.
+    ///
+    /// A caller that also uses [`Self::find_edges`] calls [`Self::index_by_target`] before that.
     #[inline]
     pub fn out_edge(&self, sender: usize, nth: usize) -> (u64, f64) {
         let block = sender / BLOCK_SENDERS;
-        let OutEdges { rows, weights, .. } = self.own_side().index(block).of(sender);
+        let OutEdges { rows, weights, .. } = self.own_side().index(block, Order::ByTarget).of(sender);
         (self.blocks[block].targets.get(rows[nth] as usize), weights.get(nth).copied().unwrap_or(1.0))
+    }
+
+    /// Builds the index that [`Self::out_edge`] needs, so that [`Self::find_edges`] builds none in another order.
+    pub fn index_by_target(&self) {
+        for block in 0..self.blocks.len() {
+            self.own_side().index(block, Order::ByTarget);
+        }
     }
 
     /// Hands the edges of each of the ascending `senders` to `take`, and gives the cost of finding them, in

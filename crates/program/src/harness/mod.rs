@@ -17,7 +17,7 @@ const DEFAULT_SUPERSTEP_LIMIT: u64 = 100_000;
 /// work as in any other code.
 ///
 /// Supersteps are strict, and no message is combined on its way. A cluster gives the same values, but for
-/// the rounding of folds and the order of a vertex's edges.
+/// the rounding of folds.
 ///
 /// ```
 /// use lockstep_program::{Edges, Harness, Max, Messages, Parameters, Program, Sum, Vertex, Weights};
@@ -197,6 +197,9 @@ impl<P: Program> Harness<P> {
                 .or_default()
                 .edges
                 .extend(both_ways.then_some(Edge { target: source, weight }));
+        }
+        for state in vertices.values_mut() {
+            state.edges.sort_by_key(|edge| (edge.target, edge.weight.to_bits()));
         }
         match self.program.required_vertices().into_iter().find(|id| !vertices.contains_key(id)) {
             Some(id) => Err(format!("the program was given {id}, which is not a vertex")),
