@@ -5,9 +5,9 @@ import tempfile
 from collections.abc import Iterable
 from typing import Any, Self, Unpack, cast
 
-from . import job
+from . import graphs, job
+from .arguments import distinct_ids, flag_words, option_words, parameter_words
 from .cluster import Cluster, LocalCluster, RunningCluster
-from .command import flag_words, option_words, parameter_words
 from .definition import Program
 from .errors import UsageError
 from .job import Data, LoadOptions, Options
@@ -21,7 +21,8 @@ class Client:
     """Runs jobs on one cluster. Each call waits for its job, and cancels it on Ctrl-C.
 
     `edges` is a file, folder, glob or URL as the command's `--input` is, or else a table: Arrow, pandas,
-    Polars, any other Arrow stream, a dictionary of columns, or a list of tuples. `Options` has the rest.
+    Polars, any other Arrow stream, a dictionary of columns, or a list of tuples. It may also be a NetworkX
+    graph or a SciPy sparse matrix. `Options` has the rest.
     """
 
     def __init__(self, cluster: Cluster) -> None:
@@ -43,8 +44,10 @@ class Client:
         It makes 20 updates, or `iterations`. With `tolerance` it stops once an update's absolute changes
         sum to less than that, after 1000 at most by default. `damping` is the chance of following a link.
         With `weighted`, links are followed in proportion to their weights. With `personalise`, every jump
-        lands on one of those vertices.
+        lands on one of those vertices, each with the same chance.
         """
+        personalise = distinct_ids("personalise", personalise)
+        edges = graphs.with_loops_once(edges, options.get("undirected"))
         parameters = option_words(
             {"iterations": iterations, "damping": damping, "tolerance": tolerance, "personalise": personalise}
         )
@@ -92,6 +95,8 @@ class Client:
         declared = {it.name for it in program.parameters} if isinstance(program, Program) else set()
         names = parameters.keys() & Options.__annotations__.keys() - declared
         options = cast(Options, {name: parameters.pop(name) for name in names})
+        if isinstance(program, Program):
+            parameters = program.take(parameters)
         with tempfile.TemporaryDirectory(prefix="lockstep-") as folder:
             if isinstance(program, Program):
                 program.compile(file := os.path.join(folder, "program.so"))

@@ -7,7 +7,8 @@ import time
 from contextlib import ExitStack
 from typing import Any, Protocol
 
-from .command import Command, call, option_words
+from .arguments import option_words
+from .command import Command, call
 from .errors import Error, JobError, UnavailableError
 from .progress import Progress
 from .storage import Scratch

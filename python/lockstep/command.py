@@ -11,7 +11,6 @@ import subprocess
 import sys
 import sysconfig
 import tempfile
-from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import IO, Any, Self, cast
 
@@ -105,29 +104,3 @@ def executable() -> str:
     if found is None:
         raise Error("the `lockstep` command is not on PATH; `pip install .` installs it with this package")
     return found
-
-
-def option_words(options: Mapping[str, object]) -> list[str]:
-    """Spells `min_workers=2` as `--min-workers=2`. None is left out, and a list repeats its option."""
-    words = []
-    for name, given in options.items():
-        values = list(given) if isinstance(given, Iterable) and not isinstance(given, str) else [given]
-        if not values:
-            raise UsageError(f"`{name}` is empty")
-        for value in values:
-            if value is not None:
-                words.append(f"{_dashed(name)}={str(value).lower() if isinstance(value, bool) else value}")
-    return words
-
-
-def parameter_words(parameters: Mapping[str, object]) -> list[str]:
-    """Spells the options of a user's program so that they cannot be taken for the command's."""
-    return ["--param=" + word.removeprefix("--") for word in option_words(parameters)]
-
-
-def flag_words(**flags: bool | None) -> list[str]:
-    return [_dashed(name) for name, is_set in flags.items() if is_set]
-
-
-def _dashed(name: str) -> str:
-    return "--" + name.replace("_", "-")

@@ -1,19 +1,25 @@
 """The decorator that makes a function a vertex program, and what it reads from the function's signature."""
 
 import inspect
+import math
 import os
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any, get_args, get_origin, get_type_hints
 
 from . import uncompiled
+from .arguments import values_of
+from .errors import UsageError
 from .folds import Fold, Max, Min, Sum
-from .layout import WORDS, Layout, VertexId, Word
+from .inputs import Table
+from .layout import FLOAT, ID, INT, WORDS, Layout, VertexId, Word
 from .source import CompileError, Place
 from .vertex import Vertex
 
 Function = Callable[..., Any]
 COMBINERS: dict[Any, Callable[[Any], Fold[Any]]] = {sum: Sum, min: Min, max: Max}
+ABSENT = {FLOAT: math.nan, INT: INT.least}
+"""What the executor passes for a parameter that is None."""
 
 
 @dataclass(frozen=True)
@@ -43,9 +49,20 @@ class Parameter:
         )
 
     def convert(self, given: Any) -> Any:
-        if self.is_set:
-            return frozenset(map(self.word.convert, given if isinstance(given, Iterable) else [given]))
-        return None if given is None and self.default is None else self.word.convert(given)
+        """Gives the value that the function receives, whether it is compiled or not."""
+        if given is None and self.default is None:
+            return None
+        values = values_of(self.name, given) if self.is_set else [given]
+        try:
+            # Only the engine knows the number that stands for a string id.
+            values = [
+                it if self.word is ID and isinstance(it, str) else self.word.convert(it) for it in values
+            ]
+        except (TypeError, OverflowError) as error:
+            raise UsageError(f"`{self.name}`: {error}") from None
+        if self.default is None and repr(values[0]) == repr(ABSENT[self.word]):
+            raise UsageError(f"`{self.name}` cannot be {given}, which a compiled program would take for None")
+        return frozenset(values) if self.is_set else values[0]
 
 
 @dataclass(kw_only=True)
@@ -76,19 +93,28 @@ class Program:
 
         write_library(self, library)
 
+    def take(self, given: Mapping[str, Any]) -> dict[str, Any]:
+        """Gives every parameter's value: the one given, as its declared type, or else its default."""
+        if unknown := given.keys() - {parameter.name for parameter in self.parameters}:
+            raise UsageError(f"{self.name} does not take {', '.join(sorted(unknown))}")
+        taken = {}
+        for parameter in self.parameters:
+            if (argument := given.get(parameter.name, parameter.default)) is inspect.Parameter.empty:
+                raise UsageError(f"{self.name} needs {parameter.name}")
+            taken[parameter.name] = parameter.convert(argument)
+        return taken
+
     def run_uncompiled(
-        self,
-        edges: Iterable[Sequence[Any]],
-        /,
-        vertices: Iterable[int] = (),
-        initial: Mapping[int, Any] | None = None,
-        **parameters: Any,
+        self, edges: Table, /, vertices: Table | None = None, initial: Table | None = None, **parameters: Any
     ) -> dict[int, Any]:
         """Runs the function as plain Python in this process, and gives each vertex's value by its id.
 
-        An edge is `(source, target)` or `(source, target, weight)`. `vertices` adds those without edges.
+        It takes the same tables and graphs as `lockstep.run`, but no files and no string ids. Beside the
+        program's parameters it takes `undirected` and the options that choose columns.
         """
-        return uncompiled.Job(self, edges, vertices, initial or {}).run(parameters)
+        names = parameters.keys() & uncompiled.OPTIONS - {parameter.name for parameter in self.parameters}
+        options = {name: parameters.pop(name) for name in names}
+        return uncompiled.Job(self, edges, vertices, initial, options).run(self.take(parameters))
 
     @staticmethod
     def named_by(function: Function, parameters: Mapping[str, Any]) -> dict[str, Any]:

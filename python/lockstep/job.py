@@ -1,29 +1,30 @@
 """One job from Python: its tables go to a scratch folder, the cluster runs it, and the tables are removed."""
 
 import os
+import re
 from collections.abc import Sequence
 from contextlib import ExitStack
 from typing import Any, Literal, TypedDict
 
-from . import tables
+from . import graphs, inputs, tables
+from .arguments import check_columns_of_file, column_names, flag, flag_words, option_words
 from .cluster import Cluster
-from .command import flag_words, option_words
 from .errors import JobError, UsageError
 from .progress import Progress
 from .storage import Location, absolute_url
 
-Data = Location | tables.Table
+Data = Location | inputs.Table
 
 
 class LoadOptions(TypedDict, total=False):
     """What `prepare` and every other job take. Each but `progress` is the command's option of that name."""
 
     vertices: Data
-    """Ids that are vertices even if they are in no edge: files, a table's first column, or a list."""
+    """Ids that are vertices even if they are in no edge: files, a table or a list."""
     undirected: bool
     """Count each edge in the other direction too."""
-    columns: Sequence[str]
-    """The names of the source, the target and perhaps the weight. By default, as for files."""
+    columns: Sequence[str | int]
+    """The names of the source, the target and perhaps the weight. Unnamed columns go by number, from 0."""
     ids: Literal["number", "string"]
     """What the ids are. By default, numbers, unless the edges are a table of strings."""
     header: bool
@@ -44,7 +45,7 @@ class Options(LoadOptions, total=False):
     output: Location
     """A new or empty folder in which to keep the result. By default, it lasts as long as the `Result`."""
     initial: Data
-    """For PageRank and other programs that can start from given values: ids and numbers, or a `Result`."""
+    """For PageRank and other programs that can start from given values: a table, a dict or a `Result`."""
     checkpoint_every: int
     """Supersteps between checkpoints, or 0 for none. By default, by their measured cost."""
     strict: bool
@@ -57,35 +58,39 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
         raise UsageError(
             f"there is no option {min(unknown)!r}; there are {', '.join(Options.__annotations__)}"
         )
-    columns, header, ids = options.get("columns"), options.get("header"), options.get("ids")
-    if columns is not None:
-        columns = columns.split(",") if isinstance(columns, str) else list(map(str, columns))
-    inputs = {"edges": edges, "vertices": options.get("vertices"), "initial": options.get("initial")}
+    header, ids = flag("header", options.get("header")), options.get("ids")
+    columns = {role: column_names(role.option, options.get(role.option)) for role in inputs.ROLES}
+    undirected = flag("undirected", options.get("undirected"))
+    graph = graphs.unpack(graphs.Graph(edges, options.get("vertices"), undirected), columns[inputs.EDGES])
     urls, table_names = {}, {}
 
     with ExitStack() as cleanup:
-        for name, data in inputs.items():
+        for role, data in zip(
+            inputs.ROLES, (graph.edges, graph.vertices, options.get("initial")), strict=True
+        ):
+            name = role.argument
             if isinstance(data, str | os.PathLike):
+                check_columns_of_file(role.option, options.get(role.option))
                 urls[name] = os.path.expanduser(data)
             elif data is not None:
                 scratch = cluster.scratch()
                 cleanup.callback(scratch.remove)
                 urls[name] = f"{scratch.url}/{name}.parquet"
                 table_names[urls[name]] = f"the table `{name}`"
-                schema = tables.write(data, columns if name == "edges" else None, urls[name])
-                if name == "edges" and tables.has_string_ids(schema):
+                schema = tables.write(data, role, columns[role], urls[name])
+                if role is inputs.EDGES and tables.has_string_ids(schema, columns[role]):
                     ids = ids or "string"
 
         values = {name: options.get(name) for name in ("workers", "min_workers", "checkpoint_every")} | {
             "input": urls.get("edges"),
             "vertices": urls.get("vertices"),
             "initial": urls.get("initial"),
-            "columns": columns and ",".join(columns),
+            **{role.option: names and ",".join(names) for role, names in columns.items()},
             "ids": ids,
             "output": absolute_url(options["output"]),
         }
         flags = flag_words(
-            undirected=options.get("undirected"),
+            undirected=graph.undirected,
             strict=options.get("strict"),
             header=header,
             no_header=header is False,
@@ -97,4 +102,13 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
             message = str(error)
             for url, name in table_names.items():
                 message = message.replace(url, name)
-            raise JobError(message, error.report) from None
+            raise JobError(_in_python(message), error.report) from None
+
+
+def _in_python(message: str) -> str:
+    """Spells the engine's advice on columns, such as `--columns src,dst`, as arguments."""
+    for role in inputs.ROLES:
+        option = "--" + role.option.replace("_", "-")
+        message = re.sub(rf"{option} (ID\b(?!,)|[^\s;,]+,[^\s;]*[^\s;,])", rf'`{role.option}="\1"`', message)
+        message = message.replace(option, f"`{role.option}`")
+    return message

@@ -76,5 +76,9 @@ class Layout:
     def zero(self) -> Any:
         return self.build(word.python() for word in self.words)
 
+    def order(self, datum: Any) -> list[tuple[Any, ...]]:
+        """The key by which messages are sorted: as Python sorts, with -0.0 before 0.0 and NaN last."""
+        return [(1,) if math.isnan(it) else (0, it, math.copysign(1, it)) for it in self.fields(datum)]
+
     def bits(self, datum: Any) -> list[int]:
         return [word.bits(number) for word, number in zip(self.words, self.fields(datum), strict=True)]

@@ -18,9 +18,10 @@ from concurrent.futures import Future
 from contextlib import suppress
 from typing import IO, Any, cast
 
+from .arguments import option_words
 from .client import Connection, attach
 from .cluster import RunningCluster
-from .command import executable, option_words
+from .command import executable
 from .errors import UnavailableError, UsageError
 from .storage import Location, absolute_url
 

@@ -1,42 +1,57 @@
 """Runs a program as plain Python, one vertex after another in order of id: for print, pdb and unit tests.
 
-Whatever is kept or sent is converted to its declared type, as compiled code does. So the two agree, but for
-the order of a vertex's messages and edges, and the rounding that follows from it.
+Whatever is kept or sent is converted to its declared type, as compiled code does. Messages and edges come in
+the same order too. So the two agree, but for the order in which combiners and aggregators merge, and the
+rounding that follows from it.
 """
 
-import inspect
-from collections.abc import Iterable, Mapping, Sequence
+import math
+from collections.abc import Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
+from . import graphs, tables
+from .arguments import column_names, flag
 from .errors import UsageError
 from .folds import Broadcast, Fold
-from .layout import ID
+from .inputs import EDGES, INITIAL, ROLES, VERTICES, Table
+from .layout import FLOAT, ID
 from .source import Place
-from .vertex import Edge
+from .vertex import SECOND_PASS, Edge
 
 if TYPE_CHECKING:
     from .definition import Program
+
+OPTIONS = {"undirected", *(role.option for role in ROLES)}
 
 
 class Job:
     def __init__(
         self,
         program: "Program",
-        edges: Iterable[Sequence[Any]],
-        vertices: Iterable[int],
-        initial: Mapping[int, Any],
+        edges: Table,
+        vertices: Table | None,
+        initial: Table | None,
+        options: Mapping[str, Any],
     ) -> None:
-        self.program, self.initial = program, initial
-        self.edges: dict[int, list[Edge]] = {ID.convert(vertex): [] for vertex in vertices}
-        for edge in edges:
-            source, target = ID.convert(edge[0]), ID.convert(edge[1])
-            weight = float(edge[2]) if len(edge) > 2 else 1.0
-            if program.non_negative_weights and weight < 0:
-                raise UsageError(f"the edge from {source} to {target} has the negative weight {weight}")
-            self.edges.setdefault(source, []).append(Edge(target, weight))
-            self.edges.setdefault(target, [])
-            if program.undirected:
-                self.edges[target].append(Edge(source, weight))
+        self.program = program
+        columns = {role: column_names(role.option, options.get(role.option)) for role in ROLES}
+        undirected = flag("undirected", options.get("undirected"))
+        graph = graphs.unpack(graphs.Graph(edges, vertices, undirected), columns[EDGES])
+        rows = {
+            role: [] if data is None else tables.rows_of(data, role, columns[role])
+            for role, data in zip(ROLES, (graph.edges, graph.vertices, initial), strict=True)
+        }
+        try:
+            self.initial = {ID.convert(vertex): number for vertex, number in rows[INITIAL]}
+            self.edges: dict[int, list[Edge]] = {ID.convert(vertex): [] for (vertex,) in rows[VERTICES]}
+            for edge in rows[EDGES]:
+                self.add_edge(*edge, both_ways=program.undirected or bool(graph.undirected))
+        except (TypeError, OverflowError) as error:
+            raise UsageError(f"cannot read the graph: {error}") from None
+        if len(self.initial) < len(rows[INITIAL]) or None in self.initial.values():
+            raise UsageError("`initial` must have one row for each id, with a number in it")
+        for its_edges in self.edges.values():
+            its_edges.sort(key=lambda edge: (edge.target, FLOAT.bits(edge.weight)))
         self.values = {vertex: program.value.zero() for vertex in sorted(self.edges)}
         self.awake = set(self.edges)
         self.superstep = 0
@@ -46,10 +61,21 @@ class Job:
         self.aggregates: dict[Fold[Any], Any] = {}
         self.aggregated: dict[Fold[Any], Any] = {}
 
-    def run(self, given: dict[str, Any]) -> dict[int, Any]:
-        program, parameters = self.program, self.take_parameters(dict(given))
-        if program.check and not program.check(**program.named_by(program.check, parameters)):
-            raise UsageError(f"the parameters do not pass the program's check ({Place.of(program.check)})")
+    def add_edge(self, source: Any, target: Any, weight: Any = None, *, both_ways: bool) -> None:
+        source, target = ID.convert(source), ID.convert(target)
+        weight = 1.0 if weight is None else FLOAT.convert(weight)
+        if math.isnan(weight):
+            raise UsageError(f"the weight of the edge from {source} to {target} is not a number")
+        if self.program.non_negative_weights and weight < 0:
+            raise UsageError(f"the edge from {source} to {target} has the negative weight {weight}")
+        self.edges.setdefault(source, []).append(Edge(target, weight))
+        self.edges.setdefault(target, [])
+        if both_ways:
+            self.edges[target].append(Edge(source, weight))
+
+    def run(self, parameters: dict[str, Any]) -> dict[int, Any]:
+        program = self.program
+        self.check(parameters)
         while self.awake or self.sent:
             self.compute(parameters)
             self.responses = {asker: self.values.get(asked) for asker, asked in self.requests.items()}
@@ -64,8 +90,9 @@ class Job:
         received, self.sent = self.sent, {}
         self.awake.update(received)
         for vertex in sorted(self.awake):
+            messages = PlainMessages(sorted(received.get(vertex, ()), key=self.program.message.order))
             try:
-                self.program.function(PlainVertex(self, vertex), iter(received.get(vertex, ())), **parameters)
+                self.program.function(PlainVertex(self, vertex), messages, **parameters)
             except Exception as error:
                 error.add_note(f"in superstep {self.superstep}, at vertex {vertex}")
                 raise
@@ -75,20 +102,36 @@ class Job:
             raise LookupError(f"a message or a request was sent to {vertex}, which is no vertex")
         return vertex in self.values
 
-    def take_parameters(self, given: dict[str, Any]) -> dict[str, Any]:
-        taken = {}
-        for parameter in self.program.parameters:
-            argument = given.pop(parameter.name, parameter.default)
-            if argument is inspect.Parameter.empty:
-                raise UsageError(f"{self.program.name} needs {parameter.name}")
-            taken[parameter.name] = argument = parameter.convert(argument)
+    def check(self, parameters: dict[str, Any]) -> None:
+        program = self.program
+        for parameter in program.parameters:
             if parameter.word is ID:
-                for vertex in argument if parameter.is_set else [argument]:
+                for vertex in (
+                    parameters[parameter.name] if parameter.is_set else [parameters[parameter.name]]
+                ):
                     if vertex not in self.values:
-                        raise UsageError(f"{parameter.name}: the graph has no vertex {vertex}")
-        if given:
-            raise UsageError(f"{self.program.name} does not take {', '.join(given)}")
-        return taken
+                        raise UsageError(f"{parameter.name}: the graph has no vertex {vertex!r}")
+        if program.check and not program.check(**program.named_by(program.check, parameters)):
+            raise UsageError(f"the parameters do not pass the program's check ({Place.of(program.check)})")
+
+
+class PlainMessages:
+    """`Messages` for the length of one call. It allows what a compiled program allows, and no more."""
+
+    def __init__(self, messages: list[Any]) -> None:
+        self._messages, self._has_begun = messages, False
+
+    def __repr__(self) -> str:
+        return f"Messages({self._messages})"
+
+    def __iter__(self) -> Iterator[Any]:
+        if self._has_begun:
+            raise RuntimeError(SECOND_PASS)
+        self._has_begun = True
+        return iter(self._messages)
+
+    def __bool__(self) -> bool:
+        raise TypeError("messages is neither true nor false; loop over it, or count it")
 
 
 class PlainVertex:
@@ -136,8 +179,8 @@ class PlainVertex:
         if not self._job.reaches(to):
             return
         inbox = self._job.sent.setdefault(to, [])
-        if inbox and program.combiner:
-            inbox[0] = program.combiner.merge(inbox[0], message)
+        if combiner := program.combiner:
+            inbox[:] = [combiner.merge(inbox[0] if inbox else combiner.identity, message)]
         else:
             inbox.append(program.message.convert(message))
 

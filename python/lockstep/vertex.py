@@ -1,6 +1,6 @@
 """What the per-vertex function sees: its vertex and its messages. And what the master step sees."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
 
 from .folds import Fold
@@ -11,8 +11,13 @@ Message = TypeVar("Message")
 Sent = TypeVar("Sent", contravariant=True)
 T = TypeVar("T")
 
-Messages: TypeAlias = Iterator[Message]
-"""Those sent to a vertex in the superstep before. They are a stream, so they can be read only once."""
+Messages: TypeAlias = Iterable[Message]
+"""Those sent to a vertex in the superstep before, in ascending order. With a combiner there is one at most.
+
+They need not fit in memory, so they can be read only once in a call. A second pass raises `RuntimeError`.
+"""
+
+SECOND_PASS = "messages can be read only once in a call; gather all that you need in a single loop"
 
 
 class Edge(NamedTuple):
@@ -44,7 +49,10 @@ class Vertex(Protocol[Value, Sent]):
 
     @property
     def edges(self) -> Sequence[Edge]:
-        """The out-edges. A program that reads them keeps all of a vertex's on one worker, however many."""
+        """The out-edges, in ascending order of target.
+
+        A program that reads them keeps all of a vertex's edges on one worker, however many there are.
+        """
 
     @property
     def initial(self) -> Any:

@@ -121,10 +121,10 @@ def get_item(emitter: Emitter, sequence: Value, index: Value) -> Value:
 
 
 def nth_item(emitter: Emitter, iterable: Value, nth: Any) -> tuple[Any, Value]:
-    """Whether there is such an item, and if so the item. Messages give their next, whatever `nth` is."""
+    """Whether there is such an item, and if so the item. Messages are asked for in order."""
     builder, iterable = emitter.builder, emitter.present(iterable)
     if is_a(iterable, "messages"):
-        message: tuple[Any, Value] = iterable.type.meaning.next_message(emitter, iterable.ir)
+        message: tuple[Any, Value] = iterable.type.meaning.next_message(emitter, iterable.ir, nth)
         return message
     if is_range(iterable):
         start, stop, step = (field.ir for field in emitter.unpack(iterable))

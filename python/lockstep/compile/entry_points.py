@@ -9,7 +9,7 @@ from typing import Any
 from llvmlite import ir
 from numba.core import cgutils, types
 
-from ..definition import Parameter, Program
+from ..definition import ABSENT, Parameter, Program
 from ..layout import Layout
 from ..source import CompileError, Place
 from . import host, syntax
@@ -30,7 +30,7 @@ from .emitter import (
     begin_function,
 )
 from .host import Call
-from .manifest import ABSENT, manifest
+from .manifest import manifest
 
 
 class EntryPoints:
@@ -96,7 +96,7 @@ class EntryPoints:
         return self.compiler.operation_for(function)(emitter, *arguments, **named)
 
     def compute(self, emitter: Emitter, call: Any) -> None:
-        vertex, messages = (Value(Handle(name, self.host), call) for name in ("vertex", "messages"))
+        vertex, messages = Value(Handle("vertex", self.host), call), self.host.messages(emitter, call)
         parameters = host.pointer(emitter, call, Call.PARAMETERS)
         self.call(emitter, self.program.function, vertex, messages, parameters=parameters)
 

@@ -11,7 +11,7 @@ from .. import layout
 from ..definition import Program
 from ..folds import Fold
 from ..layout import Layout, Word
-from ..vertex import Edge
+from ..vertex import SECOND_PASS, Edge
 from .arithmetic import as_float, as_int
 from .emitter import (
     BOOL,
@@ -37,6 +37,8 @@ Call = IntEnum(
     start=0,
 )
 Callback = IntEnum("Callback", "ID NEXT_MESSAGE FLUSH SEND EDGE REQUEST RESPONSE INITIAL", start=0)
+Stream = IntEnum("Stream", "CALL HAS_BEGUN", start=0)
+"""The words behind `messages`. They are the library's own, and no part of the interface."""
 VOID = ir.VoidType()
 
 
@@ -128,8 +130,21 @@ class Host:
     def set_value(self, emitter: Emitter, call: Any, value: Value) -> None:
         store(emitter, self.program.value, value, pointer(emitter, call, Call.VALUE))
 
-    def next_message(self, emitter: Emitter, call: Any) -> tuple[Any, Value]:
-        """Whether there is one, and if so the message."""
+    def messages(self, emitter: Emitter, call: Any) -> Value:
+        """The messages of one call, which every function that is handed them shares."""
+        state = cgutils.alloca_once(emitter.builder, I64, size=len(Stream))
+        emitter.builder.store(emitter.builder.ptrtoint(call, I64), word_at(emitter, state, Stream.CALL))
+        write(emitter, state, Stream.HAS_BEGUN, 0)
+        return Value(Handle("messages", self), state)
+
+    def next_message(self, emitter: Emitter, state: Any, nth: Any) -> tuple[Any, Value]:
+        """Whether there is one, and if so the message. `nth` is 0 at the start of a pass."""
+        builder, call = emitter.builder, pointer(emitter, state, Stream.CALL)
+        has_begun = cgutils.is_not_null(builder, read(emitter, state, Stream.HAS_BEGUN))
+        emitter.fail_if(
+            builder.and_(cgutils.is_null(builder, nth), has_begun), f"RuntimeError: {SECOND_PASS}"
+        )
+        write(emitter, state, Stream.HAS_BEGUN, 1)
         if self.program.combiner:
             found, words = read(emitter, call, Call.HAS_MESSAGE), pointer(emitter, call, Call.MESSAGE)
             write(emitter, call, Call.HAS_MESSAGE, 0)

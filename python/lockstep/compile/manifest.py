@@ -2,18 +2,14 @@
 
 import inspect
 import json
-import math
 from typing import Any
 
 from .. import layout
-from ..definition import Parameter, Program
+from ..definition import ABSENT, Parameter, Program
 from ..folds import Broadcast, Max, Min, Sum
 from ..layout import MAX_WORDS, Layout
 from ..source import CompileError, Place
 from .host import VERSION, Callback, Host
-
-ABSENT = {layout.FLOAT: math.nan, layout.INT: layout.INT.least}
-"""What the executor passes for a parameter that is None."""
 
 
 def manifest(host: Host) -> dict[str, Any]:

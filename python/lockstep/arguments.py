@@ -1,0 +1,104 @@
+"""Python's values as the command's options. A value that would lose its meaning on the way is refused."""
+
+from collections.abc import Iterable, Mapping, Set
+from numbers import Integral, Real
+from typing import Any
+
+import numpy
+import pyarrow as pa
+
+from .errors import UsageError
+from .inputs import has_default_index, is_a, is_networkx_view
+
+
+def option_words(options: Mapping[str, object]) -> list[str]:
+    """Spells `min_workers=2` as `--min-workers=2`. None is left out, and a list repeats its option."""
+    return [
+        f"{_dashed(name)}={_spelt(name, value)}"
+        for name, given in options.items()
+        if given is not None
+        for value in values_of(name, given)
+    ]
+
+
+def parameter_words(parameters: Mapping[str, object]) -> list[str]:
+    """Spells the options of a user's program so that they cannot be taken for the command's."""
+    return ["--param=" + word.removeprefix("--") for word in option_words(parameters)]
+
+
+def flag_words(**flags: object) -> list[str]:
+    return [_dashed(name) for name, given in flags.items() if flag(name, given)]
+
+
+def flag(name: str, given: object) -> bool | None:
+    """Takes nothing else for true, because `undirected="no"` and `weighted="km"` would be."""
+    if not isinstance(given, bool | numpy.bool | None):
+        raise UsageError(f"`{name}` is True or False, and not {given!r}")
+    return None if given is None else bool(given)
+
+
+def values_of(name: str, given: Any) -> list[Any]:
+    """Gives the items of a collection, or else the one value. Iterating must not leave out part of it."""
+    if isinstance(given, Mapping) and not is_networkx_view(given):
+        raise UsageError(
+            f"`{name}` takes no dictionary, because its values would be ignored; "
+            f"to count all its keys alike, pass `list({name})`"
+        )
+    if is_a(given, "pandas", "Series") and not has_default_index(given):
+        raise UsageError(
+            f"`{name}` is a Series with an index of its own, and only one of the two can be used; "
+            f"pass `{name}.index` or `{name}.to_numpy()`, whose items all count alike"
+        )
+    if len(getattr(given, "shape", ())) > 1:
+        raise UsageError(f"`{name}` takes no table or matrix; pass one column of it")
+    if isinstance(given, pa.Array | pa.ChunkedArray):
+        given = given.to_pylist()
+    if isinstance(given, numpy.ndarray):
+        given = given.tolist()
+    values = list(given) if isinstance(given, Iterable) and not isinstance(given, str | bytes) else [given]
+    if not values:
+        raise UsageError(f"`{name}` is empty")
+    return values
+
+
+def distinct_ids(name: str, given: Any) -> list[Any] | None:
+    """Refuses repeats, which are probably weights, or a vector with a number for each vertex."""
+    if given is None:
+        return None
+    ids = values_of(name, given)
+    if len({_spelt(name, it) for it in ids}) < len(ids):
+        raise UsageError(f"`{name}` repeats an id; it is a set of ids that count alike, and has no weights")
+    return ids
+
+
+def column_names(name: str, given: Any) -> list[str] | None:
+    """Gives the names that an option such as `columns` chooses. Unnamed columns go by number."""
+    if given is None:
+        return None
+    if isinstance(given, Set):
+        raise UsageError(f"`{name}` is a set, which has no order; pass a list")
+    return given.split(",") if isinstance(given, str) else list(map(str, values_of(name, given)))
+
+
+def check_columns_of_file(name: str, given: Any) -> None:
+    """A number counts an array's columns from 0, and the engine would count a file's from 1."""
+    if given is not None and any(isinstance(it, Integral) for it in values_of(name, given)):
+        raise UsageError(
+            f"`{name}` chooses a file's columns by name; give positions as the command does, "
+            'in one string and from 1, such as "1,2"'
+        )
+
+
+def _spelt(name: str, value: object) -> str:
+    if isinstance(value, bool | numpy.bool):
+        return str(value).lower()
+    if isinstance(value, Integral | str):
+        return str(value)
+    if isinstance(value, Real):
+        # A narrower float would be printed with too few digits to be read back as the same number.
+        return repr(float(value))
+    raise UsageError(f"`{name}` takes numbers or strings, and not {value!r:.60}")
+
+
+def _dashed(name: str) -> str:
+    return "--" + name.replace("_", "-")

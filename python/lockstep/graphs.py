@@ -1,0 +1,120 @@
+"""NetworkX graphs and SciPy sparse matrices, which bring their own vertices and direction."""
+
+import math
+import sys
+from numbers import Integral, Real
+from typing import Any, NamedTuple
+
+import numpy
+import pyarrow as pa
+
+from .errors import UsageError
+from .inputs import Columns, column, is_a, is_networkx_view
+
+
+class Graph(NamedTuple):
+    """The arguments of a job that together say which graph it runs on."""
+
+    edges: Any
+    vertices: Any
+    undirected: bool | None
+
+
+def unpack(given: Graph, columns: Columns) -> Graph:
+    """Gives tables in place of another library's graph, and any other input as it is."""
+    edges, sparse = given.edges, sys.modules.get("scipy.sparse")
+    try:
+        if is_networkx_view(edges):
+            _check_view(edges, given.undirected)
+        if is_a(edges, "networkx", "Graph"):
+            graph = _from_networkx(edges, given.undirected, columns)
+        elif sparse and sparse.issparse(edges):
+            graph = _from_sparse(edges, given.undirected)
+        else:
+            return given
+        if given.vertices is not None:
+            raise ValueError("it has its own vertices; add the others to it, and leave out `vertices`")
+    except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
+        raise UsageError(f"cannot read a {type(edges).__name__} as a graph: {error}") from error
+    return graph
+
+
+def with_loops_once(edges: Any, undirected: bool | None) -> Any:
+    """NetworkX's PageRank follows an undirected self-loop once, where `undirected` would count it twice."""
+    is_undirected = is_a(edges, "networkx", "Graph") and not edges.is_directed()
+    if is_undirected and undirected is None and sys.modules["networkx"].number_of_selfloops(edges):
+        return edges.to_directed(as_view=True)
+    return edges
+
+
+def _check_view(view: Any, undirected: bool | None) -> None:
+    """A view is read as the tuples that it gives, unless those would stand for another graph."""
+    name = type(view).__name__
+    if "Edge" not in name:
+        raise ValueError("it is not a view of edges; pass the graph itself")
+    if "Multi" in name and getattr(view, "keys", False):
+        raise ValueError("the keys of its edges would be taken for weights; pass the graph itself")
+    if not name.startswith(("In", "Out")) and undirected is None:
+        raise ValueError("it gives each undirected edge once; pass the graph itself, or `undirected=True`")
+
+
+def _from_networkx(graph: Any, undirected: bool | None, columns: Columns) -> Graph:
+    if undirected is False and not graph.is_directed():
+        raise ValueError("it is undirected, but the job is not; pass `graph.to_directed()`")
+    nodes = list(graph)
+    for node in nodes:
+        if isinstance(node, bool) or not isinstance(node, str if isinstance(nodes[0], str) else Integral):
+            raise ValueError(
+                f"it has the node {node!r}, and ids are either all integers or all strings; pass "
+                "`networkx.convert_node_labels_to_integers(graph)`, whose node n is `list(graph)[n]`"
+            )
+    # NumPy's integers of different types would otherwise meet in a float.
+    ids = column([node if isinstance(node, str) else int(node) for node in nodes])
+    places = {node: place for place, node in enumerate(nodes)}
+    edges = list(graph.edges(data=True))
+    table = {
+        name: ids.take(pa.array([places[edge[end]] for edge in edges], pa.int64()))
+        for end, name in enumerate(["source", "target"])
+    }
+    for name in _weight_attributes([attributes for _, _, attributes in edges], columns):
+        # NetworkX gives an edge without the attribute a weight of 1, and does not take None for that.
+        weights = (attributes.get(name, 1) for _, _, attributes in edges)
+        table[str(name)] = pa.array([_as_weight(weight) for weight in weights], pa.float64())
+    return Graph(pa.table(table), ids, undirected or not graph.is_directed())
+
+
+def _weight_attributes(edges: list[dict[Any, Any]], columns: Columns) -> list[Any]:
+    """Gives `weight`, or else every numeric attribute, among which the engine chooses as among columns."""
+    if columns:
+        return [name for name in columns[2:] if any(name in edge for edge in edges)]
+    if any("weight" in edge for edge in edges):
+        return ["weight"]
+    numeric = {name: None for edge in edges for name, value in edge.items() if isinstance(value, Real)}
+    return [name for name in numeric if name not in ("source", "target")]
+
+
+def _as_weight(weight: Any) -> float:
+    """What is no number becomes NaN, which fails a job that reads the weights and no other."""
+    return float(weight) if hasattr(weight, "__float__") and not isinstance(weight, str) else math.nan
+
+
+def _from_sparse(matrix: Any, undirected: bool | None) -> Graph:
+    """Entry (i, j) is an edge from i to j. Entries that are stored twice add up, as they do in SciPy."""
+    if matrix.ndim != 2 or matrix.shape[0] != matrix.shape[1]:
+        raise ValueError(
+            f"its shape is {matrix.shape}, and an adjacency matrix is square; for a bipartite graph, pass "
+            "`scipy.sparse.block_array([[None, matrix], [matrix.T, None]])`"
+        )
+    if matrix.dtype.kind not in "biuf":
+        raise ValueError(f"its entries are {matrix.dtype}, and weights are real numbers")
+    entries = matrix.tocoo(copy=True)
+    entries.sum_duplicates()
+    if not entries.data.all():
+        raise ValueError(
+            "it stores zeros, which could be edges of weight 0 or no edges; take `it = matrix.tocoo()`, "
+            "and pass it after `it.eliminate_zeros()` to drop them, or pass "
+            "`dict(source=it.row, target=it.col, weight=it.data)` to keep them"
+        )
+    ends = {"source": entries.row.astype(numpy.int64), "target": entries.col.astype(numpy.int64)}
+    table = pa.table(ends | {"weight": entries.data.astype(numpy.float64)})
+    return Graph(table, numpy.arange(matrix.shape[0]), undirected)

@@ -1,0 +1,270 @@
+"""What a Python object means as a table of edges, of vertices or of initial values.
+
+An object whose columns have names keeps them, so that the engine chooses among them as it does for a file.
+An object without names is read by position if it can mean only one thing. Anything else raises `ValueError`
+with what to pass instead.
+"""
+
+import sys
+from collections.abc import Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import numpy
+import pyarrow as pa
+
+
+class ArrowStream(Protocol):
+    """Such as an Arrow table or reader, a pandas or Polars frame, or a DuckDB relation."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> object: ...
+
+
+Table = ArrowStream | Mapping[Any, Any] | Iterable[Any]
+Columns = Sequence[str] | None
+
+
+@dataclass(frozen=True)
+class Role:
+    """What a table is given for."""
+
+    argument: str
+    option: str
+    """The option that names its columns."""
+    names: tuple[str, ...]
+    """What its columns are, in order, if it does not name them."""
+    required: int
+    """How many of those it must have."""
+
+
+EDGES = Role("edges", "columns", ("source", "target", "weight"), 2)
+VERTICES = Role("vertices", "vertex_column", ("id",), 1)
+INITIAL = Role("initial", "initial_columns", ("id", "value"), 2)
+ROLES = EDGES, VERTICES, INITIAL
+
+ROW_LABELS = "row label"
+"""The column that is made of a pandas index which has no name, but which might hold the ids."""
+
+
+def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
+    """With `columns`, columns without names are called "0", "1" and so on, and no shape is ambiguous."""
+    if is_a(data, "pandas", "DataFrame"):
+        return _from_frame(data, role, columns)
+    if is_a(data, "pandas", "Series"):
+        return _from_series(data, role, columns)
+    if is_a(data, "polars", "LazyFrame"):
+        return data.collect()
+    if is_a(data, "polars", "Series") or isinstance(data, pa.Array | pa.ChunkedArray):
+        return _unnamed([data], role, columns)
+    if is_a(data, "pandas", "MultiIndex"):
+        return _from_frame(data.to_frame(index=False), role, columns)
+    if hasattr(data, "__arrow_c_stream__"):
+        return data
+    if isinstance(data, Mapping) and not is_networkx_view(data):
+        return _from_mapping(data, role, columns)
+    if hasattr(data, "__array__"):
+        return _from_array(numpy.asanyarray(data), role, columns)
+    if isinstance(data, Iterable) and not isinstance(data, str | bytes):
+        return _from_rows(list(data), role, columns)
+    raise ValueError("give a path, a URL, an Arrow table, a pandas or Polars frame, or a list of tuples")
+
+
+def is_a(data: Any, module: str, name: str) -> bool:
+    """Imports nothing, as the module need not be installed."""
+    return isinstance(data, getattr(sys.modules.get(module), name, ()))
+
+
+def is_networkx_view(data: Any) -> bool:
+    """Such as `graph.nodes` or `graph.edges`, which are mappings but stand for their keys."""
+    return type(data).__module__ == "networkx.classes.reportviews"
+
+
+def has_default_index(data: Any) -> bool:
+    """Whether the index of a pandas object only counts its rows."""
+    return data.index.names == [None] and data.index.equals(sys.modules["pandas"].RangeIndex(len(data)))
+
+
+def check_names(wanted: Columns, present: list[str], role: Role) -> None:
+    if not present:
+        raise ValueError("it has no columns")
+    for name in wanted or ():
+        if present.count(name) != 1:
+            raise ValueError(f"it must have one column {name!r}; choose `{role.option}` from {present}")
+
+
+def column(values: Any) -> pa.Array | pa.ChunkedArray:
+    """NaN stays NaN. A null weight is 1, so a NaN that became null would silently change the graph."""
+    if isinstance(values, pa.Array | pa.ChunkedArray):
+        return values
+    if is_a(values, "polars", "Series"):
+        return pa.chunked_array(values)
+    if type(values).__module__.partition(".")[0] == "pandas":
+        return _pandas_column(values)
+    if numpy.ma.is_masked(values):
+        raise ValueError("it has masked entries; drop those rows, or give them values with `filled`")
+    if isinstance(values, Mapping | Set | str):
+        raise ValueError(f"a column is a list or an array, and not a {type(values).__name__}")
+    try:
+        return pa.array(values)
+    except OverflowError:
+        # Arrow takes Python's integers for signed, but ids go up to 2^64 - 1.
+        return pa.array(values, pa.uint64())
+
+
+def _pandas_column(values: Any) -> pa.Array | pa.ChunkedArray:
+    """pandas does not tell NaN from a missing number, except that a column of integers can hold no NaN."""
+    is_object = values.dtype == object
+    array = (
+        column(list(values)) if is_object and not values.isna().any() else pa.array(values, from_pandas=True)
+    )
+    kind = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
+    holds_numbers = pa.types.is_floating(kind) or pa.types.is_integer(kind) or pa.types.is_null(kind)
+    if array.null_count and holds_numbers and values.dtype.kind not in "iu":
+        return array.cast(pa.float64(), safe=False).fill_null(numpy.nan)
+    return array
+
+
+def _named(named: Iterable[tuple[Any, Any]], role: Role, columns: Columns) -> pa.Table:
+    """Converts only the wanted columns, so that the others may hold anything."""
+    pairs = [(str(name), values) for name, values in named]
+    check_names(columns, [name for name, _ in pairs], role)
+    pairs = [(name, values) for name, values in pairs if not columns or name in columns]
+    return pa.table([column(values) for _, values in pairs], [name for name, _ in pairs])
+
+
+def _unnamed(values: Sequence[Any], role: Role, columns: Columns) -> pa.Table:
+    if columns:
+        return _named(enumerate(values), role, columns)
+    if not role.required <= len(values) <= len(role.names):
+        advice = f"; choose some by number, as in `{role.option}={_numbers(role.required)}`"
+        raise ValueError(
+            f"its rows have {len(values)} fields without names, where ({', '.join(role.names)}) is expected"
+            + (advice if len(values) > role.required else "")
+        )
+    return _named(zip(role.names, values, strict=False), role, None)
+
+
+def _numbers(count: int) -> object:
+    return 0 if count == 1 else list(range(count))
+
+
+def _check_shape(rows: int, width: int, role: Role) -> None:
+    """Refuses an array that could be an adjacency matrix, or could have a row where a column is expected."""
+    if role is VERTICES or width < 2 or not (rows == width or rows == 2):
+        return
+    has_rows = f"pass `{role.option}={_numbers(min(width, len(role.names)))}`"
+    if role is INITIAL:
+        raise ValueError(
+            f"it is {rows} x {width}, so the ids could be its first row or its first column; "
+            f"pass a dictionary of each id's value, or if each row is an id and a value, {has_rows}"
+        )
+    meanings = [
+        (rows == width, "if it is an adjacency matrix, pass `scipy.sparse.csr_array(matrix)`"),
+        (rows == 2, "if its rows are the sources and the targets, pass `dict(source=it[0], target=it[1])`"),
+        (True, f"if each row is an edge, {has_rows}"),
+    ]
+    advice = "; ".join(text for applies, text in meanings if applies)
+    raise ValueError(f"it is {rows} x {width}, which can mean more than one graph: {advice}")
+
+
+def _from_array(array: Any, role: Role, columns: Columns) -> pa.Table:
+    if array.dtype.names:
+        return _named(((name, array[name]) for name in array.dtype.names), role, columns)
+    if array.ndim not in (1, 2):
+        raise ValueError(f"it has {array.ndim} dimensions, and a table has two")
+    if array.ndim == 1:
+        return (
+            _from_rows(list(array), role, columns)
+            if array.dtype == object
+            else _unnamed([array], role, columns)
+        )
+    if not columns:
+        _check_shape(len(array), array.shape[1], role)
+    # The rows of a `numpy.matrix` would keep two dimensions.
+    return _unnamed(list((array if numpy.ma.isMaskedArray(array) else numpy.asarray(array)).T), role, columns)
+
+
+def _from_rows(rows: list[Any], role: Role, columns: Columns) -> pa.Table:
+    """A tuple is one row. A list of lists may be any array, so it has an array's ambiguities."""
+    if not rows:
+        return _named(
+            ((name, pa.array([], pa.int64())) for name in columns or role.names[: role.required]), role, None
+        )
+    kinds = set(map(type, rows))
+    if all(issubclass(kind, Mapping) or hasattr(kind, "_fields") for kind in kinds):
+        records = [row if isinstance(row, Mapping) else row._asdict() for row in rows]
+        names = dict.fromkeys(name for record in records for name in record)
+        return _named(((name, [record.get(name) for record in records]) for name in names), role, columns)
+    if all(issubclass(kind, str) or not issubclass(kind, Iterable) for kind in kinds):
+        return _unnamed([rows], role, columns)
+    if any(issubclass(kind, Mapping | Set | str | bytes) or hasattr(kind, "_fields") for kind in kinds):
+        found = " and ".join(sorted(kind.__name__ for kind in kinds))
+        raise ValueError(
+            f"its rows are of type {found}; make every row a plain tuple, or give every row names"
+        )
+    widths = set(map(len, rows))
+    if not columns and not all(issubclass(kind, tuple) for kind in kinds):
+        _check_shape(len(rows), max(widths), role)
+    if role is EDGES and widths == {2, 3}:
+        rows = [(*row, None)[:3] for row in rows]
+    elif len(widths) > 1:
+        raise ValueError(f"some of its rows have {min(widths)} fields and some have {max(widths)}")
+    return _unnamed(list(zip(*rows, strict=True)), role, columns)
+
+
+def _from_mapping(data: Mapping[Any, Any], role: Role, columns: Columns) -> pa.Table:
+    if role is INITIAL and all(numpy.isscalar(value) for value in data.values()):
+        return _from_rows(list(data.items()), role, None)
+    has_names = columns or all(isinstance(name, str) for name in data)
+    if not has_names or any(isinstance(it, Mapping | Set) or numpy.isscalar(it) for it in data.values()):
+        instead = {
+            EDGES: "for each vertex's neighbours, pass `networkx.DiGraph(it)`",
+            VERTICES: "for its keys, pass `list(it)`",
+            INITIAL: "otherwise it must give each id a number",
+        }
+        raise ValueError(
+            f"a dictionary is read as a list or an array for each column's name; {instead[role]}"
+        )
+    indexes = [values.index for values in data.values() if is_a(values, "pandas", "Series")]
+    if not all(index.equals(indexes[0]) for index in indexes):
+        raise ValueError("its Series have different indexes; pass `pandas.DataFrame(it)` to align them")
+    return _named(data.items(), role, columns)
+
+
+def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:
+    """Levels of the index that have names are columns like any other."""
+    values = [frame.iloc[:, nth] for nth in range(frame.shape[1])]
+    index, is_numbered = frame.index, list(frame.columns) == list(range(len(values)))
+    if not columns and role is EDGES and len(index) == len(values) > 1 and set(index) == set(frame.columns):
+        raise ValueError(
+            "its rows and columns have the same labels, so it could be an adjacency matrix; if it is, pass "
+            "`networkx.from_pandas_adjacency(it, networkx.DiGraph)`, and otherwise choose `columns` from "
+            f"{list(frame.columns)}"
+        )
+    if not columns and is_numbered and (role is EDGES and index.nlevels == 1 or has_default_index(frame)):
+        if has_default_index(frame):
+            _check_shape(len(frame), len(values), role)
+        return _unnamed(values, role, None)
+    named = list(zip(frame.columns, values, strict=True))
+    for level, name in enumerate(index.names):
+        if name is None and (index.nlevels > 1 or role is not EDGES and not has_default_index(frame)):
+            name = ROW_LABELS if index.nlevels == 1 else f"{ROW_LABELS} {level}"
+        if name is not None and name not in frame.columns:
+            named.append((name, index.get_level_values(level)))
+    return _named(named, role, columns)
+
+
+def _from_series(series: Any, role: Role, columns: Columns) -> pa.Table:
+    """The ids could be its values or its index."""
+    if role is VERTICES and has_default_index(series) and not columns:
+        return _unnamed([series], role, None)
+    # A column of a frame has a name, and its index is then only the frame's row labels unless it has one too.
+    is_indexed_by_id = series.index.name is not None or series.name is None and not has_default_index(series)
+    if role is INITIAL and is_indexed_by_id and series.index.nlevels == 1 and not columns:
+        return _unnamed([series.index, series], role, None)
+    instead = {
+        EDGES: "pass a frame, such as `it.reset_index()`",
+        VERTICES: "pass `it.index` if that holds the ids, or `it.to_numpy()` if its values are the ids",
+        INITIAL: "pass `it.to_dict()` if its index holds the ids, or else a frame with the ids too",
+    }
+    raise ValueError(f"a Series does not say where its ids are; {instead[role]}")

@@ -1,0 +1,267 @@
+"""Each Python object is read as the graph that it stands for, or is refused with what to pass instead."""
+
+import math
+import random
+from collections import namedtuple
+
+import networkx
+import numpy
+import pandas
+import polars
+import pyarrow as pa
+import pytest
+from scipy import sparse
+from scipy.sparse import csgraph
+
+import lockstep
+from lockstep import Vertex, program
+
+ENDS = {"src": [1, 1, 3], "dst": [2, 3, 2]}
+WITH_NAN = [math.nan, 5.0, 5.0]
+ROWS = [(1, 2, 9.0), (1, 3, 2.0), (3, 2, 3.0)]
+DISTANCES = {1: 0.0, 2: 5.0, 3: 2.0}
+FRAME = pandas.DataFrame(ROWS, columns=["src", "dst", "weight"])
+Backwards = namedtuple("Backwards", "weight dst src")
+
+
+@pytest.fixture
+def cluster(store):
+    with lockstep.connect(store) as connection:
+        yield connection
+
+
+@program()
+def total_weight(vertex: Vertex[float, float], messages):
+    vertex.value = sum(edge.weight for edge in vertex.edges)
+    vertex.vote_to_halt()
+
+
+@program()
+def starts(vertex: Vertex[float, float], messages):
+    vertex.value = -1.0 if vertex.initial is None else vertex.initial
+    vertex.vote_to_halt()
+
+
+def frame_with(weights, dtype=None):
+    return pandas.DataFrame(ENDS | {"weight": pandas.Series(weights, dtype=dtype)})
+
+
+WITH_A_NAN = {
+    "pandas": frame_with(WITH_NAN),
+    "float32": frame_with(WITH_NAN, "float32"),
+    "nullable": frame_with(WITH_NAN, "Float64"),
+    "objects": frame_with([math.nan, 5, 5], object),
+    "category": frame_with(WITH_NAN, "category"),
+    "series": ENDS | {"weight": pandas.Series(WITH_NAN)},
+    "polars": polars.DataFrame(ENDS | {"weight": WITH_NAN}),
+    "tuples": list(zip(*ENDS.values(), WITH_NAN, strict=True)),
+    "networkx": networkx.DiGraph([(1, 2, {"weight": math.nan})]),
+    "none in networkx": networkx.DiGraph([(1, 2, {"weight": None})]),
+    "scipy": sparse.csr_array([[0, 1], [math.nan, 0]]),
+}
+
+
+@pytest.mark.parametrize("kind", WITH_A_NAN)
+def test_a_nan_weight_fails_the_job(kind, cluster):
+    with pytest.raises(lockstep.JobError, match="NaN is not a number"):
+        cluster.sssp(WITH_A_NAN[kind], 1)
+
+
+@pytest.mark.parametrize("kind, columns", [("tuples", None), ("pandas", "src,dst,weight")])
+def test_a_nan_weight_fails_an_uncompiled_run(kind, columns):
+    with pytest.raises(lockstep.UsageError, match="not a number"):
+        total_weight.run_uncompiled(WITH_A_NAN[kind], columns=columns)
+
+
+@pytest.mark.parametrize(
+    "edges",
+    [frame_with([None, 5, 5], "Int64"), pa.table(ENDS | {"weight": [None, 5.0, 5.0]}), [(1, 2), (1, 3, 5.0)]],
+)
+def test_a_weight_that_is_really_missing_is_1(edges, cluster):
+    assert cluster.sssp(edges, 1).to_dict() == {1: 0, 2: 1, 3: 5}
+
+
+NAMED = {
+    "named tuples": [Backwards(*reversed(row)) for row in ROWS],
+    "records": [{"dst": 2, "src": 3, "weight": 3}, {"src": 1, "weight": 2, "dst": 3}],
+    "structured": FRAME[["dst", "src", "weight"]].to_records(index=False),
+    "index": FRAME.set_index("src"),
+    "two levels": FRAME.groupby(["dst", "src"]).sum(),
+    "dictionaries": pa.table({name: pa.array(FRAME[name]).dictionary_encode() for name in FRAME}),
+}
+
+
+@pytest.mark.parametrize("kind", NAMED)
+def test_names_decide_wherever_an_object_keeps_them(kind, cluster):
+    assert cluster.sssp(NAMED[kind], 1).to_dict() == DISTANCES
+
+
+def test_a_key_that_the_first_record_lacks_is_still_read(cluster):
+    assert cluster.sssp([{"src": 1, "dst": 2}, {"src": 2, "dst": 3, "weight": 7}], 1).to_dict()[3] == 8
+
+
+ADJACENCY = networkx.to_numpy_array(networkx.path_graph(3), dtype=int)
+UNCLEAR = {
+    "2 x 2": (numpy.array([[0, 1], [1, 0]]), "csr_array.*dict.*columns="),
+    "3 x 3": (ADJACENCY, r"csr_array.*columns=\[0, 1, 2\]"),
+    "2 x 3": (numpy.array([[0, 1, 2], [1, 2, 0]]), "dict.*columns="),
+    "2 x E": (numpy.arange(20).reshape(2, 10), r"source=it\[0\]"),
+    "dense": (numpy.ones((6, 6), int), "csr_array"),
+    "wide": (numpy.ones((9, 4), int), "4 fields"),
+    "lists": (ADJACENCY.tolist(), "csr_array"),
+    "two lists": (([0, 1, 2], [1, 2, 0]), r"source=it\[0\]"),
+    "two arrays": (numpy.nonzero(ADJACENCY), r"source=it\[0\]"),
+    "long tuples": ([(0, 1, 2, 3), (1, 2, 3, 0)], "4 fields"),
+    "dense frame": (pandas.DataFrame(ADJACENCY, [7, 8, 9], [7, 8, 9]), "from_pandas_adjacency"),
+    "2 x E frame": (pandas.DataFrame([[0, 1, 2], [1, 2, 0]]), "2 x 3"),
+    "masked": (numpy.ma.masked_equal([[1, 2, 0]] * 4, 0), "masked"),
+    "neighbours": ({1: [2, 3], 2: [3, 1]}, "networkx.DiGraph"),
+    "nested": (FRAME.to_dict(), "networkx.DiGraph"),
+    "unaligned": ({"src": FRAME.src, "dst": FRAME.dst[::-1]}, "different indexes"),
+    "series": (FRAME.groupby(["src", "dst"]).size(), "reset_index"),
+    "tuple nodes": (networkx.grid_2d_graph(3, 3), r"\(0, 0\).*convert_node_labels_to_integers"),
+    "mixed nodes": (networkx.Graph([(1, "1")]), "all integers or all strings"),
+    "bool nodes": (networkx.Graph([(True, 2)]), "True"),
+    "node view": (networkx.grid_2d_graph(3, 3).nodes, "the graph itself"),
+    "keys": (networkx.MultiDiGraph([(1, 2), (1, 2)]).edges, "keys"),
+    "undirected view": (networkx.path_graph(4).edges, "undirected=True"),
+    "not square": (sparse.csr_array(numpy.ones((4, 2))), "block_array"),
+    "stored zero": (sparse.coo_array(([0.0, 1.0], ([0, 1], [1, 0]))), "eliminate_zeros"),
+    "complex": (sparse.csr_array([[0, 1j], [1, 0]]), "complex"),
+}
+
+
+@pytest.mark.parametrize("kind", UNCLEAR)
+def test_what_could_mean_another_graph_is_refused_with_advice(kind, temporary):
+    edges, advice = UNCLEAR[kind]
+    for run in lockstep.wcc, total_weight.run_uncompiled:
+        with pytest.raises(lockstep.UsageError, match=advice):
+            run(edges)
+    assert not any(temporary.iterdir())
+
+
+def test_the_advice_on_an_array_gives_each_of_its_meanings(cluster):
+    it = numpy.array([[0, 2], [1, 3]])
+    assert cluster.bfs(it, 1, columns=[0, 1]).to_dict()[3] == 1
+    assert cluster.bfs(dict(source=it[0], target=it[1]), 2).to_dict()[3] == 1
+    assert cluster.sssp(sparse.csr_array(it), 0).to_dict() == {0: 0, 1: 2}
+
+
+def test_an_uncompiled_run_does_not_choose_among_columns():
+    with pytest.raises(lockstep.UsageError, match=r"choose `columns` from \['src', 'dst', 'weight'\]"):
+        total_weight.run_uncompiled(FRAME)
+    assert total_weight.run_uncompiled(FRAME, columns=["dst", "src", "weight"]) == {1: 0, 2: 12, 3: 2}
+
+
+def random_graph(kind, seed):
+    """It has self-loops, isolated nodes and edges without a weight, and parallel edges if its kind can."""
+    draw, graph = random.Random(seed), kind()
+    nodes = [str(node) if seed % 2 else node for node in draw.sample(range(1000), 30)]
+    graph.add_nodes_from(nodes)
+    for _ in range(70):
+        weight = {"weight": draw.randint(1, 20) / 4} if draw.random() < 0.8 else {}
+        graph.add_edge(*draw.choices(nodes[:25], k=2), colour="red", **weight)
+    graph.add_edge(nodes[0], nodes[0])
+    return graph, nodes[0]
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    "kind", [networkx.Graph, networkx.DiGraph, networkx.MultiGraph, networkx.MultiDiGraph]
+)
+def test_a_networkx_graph_gives_the_answers_of_networkx(kind, seed, cluster):
+    graph, source = random_graph(kind, seed)
+    reached = networkx.single_source_dijkstra_path_length(graph, source)
+    assert cluster.sssp(graph, source).to_dict() == dict.fromkeys(graph, math.inf) | reached
+    ranks = cluster.pagerank(graph, weighted=True, damping=0.5, iterations=40).to_dict()
+    assert ranks == pytest.approx(networkx.pagerank(graph, alpha=0.5, tol=1e-14), rel=1e-9)
+    if isinstance(source, int):
+        degrees = graph.out_degree if graph.is_directed() else graph.degree
+        assert total_weight.run_uncompiled(graph) == dict(degrees(weight="weight"))
+
+
+def test_a_networkx_graph_keeps_its_own_direction_vertices_and_attributes(cluster):
+    graph = networkx.Graph([(2, 1, {"year": 1999, "km": 2.5})])
+    assert cluster.sssp(graph, 1, columns=["source", "target", "km"]).to_dict() == {1: 0, 2: 2.5}
+    assert cluster.wcc(networkx.empty_graph(2)).to_dict() == {0: 0, 1: 1}
+    for options in {"undirected": False}, {"vertices": [5]}, {"columns": ["source", "target", "miles"]}:
+        with pytest.raises(lockstep.UsageError):
+            cluster.sssp(graph, 1, **options)
+
+
+@pytest.mark.parametrize("form", ["coo", "csr", "csc", "lil", "dok", "dia", "bsr"])
+def test_a_sparse_matrix_gives_the_answers_of_scipy(form, cluster):
+    draw = numpy.random.default_rng(list(form.encode()))
+    # Some entries are stored twice, and the last rows are empty.
+    entries = draw.integers(1, 9, 90).astype("float32"), draw.integers(0, 20, (2, 90))
+    make = sparse.coo_matrix if form in ("csc", "lil") else sparse.coo_array
+    matrix = make((entries[0], tuple(entries[1])), shape=(23, 23)).asformat(form)
+    stored = matrix.nnz
+    distances = cluster.sssp(matrix, 0).to_dict()
+    assert matrix.nnz == stored
+    assert distances == dict(enumerate(csgraph.dijkstra(matrix.toarray(), indices=0)))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_random_frame_gives_the_sums_of_pandas(seed, cluster):
+    draw = numpy.random.default_rng(seed)
+    frame = pandas.DataFrame(draw.integers(1, 30, (80, 4)), columns=["src", "dst", "weight", "year"])
+    expected = dict.fromkeys(frame.dst, 0) | frame.groupby("src").weight.sum().to_dict()
+    types = ["int64", "uint8", "Int32", "category", "int16[pyarrow]", object]
+    frame = frame.astype({name: types[draw.integers(len(types))] for name in frame})
+    frame = frame.sample(frac=1, random_state=seed)[list(draw.permutation(frame.columns))]
+    frame = frame.set_index(list(frame.columns[: seed % 3])) if seed % 3 else frame
+    assert cluster.run(total_weight, frame).to_dict() == expected
+    assert total_weight.run_uncompiled(frame, columns=["src", "dst", "weight"]) == expected
+
+
+VALUES = {2: 0.25, 1: 0.5}
+INITIAL = {
+    "dictionary": VALUES,
+    "pairs": list(VALUES.items()),
+    "series": pandas.Series(VALUES),
+    "named index": pandas.Series(VALUES, name="score").rename_axis("page"),
+}
+
+
+@pytest.mark.parametrize("kind", INITIAL)
+def test_initial_values_are_given_by_id(kind, cluster):
+    expected = VALUES | {3: -1}
+    assert cluster.run(starts, ROWS, initial=INITIAL[kind]).to_dict() == expected
+    assert starts.run_uncompiled(ROWS, initial=INITIAL[kind]) == expected
+
+
+@pytest.mark.parametrize("vertices", [{7}, range(7, 8), pandas.Index([7]), networkx.empty_graph([7]).nodes])
+def test_vertices_are_any_collection_of_ids(vertices, cluster):
+    assert cluster.wcc(ROWS, vertices=vertices).to_dict() == {1: 1, 2: 1, 3: 1, 7: 7}
+
+
+@pytest.mark.parametrize(
+    "options, advice",
+    [
+        ({"vertices": pandas.Series({7: 30, 8: 41})}, "it.index"),
+        ({"vertices": {7: [30], 8: [41]}}, r"list\(it\)"),
+        ({"vertices": [(0, 1), (0, 2)]}, "vertex_column=0"),
+        ({"initial": FRAME.weight}, "to_dict"),
+        ({"initial": [0.5, 0.25]}, r"\(id, value\)"),
+        ({"initial": numpy.array([[1, 2], [3, 4]])}, "first row"),
+        ({"personalise": {1: 0.9, 2: 0.1}}, "no dictionary"),
+        ({"personalise": pandas.Series({1: 3, 2: 1})}, "personalise.index"),
+        ({"personalise": pandas.DataFrame({1: [9], 2: [1]})}, "no table"),
+        ({"personalise": numpy.array([1, 1, 2])}, "repeats"),
+        ({"personalise": [1, None]}, "None"),
+        ({"personalise": b"\x01"}, "numbers or strings"),
+        ({"undirected": "no"}, "True or False"),
+        ({"weighted": "km"}, "True or False"),
+        ({"header": 0}, "True or False"),
+        ({"columns": {"0", "1"}}, "no order"),
+    ],
+)
+def test_an_argument_that_would_lose_its_meaning_is_refused(options, advice, temporary):
+    with pytest.raises(lockstep.UsageError, match=advice):
+        lockstep.pagerank(ROWS, **options)
+
+
+def test_numbers_do_not_choose_the_columns_of_a_file(temporary):
+    with pytest.raises(lockstep.UsageError, match="from 1"):
+        lockstep.wcc("edges.tsv", columns=[1, 2])
