@@ -1,5 +1,6 @@
 """Python's values as the command's options. A value that would lose its meaning on the way is refused."""
 
+import os
 from collections.abc import Iterable, Mapping, Set
 from numbers import Integral, Real
 from typing import Any
@@ -94,6 +95,8 @@ def _spelt(name: str, value: object) -> str:
         return str(value).lower()
     if isinstance(value, Integral | str):
         return str(value)
+    if isinstance(value, os.PathLike):
+        return os.fsdecode(value)
     if isinstance(value, Real):
         # A narrower float would be printed with too few digits to be read back as the same number.
         return repr(float(value))

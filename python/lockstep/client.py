@@ -96,7 +96,7 @@ class Client:
         names = parameters.keys() & Options.__annotations__.keys() - declared
         options = cast(Options, {name: parameters.pop(name) for name in names})
         if isinstance(program, Program):
-            parameters = program.take(parameters)
+            parameters = {name: it for name, it in program.take(parameters).items() if name in parameters}
         with tempfile.TemporaryDirectory(prefix="lockstep-") as folder:
             if isinstance(program, Program):
                 program.compile(file := os.path.join(folder, "program.so"))

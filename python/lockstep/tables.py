@@ -4,6 +4,7 @@ Nothing here chooses among named columns or judges ids. The engine does, so tabl
 of rules.
 """
 
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -46,6 +47,8 @@ def rows_of(table: Table, role: Role, columns: Columns) -> list[tuple[Any, ...]]
     No engine is there to choose among columns, so they must have the role's own names or be chosen.
     """
     with _reading(table, role):
+        if isinstance(table, str | os.PathLike):
+            raise ValueError("an uncompiled run reads no files; read it into a table first")
         rows = _open(table, role, columns).read_all()
         names = columns or role.names[: max(rows.num_columns, role.required)]
         if not columns and sorted(rows.column_names) != sorted(names):
