@@ -51,7 +51,7 @@ class Job:
         if len(self.initial) < len(rows[INITIAL]) or None in self.initial.values():
             raise UsageError("`initial` must have one row for each id, with a number in it")
         for its_edges in self.edges.values():
-            its_edges.sort(key=lambda edge: (edge.target, FLOAT.bits(edge.weight)))
+            its_edges.sort(key=lambda edge: (ID.bits(edge.target), FLOAT.bits(edge.weight)))
         self.values = {vertex: program.value.zero() for vertex in sorted(self.edges)}
         self.awake = set(self.edges)
         self.superstep = 0

@@ -49,7 +49,7 @@ class Vertex(Protocol[Value, Sent]):
 
     @property
     def edges(self) -> Sequence[Edge]:
-        """The out-edges, in ascending order of target.
+        """The out-edges, in ascending order of target, with ids compared as unsigned numbers.
 
         A program that reads them keeps all of a vertex's edges on one worker, however many there are.
         """
