@@ -53,7 +53,13 @@ def as_stream(data: Any, role: Role, columns: Columns) -> ArrowStream:
     if is_a(data, "pandas", "Series"):
         return _from_series(data, role, columns)
     if is_a(data, "polars", "LazyFrame"):
-        return data.collect()
+        data = data.collect()
+    # Polars gives these names to the columns of an array, so such a frame is read as an array is.
+    if is_a(data, "polars", "DataFrame") and data.columns == [f"column_{nth}" for nth in range(data.width)]:
+        if not columns:
+            _check_shape(data.height, data.width, role)
+        if not set(columns or ()) & set(data.columns):
+            return _unnamed(data.get_columns(), role, columns)
     if is_a(data, "polars", "Series") or isinstance(data, pa.Array | pa.ChunkedArray):
         return _unnamed([data], role, columns)
     if is_a(data, "pandas", "MultiIndex"):
@@ -241,9 +247,8 @@ def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:
             "`networkx.from_pandas_adjacency(it, networkx.DiGraph)`, and otherwise choose `columns` from "
             f"{list(frame.columns)}"
         )
-    if not columns and is_numbered and (role is EDGES and index.nlevels == 1 or has_default_index(frame)):
-        if has_default_index(frame):
-            _check_shape(len(frame), len(values), role)
+    if not columns and is_numbered and (index.names == [None] if role is EDGES else has_default_index(frame)):
+        _check_shape(len(frame), len(values), role)
         return _unnamed(values, role, None)
     named = list(zip(frame.columns, values, strict=True))
     for level, name in enumerate(index.names):

@@ -114,6 +114,9 @@ UNCLEAR = {
     "long tuples": ([(0, 1, 2, 3), (1, 2, 3, 0)], "4 fields"),
     "dense frame": (pandas.DataFrame(ADJACENCY, [7, 8, 9], [7, 8, 9]), "from_pandas_adjacency"),
     "2 x E frame": (pandas.DataFrame([[0, 1, 2], [1, 2, 0]]), "2 x 3"),
+    "labelled rows": (pandas.DataFrame([[0, 1, 2], [1, 2, 0]], ["src", "dst"]), "2 x 3"),
+    "dense polars": (polars.DataFrame(ADJACENCY), "csr_array"),
+    "2 x E polars": (polars.DataFrame(numpy.array([[0, 1, 2], [1, 2, 0]])).lazy(), "2 x 3"),
     "masked": (numpy.ma.masked_equal([[1, 2, 0]] * 4, 0), "masked"),
     "neighbours": ({1: [2, 3], 2: [3, 1]}, "networkx.DiGraph"),
     "nested": (FRAME.to_dict(), "networkx.DiGraph"),
@@ -143,8 +146,17 @@ def test_what_could_mean_another_graph_is_refused_with_advice(kind, temporary):
 def test_the_advice_on_an_array_gives_each_of_its_meanings(cluster):
     it = numpy.array([[0, 2], [1, 3]])
     assert cluster.bfs(it, 1, columns=[0, 1]).to_dict()[3] == 1
+    for columns in [0, 1], ["column_0", "column_1"]:
+        assert cluster.bfs(polars.DataFrame(it), 1, columns=columns).to_dict()[3] == 1
     assert cluster.bfs(dict(source=it[0], target=it[1]), 2).to_dict()[3] == 1
     assert cluster.sssp(sparse.csr_array(it), 0).to_dict() == {0: 0, 1: 2}
+
+
+def test_a_named_index_counts_beside_numbered_columns():
+    frame = FRAME.set_index("src").set_axis([0, 1], axis=1)
+    with pytest.raises(lockstep.UsageError, match=r"from \['0', '1', 'src'\]"):
+        total_weight.run_uncompiled(frame)
+    assert total_weight.run_uncompiled(frame, columns=["src", 0, 1]) == {1: 11, 2: 0, 3: 3}
 
 
 def test_an_uncompiled_run_does_not_choose_among_columns():
