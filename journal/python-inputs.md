@@ -39,7 +39,7 @@ It now differs for none. Rust programs had the same fault.
 | Option | Cost |
 |---|---|
 | Sort a vertex's edges in each call | A program that reads one edge of a hub would pay for all of them |
-| Sort every index of edges by sender | Built-in programs would pay for an order that they never see |
+| Sort every index of edges by sender | Programs that never read their edges would pay for an order that they do not see |
 | **Build the index in order of target, only for programs that read their edges** | Chosen. It merges a block's 17 classes of rows, and needs no more memory |
 
 These are seconds of computing on 4.1 million edges, for three runs of a development build on a very busy machine. They show only
@@ -49,6 +49,15 @@ that neither change costs a multiple.
 |---|---|---|
 | Three supersteps of records without a combiner | 3.40, 2.88, 2.94 | 3.09, 3.13, 3.78 |
 | One superstep that reads every edge | 0.25, 0.23, 0.22 | 0.26, 0.25, 0.36 |
+
+Of the built-in programs only `pagerank --weighted` reads its edges, to add up their weights, so it pays for the merge once, in
+superstep 0. Plain PageRank does not reach the merge. These are seconds of computing for 20 iterations on 8.3 million edges,
+under the same conditions.
+
+| Program | Before | After |
+|---|---|---|
+| `pagerank` | 0.52, 0.46, 0.55 | 0.65, 0.50, 0.58 |
+| `pagerank --weighted` | 0.98, 0.78, 0.88 | 1.14, 0.99, 1.25 |
 
 ## A second pass over the messages
 
