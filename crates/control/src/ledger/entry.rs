@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState, JobStatus,
-    PreparedGraph, Rank, SavedFile, Term, WorkerInfo,
+    Attempt, Build, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState,
+    JobStatus, PreparedGraph, Rank, Reading, SavedFile, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,11 +67,16 @@ pub struct Start {
     pub listing: String,
     /// If the input is one.
     pub prepared: Option<PreparedGraph>,
+    /// Which columns the listing took for what.
+    pub reading: Box<Reading>,
     pub partitions: u32,
     pub workers: u32,
     pub min_workers: u32,
     /// The most workers that the cluster had had at once.
     pub cluster_workers: u32,
+    /// The build of the coordinator that listed the input. Every member of every attempt has it, so the listing, the
+    /// saved graph, the checkpoints and the messages are all read by the code that wrote them.
+    pub build: Build,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,21 +1,24 @@
 //! The input as it was when the job began, and its division into splits.
 
+mod checks;
 pub(crate) mod find;
+mod look;
 mod split;
 
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
-use lockstep_protocol::{Ids, InputSpec, PreparedGraph};
+use lockstep_protocol::{Ids, InputSpec, PreparedGraph, Reading};
 use lockstep_store::Object;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::checks::Role;
 use self::find::FileSet;
+use self::look::Look;
 pub use self::split::Split;
 use crate::bvgraph::BvGraph;
 use crate::file::damaged;
 use crate::file::encoding::Encoding;
 use crate::reader::batch::Content;
-use crate::text::dimacs;
 use crate::{Error, Result, initial, prepared};
 
 /// Two ids of seven digits, a separator and a newline.
@@ -29,6 +32,7 @@ pub struct Listing {
     pub(crate) initial: Option<FileSet>,
     /// If there is one, the edges and vertices are those of its base.
     pub(crate) lift: Option<Lift>,
+    pub(crate) look: Look,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,12 +45,13 @@ pub(crate) enum Edges {
 
 impl Listing {
     /// Fails if the edges are missing or have no bytes, or if the vertices or initial values are missing.
+    /// It also fails if the first rows of an input cannot be read, or do not settle which column is which.
     /// Of a graph in WebGraph's format, this reads all of the offsets, or else all of the graph.
     pub fn list(input: &InputSpec) -> Result<Listing> {
         let recipe = Recipe::from_url(&input.edges)?;
         let edges = match recipe.as_ref().map(Recipe::base) {
-            None => find_edges(&input.edges)?,
-            Some(Base::Files { url, .. }) => find_edges(url)?,
+            None => find_edges(&input.edges, input)?,
+            Some(Base::Files { url, .. }) => find_edges(url, input)?,
             Some(Base::Generated(spec)) => Edges::Generated(*spec),
         };
         if let Edges::Prepared(folder) = &edges {
@@ -65,16 +70,25 @@ impl Listing {
             let url = &graph.sets[0].url;
             return Err(Error::BadInput(format!("{url} is in WebGraph's format; a base must be edge files")));
         }
-        let may_hold_strings = recipe.is_none()
-            && matches!(&edges, Edges::Files(set) if !set.files.iter().any(|file| dimacs::is_named(&file.path)));
+        let may_hold_strings = recipe.is_none() && matches!(&edges, Edges::Files(_));
         if input.ids == Ids::String && !may_hold_strings {
             let url = &input.edges;
             return Err(Error::BadInput(format!("the ids of {url} are numbers; leave out --ids string")));
         }
-        let vertices = input.vertices.as_deref().map(|url| existing(FileSet::find(url)?)).transpose()?;
-        let initial = input.initial.as_deref().map(|url| existing(FileSet::find(url)?)).transpose()?;
+        let beside_edges = |url: &Option<String>, role| {
+            url.as_deref().map(|url| find_beside(&edges, url, role, input)).transpose()
+        };
+        let vertices = beside_edges(&input.vertices, Role::Vertices)?;
+        let initial = beside_edges(&input.initial, Role::Initial)?;
         initial.iter().try_for_each(initial::check_complete)?;
-        Ok(Listing { edges, vertices, initial, lift: recipe.and_then(|recipe| recipe.lift()) })
+        let lift = recipe.and_then(|recipe| recipe.lift());
+        let listing = Listing { edges, vertices, initial, lift, look: Look::default() };
+        Ok(Listing { look: Look::at(&listing, input)?, ..listing })
+    }
+
+    /// Which columns were taken for what, and the first edge.
+    pub fn reading(&self) -> Reading {
+        self.look.reading()
     }
 
     /// If the input is one.
@@ -207,8 +221,8 @@ impl Listing {
     }
 }
 
-fn find_edges(url: &str) -> Result<Edges> {
-    let set = FileSet::find(url)?;
+fn find_edges(url: &str, input: &InputSpec) -> Result<Edges> {
+    let (set, all) = FileSet::find_among(url)?;
     if let Some(graph) = BvGraph::among(&set)? {
         return Ok(Edges::BvGraph(graph));
     }
@@ -219,7 +233,19 @@ fn find_edges(url: &str) -> Result<Edges> {
     if set.files.iter().all(|file| file.bytes == 0) {
         return Err(Error::BadInput(format!("{url} is empty; a graph needs at least one edge")));
     }
+    checks::check(&set, &all, Role::Edges, input)?;
     Ok(Edges::Files(set))
+}
+
+/// Finds the vertices or initial values that go with `edges`.
+fn find_beside(edges: &Edges, url: &str, role: Role, input: &InputSpec) -> Result<FileSet> {
+    let (set, all) = FileSet::find_among(url)?;
+    let set = existing(set)?;
+    checks::check(&set, &all, role, input)?;
+    if let Edges::Files(edges) = edges {
+        checks::check_apart(edges, &set, role)?;
+    }
+    Ok(set)
 }
 
 fn existing(set: FileSet) -> Result<FileSet> {

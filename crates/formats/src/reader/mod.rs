@@ -2,7 +2,8 @@
 
 pub(crate) mod batch;
 pub(crate) mod columns;
-mod opened;
+pub(crate) mod names;
+pub(crate) mod opened;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -12,14 +13,15 @@ use lockstep_protocol::InputSpec;
 use lockstep_store::Store;
 
 use self::batch::{Batch, Content, NumberOf, Sink, Weights};
-use self::columns::Request;
+use self::columns::{Choice, Request, Table};
 use self::opened::{Opened, RecentFiles};
 use crate::bvgraph::BvGraph;
 use crate::file::encoding::Encoding;
 use crate::file::{InputFile, damaged};
 use crate::listing::Edges;
 use crate::listing::find::{self, FileSet};
-use crate::text::dimacs;
+use crate::recognise::Format;
+use crate::text::declared::Wanted;
 use crate::{Error, Listing, Result, Split, generated, parquet, prepared, text};
 
 /// Reads the splits of one listing, from any number of threads.
@@ -27,6 +29,9 @@ pub struct Reader {
     edges: EdgeSource,
     vertices: Option<Source>,
     lift: Option<Lift>,
+    input: InputSpec,
+    /// Whether the caller will stop after the first batch.
+    pub(crate) is_glance: bool,
 }
 
 enum EdgeSource {
@@ -45,7 +50,7 @@ struct Source {
 
 impl Reader {
     pub fn new(listing: &Listing, input: &InputSpec, weights: Weights) -> Result<Reader> {
-        let names = input.columns.clone();
+        let names = &input.columns;
         if !matches!(names.len(), 0 | 2 | 3) {
             return Err(Error::BadInput(format!(
                 "--columns takes the names of the source, the target and optionally the weight, not {names:?}"
@@ -59,9 +64,8 @@ impl Reader {
                 recent: RecentFiles::default(),
             })
         };
-        let edges = Request { content: Content::Edges, weights, names, header: input.header };
-        // What the user says about the edges' header must not cost a list of vertices its first id.
-        let vertices = Request { content: Content::Vertices, weights, names: Vec::new(), header: None };
+        let edges = Request::new(Table::Edges, input, weights, listing.look.edges.as_ref());
+        let vertices = Request::new(Table::Vertices, input, weights, listing.look.vertices.as_ref());
         Ok(Reader {
             edges: match &listing.edges {
                 Edges::Files(set) => EdgeSource::Files(source(set, edges)?),
@@ -73,6 +77,8 @@ impl Reader {
             },
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
             lift: listing.lift,
+            input: input.clone(),
+            is_glance: false,
         })
     }
 
@@ -86,7 +92,8 @@ impl Reader {
     }
 
     /// Gives `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
-    /// and their boundaries depend only on the split. `undirected` is left to the caller.
+    /// and their boundaries depend only on the split. `undirected` is left to the caller, who is
+    /// then given only one direction of the edges of a symmetric matrix.
     ///
     /// After an error, discard what the split gave: a checksum may come after the rows that it covers.
     pub fn read(&self, split: &Split, sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>) -> Result<()> {
@@ -107,7 +114,22 @@ impl Reader {
         self.read_base(split, Some(number_of), sink)
     }
 
-    fn read_base(&self, split: &Split, strings: Option<NumberOf<'_>>, sink: &mut Sink<'_>) -> Result<()> {
+    /// The columns that were chosen in the first file of this content that has been read.
+    pub(crate) fn first_choice(&self, content: Content) -> Option<Choice> {
+        let source = match (content, &self.edges) {
+            (Content::Edges, EdgeSource::Files(source)) => source,
+            (Content::Edges, _) => return None,
+            (Content::Vertices, _) => self.vertices.as_ref()?,
+        };
+        source.request.first_choice.get().cloned()
+    }
+
+    pub(crate) fn read_base(
+        &self,
+        split: &Split,
+        strings: Option<NumberOf<'_>>,
+        sink: &mut Sink<'_>,
+    ) -> Result<()> {
         let Source { store, set, request, recent } = match (split.content, &self.edges) {
             (Content::Edges, EdgeSource::Generated(graph, weights)) => {
                 generated::read(graph, *weights, split, sink);
@@ -121,29 +143,31 @@ impl Reader {
             (Content::Vertices, _) => self.vertices.as_ref().expect("the split is of this reader's listing"),
         };
         let object = set.files[split.file].clone();
-        let file = InputFile { store: store.clone(), url: set.url_of(&object), object };
+        let file =
+            InputFile { store: store.clone(), url: set.url_of(&object), object, is_glance: self.is_glance };
 
         let opened = match split.pieces {
             1 => Arc::new(Opened::read(&file, true)?),
             _ => recent.open(split.file, &file)?,
         };
-        let (encoding, first_bytes) = match &*opened {
+        let (encoding, format, first_bytes) = match &*opened {
             Opened::Parquet(footer) => return parquet::read(file, footer, split, request, strings, sink),
-            Opened::Text { encoding, first_bytes } => (*encoding, first_bytes.clone()),
+            Opened::Text { encoding, format, first_bytes } => (*encoding, *format, first_bytes.clone()),
         };
-        let is_dimacs = split.content == Content::Edges && dimacs::is_named(&file.object.path);
+        format.check_use(&file.url, split.content, &self.input)?;
         let range = file.in_grains(split.share_of(file.object.bytes));
-        match (encoding, Encoding::from_name(&file.object.path)) {
-            (Encoding::Plain, Encoding::Plain) if is_dimacs => {
-                dimacs::read_plain(&file, first_bytes, range, request.weights, sink)
+        let (is_plain, named) = (encoding == Encoding::Plain, Encoding::from_name(&file.object.path));
+        match format {
+            _ if is_plain && named != Encoding::Plain => {
+                Err(damaged(&file.url, named, "it starts as none does"))
             }
-            (Encoding::Plain, Encoding::Plain) => {
-                text::read_plain(&file, first_bytes, range, request, strings, sink)
-            }
-            (Encoding::Plain, named) => Err(damaged(&file.url, named, "it starts as none does")),
             // If its name hid the compression, the file was cut into pieces; the first then takes it all.
-            _ if split.piece > 0 => Ok(()),
-            _ if is_dimacs => dimacs::read_compressed(&file, encoding, first_bytes, request.weights, sink),
+            _ if !is_plain && split.piece > 0 => Ok(()),
+            Format::Declared(declared) => {
+                let wanted = Wanted { weights: request.weights, is_undirected: self.input.undirected };
+                declared.read(&file, encoding, first_bytes, range, wanted, sink)
+            }
+            _ if is_plain => text::read_plain(&file, first_bytes, range, request, strings, sink),
             _ => text::read_compressed(&file, encoding, first_bytes, request, strings, sink),
         }
     }

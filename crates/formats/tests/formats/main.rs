@@ -1,13 +1,18 @@
 //! The crate through its public interface, on real files.
 
 mod bvgraph;
+mod columns;
 mod compressed;
 mod dimacs;
+mod folders;
+mod foreign;
 mod generated;
 mod initial;
 mod listing;
+mod matrix_market;
 mod output;
 mod parquet;
+mod random_tables;
 mod splits;
 mod strings;
 mod support;
