@@ -25,12 +25,14 @@ class LoadOptions(TypedDict, total=False):
     """Count each edge in the other direction too."""
     columns: Sequence[str | int]
     """The names of the source, the target and perhaps the weight. Unnamed columns go by number, from 0."""
+    vertex_column: str | int
+    """The column of `vertices` that holds the ids."""
     ids: Literal["number", "string"]
     """What the ids are. By default, numbers, unless the edges are a table of strings."""
     header: bool
     """Whether text files begin with a header. By default, that is judged by the line."""
     quotes: bool
-    """Whether text files are quoted as in CSV. By default, that is judged by the delimiter."""
+    """Whether text files are quoted as in CSV. By default they are, unless that is in doubt."""
     workers: int
     """How many workers share the job. By default, all."""
     min_workers: int
@@ -48,6 +50,8 @@ class Options(LoadOptions, total=False):
     """A new or empty folder in which to keep the result. By default, it lasts as long as the `Result`."""
     initial: Data
     """For PageRank and other programs that can start from given values: a table, a dict or a `Result`."""
+    initial_columns: Sequence[str | int]
+    """The columns of `initial` that hold the ids and the values."""
     checkpoint_every: int
     """Supersteps between checkpoints, or 0 for none. By default, by their measured cost."""
     strict: bool
@@ -60,9 +64,11 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
         raise UsageError(
             f"there is no option {min(unknown)!r}; there are {', '.join(Options.__annotations__)}"
         )
-    header, ids = flag("header", options.get("header")), options.get("ids")
+    header, quotes, undirected = (
+        flag(name, options.get(name)) for name in ("header", "quotes", "undirected")
+    )
+    ids = options.get("ids")
     columns = {role: column_names(role.option, options.get(role.option)) for role in inputs.ROLES}
-    undirected = flag("undirected", options.get("undirected"))
     graph = graphs.unpack(graphs.Graph(edges, options.get("vertices"), undirected), columns[inputs.EDGES])
     urls, table_names = {}, {}
 
@@ -96,8 +102,8 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
             strict=options.get("strict"),
             header=header,
             no_header=header is False,
-            quotes=options.get("quotes"),
-            no_quotes=options.get("quotes") is False,
+            quotes=quotes,
+            no_quotes=quotes is False,
         )
         progress = Progress(options.get("progress"))
         try:

@@ -277,3 +277,38 @@ def test_an_argument_that_would_lose_its_meaning_is_refused(options, advice, tem
 def test_numbers_do_not_choose_the_columns_of_a_file(temporary):
     with pytest.raises(lockstep.UsageError, match="from 1"):
         lockstep.wcc("edges.tsv", columns=[1, 2])
+
+
+PEOPLE = pandas.DataFrame({"age": [30, 41], "person": [7, 1], "wealth": [0.5, 0.25]})
+
+
+@pytest.mark.parametrize(
+    "edges, options, advice",
+    [
+        (FRAME.set_axis(["a", "b", "c"], axis=1), {}, '"a", "b", "c".*`columns="SOURCE,TARGET'),
+        ({"a": ["b", "c"], "b": ["c", "a"]}, {}, '`columns="SOURCE,TARGET'),
+        (networkx.DiGraph([(1, 2, {"year": 1999})]), {}, '"year".*`columns="source,target"`'),
+        (ROWS, {"vertices": PEOPLE}, '"age", "person".*`vertex_column="ID"`'),
+        (ROWS, {"vertices": PEOPLE[["age"]].set_axis([7, 8])}, '"age", "row label"'),
+        (ROWS, {"initial": PEOPLE}, '"age", "person".*`initial_columns="ID,VALUE"`'),
+    ],
+)
+def test_the_engine_refuses_unclear_names_with_advice_in_python(edges, options, advice, cluster):
+    with pytest.raises(lockstep.JobError, match=advice):
+        cluster.pagerank(edges, weighted=True, **options)
+
+
+@pytest.mark.parametrize("people", [PEOPLE, PEOPLE.set_index("person")])
+def test_the_columns_of_vertices_and_initial_values_are_chosen_by_name(people, cluster):
+    expected = {1: 0.25, 2: -1, 3: -1, 7: 0.5}
+    chosen = {"vertex_column": "person", "initial_columns": ["person", "wealth"]}
+    given = {"vertices": people, "initial": people, **chosen}
+    assert cluster.run(starts, ROWS, **given).to_dict() == starts.run_uncompiled(ROWS, **given) == expected
+    known = people.rename(columns={"person": "id", "wealth": "value"}).rename_axis(index={"person": "id"})
+    assert cluster.run(starts, ROWS, vertices=known, initial=known).to_dict() == expected
+
+
+@pytest.mark.parametrize("quotes, source", [(True, "a"), (False, '"a"')])
+def test_quotes_are_passed_on(quotes, source, cluster, tmp_path):
+    (file := tmp_path / "edges.tsv").write_text('"a"\tb\n')
+    assert cluster.wcc(file, ids="string", header=False, quotes=quotes).to_dict().keys() == {source, "b"}
