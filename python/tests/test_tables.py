@@ -43,8 +43,13 @@ def test_a_path_is_a_graph_and_its_options_are_passed_on(tmp_path):
 
 
 def test_the_index_of_a_frame_is_not_taken_for_weights():
-    frame = pandas.DataFrame([(1, 2), (2, 3)], index=pandas.Index([70, 11], name="row"))
-    assert lockstep.sssp(frame, numpy.int64(1), workers=1).to_dict() == {1: 0.0, 2: 1.0, 3: 2.0}
+    frame, expected = pandas.DataFrame([(1, 2), (2, 3), (3, 1)], index=[70, 11, 5]), {1: 0.0, 2: 1.0, 3: 2.0}
+    assert lockstep.sssp(frame, numpy.int64(1), workers=1).to_dict() == expected
+    # An index with a name could hold the sources, so the columns must be chosen.
+    named = frame.rename_axis("row")
+    with pytest.raises(lockstep.JobError, match='"0", "1", "row"'):
+        lockstep.sssp(named, 1, workers=1)
+    assert lockstep.sssp(named, 1, columns=[0, 1], workers=1).to_dict() == expected
 
 
 def test_only_the_named_columns_are_read():
