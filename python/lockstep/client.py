@@ -12,7 +12,7 @@ from .definition import Program
 from .errors import UsageError
 from .job import Data, LoadOptions, Options
 from .result import PreparedGraph, Result
-from .storage import Location, absolute_url
+from .storage import Location, absolute_url, output_url
 
 Id = int | str
 
@@ -106,7 +106,7 @@ class Client:
 
         It is laid out for `program`. The default suits PageRank too, and any program gets the right answer.
         """
-        url = absolute_url(output)
+        url = output_url(output)
         words = ["prepare", f"--for={program}"]
         return PreparedGraph(url, job.run(self._cluster, words, edges, {**options, "output": url}))
 
@@ -115,14 +115,15 @@ class Client:
         if options.get("output") is None:
             scratch = cluster.scratch()
             options = {**options, "output": f"{scratch.url}/result"}
+        url = output_url(options["output"])
         try:
-            report = job.run(cluster, ["run", *program_words], edges, options)
+            report = job.run(cluster, ["run", *program_words], edges, {**options, "output": url})
         except BaseException:
             # The traceback may keep `scratch` alive for long.
             if scratch:
                 scratch.remove()
             raise
-        return Result(absolute_url(options["output"]), report, scratch)
+        return Result(url, report, scratch)
 
 
 class Connection(Client):

@@ -30,6 +30,14 @@ def absolute_url(location: Location) -> str:
     return url.rstrip("/") if "://" in url else os.path.abspath(os.path.expanduser(url))
 
 
+def output_url(location: Location) -> str:
+    """Gives the real name of an output folder, which stays right if a link to it is pointed elsewhere."""
+    url = absolute_url(location)
+    if url.startswith("file://"):
+        return os.path.realpath(url.removeprefix("file://"))
+    return url if "://" in url else os.path.realpath(os.path.expanduser(location))
+
+
 def locate(url: str) -> tuple[fs.FileSystem, str]:
     """Gives the file system of an absolute URL, and the path within it."""
     scheme, _, path = url.partition("://") if "://" in url else ("file", "", url)

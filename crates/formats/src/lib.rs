@@ -27,6 +27,7 @@ mod text;
 
 pub use error::{Error, Result};
 pub use initial::{InitialReader, InitialSplit};
+pub use listing::find::would_include;
 pub use listing::{Listing, Split};
 pub use output::export::{ExportError, Files, Share, export};
 pub use output::{

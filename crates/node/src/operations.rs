@@ -13,6 +13,7 @@ use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_formats::Listing;
 use lockstep_store::{Error, Store};
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
 use crate::{connection, host};
 
@@ -99,6 +100,7 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
         StoreCall::Publish { to } => store.publish(path, &to)?,
         StoreCall::Delete => store.delete(path)?,
         StoreCall::DeleteFolder => store.delete_folder(path)?,
+        StoreCall::DeleteOwn(owned) => store.delete_own(path, owned)?,
         StoreCall::RemoveFolderIfEmpty => store.remove_folder_if_empty(path)?,
     }
     Ok(Answer::Done)
@@ -114,15 +116,20 @@ fn input_error(error: lockstep_formats::Error) -> Error {
 /// Finds what a listing of objects cannot show. A folder that does not exist yet is fine.
 fn check_output_folder(folder: &Path) -> Result<(), Error> {
     let refuse = |why: &str| Err(Error::Refused(format!("the output {} {why}", folder.display())));
-    let metadata = match fs::metadata(folder) {
+    let metadata = match fs::symlink_metadata(folder) {
         Ok(metadata) => metadata,
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         Err(error) => return refuse(&format!("cannot be used: {error}")),
     };
     let parent = folder.parent().and_then(|parent| fs::metadata(parent).ok());
-    if !metadata.is_dir() {
+    // A bind mount has its parent's device, but no hard link can cross it either.
+    let is_mount_root = statx(CWD, folder, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+    if metadata.is_symlink() {
+        refuse("is a link on the coordinator's machine, so it cannot be claimed; name the link's target")
+    } else if !metadata.is_dir() {
         refuse("is a file; name a folder that is empty or does not exist")
-    } else if parent.is_some_and(|parent| parent.dev() != metadata.dev()) {
+    } else if is_mount_root || parent.is_some_and(|parent| parent.dev() != metadata.dev()) {
         refuse("is a mount point, but parts are staged beside the output; name a folder in it")
     } else if fs::read_dir(folder).into_iter().flatten().flatten().any(|entry| entry.path().is_dir()) {
         refuse("is not empty; empty it, or choose another folder")

@@ -80,7 +80,7 @@ impl JobId {
         ))
     }
 
-    /// In the store. It is deleted when the job has ended.
+    /// In the store. What the cluster wrote there is deleted when the job has ended.
     pub fn folder(&self) -> String {
         format!("{}/{self}", Self::FOLDER)
     }

@@ -6,6 +6,7 @@
 use lockstep_formats::Listing;
 use lockstep_protocol::InputSpec;
 use lockstep_store::bundle::{BundleReader, BundleWriter};
+use lockstep_store::outputs::check_outside;
 use lockstep_store::{Pace, Store};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -30,6 +31,7 @@ pub(crate) fn get_or_compute(
     let folder = Store::open(cache_url)?;
     match read(&folder, &name) {
         Err(lockstep_store::Error::NotFound(_) | lockstep_store::Error::Corrupt(_)) => {
+            check_outside("the cache", cache_url)?;
             let answer = compute()?;
             write(&folder, &name, &answer)?;
             Ok(answer)

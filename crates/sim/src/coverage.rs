@@ -32,6 +32,7 @@ sightings! {
     StaleFrameInItsRound, SleeperLeftFile,
     // Other answers and ends.
     SubmitRetried, QueueFull, OutputRefused, Stopping, Cancelled, CancelCameTooLate, LostRaceForOutput,
+    LostRaceToPublish,
     FailedOnChangedInput, FailedForMemory, FailedForWorkers, FailedOnBreakdowns,
 }
 

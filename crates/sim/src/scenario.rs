@@ -11,6 +11,10 @@ use crate::world::{Dice, millis, seconds};
 
 pub const INPUTS: &str = "/in";
 pub const OUTPUTS: &str = "/out";
+/// A link to the output folder `/out/0`, which no coordinator can tell from a folder.
+pub const LINK: &str = "/out/latest";
+/// A folder inside that output folder.
+const INNER: &str = "/out/0/inner";
 pub const STORES: [&str; 2] = ["/first", "/second"];
 
 /// So a worker of n + 1 MiB holds n partitions. A small job has 16 for each of its workers.
@@ -160,6 +164,9 @@ impl Scenario {
         if theme == Sleeper || has_second_cluster {
             let is_rival = theme != Sleeper && dice.one_in(2);
             scenario.add_job(dice, has_second_cluster.into(), 0, (!is_rival).then_some(0));
+            if is_rival && let Some(output) = dice.pick(&[None, Some(LINK), Some(LINK), Some(INNER)]) {
+                scenario.jobs.last_mut().expect("a job was added").spec.output = output.to_owned();
+            }
         }
         scenario
     }
@@ -169,10 +176,11 @@ impl Scenario {
         self.jobs.iter().position(|job| job.spec.input == spec.input).expect("each job has its own input")
     }
 
-    /// Whether another job races this one for its output folder.
+    /// Whether another job races this one for its output folder, or for one above or inside it.
     pub fn has_rival(&self, job: usize) -> bool {
         let plan = &self.jobs[job];
-        let is_racing = |other: &&JobPlan| other.spec.output == plan.spec.output && other.follows.is_none();
+        let is_racing =
+            |other: &&JobPlan| other.outermost_output() == plan.outermost_output() && other.follows.is_none();
         self.jobs.iter().filter(is_racing).count() > 1
     }
 
@@ -236,7 +244,21 @@ fn prepared_graph(dice: &Dice) -> PreparedGraph {
     }
 }
 
+/// Replaces [`LINK`] in a path by its target.
+pub fn real_path(path: &str) -> String {
+    path.strip_prefix(LINK).map_or_else(|| path.to_owned(), |rest| format!("{OUTPUTS}/0{rest}"))
+}
+
 impl JobPlan {
+    /// The folder right under [`OUTPUTS`] that is the job's output or holds it.
+    pub fn outermost_output(&self) -> String {
+        self.real_output().trim_end_matches("/inner").to_owned()
+    }
+
+    pub fn real_output(&self) -> String {
+        real_path(&self.spec.output)
+    }
+
     /// Whether a job with so many partitions takes those of its input as they are.
     pub fn uses_prepared(&self, partitions: u32) -> bool {
         self.prepared.is_some_and(|graph| !graph.layout.both_ways && graph.partitions == partitions)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{Object, Result};
+use crate::{Object, Owned, Result};
 
 pub(crate) trait Backend: Send + Sync {
     fn get(&self, path: &str) -> Result<Bytes>;
@@ -25,6 +25,7 @@ pub(crate) trait Backend: Send + Sync {
     fn publish(&self, from: &str, to: &str) -> Result<()>;
     fn delete(&self, path: &str) -> Result<()>;
     fn delete_folder(&self, folder: &str) -> Result<()>;
+    fn delete_own(&self, folder: &str, owned: Owned) -> Result<()>;
     fn remove_folder_if_empty(&self, folder: &str) -> Result<()>;
     fn background_time(&self) -> Duration {
         Duration::ZERO
@@ -42,4 +43,24 @@ pub(crate) enum Existing {
 pub(crate) trait Upload: Send {
     fn write(&mut self, bytes: &[u8]) -> Result<()>;
     fn finish(self: Box<Self>) -> Result<()>;
+}
+
+/// Compares two objects piece by piece. It is the last resort for telling whether one is a copy of the other.
+pub(crate) fn have_same_bytes(backend: &dyn Backend, paths: [&str; 2]) -> Result<bool> {
+    const PIECE_BYTES: u64 = 1 << 20;
+    let (first, second) = (backend.head(paths[0])?, backend.head(paths[1])?);
+    if first.bytes != second.bytes {
+        return Ok(false);
+    }
+    for start in (0..first.bytes).step_by(PIECE_BYTES as usize) {
+        let range = start..first.bytes.min(start + PIECE_BYTES);
+        let read = |object| {
+            let mut piece = Vec::with_capacity(PIECE_BYTES as usize);
+            backend.read_range(object, range.clone(), &mut piece).map(|()| piece)
+        };
+        if read(&first)? != read(&second)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

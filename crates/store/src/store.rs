@@ -12,7 +12,7 @@ use crate::backend::{Backend, Existing};
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::url::{Location, join};
-use crate::{Error, Result, Writer, atomicity};
+use crate::{Error, Owned, Result, Writer, atomicity};
 
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +163,10 @@ impl Store {
     /// Makes `to` a copy of `from` in one create-only step: a hard link, or one server-side copy (of at
     /// most 5 GiB on S3). No other name ever appears beside `to`.
     ///
+    /// It succeeds too if `to` already is a copy of this very object, so it is safe to repeat. Any other
+    /// object at `to` gives [`Error::AlreadyExists`], whatever its size. Telling them apart reads neither,
+    /// except on a store that hides inodes or drops metadata, where their bytes are compared.
+    ///
     /// Once `from` is deleted, the answer is [`Error::NotFound`] and nothing is created, however long
     /// the caller slept within this call. Only a copy that a server has already begun may still complete.
     pub fn publish(&self, from: &str, to: &str) -> Result<()> {
@@ -177,6 +181,12 @@ impl Store {
     /// Deletes everything under a folder. On a disk that includes unfinished files and the folder itself.
     pub fn delete_folder(&self, folder: &str) -> Result<()> {
         self.backend.delete_folder(self.checked(folder)?)
+    }
+
+    /// Deletes the files under a folder that the cluster wrote there, and leaves all others. On a disk it
+    /// follows no link, and also removes unfinished files and the cluster's directories that become empty.
+    pub fn delete_own(&self, folder: &str, owned: Owned) -> Result<()> {
+        self.backend.delete_own(self.checked(folder)?, owned)
     }
 
     /// Removes a directory that has nothing in it. Buckets have no directories.

@@ -3,7 +3,12 @@
 //! A URL is taken literally: nothing is percent-decoded, and `#`, `?` and `*` are ordinary characters,
 //! so odd file names and globs pass through unharmed.
 
+use std::fs;
+
 use crate::{Error, Result};
+
+/// Linux follows as many links in one path.
+const MOST_LINKS: usize = 40;
 
 /// Who serves a bucket.
 #[derive(Clone, Copy)]
@@ -58,6 +63,14 @@ pub fn absolute_url(url: &str) -> Result<String> {
     Ok(Location::parse(url)?.url())
 }
 
+/// Like [`absolute_url`], but with every symbolic link replaced by its target, which need not exist.
+pub fn real_url(url: &str) -> Result<String> {
+    match Location::parse(url)? {
+        Location::Folder(path) => follow_links(&path),
+        bucket => Ok(bucket.url()),
+    }
+}
+
 /// Splits an absolute URL into its parent's URL and its last name. `/` and a bare bucket have no parent.
 pub fn split_url(url: &str) -> Option<(String, String)> {
     let (parent, name) = url.trim_end_matches('/').rsplit_once('/')?;
@@ -78,10 +91,42 @@ fn absolute_folder(path: &str) -> Result<String> {
     let refuse = |why: &str| Error::Refused(format!("cannot make {path} absolute: {why}"));
     let absolute = std::path::absolute(path).map_err(|error| refuse(&error.to_string()))?;
     let absolute = absolute.to_str().ok_or_else(|| refuse("the working directory's name is not UTF-8"))?;
-    Ok(format!("/{}", normalise(absolute)))
+    // After a link, `..` leads to the parent of the link's target, as it does for every other program.
+    let mut folder = "/".to_owned();
+    for name in absolute.split('/') {
+        if name == ".." && fs::read_link(&folder).is_ok() {
+            folder = follow_links(&folder)?;
+        }
+        folder = format!("/{}", normalise(&format!("{folder}/{name}")));
+    }
+    Ok(folder)
 }
 
-/// Resolves `..` by the names alone, as a shell's `cd` does, because the path need not exist yet.
+/// Unlike [`fs::canonicalize`], this accepts an absolute path whose last folders do not exist yet.
+fn follow_links(path: &str) -> Result<String> {
+    let refuse = |why: &str| Error::Refused(format!("cannot follow the links in {path}: {why}; mend them"));
+    let mut ahead: Vec<String> = path.rsplit('/').map(Into::into).collect();
+    let (mut real, mut links) = (String::new(), 0);
+    while let Some(name) = ahead.pop() {
+        let next = normalise(&format!("{real}/{name}"));
+        let Ok(target) = fs::read_link(format!("/{next}")) else {
+            real = next;
+            continue;
+        };
+        links += 1;
+        if links > MOST_LINKS {
+            return Err(refuse("they form a loop"));
+        }
+        if target.is_absolute() {
+            real.clear();
+        }
+        let target = target.to_str().ok_or_else(|| refuse("a target's name is not UTF-8"))?;
+        ahead.extend(target.rsplit('/').map(Into::into));
+    }
+    Ok(format!("/{real}"))
+}
+
+/// Resolves `..` by the names alone.
 fn normalise(path: &str) -> String {
     let mut names = Vec::new();
     for name in path.split('/') {

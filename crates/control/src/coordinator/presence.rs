@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lockstep_protocol::{Beacon, CoordinatorId, Term};
-use lockstep_store::Error;
+use lockstep_store::{Error, Owned};
 
 use super::Config;
 use crate::io::{Io, Operation, Task};
@@ -175,7 +175,8 @@ async fn sweep_beacons(io: Io, config: Config) {
     let mut before = Vec::new();
     loop {
         io.sleep(config.failure_timeout * BEACON_LIFE_TIMEOUTS).await;
-        let Ok(beacons) = store.list(Beacon::FOLDER).await else { continue };
+        let Ok(mut beacons) = store.list(Beacon::FOLDER).await else { continue };
+        beacons.retain(|beacon| Owned::Beacons.has_file(&beacon.path[Beacon::FOLDER.len() + 1..]));
         for unchanged in beacons.iter().filter(|beacon| before.contains(*beacon)) {
             store.delete(&unchanged.path).await.ok();
         }

@@ -6,6 +6,8 @@
 //! | `history/ID` | When the job *expires*, a retention after its end. It is then no longer listed |
 //! | *Strays*: `clients/NAME`, and the code of a job that was refused | Unused for a retention, and a day at least |
 //!
+//! Only the files that the cluster wrote go, as [`Owned`] names them, so a user's stay wherever they lie.
+//!
 //! The log stays whole, so an expired job keeps its id and its last status. An id is never used again, so
 //! however late a deposed leader deletes an ended job's files, it harms no other. Ages are all read from the
 //! store's own clock, so a coordinator's may be wrong.
@@ -14,13 +16,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{Beacon, CoordinatorId, JobId, JobKey, JobSpec};
-use lockstep_store::{Error, Object};
+use lockstep_store::{Error, Object, Owned};
 use tracing::Instrument;
 
 use super::Config;
 use crate::Tick;
 use crate::io::{Io, Task};
-use crate::job::history;
 use crate::ledger::{JobRecord, Ledger};
 use crate::log::{self, Log, Ticket};
 use crate::output::{Output, claim};
@@ -65,6 +66,9 @@ struct Folder {
     is_fresh: bool,
 }
 
+/// A folder in the store, and which of the files in it are the cluster's.
+type OwnFolder = (String, Owned);
+
 impl Retention {
     pub fn new(io: &Io, coordinator: CoordinatorId) -> Retention {
         let sweep = Sweep::Due(io.now());
@@ -76,7 +80,8 @@ impl Retention {
     }
 
     pub fn clean_up_after(&mut self, config: &Config, job: &JobRecord, output: Output) {
-        let clean_up = |io| clean_up(io, config.clone(), job.folder(), output, job.key).in_current_span();
+        let folder = (job.folder(), files_of(job));
+        let clean_up = |io| clean_up(io, config.clone(), folder, output, job.key).in_current_span();
         self.cleanups.push(Task::start(&self.io, clean_up));
     }
 
@@ -108,41 +113,35 @@ impl Retention {
         };
     }
 
-    /// Gives the folders of ended jobs, and the strays. Those go object by object, since their names may yet
-    /// come into use.
-    fn condemn(&self, survey: Survey, ledger: &Ledger) -> (Vec<String>, BTreeMap<String, Folder>) {
+    /// Gives the folders whose files are due, and the code of refused jobs. That goes object by object, since
+    /// its folder may yet come into use.
+    fn condemn(&self, survey: Survey, ledger: &Ledger) -> (Vec<OwnFolder>, BTreeMap<String, Folder>) {
         let (mut folders, mut strays) = (Vec::new(), BTreeMap::new());
         for (path, folder) in survey.folders {
             let (kind, name) = path.split_once('/').expect("a surveyed folder lies in another");
-            match (kind, ledger.jobs.get(&JobId(name.to_owned()))) {
-                (JobId::FOLDER, Some(job)) => folders.extend(job.ended_at_position.map(|_| path)),
-                (JobId::HISTORY_FOLDER, Some(job)) => {
-                    let is_ours = folder.objects.iter().all(|object| history::is_saved_at(object));
-                    folders.extend((is_ours && self.has_expired(job)).then_some(path))
-                }
-                _ if folder.is_fresh || ledger.open_records().any(|job| mentions(&job.spec, &path)) => {}
-                _ if folder.objects.iter().all(|object| is_from_a_client(object)) => {
+            let mut files = folder.objects.iter().map(|object| &object[path.len() + 1..]);
+            let is_code = |file: &str| file.starts_with("code/") && Owned::Job { attempts: 0 }.has_file(file);
+            let due = match (kind, ledger.jobs.get(&JobId(name.to_owned()))) {
+                (JobId::FOLDER, Some(job)) => job.ended_at_position.map(|_| files_of(job)),
+                (JobId::HISTORY_FOLDER, Some(job)) => self.has_expired(job).then_some(Owned::History),
+                _ if folder.is_fresh || ledger.open_records().any(|job| mentions(&job.spec, &path)) => None,
+                (CLIENTS_FOLDER, _) => is_named_by_a_client(name).then_some(Owned::Client),
+                (JobId::FOLDER, None) if files.clone().all(is_code) => {
                     strays.insert(path, folder);
+                    continue;
                 }
-                _ => {}
+                _ => None,
+            };
+            if let Some(owned) = due.filter(|owned| files.any(|file| owned.has_file(file))) {
+                folders.push((path, owned));
             }
         }
         (folders, strays)
     }
 }
 
-/// Refuses a job whose own input or output would go with its folders. A checkup's output is meant to.
-pub(super) fn check_spared(config: &Config, id: &JobId, spec: &JobSpec) -> Result<(), String> {
-    for folder in [id.folder(), id.history_folder()].iter().filter(|_| spec.checkup.is_none()) {
-        let folder = format!("{}/{folder}/", config.store_url.trim_end_matches('/'));
-        if let Some(url) = urls(spec).find(|url| format!("{url}/").starts_with(&folder)) {
-            return Err(format!(
-                "{url} would be removed with {folder}, where job {id} keeps its own files; choose another \
-                 id, or a place outside the store"
-            ));
-        }
-    }
-    Ok(())
+fn files_of(job: &JobRecord) -> Owned {
+    Owned::Job { attempts: job.tally.status.attempt.0 }
 }
 
 fn urls(spec: &JobSpec) -> impl Iterator<Item = &String> {
@@ -156,13 +155,8 @@ fn mentions(spec: &JobSpec, folder: &str) -> bool {
 }
 
 /// A store may share its bucket with other things, such as somebody's `clients/acme`.
-fn is_from_a_client(object: &str) -> bool {
-    let is_hex = |name: &str, digits| name.len() == digits && name.bytes().all(|it| it.is_ascii_hexdigit());
-    match object.split('/').collect::<Vec<_>>()[..] {
-        [CLIENTS_FOLDER, name, ..] => is_hex(name, 16),
-        [JobId::FOLDER, _, "code", hash] => is_hex(hash, 32),
-        _ => false,
-    }
+fn is_named_by_a_client(name: &str) -> bool {
+    name.len() == 16 && name.bytes().all(|it| it.is_ascii_hexdigit())
 }
 
 async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<Survey, Error> {
@@ -191,10 +185,10 @@ async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<Su
     Ok(Survey { horizon, folders })
 }
 
-async fn delete(io: Io, config: Config, folders: Vec<String>, strays: BTreeMap<String, Folder>) {
+async fn delete(io: Io, config: Config, folders: Vec<OwnFolder>, strays: BTreeMap<String, Folder>) {
     let store = io.store(&config.store_url);
     for folder in folders {
-        delete_folder(&io, &config.store_url, &folder).await;
+        delete_own(&io, &config.store_url, &folder).await;
     }
     for (path, folder) in strays {
         tracing::info!("deleting {path} from the store, as nothing has used it for long");
@@ -211,17 +205,17 @@ async fn delete(io: Io, config: Config, folders: Vec<String>, strays: BTreeMap<S
 
 /// An ended job's executors may not have stopped, and an upload may outlive its executor, so what they
 /// write to is deleted once more a little later.
-async fn clean_up(io: Io, config: Config, folder: String, output: Output, key: JobKey) {
-    delete_folder(&io, &config.store_url, &folder).await;
+async fn clean_up(io: Io, config: Config, folder: OwnFolder, output: Output, key: JobKey) {
+    delete_own(&io, &config.store_url, &folder).await;
     io.sleep(config.failure_timeout).await;
-    delete_folder(&io, &config.store_url, &folder).await;
+    delete_own(&io, &config.store_url, &folder).await;
     claim::release(&io, &output, key).await.ok();
 }
 
-async fn delete_folder(io: &Io, store_url: &str, folder: &str) {
+async fn delete_own(io: &Io, store_url: &str, (folder, owned): &OwnFolder) {
     let store = io.store(store_url);
     io.await_puts(store_url, folder).await;
-    if let Err(error) = io.persist(|| store.delete_folder(folder)).await {
-        tracing::warn!("cannot delete an ended job's files: {error}");
+    if let Err(error) = io.persist(|| store.delete_own(folder, *owned)).await {
+        tracing::warn!("cannot delete the cluster's files in {folder}: {error}");
     }
 }

@@ -4,7 +4,7 @@
 //! exactly once, however late.
 
 use lockstep_protocol::{InputSpec, PreparedGraph};
-use lockstep_store::{Bytes, Error, Object};
+use lockstep_store::{Bytes, Error, Object, Owned};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,7 +21,7 @@ pub enum Operation {
     ListInput(InputSpec),
     /// Refuses if a file in this encoded listing has changed.
     CheckInput(Bytes),
-    /// Refuses an output URL that is local, and is a file, a mount point, or holds a directory.
+    /// Refuses an output URL that is local, and is a file, a link, a mount point, or holds a directory.
     CheckOutputFolder(String),
     /// Gives [`Answer::Gone`]: whether this address refuses connections.
     ProbeAddress(String),
@@ -39,6 +39,7 @@ pub enum StoreCall {
     Publish { to: String },
     Delete,
     DeleteFolder,
+    DeleteOwn(Owned),
     RemoveFolderIfEmpty,
 }
 

@@ -1,6 +1,6 @@
 //! A store as a task sees it. Each call starts one operation at once.
 
-use lockstep_store::{Bytes, Error, Object};
+use lockstep_store::{Bytes, Error, Object, Owned};
 
 use super::{Answer, Io, Operation, Pending, StoreCall};
 
@@ -52,6 +52,10 @@ impl Remote {
 
     pub fn delete_folder(&self, folder: &str) -> Pending {
         self.start(folder, StoreCall::DeleteFolder)
+    }
+
+    pub fn delete_own(&self, folder: &str, owned: Owned) -> Pending {
+        self.start(folder, StoreCall::DeleteOwn(owned))
     }
 
     pub fn remove_folder_if_empty(&self, folder: &str) -> Pending {

@@ -2,11 +2,15 @@
 //!
 //! A job writes its claim and then lists the claims, and wins only if it finds no other. Of two that
 //! race, the one that writes last is sure to see the other's, so both cannot win.
+//!
+//! The same holds for a folder and one inside it. After writing its claim, the inner job looks for claims
+//! on the folders above, and the outer job finds the inner claim when it checks that its folder is empty.
 
 use std::time::Duration;
 
 use lockstep_protocol::{JobId, JobKey};
 use lockstep_store::Error;
+use lockstep_store::outputs::{SUCCESS, if_readable, inside_finished};
 use serde::{Deserialize, Serialize};
 
 use super::Output;
@@ -32,14 +36,31 @@ pub(crate) struct Claim {
 
 struct Rival {
     key: JobKey,
-    refusal: Error,
+    holder: String,
+}
+
+impl Rival {
+    /// `claimed` is the folder that the rival holds: `output` itself, or one above it.
+    fn refusal(&self, output: &Output, claimed: &Output) -> Error {
+        let trouble = match output.url == claimed.url {
+            true => "is in use: it is claimed".to_owned(),
+            false => format!("lies in {}, which is claimed as an output", claimed.url),
+        };
+        Error::Refused(format!(
+            "the output {} {trouble} by {}; wait for that job, cancel it, or choose another folder. If its \
+             cluster is gone for good, remove {}",
+            output.url,
+            self.holder,
+            claimed.url_of(&claimed.claims())
+        ))
+    }
 }
 
 /// Says whether the folder could be claimed now, so that a doomed submission can be refused.
 pub(crate) async fn vet(io: Io, output: Output) -> Result<(), Error> {
-    io.persist(|| io.start(Operation::CheckOutputFolder(output.url.clone()))).await?;
+    check_not_nested(&io, &output).await?;
     match first_rival(&io, &output, None).await? {
-        Some(rival) => Err(rival.refusal),
+        Some(rival) => Err(rival.refusal(&output, &output)),
         None => output.check_empty(&io).await,
     }
 }
@@ -49,14 +70,17 @@ pub(crate) async fn vet(io: Io, output: Output) -> Result<(), Error> {
 pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -> Result<(), Error> {
     let (store, path) = (io.store(&output.parent_url), output.claim(key));
     let content = serde_json::to_vec(&claim).expect("a claim is plain data");
+    // The claim itself would be a change to a finished output that it lay in.
+    check_not_nested(&io, &output).await?;
     io.persist(|| store.put(&path, content.clone())).await?;
     let deadline = io.now() + RACE_PATIENCE;
     while let Some(rival) = first_rival(&io, &output, Some(key)).await? {
         if rival.key < key || io.now() >= deadline {
-            return Err(rival.refusal);
+            return Err(rival.refusal(&output, &output));
         }
         io.sleep(RACE_RECHECK).await;
     }
+    check_not_nested(&io, &output).await?;
     // Only now is it certain that no earlier holder is still publishing.
     output.check_empty(&io).await
 }
@@ -70,6 +94,44 @@ pub(crate) async fn release(io: &Io, output: &Output, key: JobKey) -> Result<(),
     // An empty directory that stays behind is untidy but harmless.
     store.remove_folder_if_empty(&output.claims()).await.ok();
     Ok(())
+}
+
+/// Refuses an output that lies in a claimed or a finished one. A job releases its claim only after it has
+/// published its marker, so looking for the claims first cannot miss both.
+async fn check_not_nested(io: &Io, output: &Output) -> Result<(), Error> {
+    let outers = output.outer_folders();
+    let list_claims = |outer: &Output| io.store(&outer.parent_url).list(&outer.claims());
+    for (outer, listing) in outers.iter().zip(ask_each(io, &outers, list_claims).await?) {
+        if listing.is_some_and(|objects| !objects.is_empty())
+            && let Some(rival) = first_rival(io, outer, None).await?
+        {
+            return Err(rival.refusal(output, outer));
+        }
+    }
+    let get_marker = |outer: &Output| io.store(&outer.parent_url).get(&format!("{}/{SUCCESS}", outer.name));
+    match outers.iter().zip(ask_each(io, &outers, get_marker).await?).find(|(_, marker)| marker.is_some()) {
+        Some((outer, _)) => Err(inside_finished(&format!("the output {}", output.url), &outer.url)),
+        None => Ok(()),
+    }
+}
+
+/// Asks about all the folders at once. Our rights often end somewhere above the output, which is no error.
+async fn ask_each<T, F>(
+    io: &Io,
+    folders: &[Output],
+    ask: impl Fn(&Output) -> F,
+) -> Result<Vec<Option<T>>, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    io.persist(|| async {
+        let mut answers = Vec::new();
+        for question in Vec::from_iter(folders.iter().map(&ask)) {
+            answers.push(if_readable(question.await));
+        }
+        answers.into_iter().collect()
+    })
+    .await
 }
 
 /// The live claim with the lowest key, other than our own. Stale ones on the way are broken.
@@ -90,13 +152,7 @@ async fn first_rival(io: &Io, output: &Output, own: Option<JobKey>) -> Result<Op
             Some(claim) => format!("job {} of the cluster at {}", claim.job, claim.store),
             None => "an unknown job".to_owned(),
         };
-        let refusal = Error::Refused(format!(
-            "the output {} is in use: it is claimed by {holder}; wait for that job, cancel it, or choose \
-             another folder. If its cluster is gone for good, remove {}",
-            output.url,
-            output.url_of(&output.claims())
-        ));
-        return Ok(Some(Rival { key, refusal }));
+        return Ok(Some(Rival { key, holder }));
     }
     Ok(None)
 }

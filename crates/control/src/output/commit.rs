@@ -2,17 +2,22 @@
 //!
 //! Any number of coordinators may run this for one commit, at once or long after: each copy is
 //! create-only, and finds nothing to copy once the staging is deleted.
+//!
+//! Two jobs may also publish into one folder, if it has two names or somebody removed a claim. So the first
+//! part is published alone, under the name that every job of its format begins with, and only the job whose
+//! copy that is goes on. The folder is listed between the steps, which stops a job of another format, and
+//! the marker follows only if the folder holds this job's parts and nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use lockstep_protocol::JobKey;
-use lockstep_store::{Error, Object};
+use lockstep_store::Error;
+use lockstep_store::outputs::{CLAIM_PREFIX, SUCCESS, is_claims_folder};
 
 use super::Output;
 use crate::io::{Io, Pending};
 use crate::ledger::Commit;
 
-const SUCCESS: &str = "_SUCCESS";
 const MOST_COPIES_AT_ONCE: usize = 64;
 
 /// Stages the file that will become `_SUCCESS`, and gives its name for the commit entry.
@@ -33,13 +38,20 @@ pub(crate) async fn stage_marker(io: Io, output: Output, key: JobKey) -> Result<
 }
 
 pub(crate) async fn publish(io: Io, output: Output, key: JobKey, commit: Commit) -> Result<(), Error> {
-    let copy = |staged: &str, name: &str| Copy {
-        from: format!("{}/{staged}", output.staging(key)),
-        to: format!("{}/{name}", output.name),
-    };
-    let part = |staged: &String| copy(staged, staged.rsplit_once('/').map_or(staged, |(_, name)| name));
-    copy_all(&io, &output, key, commit.parts.iter().map(part).collect()).await?;
-    copy_all(&io, &output, key, vec![copy(&commit.marker, SUCCESS)]).await
+    let publication = Publication::new(&io, &output, key, &commit);
+    let (first, others) = publication.parts.split_at(publication.parts.len().min(1));
+    for parts in [first, others] {
+        publication.list_absent().await?;
+        publication.copy_all(parts).await?;
+    }
+    // Somebody may have emptied or replaced the folder meanwhile, and a listing may lag.
+    let mut retries = io.retries();
+    while let Some(absent) = publication.list_absent().await? {
+        retries.after(&Error::Unavailable(format!("{} is missing", output.url_of(&absent.to)))).await;
+        publication.copy_all(first).await?;
+        publication.copy_all(others).await?;
+    }
+    publication.copy_all(std::slice::from_ref(&publication.marker)).await
 }
 
 struct Copy {
@@ -47,66 +59,110 @@ struct Copy {
     to: String,
 }
 
-/// Gives up only on proof that the output can never be whole, since the log has promised that it will be.
-async fn copy_all(io: &Io, output: &Output, key: JobKey, mut copies: Vec<Copy>) -> Result<(), Error> {
-    let store = io.store(&output.parent_url);
-    let mut retries = io.retries();
-    loop {
-        let failed = try_each(io, output, copies).await;
-        if failed.is_empty() {
-            return Ok(());
+/// Its steps give up only on proof that the output can never be whole, since the log has promised that it
+/// will be.
+struct Publication<'a> {
+    io: &'a Io,
+    output: &'a Output,
+    staging: String,
+    /// In the order of their names.
+    parts: Vec<Copy>,
+    marker: Copy,
+}
+
+impl<'a> Publication<'a> {
+    fn new(io: &'a Io, output: &'a Output, key: JobKey, commit: &Commit) -> Publication<'a> {
+        let staging = output.staging(key);
+        let to = |name: &str| format!("{}/{name}", output.name);
+        let copy = |staged: &str, name: &str| Copy { from: format!("{staging}/{staged}"), to: to(name) };
+        let part = |staged: &String| copy(staged, staged.rsplit_once('/').map_or(staged, |(_, name)| name));
+        let mut parts: Vec<Copy> = commit.parts.iter().map(part).collect();
+        parts.sort_by(|a, b| a.to.cmp(&b.to));
+        // A part is numbered after its first partition, and the partitions before that may have no vertices.
+        if let Some(first) = parts.first_mut()
+            && let Some((_, extension)) =
+                first.to.strip_prefix(&to("part-")).and_then(|it| it.split_once('.'))
+        {
+            first.to = to(&format!("part-00000.{extension}"));
         }
-        // An error does not say whether the copy is there: an earlier try or leader may have made it.
-        let (published, staged) = (store.list(&output.name), store.list(&output.staging(key)));
-        let missing = match (published.await, staged.await) {
-            (Ok(published), Ok(staged)) => still_missing(output, failed, &published, &staged)?,
-            _ => failed,
+        let marker = copy(&commit.marker, SUCCESS);
+        Publication { io, output, staging, parts, marker }
+    }
+
+    /// Gives a part that is not in the folder yet. Fails if the folder holds a name that is not ours.
+    async fn list_absent(&self) -> Result<Option<&Copy>, Error> {
+        let mut found = self.list(&self.output.name).await;
+        found.remove(&self.marker.to);
+        let absent = Vec::from_iter(self.parts.iter().filter(|part| !found.remove(&part.to)));
+        // A job whose output lies inside ours is about to see our claim and withdraw its own.
+        let is_claim = |path: &str| {
+            matches!(path.rsplit('/').collect::<Vec<_>>()[..],
+                [name, folder, ..] if name.starts_with(CLAIM_PREFIX) && is_claims_folder(folder))
         };
-        let Some((_, error)) = missing.first() else { return Ok(()) };
-        retries.after(error).await;
-        copies = missing.into_iter().map(|(copy, _)| copy).collect();
-    }
-}
-
-/// Gives the copies that did not plainly succeed.
-async fn try_each(io: &Io, output: &Output, copies: Vec<Copy>) -> Vec<(Copy, Error)> {
-    let store = io.store(&output.parent_url);
-    let start = |copy: Copy| (store.publish(&copy.from, copy.to.clone()), copy);
-    let mut waiting = copies.into_iter();
-    let mut in_flight = Vec::from_iter(waiting.by_ref().take(MOST_COPIES_AT_ONCE).map(start));
-    let mut failed = Vec::new();
-    while let Some((outcome, copy)) = Pending::first_of(&mut in_flight).await {
-        if let Err(error) = outcome {
-            failed.push((copy, error));
+        match found.iter().find(|path| !is_claim(path)) {
+            Some(path) => Err(self.intrusion(path)),
+            None => Ok(absent.first().copied()),
         }
-        in_flight.extend(waiting.next().map(start));
     }
-    failed
-}
 
-fn still_missing(
-    output: &Output,
-    failed: Vec<(Copy, Error)>,
-    published: &[Object],
-    staged: &[Object],
-) -> Result<Vec<(Copy, Error)>, Error> {
-    let sizes: BTreeMap<_, _> = published.iter().chain(staged).map(|file| (&file.path, file.bytes)).collect();
-    let hopeless = |path: &str, what: &str| {
-        let (path, url) = (output.url_of(path), &output.url);
-        Err(Error::Refused(format!("{path} {what}, so the output is incomplete; empty {url} and run again")))
-    };
-    let mut missing = Vec::new();
-    for (copy, error) in failed {
-        match (sizes.get(&copy.from), sizes.get(&copy.to)) {
-            (None, None) => return hopeless(&copy.from, "was removed before it was published"),
-            (Some(from), Some(to)) if from != to => {
-                return hopeless(&copy.to, "was written by something else");
+    async fn list(&self, folder: &str) -> BTreeSet<String> {
+        let (store, mut retries) = (self.io.store(&self.output.parent_url), self.io.retries());
+        loop {
+            match store.list(folder).await {
+                Ok(objects) => return objects.into_iter().map(|object| object.path).collect(),
+                Err(error) => retries.after(&error).await,
             }
-            (Some(_), None) => missing.push((copy, error)),
-            // In a folder a copy shows before it is synced, which the next try's collision will do.
-            (Some(_), Some(_)) if matches!(error, Error::Unavailable(_)) => missing.push((copy, error)),
-            (_, Some(_)) => {}
         }
     }
-    Ok(missing)
+
+    /// A copy that an earlier try or leader made succeeds again, so only a plain success counts.
+    async fn copy_all(&self, copies: &[Copy]) -> Result<(), Error> {
+        let (mut copies, mut retries) = (Vec::from_iter(copies), self.io.retries());
+        loop {
+            let failed = self.try_each(copies).await;
+            let Some((_, error)) = failed.first() else { return Ok(()) };
+            if let Some((copy, _)) = failed.iter().find(|(_, error)| matches!(error, Error::AlreadyExists(_)))
+            {
+                return Err(self.intrusion(&copy.to));
+            }
+            if failed.iter().any(|(_, error)| matches!(error, Error::NotFound(_))) {
+                let staged = self.list(&self.staging).await;
+                if let Some((copy, _)) = failed.iter().find(|(copy, _)| !staged.contains(&copy.from)) {
+                    return Err(Error::Refused(format!(
+                        "{} was removed before it was published, so the output is incomplete; empty {} and \
+                         run again",
+                        self.output.url_of(&copy.from),
+                        self.output.url
+                    )));
+                }
+            }
+            retries.after(error).await;
+            copies = failed.into_iter().map(|(copy, _)| copy).collect();
+        }
+    }
+
+    /// Gives the copies that failed.
+    async fn try_each<'c>(&self, copies: Vec<&'c Copy>) -> Vec<(&'c Copy, Error)> {
+        let store = self.io.store(&self.output.parent_url);
+        let start = |copy: &'c Copy| (store.publish(&copy.from, copy.to.clone()), copy);
+        let mut waiting = copies.into_iter();
+        let mut in_flight = Vec::from_iter(waiting.by_ref().take(MOST_COPIES_AT_ONCE).map(start));
+        let mut failed = Vec::new();
+        while let Some((outcome, copy)) = Pending::first_of(&mut in_flight).await {
+            if let Err(error) = outcome {
+                failed.push((copy, error));
+            }
+            in_flight.extend(waiting.next().map(start));
+        }
+        failed
+    }
+
+    fn intrusion(&self, path: &str) -> Error {
+        Error::Refused(format!(
+            "{} was written by another job or program, so the output {} cannot hold this job's answer; run \
+             again with a folder of its own",
+            self.output.url_of(path),
+            self.output.url
+        ))
+    }
 }

@@ -9,14 +9,20 @@
 //! Invariant: the only operation that ever touches the output folder is a create-only copy out of a
 //! job's staging, and that staging is deleted before the job ends. Whatever is deleted carries the key
 //! of a job that the log has already doomed or published, so a sleeper's delete harms no other.
+//!
+//! A claim goes by the folder's name, so clients submit the real name and an output that is a link is
+//! refused. The commit does not rely on that: it is safe even if two jobs hold one folder.
 
 pub(crate) mod claim;
 pub(crate) mod commit;
 
+use std::iter::successors;
+
 use lockstep_protocol::JobKey;
+use lockstep_store::outputs::{CLAIM_PREFIX, claims_folder};
 use lockstep_store::{Error, split_url};
 
-use crate::io::Io;
+use crate::io::{Io, Operation};
 
 /// Where an output and its companions lie. Paths are relative to `parent_url`.
 #[derive(Clone)]
@@ -34,6 +40,11 @@ impl Output {
         Ok(Output { url: url.to_owned(), parent_url, name })
     }
 
+    /// The folders that hold this one, any of which may be another job's output.
+    fn outer_folders(&self) -> Vec<Output> {
+        successors(Output::at(&self.parent_url).ok(), |inner| Output::at(&inner.parent_url).ok()).collect()
+    }
+
     pub fn staging_url(&self, key: JobKey) -> String {
         self.url_of(&self.staging(key))
     }
@@ -43,11 +54,11 @@ impl Output {
     }
 
     fn claims(&self) -> String {
-        format!(".{}.lockstep", self.name)
+        claims_folder(&self.name)
     }
 
     fn claim(&self, key: JobKey) -> String {
-        format!("{}/claim-{:016x}", self.claims(), key.0)
+        format!("{}/{CLAIM_PREFIX}{:016x}", self.claims(), key.0)
     }
 
     fn staging(&self, key: JobKey) -> String {
@@ -56,11 +67,12 @@ impl Output {
 
     /// The job whose claim lies at this path, if it is a claim.
     fn claimant(&self, path: &str) -> Option<JobKey> {
-        let digits = path.strip_prefix(&self.claims())?.strip_prefix("/claim-")?;
+        let digits = path.strip_prefix(&self.claims())?.strip_prefix('/')?.strip_prefix(CLAIM_PREFIX)?;
         u64::from_str_radix(digits, 16).ok().map(JobKey)
     }
 
     async fn check_empty(&self, io: &Io) -> Result<(), Error> {
+        io.persist(|| io.start(Operation::CheckOutputFolder(self.url.clone()))).await?;
         let store = io.store(&self.parent_url);
         match io.persist(|| store.list(&self.name)).await?.first() {
             None => Ok(()),

@@ -35,7 +35,7 @@ fn a_member_is_told_only_of_the_files_that_hold_its_partitions() {
     let plan = world.executor(2).plan.clone().unwrap();
     for files in [&plan.graph, &plan.restore.as_ref().unwrap().files] {
         assert_eq!(
-            Vec::from_iter(files.iter().map(|file| file.path.rsplit('/').next().unwrap())),
+            Vec::from_iter(files.iter().map(|file| file.path.rsplit(['/', '-']).next().unwrap())),
             ["1", "2"]
         );
     }

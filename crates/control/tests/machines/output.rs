@@ -2,7 +2,7 @@
 
 use lockstep_control::io::ProcessName;
 use lockstep_protocol::JobState::{Done, Failed, Running};
-use lockstep_protocol::{Reply, Request};
+use lockstep_protocol::{Phase, Reply, Request};
 
 use crate::world::*;
 
@@ -178,4 +178,56 @@ fn a_part_that_lands_just_after_a_cancel_is_deleted_too() {
     world.storage.objects.insert(late_part, "late".into());
     world.run(TIMEOUT + MOMENT);
     assert_eq!(world.storage.under("/data"), [""; 0]);
+}
+
+/// Runs `first` into `out` and `second` into a link to it, on one worker each, until both have staged their
+/// markers and so have found the folder empty for the last time before their commits.
+fn two_jobs_that_hold_one_folder() -> World {
+    let mut world = World::with_workers(2);
+    world.storage.link = Some(("/data/latest", "/data/out"));
+    for (job, output) in [("first", "out"), ("second", "latest")] {
+        assert_eq!(world.submit(job, spec(output, 1)), Reply::Submitted);
+    }
+    world.executors.values_mut().for_each(|executor| executor.progress.phase = Phase::Writing);
+    world.run(SECOND);
+    world
+}
+
+#[test]
+fn of_two_jobs_that_hold_one_folder_only_the_first_to_publish_is_done() {
+    // The second job's part has the same name and size, a later number, or another format.
+    for name in ["part-00000.tsv", "part-00007.tsv", "part-00000.csv"] {
+        let mut world = two_jobs_that_hold_one_folder();
+        let worker_of = |world: &World, job| {
+            let is_its = |it: &&usize| world.executors[*it].setup.as_ref().unwrap().id == id(job);
+            *world.executors.keys().find(is_its).unwrap()
+        };
+        let (first, second) = (worker_of(&world, "first"), worker_of(&world, "second"));
+        world.write_part(first);
+        world.run(SECOND);
+        let executor = world.executor(second);
+        (executor.progress.phase, executor.progress.parts) = (Phase::Finished, vec![format!("1/{name}")]);
+        let staged = format!("{}/1/{name}", executor.setup.as_ref().unwrap().staging_url);
+        world.storage.objects.insert(staged, "other".into());
+        world.run(SECOND);
+
+        let (winner, loser) = (world.status_of("first"), world.status_of("second"));
+        assert_eq!([winner.state, loser.state], [Done, Failed], "{name}");
+        assert!(loser.reason.unwrap().contains("was written by another job"), "{name}");
+        assert_eq!(world.storage.under("/data"), ["out/_SUCCESS", "out/part-00000.tsv"], "{name}");
+        assert_eq!(world.storage.objects["/data/out/part-00000.tsv"], "first");
+    }
+}
+
+#[test]
+fn of_two_clusters_that_race_for_a_folder_and_one_inside_it_at_most_one_gets_its_own() {
+    for outputs in [["out", "out/a/b"], ["out/a/b", "out"]] {
+        let mut world = World::with_workers(2);
+        let other = add_other_cluster(&mut world);
+        for (coordinator, output) in [0, other].into_iter().zip(outputs) {
+            world.send(coordinator, Request::Submit(id("job"), spec(output, 2).into()));
+        }
+        world.run(TIMEOUT);
+        assert!(world.executors.len() <= 2, "both jobs run");
+    }
 }

@@ -56,17 +56,30 @@ fn files_that_only_share_a_folder_with_an_expired_history_stay() {
 }
 
 #[test]
-fn a_job_is_refused_if_its_own_files_would_be_removed_with_its_folders() {
+fn no_sweep_deletes_a_file_that_the_cluster_did_not_write() {
+    let theirs = [
+        "clients/000000000000000b/contract.pdf",
+        "coordinators/rota.txt",
+        "history/job/1700000000",
+        "jobs/job/checkpoints/1-2/model.bin",
+        "jobs/job/graph/2024-11",
+        "jobs/job/in/edges.tsv",
+        "jobs/job/out/_SUCCESS",
+    ];
     let mut world = World::running(2, spec("ranks", 2));
-    let mut job = spec("elsewhere", 2);
-    for output in ["/store/jobs/nightly/out", "/store/history/nightly"] {
-        job.output = output.into();
-        assert_refused(world.submit("nightly", job.clone()), "choose another id");
-    }
-    (job.input.edges, job.output) = ("/store/jobs/nightly/*.tsv".into(), "/store/jobs/nightly-2".into());
-    assert_refused(world.submit("nightly", job.clone()), "choose another id");
-    job.input.edges = "/store/jobs/nightly.tsv".into();
-    assert_eq!(world.submit("nightly", job), Reply::Submitted);
+    theirs.iter().for_each(|path| put(&mut world, path));
+    put(&mut world, "clients/000000000000000b/edges.parquet");
+    put(&mut world, "history/job/0000000001");
+    [2, 4, 6, 8].into_iter().for_each(|superstep| world.checkpoint(superstep));
+    world.finish();
+    restart_after(&mut world, 31 * DAY);
+    world.run(600 * SECOND);
+
+    let mut left = world.storage.under("/store");
+    left.retain(|path| {
+        !path.starts_with("log/") && !path.strip_prefix("coordinators/").is_some_and(|it| it.len() == 16)
+    });
+    assert_eq!(left, theirs);
 }
 
 #[test]

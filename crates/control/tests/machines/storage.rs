@@ -24,6 +24,10 @@ pub struct Storage {
     pub dead_pids: Vec<u32>,
     /// The targets of all copies that took effect, in order.
     pub published: Vec<String>,
+    /// Where each of those was last copied from.
+    sources: BTreeMap<String, String>,
+    /// A link and the folder that it leads to.
+    pub link: Option<(&'static str, &'static str)>,
 }
 
 impl Storage {
@@ -65,8 +69,13 @@ impl Storage {
         }
     }
 
+    fn real(&self, url: String) -> String {
+        let through_link = |(link, target)| url.strip_prefix(link).map(|rest| format!("{target}{rest}"));
+        self.link.and_then(through_link).unwrap_or(url)
+    }
+
     fn call(&mut self, root: &str, path: &str, call: StoreCall) -> Outcome {
-        let url = format!("{root}/{path}");
+        let url = self.real(format!("{}/{path}", root.trim_end_matches('/')));
         let content = self.objects.get(&url).cloned().ok_or_else(|| Error::NotFound(url.clone()));
         match call {
             StoreCall::Get => return content.map(Answer::Bytes),
@@ -92,14 +101,23 @@ impl Storage {
             }
             StoreCall::Create(content) => return self.create(url, content),
             StoreCall::Publish { to } => {
-                let to = format!("{root}/{to}");
+                let to = self.real(format!("{root}/{to}"));
+                if content.is_ok() && self.objects.contains_key(&to) && self.sources.get(&to) == Some(&url) {
+                    self.unsynced.remove(&to);
+                    return Ok(Answer::Done);
+                }
                 if content.is_ok() && !self.objects.contains_key(&to) {
                     self.published.push(to.clone());
+                    self.sources.insert(to.clone(), url);
                 }
                 return self.create(to, content?);
             }
             StoreCall::Delete => drop(self.objects.remove(&url)),
             StoreCall::DeleteFolder => self.delete_under(&url),
+            StoreCall::DeleteOwn(owned) => {
+                let prefix = format!("{url}/");
+                self.objects.retain(|key, _| !key.strip_prefix(&prefix).is_some_and(|it| owned.has_file(it)));
+            }
             StoreCall::RemoveFolderIfEmpty => {}
         }
         Ok(Answer::Done)

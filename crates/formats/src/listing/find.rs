@@ -1,7 +1,7 @@
 //! The files that a URL stands for: one file, all under a folder, or all that match a glob.
 
 use globset::GlobBuilder;
-use lockstep_store::{Object, Store, split_url};
+use lockstep_store::{Object, Store, real_url, split_url};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -33,15 +33,11 @@ impl FileSet {
         // A real name wins over a pattern, so that `edges[2024]` needs no escaping.
         let all = list(url)?;
         let files: Vec<Object> = all.iter().filter(|file| is_visible(&file.path, "")).cloned().collect();
-        let Some(first_wildcard) = url.find(GLOB_CHARACTERS).filter(|_| files.is_empty()) else {
+        let Some((root, pattern)) = split_glob(url).filter(|_| files.is_empty()) else {
             return Ok((set(url, files), all));
         };
-        let (root, pattern) = match url[..first_wildcard].rfind('/') {
-            Some(slash) => url.split_at(slash + 1),
-            None => (".", url),
-        };
-        let (files, all) = matching(root, pattern.trim_end_matches('/'))?;
-        Ok((set(root, files), all))
+        let (is_match, all) = (matcher(root, pattern)?, list(root)?);
+        Ok((set(root, all.iter().filter(|file| is_match(&file.path)).cloned().collect()), all))
     }
 
     /// If there is a file at exactly `url`.
@@ -71,19 +67,37 @@ fn list(url: &str) -> Result<Vec<Object>> {
     open(url)?.list("").map_err(|error| Error::from_store(url, error))
 }
 
-/// The files under `root` that match `pattern`, or lie in a folder that does, and then all files under `root`.
-fn matching(root: &str, pattern: &str) -> Result<(Vec<Object>, Vec<Object>)> {
+/// Whether a new file at `real_file_url`, which has no links in it, would be part of the input `url`.
+pub fn would_include(url: &str, real_file_url: &str) -> bool {
+    let path_under = |root: &str| {
+        real_file_url.strip_prefix(real_url(root).ok()?.trim_end_matches('/'))?.strip_prefix('/')
+    };
+    path_under(url).is_some_and(|path| is_visible(path, ""))
+        || split_glob(url).is_some_and(|(root, pattern)| {
+            path_under(root).is_some_and(|path| matcher(root, pattern).is_ok_and(|is_match| is_match(path)))
+        })
+}
+
+/// Gives the folder before the first wildcard, and the pattern for the paths under it.
+fn split_glob(url: &str) -> Option<(&str, &str)> {
+    let (root, pattern) = match url[..url.find(GLOB_CHARACTERS)?].rfind('/') {
+        Some(slash) => url.split_at(slash + 1),
+        None => (".", url),
+    };
+    Some((root, pattern.trim_end_matches('/')))
+}
+
+/// Accepts the paths under `root` that match `pattern`, or lie in a folder that does.
+fn matcher(root: &str, pattern: &str) -> Result<impl Fn(&str) -> bool> {
     let glob = GlobBuilder::new(pattern)
         .literal_separator(true)
         .build()
         .map_err(|error| Error::BadInput(format!("{root}{pattern} is not a valid glob: {}", error.kind())))?
         .compile_matcher();
-    let all = list(root)?;
-    let files = all.iter().filter(|Object { path, .. }| {
+    Ok(move |path: &str| {
         let mut folders = path.match_indices('/').map(|(slash, _)| &path[..slash]);
         is_visible(path, pattern) && (glob.is_match(path) || folders.any(|folder| glob.is_match(folder)))
-    });
-    Ok((files.cloned().collect(), all))
+    })
 }
 
 /// Names that start with `_` or `.` are markers, checksums and unfinished files, unless the pattern

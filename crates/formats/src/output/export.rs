@@ -9,6 +9,7 @@ use std::ops::{ControlFlow, Range};
 use lockstep_generate::Recipe;
 use lockstep_protocol::{InputSpec, OutputFormat};
 use lockstep_store::Store;
+use lockstep_store::outputs::check_outside;
 use rayon::prelude::*;
 
 use crate::{Batch, EdgeWriter, Listing, Reader, Split, Weights};
@@ -69,6 +70,8 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files) -> Result<u64, Ex
     if !folder.list("")?.iter().all(|object| is_expected(&object.path)) {
         return Err(ExportError::FolderInUse(folder_url.into()));
     }
+
+    check_outside("the folder", folder_url)?;
 
     let input = InputSpec { edges: recipe.to_string(), ..InputSpec::default() };
     let listing = Listing::list(&input)?;

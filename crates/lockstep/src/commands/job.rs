@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use lockstep_node::Client;
 use lockstep_protocol::{JobId, JobState, JobStatus};
+use lockstep_store::outputs::check_outside;
 
 use crate::args::{CancelArgs, Choice, StatusArgs, StoreArg, SubmitArgs, WaitArgs};
 use crate::display::{self, Progress};
@@ -66,7 +67,9 @@ pub fn conclude(status: &JobStatus, report: Option<&Path>) -> Result<()> {
         display::note(display::summary(status));
     }
     if let Some(path) = report {
-        std::fs::write(path, serde_json::to_string(status)? + "\n").with_context(|| {
+        let text = serde_json::to_string(status)? + "\n";
+        let checked = check_outside("the report", &path.to_string_lossy()).map_err(anyhow::Error::from);
+        checked.and_then(|()| Ok(std::fs::write(path, text)?)).with_context(|| {
             format!(
                 "the job is {}, but {} cannot be written",
                 display::state_and_reason(status),

@@ -9,6 +9,7 @@ use crate::display;
 
 pub fn prepare(args: PrepareArgs) -> Result<()> {
     let submission = Submission { spec: args.to_spec()?, id: args.id, code: None };
+    run::check_apart(&submission.spec.output, args.report.as_deref(), &args.resources)?;
     let status = match &args.store {
         None => run::run_locally(submission, None, args.resources, &args.policy)?,
         Some(url) => {

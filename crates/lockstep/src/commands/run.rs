@@ -4,6 +4,7 @@
 //! and the main one is always free to hear Ctrl-C.
 
 use std::ops::ControlFlow;
+use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,8 +12,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use lockstep_node::{Client, PageLink, Submission};
 use lockstep_protocol::{JobId, JobState, JobStatus};
+use lockstep_store::real_url;
 
-use crate::args::{Choice, PolicyArgs, ResourceArgs, RunArgs};
+use crate::args::{Choice, PolicyArgs, ResourceArgs, RunArgs, UsageError};
 use crate::commands::job;
 use crate::display::{self, Progress};
 use crate::local::{self, Alarm, ClusterPlan, LocalCluster};
@@ -22,8 +24,25 @@ const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
 
 pub fn run(args: RunArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
+    check_apart(&submission.spec.output, args.report.as_deref(), &args.resources)?;
     let status = run_locally(submission, args.store, args.resources, &args.policy)?;
     job::conclude(&status, args.report.as_deref())
+}
+
+/// Refuses to let the command write its own files into the job's output.
+pub fn check_apart(output_url: &str, report: Option<&Path>, resources: &ResourceArgs) -> Result<()> {
+    let output = real_url(output_url)?;
+    for (option, path) in [("--report", report), ("--scratch", resources.scratch.as_deref())] {
+        if let Some(path) = path
+            && Path::new(&real_url(&path.to_string_lossy())?).starts_with(&output)
+        {
+            let path = path.display();
+            let reason =
+                format!("{option} {path} lies in the output, which holds only the result; put it elsewhere");
+            return Err(UsageError(reason).into());
+        }
+    }
+    Ok(())
 }
 
 /// Gives the job's last status, once the cluster is gone.

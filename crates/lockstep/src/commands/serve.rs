@@ -5,6 +5,7 @@ use std::thread;
 
 use anyhow::{Result, bail};
 use lockstep_node::{Client, CoordinatorOptions, WorkerOptions};
+use lockstep_store::outputs::check_outside;
 
 use crate::args::{ClusterArgs, CoordinatorArgs, WorkerArgs};
 use crate::display;
@@ -26,6 +27,9 @@ pub fn coordinator(args: CoordinatorArgs) -> Result<()> {
 }
 
 pub fn worker(args: WorkerArgs) -> Result<()> {
+    if let Some(scratch) = &args.resources.scratch {
+        check_outside("the scratch folder", &scratch.to_string_lossy())?;
+    }
     Ok(lockstep_node::serve_worker(WorkerOptions {
         store_url: args.store.url,
         listen: args.address.listen,

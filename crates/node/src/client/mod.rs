@@ -3,6 +3,7 @@
 //! Every request is safe to repeat, so a call simply asks whoever seems to lead until one answers.
 
 mod finder;
+mod places;
 
 use std::io;
 use std::ops::ControlFlow;
@@ -79,9 +80,10 @@ impl Client {
 
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, submission: Submission) -> Result<JobId, Error> {
-        let Submission { id, spec, code } = submission;
+        let Submission { id, mut spec, code } = submission;
         let id = id.unwrap_or_else(|| JobId(format!("job-{:012x}", host::random() >> 16)));
         id.check().map_err(Error::Refused)?;
+        spec.output = places::resolve_output(self.finder.store().url(), &spec)?;
         if let Some(code) = code {
             self.upload_code(&id, &code)?;
         }

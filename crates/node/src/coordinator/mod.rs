@@ -10,6 +10,7 @@ use lockstep_control::Tick;
 use lockstep_control::coordinator::{Config, Coordinator, Event};
 use lockstep_protocol::Tls;
 use lockstep_security::Secret;
+use lockstep_store::outputs::check_outside;
 
 use self::door::Door;
 use self::driver::CoordinatorDriver;
@@ -50,6 +51,11 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let operations = Operations::default();
     let store = operations.store(&options.store_url)?;
+    // A store that is in use already is served wherever it lies.
+    await_store(|| match Secret::read(&store) {
+        Err(lockstep_store::Error::NotFound(_)) => check_outside("the store", store.url()),
+        _ => Ok(()),
+    })?;
     // The secret comes first, so that a folder that is new is made private.
     let secret = await_store(|| Secret::read_or_create(&store))?;
     await_store(|| store.check_atomic_create())?;

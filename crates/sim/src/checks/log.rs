@@ -142,7 +142,8 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             ensure!(job.has_published_success, "the log says published, but there is no _SUCCESS");
         }
         JobEvent::Stopping { reason, .. } => {
-            ensure!(job.is_active(), "the job is stopped after its fate was decided: {reason:?}");
+            let may_stop = job.is_active() || output::is_taken_under_another_name(world, job);
+            ensure!(may_stop, "the job is stopped after its fate was decided: {reason:?}");
             job.decided_at = Some(world.now());
             world.see(Seen::Stopping);
         }

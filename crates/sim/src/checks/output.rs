@@ -6,19 +6,41 @@ use lockstep_store::Bytes;
 use super::{JobFacts, Verdict};
 use crate::coverage::Seen;
 use crate::graph::File;
-use crate::scenario::OUTPUTS;
+use crate::scenario::LINK;
 use crate::world::World;
+use crate::world::storage::Stored;
 
 /// Where the job's claim and staging lie.
 pub fn companions(world: &World, job: &JobFacts) -> String {
-    let name = &world.scenario.jobs[job.index].spec.output[OUTPUTS.len() + 1..];
-    format!("{OUTPUTS}/.{name}.lockstep")
+    let (parent, name) = world.scenario.jobs[job.index].spec.output.rsplit_once('/').expect("it is absolute");
+    format!("{parent}/.{name}.lockstep")
 }
 
 /// The paths of the files that the commit names.
 pub fn staged(world: &World, job: &JobFacts, commit: &Commit) -> Vec<String> {
     let staging = format!("{}/staging-{:016x}", companions(world, job), job.key.0);
     commit.parts.iter().chain([&commit.marker]).map(|name| format!("{staging}/{name}")).collect()
+}
+
+/// The files in the job's output, and in one above or inside it. Claims and its own staging do not count.
+fn published(world: &World, job: &JobFacts) -> impl Iterator<Item = Stored> + use<> {
+    let files = world.storage.list(&world.scenario.jobs[job.index].outermost_output());
+    let own = companions(world, job);
+    files
+        .into_iter()
+        .filter(move |(path, _)| !path.contains("/claim-") && !path.starts_with(&own))
+        .map(|(_, stored)| stored)
+}
+
+/// This is the only reason for which a committed job may fail: the claims could not keep two names of its
+/// folder apart, and everything that has been published there is the other job's.
+pub fn is_taken_under_another_name(world: &World, job: &JobFacts) -> bool {
+    let is_own = |file: &Stored| file.source.as_ref().is_some_and(|it| job.committed_paths.contains(it));
+    let files = Vec::from_iter(published(world, job));
+    world.scenario.jobs.iter().any(|plan| plan.spec.output == LINK)
+        && world.scenario.has_rival(job.index)
+        && !files.is_empty()
+        && !files.iter().any(is_own)
 }
 
 pub fn check_commit(world: &World, job: &JobFacts, commit: &Commit) -> Verdict {
@@ -32,7 +54,7 @@ pub fn check_commit(world: &World, job: &JobFacts, commit: &Commit) -> Verdict {
 pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Option<&str>) -> Verdict {
     let (folder, name) = path.rsplit_once('/').expect("paths are absolute");
     let mut jobs = world.checks.jobs.borrow_mut();
-    if folder[OUTPUTS.len()..].starts_with("/.") {
+    if folder.contains("/.") {
         // It could come back after the staging is deleted, for a sleeper to publish.
         let is_rewritten = bytes.is_some() && jobs.values().any(|job| job.committed_paths.contains(path));
         ensure!(!is_rewritten, "{path} is written after it was committed");
@@ -43,11 +65,11 @@ pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Op
     };
     let job = jobs.values_mut().find(|job| job.committed_paths.contains(source));
     let job = job.ok_or_else(|| format!("{path} is copied from {source}, which is not committed"))?;
-    ensure!(world.scenario.jobs[job.index].spec.output == folder, "{path} is in another job's output");
+    ensure!(world.scenario.jobs[job.index].real_output() == folder, "{path} is in another job's output");
     ensure!(job.end.is_none(), "{path} is published after its job has ended");
     ensure!(!job.has_published_success, "{path} is published after _SUCCESS");
 
-    let parts: Vec<Bytes> = world.storage.list(folder).into_iter().map(|(_, stored)| stored.bytes).collect();
+    let parts: Vec<Bytes> = published(world, job).map(|stored| stored.bytes).collect();
     let answer = job.reference.last().expect("a committed job has started");
     let is_own = |part| {
         File::decode(part).is_some_and(|it| answer.get(it.vertices[0].id.index()) == Some(&it.vertices[0]))

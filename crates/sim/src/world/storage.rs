@@ -14,6 +14,7 @@ use lockstep_store::{Bytes, Error, Object};
 
 use super::{Host, Process, World, seconds, until};
 use crate::coverage::Seen;
+use crate::scenario::real_path;
 
 const LATEST_WRITE: Duration = seconds(20);
 const REQUEST_TIMEOUT: Duration = seconds(15);
@@ -22,6 +23,8 @@ const REQUEST_TIMEOUT: Duration = seconds(15);
 pub struct Stored {
     pub bytes: Bytes,
     pub written_at: Duration,
+    /// The path that it was published from.
+    pub source: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -64,7 +67,7 @@ impl Storage {
     pub fn tamper(&self, path: &str, bytes: Option<Bytes>, now: Duration) {
         let mut objects = self.objects.borrow_mut();
         match bytes {
-            Some(bytes) => objects.insert(path.to_owned(), Stored { bytes, written_at: now }),
+            Some(bytes) => objects.insert(path.to_owned(), Stored { bytes, written_at: now, source: None }),
             None => objects.remove(path),
         };
     }
@@ -219,27 +222,38 @@ impl Request {
         match call {
             StoreCall::Get => return existing().map(Answer::Bytes),
             StoreCall::List => {
-                let describe = |(path, stored): (String, Stored)| Object {
-                    path: path[url.len() + 1..].to_owned(),
+                let folder = real_path(path);
+                let describe = |(file, stored): (String, Stored)| Object {
+                    path: format!("{}{}", &path[url.len() + 1..], &file[folder.len()..]),
                     bytes: stored.bytes.len() as u64,
                     version: stored.written_at.as_nanos().to_string(),
                     modified_unix_seconds: stored.written_at.as_secs(),
                 };
-                return Ok(Answer::Objects(storage.list(path).into_iter().map(describe).collect()));
+                return Ok(Answer::Objects(storage.list(&folder).into_iter().map(describe).collect()));
             }
             StoreCall::Put(bytes) => self.change(path, Some(bytes.clone()), None),
             StoreCall::Create(bytes) => self.create(path, bytes.clone(), None)?,
-            StoreCall::Publish { to } => self.create(&format!("{url}/{to}"), existing()?, Some(path))?,
-            StoreCall::Delete => self.change(path, None, None),
-            StoreCall::DeleteFolder => {
-                for (path, _) in storage.list(path) {
-                    self.runner.sleep(self.delay() / 4).await;
-                    self.change(&path, None, None);
+            StoreCall::Publish { to } => {
+                let (bytes, to) = (existing()?, real_path(&format!("{url}/{to}")));
+                if storage.objects.borrow().get(&to).is_none_or(|it| it.source.as_deref() != Some(path)) {
+                    self.create(&to, bytes, Some(path))?;
                 }
             }
+            StoreCall::Delete => self.change(path, None, None),
+            StoreCall::DeleteFolder => self.delete_under(path, |_| true).await,
+            StoreCall::DeleteOwn(owned) => self.delete_under(path, |file| owned.has_file(file)).await,
             StoreCall::RemoveFolderIfEmpty => {}
         }
         Ok(Answer::Done)
+    }
+
+    async fn delete_under(&self, folder: &str, is_doomed: impl Fn(&str) -> bool) {
+        for (path, _) in self.caller.world.storage.list(folder) {
+            if is_doomed(&path[folder.len() + 1..]) {
+                self.runner.sleep(self.delay() / 4).await;
+                self.change(&path, None, None);
+            }
+        }
     }
 
     fn create(&self, path: &str, bytes: Bytes, source: Option<&str>) -> Result<(), Error> {
@@ -255,5 +269,8 @@ impl Request {
         self.caller.trace(format_args!("{} {path}", if bytes.is_some() { "writes" } else { "deletes" }));
         crate::checks::before_change(&self.caller, path, bytes.as_deref(), source);
         world.storage.tamper(path, bytes, world.now());
+        if let Some(stored) = world.storage.objects.borrow_mut().get_mut(path) {
+            stored.source = source.map(Into::into);
+        }
     }
 }

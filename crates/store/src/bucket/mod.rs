@@ -19,10 +19,10 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStoreExt};
 use tokio::runtime::Runtime;
 
-use crate::backend::{Backend, Existing, Upload};
+use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::{Provider, join};
-use crate::{Error, Object, Result};
-use remote::{Remote, Work};
+use crate::{Error, Object, Owned, Result};
+use remote::{Remote, Work, write_id};
 pub use upload::BUCKET_WRITER_BYTES;
 use upload::BucketUpload;
 
@@ -80,6 +80,26 @@ impl Bucket {
             Ok(objects)
         })
     }
+
+    /// `is_doomed` is given paths that are relative to the folder.
+    fn delete_under(&self, folder: &str, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
+        let (remote, mut objects) = (self.remote(folder)?, self.list(folder)?);
+        objects.retain(|object| is_doomed(object.path[folder.len()..].trim_start_matches('/')));
+        let keys = objects.iter().map(|object| Ok(self.remote(&object.path)?.key));
+        let keys = keys.collect::<Result<Vec<Path>>>()?;
+        let delete = async |batch: &[Path]| {
+            let batch = stream::iter(batch.to_vec()).map(Ok).boxed();
+            let mut deletions = remote.client.api.delete_stream(batch);
+            loop {
+                match remote.ask("delete", deletions.try_next()).await {
+                    Ok(None) => return Ok(()),
+                    outcome => ignore_absence(outcome.map(drop))?,
+                }
+            }
+        };
+        let batches = stream::iter(keys.chunks(DELETE_BATCH_KEYS)).map(Ok);
+        RUNTIME.block_on(batches.try_for_each_concurrent(DELETE_BATCHES_AT_ONCE, delete))
+    }
 }
 
 impl Backend for Bucket {
@@ -99,7 +119,7 @@ impl Backend for Bucket {
     }
 
     fn head(&self, path: &str) -> Result<Object> {
-        Ok(describe(path.to_owned(), &RUNTIME.block_on(self.remote(path)?.head())?))
+        Ok(describe(path.to_owned(), &RUNTIME.block_on(self.remote(path)?.head())?.meta))
     }
 
     fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
@@ -135,21 +155,32 @@ impl Backend for Bucket {
 
     fn publish(&self, from: &str, to: &str) -> Result<()> {
         let (source, target) = (self.remote(from)?, self.remote(to)?);
-        RUNTIME.block_on(async {
+        // This gives whether the target is now a copy of the source, or `None` if the server cannot say.
+        let copy = async {
             // Looking first guards the target on a server that ignores the condition on a copy.
-            let (source_meta, target_meta) = tokio::join!(source.head(), target.head());
-            let work = Work::OnServer { bytes: source_meta?.size };
-            match target_meta {
-                Ok(_) => return Err(Error::already_exists(&target.url)),
-                Err(Error::NotFound(_)) => {}
-                Err(error) => return Err(error),
-            }
-            let copy = target.client.api.copy_if_not_exists(&source.key, &target.key);
-            match target.ask_for(work, "publish", copy).await {
-                Err(error @ (Error::NotFound(_) | Error::Refused(_))) => source.head().await.and(Err(error)),
-                outcome => outcome,
-            }
-        })
+            let (original, found) = tokio::join!(source.head(), target.head());
+            let original = original?;
+            let found = match found {
+                Err(Error::NotFound(_)) => {
+                    let work = Work::OnServer { bytes: original.meta.size };
+                    let copy = target.client.api.copy_if_not_exists(&source.key, &target.key);
+                    match target.ask_for(work, "publish", copy).await {
+                        Err(Error::AlreadyExists(_)) => target.head().await?,
+                        Err(error @ (Error::NotFound(_) | Error::Refused(_))) => {
+                            return source.head().await.and(Err(error));
+                        }
+                        outcome => return outcome.map(|()| Some(true)),
+                    }
+                }
+                found => found?,
+            };
+            Ok(write_id(&original).zip(write_id(&found)).map(|(ours, theirs)| ours == theirs))
+        };
+        match RUNTIME.block_on(copy)? {
+            Some(true) => Ok(()),
+            None if have_same_bytes(self, [from, to])? => Ok(()),
+            _ => Err(Error::already_exists(&target.url)),
+        }
     }
 
     fn delete(&self, path: &str) -> Result<()> {
@@ -158,21 +189,11 @@ impl Backend for Bucket {
     }
 
     fn delete_folder(&self, folder: &str) -> Result<()> {
-        let remote = self.remote(folder)?;
-        let keys = self.list(folder)?.into_iter().map(|object| Ok(self.remote(&object.path)?.key));
-        let keys = keys.collect::<Result<Vec<Path>>>()?;
-        let delete = async |batch: &[Path]| {
-            let batch = stream::iter(batch.to_vec()).map(Ok).boxed();
-            let mut deletions = remote.client.api.delete_stream(batch);
-            loop {
-                match remote.ask("delete", deletions.try_next()).await {
-                    Ok(None) => return Ok(()),
-                    outcome => ignore_absence(outcome.map(drop))?,
-                }
-            }
-        };
-        let batches = stream::iter(keys.chunks(DELETE_BATCH_KEYS)).map(Ok);
-        RUNTIME.block_on(batches.try_for_each_concurrent(DELETE_BATCHES_AT_ONCE, delete))
+        self.delete_under(folder, |_| true)
+    }
+
+    fn delete_own(&self, folder: &str, owned: Owned) -> Result<()> {
+        self.delete_under(folder, |path| owned.has_file(path))
     }
 
     fn remove_folder_if_empty(&self, _folder: &str) -> Result<()> {

@@ -5,12 +5,16 @@
 //! gets more time, growing with its size, but only while the server answers something: a small question on
 //! the side, if nothing else.
 
+use std::borrow::Cow;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{
+    Attribute, Attributes, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
+};
 use tokio::time::{sleep, timeout};
 
 use super::client::Client;
@@ -23,6 +27,20 @@ const SMALL_WRITE_LIMIT: Duration = Duration::from_secs(45);
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const SLOWEST_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
+
+/// The metadata that holds a random number for each write. A copy inherits it, whereas its ETag may differ
+/// from its source's. Azure allows only names that are identifiers.
+const WRITE_ID: Attribute = Attribute::Metadata(Cow::Borrowed("lockstepwrite"));
+
+/// The metadata for a new object.
+pub(super) fn new_write_id() -> Attributes {
+    let random = || RandomState::new().hash_one((std::process::id(), SystemTime::now()));
+    Attributes::from_iter([(WRITE_ID, format!("{:016x}{:016x}", random(), random()))])
+}
+
+pub(super) fn write_id(reply: &GetResult) -> Option<&str> {
+    reply.attributes.get(&WRITE_ID).map(AsRef::as_ref)
+}
 
 #[derive(Clone)]
 pub(super) struct Remote {
@@ -39,12 +57,12 @@ pub(super) enum Work {
 }
 
 impl Remote {
-    pub async fn head(&self) -> Result<ObjectMeta> {
-        match self.ask("read", self.client.api.head(&self.key)).await {
+    /// The reply's body is not to be read.
+    pub async fn head(&self) -> Result<GetResult> {
+        let options = GetOptions { head: true, ..GetOptions::default() };
+        match self.ask("read", self.client.api.get_opts(&self.key, options)).await {
             // The reply to a HEAD has no body to say why, and a wrong clock, which may pass, looks the same.
-            Err(Error::Refused(_)) => {
-                self.ask("read", self.client.api.get(&self.key)).await.map(|unread| unread.meta)
-            }
+            Err(Error::Refused(_)) => self.ask("read", self.client.api.get(&self.key)).await,
             outcome => outcome,
         }
     }
@@ -55,7 +73,8 @@ impl Remote {
             Existing::Replace => PutMode::Overwrite,
             Existing::Keep => PutMode::Create,
         };
-        let put = self.client.api.put_opts(&self.key, content.into(), mode.into());
+        let options = PutOptions { mode, attributes: new_write_id(), ..PutOptions::default() };
+        let put = self.client.api.put_opts(&self.key, content.into(), options);
         self.ask_for(work, "write", put).await.map(drop)
     }
 

@@ -4,11 +4,11 @@
 
 use std::mem;
 
-use object_store::{MultipartUpload, ObjectStoreExt};
+use object_store::{MultipartUpload, ObjectStore};
 use tokio::task::JoinSet;
 
 use super::RUNTIME;
-use super::remote::{Remote, Work};
+use super::remote::{Remote, Work, new_write_id};
 use crate::backend::{Existing, Upload};
 use crate::{Error, Result};
 
@@ -37,7 +37,10 @@ impl BucketUpload {
         let remote = self.remote.clone();
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
-            none => none.insert(remote.ask("write", remote.client.api.put_multipart(&remote.key)).await?),
+            none => {
+                let started = remote.client.api.put_multipart_opts(&remote.key, new_write_id().into());
+                none.insert(remote.ask("write", started).await?)
+            }
         };
         let bytes = self.part.len() as u64;
         self.sent_bytes += bytes;

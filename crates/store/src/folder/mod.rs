@@ -5,6 +5,7 @@
 
 mod directories;
 mod listing;
+mod removal;
 mod upload;
 
 use std::fs::{self, File, Metadata};
@@ -15,9 +16,9 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
-use crate::backend::{Backend, Existing, Upload};
+use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::join;
-use crate::{Error, Object, Result};
+use crate::{Error, Object, Owned, Result};
 use directories::Directories;
 use upload::FileUpload;
 
@@ -40,6 +41,20 @@ impl Folder {
 
     fn directories_above(&self, file: &Path) -> Directories {
         Directories::above(file, Path::new(&self.root))
+    }
+
+    /// Some FUSE mounts give two names of one file different inode numbers. They still agree on its time.
+    fn is_link_to(&self, from: &str, to: &str) -> Result<bool> {
+        let look = |path| {
+            let file = self.file(path);
+            fs::symlink_metadata(&file).map_err(|error| read_error(&file, error))
+        };
+        let (source, target) = (look(from)?, look(to)?);
+        if (source.dev(), source.ino()) == (target.dev(), target.ino()) {
+            return Ok(true);
+        }
+        let may_be_link = target.is_file() && version(&source) == version(&target);
+        Ok(may_be_link && have_same_bytes(self, [from, to])?)
     }
 
     fn start_upload(&self, path: &str) -> Result<FileUpload> {
@@ -112,7 +127,10 @@ impl Backend for Folder {
             directories.remove_made();
             self.head(from)?;
         }
-        directories.settle(&file, linked)
+        match directories.settle(&file, linked) {
+            Err(Error::AlreadyExists(_)) if self.is_link_to(from, to)? => Ok(()),
+            outcome => outcome,
+        }
     }
 
     fn delete(&self, path: &str) -> Result<()> {
@@ -123,6 +141,11 @@ impl Backend for Folder {
     fn delete_folder(&self, folder: &str) -> Result<()> {
         let directory = self.file(folder);
         settle_removal(&directory, fs::remove_dir_all(&directory))
+    }
+
+    fn delete_own(&self, folder: &str, owned: Owned) -> Result<()> {
+        let directory = self.file(folder);
+        settle_removal(&directory, removal::remove_own(&directory, "", owned))
     }
 
     fn remove_folder_if_empty(&self, folder: &str) -> Result<()> {

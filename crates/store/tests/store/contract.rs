@@ -3,7 +3,7 @@
 use std::sync::Barrier;
 use std::thread;
 
-use lockstep_store::{Bytes, Error, Result, Store};
+use lockstep_store::{Bytes, Error, Owned, Result, Store};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::fixtures::{MIB, assert_fails, paths, pattern};
@@ -23,6 +23,8 @@ on_every_backend!(
     a_dropped_writer_leaves_the_old_object,
     a_published_object_outlives_its_source,
     publishing_never_replaces,
+    publishing_again_succeeds_only_for_the_same_object,
+    only_the_clusters_own_files_are_deleted,
     a_deleted_source_publishes_nothing,
     deleting_a_folder_spares_its_neighbours,
     paths_cannot_leave_the_store,
@@ -194,6 +196,32 @@ fn a_published_object_outlives_its_source(store: &Store) {
         store.delete_folder("staging").unwrap();
         assert!(store.get(&path).unwrap() == content, "{bytes} bytes came back wrong");
     }
+}
+
+fn publishing_again_succeeds_only_for_the_same_object(store: &Store) {
+    for bytes in [1, 9 * MIB] {
+        for (path, last_byte) in [("ours", 1), ("theirs", 2)] {
+            let mut writer = store.writer(path).unwrap();
+            writer.write(&pattern(bytes - 1)).unwrap();
+            writer.write(&[last_byte]).unwrap();
+            writer.finish().unwrap();
+        }
+        let path = format!("out/{bytes}");
+        store.publish("ours", &path).unwrap();
+        store.publish("ours", &path).unwrap();
+        assert_fails!(store.publish("theirs", &path), AlreadyExists);
+    }
+}
+
+fn only_the_clusters_own_files_are_deleted(store: &Store) {
+    let theirs = ["job/graph/2024-11", "job/in/edges.tsv", "job/notes", "job2/graph/1-0"];
+    for path in theirs.iter().chain(&["job/graph/1-0", "job/checkpoints/1-5/0"]) {
+        store.put(path, "x".into()).unwrap();
+    }
+    for folder in ["job", "missing", "job/notes"] {
+        store.delete_own(folder, Owned::Job { attempts: 1 }).unwrap();
+    }
+    assert_eq!(paths(store, ""), theirs);
 }
 
 fn publishing_never_replaces(store: &Store) {

@@ -220,3 +220,20 @@ fn wrong_credentials_are_refused() {
     assert_fails!(store.head("object"), Refused, "credentials");
     assert_fails!(store.list(""), Refused, "credentials");
 }
+
+#[test]
+fn a_copy_is_recognised_without_reading_it() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    for bytes in [10, 9 * MIB] {
+        for path in ["ours", "theirs"] {
+            let mut writer = direct.writer(path).unwrap();
+            writer.write(&pattern(bytes)).unwrap();
+            writer.finish().unwrap();
+        }
+        let path = format!("out/{bytes}");
+        direct.publish("ours", &path).unwrap();
+        store.publish("ours", &path).unwrap();
+        assert_fails!(store.publish("theirs", &path), AlreadyExists);
+    }
+    assert_eq!(proxy.requests().into_iter().find(|line| !line.starts_with("HEAD")), None);
+}

@@ -114,3 +114,19 @@ fn publishing_to_another_disk_is_refused_and_leaves_no_folder() {
     assert_fails!(store.publish("staged", "out/new/part"), Refused, "another disk");
     assert!(names_in(other_disk.path()).is_empty());
 }
+
+#[test]
+fn deleting_the_clusters_files_follows_no_link_and_leaves_no_directory_of_its_own() {
+    let (folder, store) = folder();
+    let job = lockstep_store::Owned::Job { attempts: 1 };
+    for path in ["mine/graph/1-0", "a/checkpoints/1-5/0", "c/graph/1-0"] {
+        store.put(path, "x".into()).unwrap();
+    }
+    std::fs::write(folder.path().join("c/graph/.lockstep-unfinished-abc"), "").unwrap();
+    std::os::unix::fs::symlink("../mine/graph", folder.path().join("a/graph")).unwrap();
+    std::os::unix::fs::symlink("mine", folder.path().join("b")).unwrap();
+    ["a", "b", "c"].into_iter().for_each(|name| store.delete_own(name, job).unwrap());
+    assert_eq!(names_in(folder.path()), ["a", "b", "mine"]);
+    assert_eq!(names_in(&folder.path().join("a")), ["graph"]);
+    assert_eq!(store.get("mine/graph/1-0").unwrap(), "x");
+}

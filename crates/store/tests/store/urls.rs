@@ -45,3 +45,22 @@ fn each_provider_opens_with_its_own_settings_and_without_a_server() {
         assert_eq!((store.url(), store.is_local()), (url, false));
     }
 }
+
+#[test]
+fn every_name_of_a_folder_has_the_same_real_url() {
+    let folder = tempfile::tempdir().unwrap();
+    let root = folder.path().canonicalize().unwrap().display().to_string();
+    std::fs::create_dir_all(format!("{root}/a/b")).unwrap();
+    let links =
+        [("deep", "a/b"), ("dangling", "deep/../new"), ("loop", "loop"), ("far", &format!("{root}/a"))];
+    for (link, target) in links {
+        std::os::unix::fs::symlink(target, format!("{root}/{link}")).unwrap();
+    }
+    for name in ["a/new", "a//new/", "deep/../new", "dangling", "far/./new"] {
+        for url in [format!("{root}/{name}"), format!("file://{root}/{name}")] {
+            assert_eq!(lockstep_store::real_url(&url).unwrap(), format!("{root}/a/new"));
+        }
+    }
+    assert_eq!(lockstep_store::absolute_url(&format!("{root}/deep/../x")).unwrap(), format!("{root}/a/x"));
+    assert!(lockstep_store::real_url(&format!("{root}/loop/x")).unwrap_err().to_string().contains("loop;"));
+}

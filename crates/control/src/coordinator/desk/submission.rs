@@ -8,7 +8,6 @@ use lockstep_store::Error;
 use super::Ruling;
 use crate::Tick;
 use crate::coordinator::Config;
-use crate::coordinator::retention::check_spared;
 use crate::io::{Io, Task};
 use crate::ledger::{Entry, Ledger};
 use crate::output::{Output, claim};
@@ -30,10 +29,7 @@ pub(super) fn rule(
         let other = || Reply::Refused(format!("job {id} exists, with other {what}; choose another id"));
         return Ruling::Tell(if record.spec == *spec { Reply::Submitted } else { other() });
     }
-    let checked = id
-        .check()
-        .and(check_worker_counts(spec.workers, spec.min_workers))
-        .and(check_spared(config, id, spec));
+    let checked = id.check().and(check_worker_counts(spec.workers, spec.min_workers));
     let output = match checked.and(Output::at(&spec.output)) {
         Ok(output) => output,
         Err(reason) => return Ruling::Tell(Reply::Refused(reason)),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use lockstep_protocol::{Attempt, CheckpointId};
+use lockstep_store::Owned;
 
 use crate::io::{Io, Task};
 use crate::ledger::JobRecord;
@@ -46,7 +47,8 @@ async fn sweep(io: Io, store_url: String, job_folder: String, needed: Needed) {
     let found: BTreeSet<_> =
         files.iter().filter_map(|file| checkpoint_of(file.path.strip_prefix(&folder)?)).collect();
     for id in found.into_iter().filter(|id| !needed.contains(*id)) {
-        if let Err(error) = io.persist(|| store.delete_folder(&id.folder(&job_folder))).await {
+        if let Err(error) = io.persist(|| store.delete_own(&id.folder(&job_folder), Owned::Checkpoint)).await
+        {
             tracing::warn!("cannot delete an old checkpoint: {error}");
         }
     }

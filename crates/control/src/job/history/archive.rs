@@ -4,7 +4,7 @@
 //! So a deposed leader replaces nothing of its successor's, however late its write lands.
 
 use lockstep_protocol::{JobHistory, JobId, JobKey, Term};
-use lockstep_store::Error;
+use lockstep_store::{Error, Owned};
 
 use crate::io::{Io, Pending};
 use crate::ledger::JobRecord;
@@ -12,12 +12,6 @@ use crate::sealed::{seal, unseal};
 
 /// Padded to this, so that the order of names is that of terms.
 const TERM_DIGITS: usize = 10;
-
-/// Whether an object in a job's folder of histories is one. A store may share its bucket with other things.
-pub(crate) fn is_saved_at(path: &str) -> bool {
-    let is_term = |name: &str| name.len() == TERM_DIGITS && name.bytes().all(|it| it.is_ascii_digit());
-    path.splitn(3, '/').nth(2).is_some_and(is_term)
-}
 
 /// The place of one job's histories.
 #[derive(Clone)]
@@ -48,8 +42,9 @@ impl Shelf {
 
     pub async fn read(&self, io: &Io) -> Result<Option<JobHistory>, Error> {
         let store = io.store(&self.store_url);
-        let mut objects = store.list(&self.job.history_folder()).await?;
-        objects.retain(|object| is_saved_at(&object.path));
+        let folder = self.job.history_folder();
+        let mut objects = store.list(&folder).await?;
+        objects.retain(|object| Owned::History.has_file(&object.path[folder.len() + 1..]));
         objects.sort_by(|a, b| b.path.cmp(&a.path));
         for object in objects {
             match store.get(&object.path).await.map(|bytes| unseal(self.key.0, &bytes)) {

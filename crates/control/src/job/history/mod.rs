@@ -16,7 +16,6 @@ use lockstep_protocol::{
 use lockstep_store::Error;
 
 use self::archive::Shelf;
-pub(crate) use self::archive::is_saved_at;
 use super::LiveAttempt;
 use super::status::Meter;
 use crate::Tick;

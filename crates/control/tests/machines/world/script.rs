@@ -120,13 +120,13 @@ impl World {
 
     pub fn save_graph(&mut self, worker: usize) {
         let file =
-            self.save(worker, |folder, executor| format!("{folder}/graph/{}", executor.progress.attempt));
+            self.save(worker, |folder, executor| format!("{folder}/graph/{}-", executor.progress.attempt));
         self.executor(worker).progress.graph = vec![file];
     }
 
     pub fn save_snapshot(&mut self, worker: usize, superstep: u64) {
         let file = self.save(worker, |folder, executor| {
-            CheckpointId { attempt: executor.progress.attempt, superstep }.folder(folder)
+            CheckpointId { attempt: executor.progress.attempt, superstep }.folder(folder) + "/"
         });
         let part = CheckpointPart { superstep, file, cost: Duration::from_millis(90) };
         self.executor(worker).progress.checkpoint = Some(part);
@@ -159,10 +159,11 @@ impl World {
         self.run(MOMENT);
     }
 
-    fn save(&mut self, worker: usize, folder: impl FnOnce(&str, &Executor) -> String) -> SavedFile {
+    /// The file's path is a prefix followed by the worker's rank.
+    fn save(&mut self, worker: usize, prefix: impl FnOnce(&str, &Executor) -> String) -> SavedFile {
         let executor = self.executor(worker);
         let (setup, plan) = (executor.setup.as_ref().unwrap(), executor.plan.as_ref().unwrap());
-        let path = format!("{}/{}", folder(&setup.folder, executor), executor.rank);
+        let path = format!("{}{}", prefix(&setup.folder, executor), executor.rank);
         let all = (0..setup.partitions).map(PartitionId);
         let partitions = all.filter(|partition| plan.owners[partition.index()] == executor.rank).collect();
         self.storage.objects.insert(format!("/store/{path}"), "saved".into());

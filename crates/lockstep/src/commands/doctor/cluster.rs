@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use lockstep_node::{Client, Submission};
 use lockstep_protocol::{CheckupSpec, InputSpec, JobId, JobSpec, JobState, JobStatus, Problem, ProgramSpec};
-use lockstep_store::Store;
+use lockstep_store::{Owned, Store};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::{Report, within};
@@ -37,7 +37,7 @@ pub(super) fn check(args: &DoctorArgs, id: JobId, report: &mut Report) -> Result
     })?;
     // The coordinator deletes this too, but the cluster may be stopped as soon as we have ended.
     let folder = job.folder();
-    within(TIDYING_PATIENCE, move || store.delete_folder(&folder));
+    within(TIDYING_PATIENCE, move || store.delete_own(&folder, Owned::Job { attempts: 1 }));
 
     let checkup = status.checkup.clone().unwrap_or_default();
     (report.problems, report.cluster) = (checkup.problems, checkup.measurements);
@@ -75,7 +75,7 @@ fn catch_signals() -> Result<Arc<AtomicBool>> {
 fn spec(args: &DoctorArgs, id: &JobId) -> JobSpec {
     let input = InputSpec::default();
     // Publishing an empty output tries the store's create-only copy. It goes with the job's folder.
-    let output = format!("{}/{}/output", args.store.url.trim_end_matches('/'), id.folder());
+    let output = format!("{}/{}/trials/output", args.store.url.trim_end_matches('/'), id.folder());
     JobSpec {
         workers: args.workers,
         // Those that are there can be checked, even if some are missing.

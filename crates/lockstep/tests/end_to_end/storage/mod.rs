@@ -10,3 +10,4 @@ mod clocks;
 mod damage;
 mod full_disks;
 mod outages;
+mod places;
