@@ -47,6 +47,8 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [handover](handover.md): SIGTERM orders a checkpoint, and the job waits for it no longer than a rollback would cost.
 - [log-and-leadership](log-and-leadership.md): Safety rests on a create-only log alone, with no lease; beacons only decide when to take over.
 - [output-commit](output-commit.md): The output is published only by create-only copies from staging, which is deleted before the job ends.
+- [output-names](output-names.md): A job claims its folder's real name, and the commit is safe even if two jobs hold one folder.
+- [own-files](own-files.md): The cluster deletes files by the names that it writes, and never a folder of its store whole.
 - [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.
 - [state-machines](state-machines.md): The coordinator and the worker are pure state machines, and a leader's step recomputes everything.
 - [control-at-scale](control-at-scale.md): A member is told only its own part, and reports, searches and probes slow down as the cluster grows.

@@ -143,7 +143,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_output_that_is_a_file_a_mount_point_or_holds_a_folder_is_refused() {
+    fn an_output_that_is_a_file_a_link_a_mount_point_or_holds_a_folder_is_refused() {
         let root = tempfile::tempdir().unwrap();
         let refusal = |path: &Path| check_output_folder(path).unwrap_err().to_string();
         assert_eq!(check_output_folder(root.path()), Ok(()));
@@ -151,6 +151,8 @@ mod tests {
         fs::write(root.path().join("file"), "").unwrap();
         fs::create_dir(root.path().join("folder")).unwrap();
         assert!(refusal(&root.path().join("file")).contains("is a file"));
+        std::os::unix::fs::symlink("folder", root.path().join("link")).unwrap();
+        assert!(refusal(&root.path().join("link")).contains("is a link"));
         assert!(refusal(root.path()).contains("is not empty"));
         assert!(refusal(Path::new("/proc")).contains("is a mount point"));
     }

@@ -29,6 +29,7 @@ fn files_in(site: &Site, url: &str) -> Vec<String> {
 fn a_claim_holds_against_every_other_name_of_its_folder() {
     let site = Site::new();
     site.write("edges.tsv", EDGES);
+    fs::create_dir_all(site.path("data/ranks")).unwrap();
     fs::create_dir_all(site.path("data/sub")).unwrap();
     for (link, target) in [("latest", "data/ranks"), ("parent", "data"), ("deep", "data/sub")] {
         symlink(target, site.path(link)).unwrap();
