@@ -77,7 +77,7 @@ fn no_sweep_deletes_a_file_that_the_cluster_did_not_write() {
 
     let mut left = world.storage.under("/store");
     left.retain(|path| {
-        !path.starts_with("log/") && !path.strip_prefix("coordinators/").is_some_and(|it| it.len() == 16)
+        !path.starts_with("log/") && path.strip_prefix("coordinators/").is_none_or(|it| it.len() != 16)
     });
     assert_eq!(left, theirs);
 }
