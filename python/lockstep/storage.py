@@ -4,6 +4,7 @@ import os
 import warnings
 import weakref
 from contextlib import suppress
+from pathlib import Path
 
 from pyarrow import fs
 
@@ -33,9 +34,15 @@ def absolute_url(location: Location) -> str:
 def output_url(location: Location) -> str:
     """Gives the real name of an output folder, which stays right if a link to it is pointed elsewhere."""
     url = absolute_url(location)
-    if url.startswith("file://"):
-        return os.path.realpath(url.removeprefix("file://"))
-    return url if "://" in url else os.path.realpath(os.path.expanduser(location))
+    if "://" in url.removeprefix("file://"):
+        return url
+    path = os.path.expanduser(os.fspath(location).removeprefix("file://"))
+    # A link such as /proc/PID/root leads into another set of mounts, which its text does not name.
+    for folder in [Path(path), *Path(path).parents]:
+        if folder.exists():
+            real = Path(os.path.realpath(folder))
+            return os.path.realpath(path) if real.exists() and real.samefile(folder) else url
+    return url
 
 
 def locate(url: str) -> tuple[fs.FileSystem, str]:

@@ -109,7 +109,9 @@ fn follow_links(path: &str) -> Result<String> {
     let (mut real, mut links) = (String::new(), 0);
     while let Some(name) = ahead.pop() {
         let next = normalise(&format!("{real}/{name}"));
-        let Ok(target) = fs::read_link(format!("/{next}")) else {
+        // A link such as /proc/PID/root leads into another set of mounts, which its text does not name.
+        let target = fs::read_link(format!("/{next}")).ok().filter(|_| !next.starts_with("proc/"));
+        let Some(target) = target else {
             real = next;
             continue;
         };

@@ -62,5 +62,7 @@ fn every_name_of_a_folder_has_the_same_real_url() {
         }
     }
     assert_eq!(lockstep_store::absolute_url(&format!("{root}/deep/../x")).unwrap(), format!("{root}/a/x"));
+    let in_other_mounts = format!("/proc/{}/root{root}/a", std::process::id());
+    assert_eq!(lockstep_store::real_url(&in_other_mounts).unwrap(), in_other_mounts);
     assert!(lockstep_store::real_url(&format!("{root}/loop/x")).unwrap_err().to_string().contains("loop;"));
 }
