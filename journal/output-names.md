@@ -9,8 +9,8 @@ one folder even if a link is pointed elsewhere. The coordinator could resolve it
 refuses an output that is still a link there. A bind mount above the output needs nothing, because both names lead to the same claim. An output
 that is itself a bind mount is now refused at once. Before, such a job never ended, as no hard link can cross a mount.
 
-The first version followed every link, and the test of a full output disk failed: it reaches its disk through `/proc/PID/root`, whose text
-is `/` although it leads into another process's mounts. The job had written to the wrong disk. Links in `/proc` are now kept as they are.
+The first version followed every link, and the test of a full output disk failed: it reaches its disk through `/proc/PID/cwd`, whose text
+is an ordinary path although it leads into another process's mounts. The job had written to the wrong disk. Links in `/proc` are now kept as they are.
 
 **Recognising a copy.** `Store::publish` now succeeds if the target already is a copy of that very source, and fails for any other object.
 
