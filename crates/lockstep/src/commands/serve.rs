@@ -5,14 +5,16 @@ use std::thread;
 
 use anyhow::{Result, bail};
 use lockstep_node::{Client, CoordinatorOptions, WorkerOptions};
+use lockstep_protocol::Build;
 use lockstep_store::outputs::check_outside;
 
 use crate::args::{ClusterArgs, CoordinatorArgs, WorkerArgs};
 use crate::display;
 use crate::local::{Alarm, ClusterPlan, LocalCluster};
 
-pub fn coordinator(args: CoordinatorArgs) -> Result<()> {
+pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
     Ok(lockstep_node::serve_coordinator(CoordinatorOptions {
+        build,
         store_url: args.store.url,
         listen: args.address.listen,
         advertise: args.address.advertise,
@@ -26,11 +28,12 @@ pub fn coordinator(args: CoordinatorArgs) -> Result<()> {
     })?)
 }
 
-pub fn worker(args: WorkerArgs) -> Result<()> {
+pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
     if let Some(scratch) = &args.resources.scratch {
         check_outside("the scratch folder", &scratch.to_string_lossy())?;
     }
     Ok(lockstep_node::serve_worker(WorkerOptions {
+        build,
         store_url: args.store.url,
         listen: args.address.listen,
         advertise: args.address.advertise,
