@@ -6,13 +6,13 @@
 //! Two jobs may also publish into one folder, if it has two names or somebody removed a claim. So the first
 //! part is published alone, under the name that every job of its format begins with, and only the job whose
 //! copy that is goes on. The folder is listed between the steps, which stops a job of another format, and
-//! the marker follows only if the folder holds this job's parts and nothing else.
+//! the marker follows only if the folder holds this job's parts and no other visible file.
 
 use std::collections::BTreeSet;
 
 use lockstep_protocol::JobKey;
 use lockstep_store::Error;
-use lockstep_store::outputs::{CLAIM_PREFIX, SUCCESS, is_claims_folder};
+use lockstep_store::outputs::SUCCESS;
 
 use super::Output;
 use crate::io::{Io, Pending};
@@ -89,17 +89,23 @@ impl<'a> Publication<'a> {
         Publication { io, output, staging, parts, marker }
     }
 
-    /// Gives a part that is not in the folder yet. Fails if the folder holds a name that is not ours.
+    /// Gives a part that is not in the folder yet. Fails if the folder holds what would spoil our answer.
     async fn list_absent(&self) -> Result<Option<&Copy>, Error> {
         let mut found = self.list(&self.output.name).await;
-        found.remove(&self.marker.to);
+        let has_marker = found.remove(&self.marker.to);
         let absent = Vec::from_iter(self.parts.iter().filter(|part| !found.remove(&part.to)));
-        // A job whose output lies inside ours is about to see our claim and withdraw its own.
-        let is_claim = |path: &str| {
-            matches!(path.rsplit('/').collect::<Vec<_>>()[..],
-                [name, folder, ..] if name.starts_with(CLAIM_PREFIX) && is_claims_folder(folder))
+        // A job whose graph is empty publishes a marker and no part.
+        if has_marker && !absent.is_empty() && absent.len() == self.parts.len() {
+            return Err(self.intrusion(&self.marker.to));
+        }
+        // Readers skip hidden names, such as the claim of a job inside our output that is about to give up.
+        // If an earlier leader has published everything, a reader may have put any file beside it since.
+        let is_whole = has_marker && absent.is_empty();
+        let is_harmless = |path: &str| {
+            let inner = &path[self.output.name.len()..];
+            inner.contains("/.") || (is_whole && !inner.starts_with("/part"))
         };
-        match found.iter().find(|path| !is_claim(path)) {
+        match found.iter().find(|path| !is_harmless(path)) {
             Some(path) => Err(self.intrusion(path)),
             None => Ok(absent.first().copied()),
         }

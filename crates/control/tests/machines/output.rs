@@ -231,3 +231,39 @@ fn of_two_clusters_that_race_for_a_folder_and_one_inside_it_at_most_one_gets_its
         assert!(world.executors.len() <= 2, "both jobs run");
     }
 }
+
+#[test]
+fn a_new_leader_finishes_a_commit_although_readers_have_put_files_beside_it() {
+    let mut has_seen_marker = false;
+    for operations in 0.. {
+        let mut world = World::running(2, spec("out", 2));
+        world.add_coordinator();
+        world.freeze_after = Some(operations);
+        world.finish();
+        if !world.coordinators[0].is_frozen {
+            return assert!(has_seen_marker);
+        }
+        // A file manager may come at any time, and a reader comes when it has seen the marker.
+        for (seen, added) in [("part-00000.tsv", ".DS_Store"), ("_SUCCESS", "notes")] {
+            if world.storage.objects.contains_key(&format!("/data/out/{seen}")) {
+                world.storage.objects.insert(format!("/data/out/{added}"), "".into());
+                has_seen_marker |= seen == "_SUCCESS";
+            }
+        }
+        world.run(3 * TIMEOUT);
+        world.finish();
+        let status = world.status();
+        assert_eq!(status.state, Done, "frozen after {operations}: {:?}", status.reason);
+    }
+}
+
+#[test]
+fn no_part_is_published_beside_the_marker_of_a_job_that_had_none() {
+    let mut world = World::running(2, spec("out", 2));
+    world.write_part(0);
+    world.run(SECOND);
+    world.storage.objects.insert("/data/out/_SUCCESS".into(), "".into());
+    world.finish();
+    world.assert_job(Failed, 1, "_SUCCESS was written by another job");
+    assert_eq!(world.storage.under("/data"), ["out/_SUCCESS"]);
+}
