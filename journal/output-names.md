@@ -25,6 +25,8 @@ Bytes are compared only where a store drops the metadata or hides inodes. Seawee
 **Choosing one of two committed jobs.** Recognising copies is not enough, as two jobs could each win some of the parts. A lock file would
 settle that, but the folder may hold only parts and `_SUCCESS`. So the first part is the lock: it is published alone, and always as
 `part-00000`. Jobs of different formats share no name, so the folder is also listed before that part, after it, and before the marker.
+A first version failed the job for any other name in those listings. A new leader would then have failed a job whose output was whole,
+because a reader that had seen `_SUCCESS` had put a file beside it. Now hidden names never count, and once the marker is there only parts do.
 That leaves the narrow limit that [the guarantees](../docs/guarantees.md) state.
 
 This adds one copy and three listings in sequence, however many parts there are. With 256 parts from 16 workers on a local SeaweedFS,
@@ -35,6 +37,7 @@ The machine was heavily loaded, so those runs do not resolve the difference. It 
 would itself change a finished folder, and again afterwards, so that two racers cannot both miss each other. All folders are asked at once. The outer job
 needed no change, because an inner claim makes its folder not empty.
 
-**Tested.** The simulator's rival jobs now also use a link that no coordinator recognises, or a folder inside the first job's. Seeds 0 to 99,999
-pass, and in them 442 jobs lost the race only after their commit. The simulator had held that a committed job never fails. It now allows that
-only where the link is in use and every published file is the other job's.
+**Tested.** With `--overlapping`, the simulator's rival job uses a link that no coordinator recognises, or a folder inside the first job's. These
+runs first took the place of three quarters of the rivals for one name, which thinned out that test, so they now have seeds of their own. The
+simulator had held that a committed job never fails. It now allows that only where the link is in use, every published file is the other
+job's, and the job gives that reason.

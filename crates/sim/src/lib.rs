@@ -52,7 +52,11 @@ const LONGEST_RUN: Duration = seconds(900);
 #[error(
     "seed {seed} fails at {at:.3?}: {broken_promise}\n  \
      to see its trace: cargo run -p lockstep-sim -- --trace {seed}{}",
-    if let Scale::Wide(workers) = scale { format!(" --workers {workers}") } else { String::new() }
+    match scale {
+        Scale::Small => String::new(),
+        Scale::Overlapping => " --overlapping".to_owned(),
+        Scale::Wide(workers) => format!(" --workers {workers}"),
+    }
 )]
 pub struct Failure {
     pub seed: u64,

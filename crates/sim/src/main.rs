@@ -18,6 +18,9 @@ struct Options {
     /// Run one job on this many workers in each seed, and bound the load on the coordinator and the store
     #[arg(long, value_parser = clap::value_parser!(u32).range(100..))]
     workers: Option<u32>,
+    /// Race two jobs for one output in each seed, through a link or for a folder inside it
+    #[arg(long, conflicts_with = "workers")]
+    overlapping: bool,
     /// Run only this seed, and print all that happens
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds"])]
     trace: Option<u64>,
@@ -25,7 +28,8 @@ struct Options {
 
 fn main() -> ExitCode {
     let options = Options::parse();
-    let scale = options.workers.map_or(Scale::Small, |workers| Scale::Wide(workers as usize));
+    let small = if options.overlapping { Scale::Overlapping } else { Scale::Small };
+    let scale = options.workers.map_or(small, |workers| Scale::Wide(workers as usize));
     let failures = match options.trace {
         Some(seed) => {
             // The machines' own log lines fall between the trace's.

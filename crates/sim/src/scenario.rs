@@ -25,6 +25,8 @@ pub const AMPLE_MEMORY_BYTES: u64 = 1 << 30;
 pub enum Scale {
     /// Up to nine workers, and any trouble.
     Small,
+    /// As small, but two clusters always race for one output, through a link or for a folder inside it.
+    Overlapping,
     /// One job on this many workers, through each of the faults that a large cluster expects.
     Wide(usize),
 }
@@ -93,6 +95,7 @@ impl Scenario {
     pub fn draw(dice: &Dice, scale: Scale) -> Scenario {
         match scale {
             Scale::Small => Scenario::small(dice),
+            Scale::Overlapping => Scenario::overlapping(dice),
             Scale::Wide(workers) => Scenario::wide(dice, workers),
         }
     }
@@ -164,11 +167,19 @@ impl Scenario {
         if theme == Sleeper || has_second_cluster {
             let is_rival = theme != Sleeper && dice.one_in(2);
             scenario.add_job(dice, has_second_cluster.into(), 0, (!is_rival).then_some(0));
-            if is_rival && let Some(output) = dice.pick(&[None, Some(LINK), Some(LINK), Some(INNER)]) {
-                scenario.jobs.last_mut().expect("a job was added").spec.output = output.to_owned();
-            }
         }
         scenario
+    }
+
+    fn overlapping(dice: &Dice) -> Scenario {
+        loop {
+            let mut scenario = Scenario::small(dice);
+            let last = scenario.jobs.len() - 1;
+            if scenario.has_rival(last) && scenario.jobs[last].follows.is_none() {
+                scenario.jobs[last].spec.output = dice.pick(&[LINK, LINK, INNER]).to_owned();
+                return scenario;
+            }
+        }
     }
 
     /// The index of the job with this spec.

@@ -29,9 +29,20 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     // A job yields in about one run of 4,000, too seldom to count on. The control crate tests it directly.
-    let usual = Seen::ALL.iter().filter(|&&event| event != Seen::Yielded);
+    // No job may lose its output after its commit here. The next test has those that do.
+    let usual = Seen::ALL.iter().filter(|event| ![Seen::Yielded, Seen::LostRaceToPublish].contains(event));
     let unseen: Vec<_> = usual.filter(|&&event| summary.coverage.count(event) == 0).collect();
     assert!(unseen.is_empty(), "no run had {unseen:?}");
+}
+
+#[test]
+fn every_promise_holds_in_a_thousand_races_for_outputs_that_overlap() {
+    let summary = run_all(0..1000, Scale::Overlapping);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for event in [Seen::LostRaceForOutput, Seen::LostRaceToPublish, Seen::Done] {
+        assert!(summary.coverage.count(event) > 0, "no run had {event:?}");
+    }
 }
 
 /// The bounds are in `src/checks/load.rs`, and what each fault may cost in `src/faults/wide.rs`.

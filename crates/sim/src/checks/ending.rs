@@ -47,7 +47,11 @@ fn excuse(world: &World, job: &JobFacts, reason: &str) -> Option<Seen> {
     let lacks_memory = !fits(job, memories(world, job)) || lacks_absentees(world, job);
     let excuses = [
         ("has changed", world.storage.get(input).is_some(), Seen::FailedOnChangedInput),
-        ("written by another job", scenario.has_rival(job.index), Seen::LostRaceToPublish),
+        (
+            "written by another job",
+            job.commit.is_some() && scenario.has_rival(job.index),
+            Seen::LostRaceToPublish,
+        ),
         ("the output", scenario.has_rival(job.index), Seen::LostRaceForOutput),
         ("does not fit in memory", lacks_memory, Seen::FailedForMemory),
         ("has never had more than", scenario.theme != Theme::Calm, Seen::FailedForWorkers),

@@ -142,9 +142,15 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             ensure!(job.has_published_success, "the log says published, but there is no _SUCCESS");
         }
         JobEvent::Stopping { reason, .. } => {
-            let may_stop = job.is_active() || output::is_taken_under_another_name(world, job);
-            ensure!(may_stop, "the job is stopped after its fate was decided: {reason:?}");
-            job.decided_at = Some(world.now());
+            let has_lost_output = job.commit.is_some()
+                && !job.is_stopping
+                && reason.as_ref().is_some_and(|it| it.contains("written by another job"))
+                && output::is_taken_under_another_name(world, job);
+            ensure!(
+                job.is_active() || has_lost_output,
+                "the job is stopped after its fate was decided: {reason:?}"
+            );
+            (job.decided_at, job.is_stopping) = (Some(world.now()), true);
             world.see(Seen::Stopping);
         }
         JobEvent::Yielded => world.see(Seen::Yielded),

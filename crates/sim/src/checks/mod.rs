@@ -90,6 +90,7 @@ struct JobFacts {
     must_notice_input: bool,
     /// When it was committed or began to stop.
     decided_at: Option<Duration>,
+    is_stopping: bool,
     /// Of the workers that followed the leader when it decided that.
     memories_in_sight: Vec<u64>,
     commit: Option<Commit>,
