@@ -94,7 +94,7 @@ impl<'a> Publication<'a> {
         let mut found = self.list(&self.output.name).await;
         let has_marker = found.remove(&self.marker.to);
         let absent = Vec::from_iter(self.parts.iter().filter(|part| !found.remove(&part.to)));
-        // A job whose graph is empty publishes a marker and no part.
+        // Such a marker is not ours, and a reader would take it to mean that our first part is everything.
         if has_marker && !absent.is_empty() && absent.len() == self.parts.len() {
             return Err(self.intrusion(&self.marker.to));
         }

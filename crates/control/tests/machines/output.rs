@@ -258,7 +258,7 @@ fn a_new_leader_finishes_a_commit_although_readers_have_put_files_beside_it() {
 }
 
 #[test]
-fn no_part_is_published_beside_the_marker_of_a_job_that_had_none() {
+fn no_part_is_published_beside_a_marker_that_something_else_wrote() {
     let mut world = World::running(2, spec("out", 2));
     world.write_part(0);
     world.run(SECOND);
