@@ -28,6 +28,8 @@ class LoadOptions(TypedDict, total=False):
     """What the ids are. By default, numbers, unless the edges are a table of strings."""
     header: bool
     """Whether text files begin with a header. By default, that is judged by the line."""
+    quotes: bool
+    """Whether text files are quoted as in CSV. By default, that is judged by the delimiter."""
     workers: int
     """How many workers share the job. By default, all."""
     min_workers: int
@@ -89,6 +91,8 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
             strict=options.get("strict"),
             header=header,
             no_header=header is False,
+            quotes=options.get("quotes"),
+            no_quotes=options.get("quotes") is False,
         )
         progress = Progress(options.get("progress"))
         try:

@@ -197,7 +197,8 @@ impl View<'_> {
         let open = self.jobs.iter().find(|job| *job.id() == record.id);
         let status = open.map_or_else(|| record.tally.status.clone(), |job| job.status(self.membership));
         let build = record.start.as_ref().map(|start| start.build);
-        JobStatus { attempt: status.attempt.max(Attempt(1)), build, ..status }
+        let reading = record.start.as_ref().map(|start| start.reading.clone()).unwrap_or_default();
+        JobStatus { attempt: status.attempt.max(Attempt(1)), build, reading, ..status }
     }
 
     fn cluster(&self, ledger: &Ledger) -> ClusterStatus {
