@@ -6,6 +6,7 @@ use std::thread;
 use anyhow::{Result, bail};
 use lockstep_node::{Client, CoordinatorOptions, WorkerOptions};
 use lockstep_protocol::Build;
+use lockstep_store::outputs::check_outside;
 
 use crate::args::{ClusterArgs, CoordinatorArgs, WorkerArgs};
 use crate::display;
@@ -28,6 +29,9 @@ pub fn coordinator(args: CoordinatorArgs, build: Build) -> Result<()> {
 }
 
 pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
+    if let Some(scratch) = &args.resources.scratch {
+        check_outside("the scratch folder", &scratch.to_string_lossy())?;
+    }
     Ok(lockstep_node::serve_worker(WorkerOptions {
         build,
         store_url: args.store.url,

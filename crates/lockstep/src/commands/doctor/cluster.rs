@@ -10,7 +10,7 @@ use lockstep_node::{Client, Submission};
 use lockstep_protocol::{
     CheckupSpec, ClusterStatus, InputSpec, JobId, JobSpec, JobState, JobStatus, Problem, ProgramSpec,
 };
-use lockstep_store::Store;
+use lockstep_store::{Owned, Store};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::{Report, within};
@@ -47,7 +47,7 @@ pub(super) fn check(args: &DoctorArgs, id: JobId, report: &mut Report) -> Result
     })?;
     // The coordinator deletes this too, but the cluster may be stopped as soon as we have ended.
     let folder = job.folder();
-    within(TIDYING_PATIENCE, move || store.delete_folder(&folder));
+    within(TIDYING_PATIENCE, move || store.delete_own(&folder, Owned::Job { attempts: 1 }));
 
     let checkup = status.checkup.clone().unwrap_or_default();
     let is_explained = !checkup.problems.is_empty();
@@ -87,7 +87,7 @@ fn catch_signals() -> Result<Arc<AtomicBool>> {
 fn spec(args: &DoctorArgs, id: &JobId) -> JobSpec {
     let input = InputSpec::default();
     // Publishing an empty output tries the store's create-only copy. It goes with the job's folder.
-    let output = format!("{}/{}/output", args.store.url.trim_end_matches('/'), id.folder());
+    let output = format!("{}/{}/trials/output", args.store.url.trim_end_matches('/'), id.folder());
     JobSpec {
         workers: args.workers,
         // Those that are there can be checked, even if some are missing.
