@@ -39,6 +39,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [shipping-programs](shipping-programs.md): The executor joins the attempt first, then fetches a user's binary from the store and becomes it.
 - [python-programs](python-programs.md): A Python function is compiled, with numba's types and our own checked operations, not run in batches.
 - [python-package](python-package.md): The package is plain Python that drives the command, not an extension module.
+- [python-inputs](python-inputs.md): A Python object is read only if it has one meaning, and compiled and uncompiled runs share one order of messages and edges.
 
 ## Failures and control
 
@@ -50,6 +51,8 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [log-integrity](log-integrity.md): The log is a versioned hash chain in CBOR, which coordinators scrub and which clients read when nobody answers.
 - [earlier-jobs](earlier-jobs.md): The coordinator compares a finished job's files with fingerprints in the log before any command reports success.
 - [output-commit](output-commit.md): The output is published only by create-only copies from staging, which is deleted before the job ends.
+- [output-names](output-names.md): A job claims its folder's real name, and the commit is safe even if two jobs hold one folder.
+- [own-files](own-files.md): The cluster deletes files by the names that it writes, and never a folder of its store whole.
 - [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.
 - [state-machines](state-machines.md): The coordinator and the worker are pure state machines, and a leader's step recomputes everything.
 - [control-at-scale](control-at-scale.md): A member is told only its own part, and reports, searches and probes slow down as the cluster grows.

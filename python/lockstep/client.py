@@ -5,14 +5,14 @@ import tempfile
 from collections.abc import Iterable
 from typing import Any, Self, Unpack, cast
 
-from . import job
+from . import graphs, job
+from .arguments import distinct_ids, flag_words, option_words, parameter_words
 from .cluster import Cluster, LocalCluster, RunningCluster
-from .command import flag_words, option_words, parameter_words
 from .definition import Program
 from .errors import UsageError
 from .job import Data, LoadOptions, Options
 from .result import PreparedGraph, Result
-from .storage import Location, absolute_url
+from .storage import Location, absolute_url, output_url
 
 Id = int | str
 
@@ -21,7 +21,8 @@ class Client:
     """Runs jobs on one cluster. Each call waits for its job, and cancels it on Ctrl-C.
 
     `edges` is a file, folder, glob or URL as the command's `--input` is, or else a table: Arrow, pandas,
-    Polars, any other Arrow stream, a dictionary of columns, or a list of tuples. `Options` has the rest.
+    Polars, any other Arrow stream, a dictionary of columns, or a list of tuples. It may also be a NetworkX
+    graph or a SciPy sparse matrix. `Options` has the rest.
     """
 
     def __init__(self, cluster: Cluster) -> None:
@@ -43,8 +44,10 @@ class Client:
         It makes 20 updates, or `iterations`. With `tolerance` it stops once an update's absolute changes
         sum to less than that, after 1000 at most by default. `damping` is the chance of following a link.
         With `weighted`, links are followed in proportion to their weights. With `personalise`, every jump
-        lands on one of those vertices.
+        lands on one of those vertices, each with the same chance.
         """
+        personalise = distinct_ids("personalise", personalise)
+        edges = graphs.with_loops_once(edges, options.get("undirected"))
         parameters = option_words(
             {"iterations": iterations, "damping": damping, "tolerance": tolerance, "personalise": personalise}
         )
@@ -92,6 +95,8 @@ class Client:
         declared = {it.name for it in program.parameters} if isinstance(program, Program) else set()
         names = parameters.keys() & Options.__annotations__.keys() - declared
         options = cast(Options, {name: parameters.pop(name) for name in names})
+        if isinstance(program, Program):
+            parameters = {name: it for name, it in program.take(parameters).items() if name in parameters}
         with tempfile.TemporaryDirectory(prefix="lockstep-") as folder:
             if isinstance(program, Program):
                 program.compile(file := os.path.join(folder, "program.so"))
@@ -106,7 +111,7 @@ class Client:
 
         It is laid out for `program`. The default suits PageRank too, and any program gets the right answer.
         """
-        url = absolute_url(output)
+        url = output_url(output)
         words = ["prepare", f"--for={program}"]
         return PreparedGraph(url, job.run(self._cluster, words, edges, {**options, "output": url}))
 
@@ -115,14 +120,15 @@ class Client:
         if options.get("output") is None:
             scratch = cluster.scratch()
             options = {**options, "output": f"{scratch.url}/result"}
+        url = output_url(options["output"])
         try:
-            report = job.run(cluster, ["run", *program_words], edges, options)
+            report = job.run(cluster, ["run", *program_words], edges, {**options, "output": url})
         except BaseException:
             # The traceback may keep `scratch` alive for long.
             if scratch:
                 scratch.remove()
             raise
-        return Result(absolute_url(options["output"]), report, scratch)
+        return Result(url, report, scratch)
 
 
 class Connection(Client):

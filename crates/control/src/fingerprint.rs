@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use lockstep_protocol::Finding;
+use lockstep_store::outputs::SUCCESS;
 use lockstep_store::{Error, Object};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::io::{Answer, Io, Operation, Task};
 use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::Output;
-use crate::output::commit::SUCCESS;
 
 /// Listing some kinds of input reads much of them, and a client waits only so long for a reply.
 const INPUT_PATIENCE: Duration = Duration::from_secs(10);

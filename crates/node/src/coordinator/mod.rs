@@ -10,7 +10,8 @@ use lockstep_control::coordinator::{Config, Coordinator, Event};
 use lockstep_control::{Tick, log};
 use lockstep_protocol::{Beacon, Build, Tls};
 use lockstep_security::Secret;
-use lockstep_store::Store;
+use lockstep_store::outputs::check_outside;
+use lockstep_store::{Owned, Store};
 
 use self::door::Door;
 use self::driver::CoordinatorDriver;
@@ -53,7 +54,13 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
     let operations = Operations::default();
     let store = operations.store(&options.store_url)?;
-    await_store(|| forget_emptied_cluster(&store))?;
+    // A store that is in use already is served wherever it lies.
+    await_store(|| match Secret::read(&store) {
+        Err(lockstep_store::Error::NotFound(_)) => {
+            check_outside("the store", store.url()).and_then(|()| forget_emptied_cluster(&store))
+        }
+        _ => Ok(()),
+    })?;
     // The secret comes first, so that a folder that is new is made private.
     let secret = await_store(|| Secret::read_or_create(&store))?;
     await_store(|| store.check_atomic_create())?;
@@ -96,20 +103,14 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
 ///
 /// This comes before the secret is made, so a coordinator that finds a secret finds no such beacon.
 fn forget_emptied_cluster(store: &Store) -> lockstep_store::Result<()> {
-    use lockstep_store::Error::NotFound;
-    let absent = |found: lockstep_store::Result<()>| match found {
-        Err(NotFound(_)) => Ok(true),
-        found => found.map(|()| false),
-    };
-    if !absent(Secret::read(store).map(drop))? || !absent(store.head(&log::path(0)).map(drop))? {
-        return Ok(());
+    match store.head(&log::path(0)) {
+        Err(lockstep_store::Error::NotFound(_)) => {}
+        found => return found.map(drop),
     }
-    for object in store.list(Beacon::FOLDER)? {
-        match store.get(&object.path).map(|bytes| Beacon::decode(&bytes)) {
-            Ok(Some(_)) => store.delete(&object.path)?,
-            Ok(None) | Err(NotFound(_)) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(())
+    let is_beacon = |path: &str| Owned::Beacons.has_file(&path[Beacon::FOLDER.len() + 1..]);
+    store
+        .list(Beacon::FOLDER)?
+        .iter()
+        .filter(|it| is_beacon(&it.path))
+        .try_for_each(|it| store.delete(&it.path))
 }

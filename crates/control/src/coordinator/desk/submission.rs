@@ -8,7 +8,6 @@ use lockstep_store::Error;
 use super::{Ruling, View};
 use crate::Tick;
 use crate::coordinator::Config;
-use crate::coordinator::retention::check_spared;
 use crate::io::{Io, Task};
 use crate::ledger::{Entry, JobRecord, Ledger};
 use crate::output::{Output, claim};
@@ -42,10 +41,7 @@ pub(super) fn rule(
     since: Tick,
     vetting: &mut Option<Task<Result<(), Error>>>,
 ) -> Ruling {
-    let checked = id
-        .check()
-        .and(check_worker_counts(spec.workers, spec.min_workers))
-        .and(check_spared(config, id, spec));
+    let checked = id.check().and(check_worker_counts(spec.workers, spec.min_workers));
     let output = match checked.and(Output::at(&spec.output)) {
         Ok(output) => output,
         Err(reason) => return Ruling::Tell(Reply::Refused(reason)),

@@ -11,3 +11,4 @@ mod damage;
 mod full_disks;
 mod log_faults;
 mod outages;
+mod places;
