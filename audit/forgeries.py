@@ -38,6 +38,15 @@ def lose_a_message(job):
     having(job, "wait", code=0)["report"]["messages_received"] -= 1
 
 
+def unexcused_submission(job, index):
+    """A fault of the whole cluster would excuse any exit code, so the forged record has none."""
+    for fault in job.of("fault"):
+        fault["is_wide"] = False
+    for submit in job.of("submit"):
+        submit.update(code=0, stdout=job.name)
+    return job.of("submit")[index]
+
+
 def fail_a_submission(state, more=""):
     """The last submission of a job that is done, on an unchanged input, exits with 1 and blames an earlier job."""
 
@@ -46,15 +55,17 @@ def fail_a_submission(state, more=""):
         if job.of("change"):
             raise LookupError
         said = f"job {job.name} is an earlier job, which was already submitted and is {state}\n{more}"
-        job.of("submit")[-1].update(code=1, stderr=said)
+        unexcused_submission(job, -1).update(code=1, stderr=said)
 
     return lie
 
 
 def fail_the_first_submission(job):
-    having(job, "status", state="cancelled")
-    said = f"job {job.name} is an earlier job, which was already submitted and is cancelled"
-    job.of("submit")[0].update(code=1, stderr=said)
+    state = job.last("status")["state"]
+    if state == "done":
+        raise LookupError
+    said = f"job {job.name} is an earlier job, which was already submitted and is {state}"
+    unexcused_submission(job, 0).update(code=1, stderr=said)
 
 
 def mark_late(job):
