@@ -78,10 +78,15 @@ pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
     })
 }
 
-/// Other tools leave hidden files in a folder, such as `.DS_Store` or `_metadata`, and readers skip them.
+/// Leaves out what readers and other tools put beside an output, unless its name could be that of a part or of a
+/// prepared graph's file. They may do so as soon as `_SUCCESS` appears, which is before the job is done.
 async fn output_files(io: &Io, output: &Output) -> Result<Vec<Object>, Error> {
     let mut files = output.files(io).await?;
-    files.retain(|file| file.path == SUCCESS || !file.path.starts_with(['.', '_']));
+    files.retain(|file| {
+        let name = &file.path;
+        name == SUCCESS
+            || !name.starts_with(['.', '_']) && (name.starts_with("part") || name.ends_with(".prepared"))
+    });
     Ok(files)
 }
 

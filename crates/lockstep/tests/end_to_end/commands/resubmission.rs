@@ -36,6 +36,7 @@ fn no_command_succeeds_for_an_output_that_is_not_the_jobs_own() {
         assert!(report.state == JobState::Done && report.reason.unwrap().contains(fault));
     };
     site.write("out/.DS_Store", "");
+    site.write("out/loaded.txt", "");
     let part = site.names_in("out").pop().unwrap();
     for (name, fault) in [(&part[..], "is incomplete or has been replaced"), ("_SUCCESS", "_SUCCESS is gone")]
     {
