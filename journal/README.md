@@ -9,6 +9,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [webgraph](webgraph.md): Workers read ranges of a BVGraph through the `webgraph` crate's traits, from marks that the listing holds.
 - [recognising-input](recognising-input.md): A file's first bytes decide its format, and a folder whose files are not one graph is refused, tables with a log among them.
 - [string-ids](string-ids.md): A string's number is its place in byte order, not a hash, so none collide and a site stays together.
+- [signed-ids](signed-ids.md): The engine holds ids modulo 2^64, and the survey decides their type from what all readers have met.
 - [loading](loading.md): Dense ids are numbered through a bitmap, and loading keeps the system's allocator, with pages of 4 MiB.
 - [prepared-graphs](prepared-graphs.md): A prepared graph is the partitions as they are, and a plain copy of the edges for jobs that need another layout.
 - [output-format](output-format.md): Parts are Parquet with delta-coded ids, and no compression.

@@ -158,7 +158,7 @@ pub fn prepared_seeds() -> Seeds {
         is_undirected: false,
         weights: InputWeights::NonNegative,
     };
-    draft.write_manifest(graph, files).unwrap();
+    draft.write_manifest(graph, lockstep_formats::IdsSeen::default().decide().unwrap(), files).unwrap();
     vec![join(PREPARED_FILES.map(|name| fs::read(folder.url(&draft.path_of(name))).unwrap()))]
 }
 

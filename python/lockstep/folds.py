@@ -18,7 +18,13 @@ class Fold(Generic[T]):
     def __init__(self, of: type[T], function: Callable[[T, T], T], identity: T) -> None:
         self.layout = Layout(of)
         self.function = function
-        self.identity: T = self.layout.convert(identity)
+        self._identity = self.layout.convert(identity)
+
+    @property
+    def identity(self) -> T:
+        """It is converted on each use, because the range of an id depends on the graph."""
+        identity: T = self.layout.convert(self._identity)
+        return identity
 
     def merge(self, earlier: T, later: T) -> T:
         merged: T = self.layout.convert(self.function(earlier, self.layout.convert(later)))
@@ -36,16 +42,24 @@ class Min(Fold[T]):
     """Records are ordered as tuples are. With nothing to merge it gives the greatest datum there is."""
 
     def __init__(self, of: type[T]) -> None:
-        layout = Layout(of)
-        super().__init__(of, min, layout.build(word.most for word in layout.words))  # type: ignore[arg-type]
+        super().__init__(of, min, Layout(of).zero())  # type: ignore[arg-type]
+
+    @property
+    def identity(self) -> T:
+        greatest: T = self.layout.build(word.kept_as().most for word in self.layout.words)
+        return greatest
 
 
 class Max(Fold[T]):
     """Records are ordered as tuples are. With nothing to merge it gives the least datum there is."""
 
     def __init__(self, of: type[T]) -> None:
-        layout = Layout(of)
-        super().__init__(of, max, layout.build(word.least for word in layout.words))  # type: ignore[arg-type]
+        super().__init__(of, max, Layout(of).zero())  # type: ignore[arg-type]
+
+    @property
+    def identity(self) -> T:
+        least: T = self.layout.build(word.kept_as().least for word in self.layout.words)
+        return least
 
 
 class Broadcast(Fold[T]):

@@ -5,13 +5,18 @@ Each number is kept in a word of 8 bytes. An integer that does not fit its word 
 
 import math
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass
 from numbers import Integral, Real
 from typing import Annotated, Any, TypeAlias, get_type_hints
 
 VertexId: TypeAlias = Annotated[int, "vertex id"]
-"""An `int` from 0 to 2**64 - 1. A plain `int` is kept from -2**63 to 2**63 - 1."""
+"""An `int` from 0 to 2**64 - 1, or from -2**63 to 2**63 - 1 if the graph has a negative id.
+
+A plain `int` is always kept from -2**63 to 2**63 - 1.
+"""
 
 MAX_WORDS = 8
 
@@ -24,12 +29,16 @@ class Word:
     least: float
     most: float
 
+    def kept_as(self) -> "Word":
+        """The word whose range and native type this one has. For an id, that depends on the graph."""
+        return _id_word.get() if self is ID else self
+
     def convert(self, number: Any) -> Any:
         accepted: Any = {float: Real, int: Integral, bool: bool}[self.python]
         if not isinstance(number, accepted):
             raise TypeError(f"expected {self.name}, found {type(number).__name__}")
-        if self.python is int and not self.least <= number <= self.most:
-            raise OverflowError(f"{number} {self.out_of_range}")
+        if self.python is int and not self.kept_as().least <= number <= self.kept_as().most:
+            raise OverflowError(f"{number} {self.kept_as().out_of_range}")
         return self.python(number)
 
     @property
@@ -42,9 +51,23 @@ class Word:
 
 FLOAT = Word("float", float, "f64", -math.inf, math.inf)
 INT = Word("int", int, "i64", -(2**63), 2**63 - 1)
-ID = Word("VertexId", int, "u64", 0, 2**64 - 1)
+ID = Word("VertexId", int, "u64", -(2**63), 2**64 - 1)
+UNSIGNED_ID = Word("VertexId", int, "u64", 0, 2**64 - 1)
+SIGNED_ID = Word("VertexId", int, "i64", -(2**63), 2**63 - 1)
 BOOL = Word("bool", bool, "u64", False, True)
 WORDS: dict[Any, Word] = {float: FLOAT, int: INT, VertexId: ID, bool: BOOL}
+
+_id_word = ContextVar("id_word", default=ID)
+
+
+@contextmanager
+def ids_of_graph(*, signed: bool) -> Iterator[None]:
+    """Keeps ids as a graph with or without a negative one does. Outside this, an id may be of either kind."""
+    token = _id_word.set(SIGNED_ID if signed else UNSIGNED_ID)
+    try:
+        yield
+    finally:
+        _id_word.reset(token)
 
 
 class Layout:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from .errors import UsageError
 from .folds import Broadcast, Fold
-from .layout import ID
+from .layout import ID, ids_of_graph
 from .source import Place
 from .vertex import Edge
 
@@ -50,6 +50,17 @@ class Job:
         program, parameters = self.program, self.take_parameters(dict(given))
         if program.check and not program.check(**program.named_by(program.check, parameters)):
             raise UsageError(f"the parameters do not pass the program's check ({Place.of(program.check)})")
+        with ids_of_graph(signed=self.has_signed_ids()):
+            return self.run_supersteps(parameters)
+
+    def has_signed_ids(self) -> bool:
+        ids = [*self.values, *self.initial]
+        if (least := min(ids, default=0)) < 0 and max(ids) >= 2**63:
+            raise UsageError(f"no 64-bit type holds both of the ids {least} and {max(ids)}")
+        return min(self.values, default=0) < 0
+
+    def run_supersteps(self, parameters: dict[str, Any]) -> dict[int, Any]:
+        program = self.program
         while self.awake or self.sent:
             self.compute(parameters)
             self.responses = {asker: self.values.get(asked) for asker, asked in self.requests.items()}

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import pytest
 
 from lockstep import Vertex, VertexId, program
+from lockstep.layout import ids_of_graph
 
 INTEGERS = [0, 1, -1, 2, -7, 3, 2**53 + 1, 2**63 - 1, -(2**63)]
 IDS = [0, 5, 2**53 + 1, 2**63, 2**64 - 1]
@@ -48,7 +49,9 @@ def compiled(function, folder):
 
     def call_plain(case):
         try:
-            return carrier.message.convert(function(case, 1.0))
+            # A library takes ids for unsigned until an executor tells it otherwise.
+            with ids_of_graph(signed=False):
+                return carrier.message.convert(function(case, 1.0))
         except Exception as error:
             return f"{type(error).__name__}: {error}"
 

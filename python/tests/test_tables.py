@@ -81,9 +81,7 @@ def test_a_file_has_string_ids_if_asked(tmp_path):
     assert lockstep.wcc("edges.tsv", ids="string", workers=1).to_dict() == {"7": "07", "07": "07"}
 
 
-@pytest.mark.parametrize(
-    "ids, complaint", [([1, -2], "0 or more"), ([1, None], "null"), ([1.0, 2.5], "does not hold integers")]
-)
+@pytest.mark.parametrize("ids, complaint", [([1, None], "null"), ([1.0, 2.5], "does not hold integers")])
 def test_a_bad_id_fails_the_job_and_names_its_column(ids, complaint, temporary):
     with pytest.raises(lockstep.JobError, match=f'the table `edges`.*"to".*{complaint}') as failure:
         lockstep.wcc(pa.table({"from": [1, 2], "to": ids}), workers=1)

@@ -146,7 +146,7 @@ impl Caller {
                 let mut vertex = self.vertex.load(Relaxed);
                 for shard in &plan.shards[*first_shard..] {
                     if vertex < shard.ids.len() {
-                        let id = shard.names().get(vertex);
+                        let id = plan.signedness.number(shard.names().get(vertex));
                         return Some(format!("the program {deed} at vertex {id} in superstep {superstep}"));
                     }
                     vertex -= shard.ids.len();

@@ -6,10 +6,13 @@ use lockstep_engine::{
     AnyProgram, Computation, Error, InitialValues, Plan, Result, Settings, Snapshot, Spill, Traits,
     settling_pays,
 };
+use lockstep_formats::IdType;
+use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{Activity, Engine, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources};
 use lockstep_store::Store;
 
 use crate::compute::{self, Checkpoints, Meter};
+use crate::id_writer::IdWriter;
 use crate::load::{self, Loader, Partitions, Survey, initial};
 use crate::member::Assignment;
 use crate::memory::{self, Budget, Room};
@@ -78,11 +81,11 @@ impl Executor {
         let plan = self.plan(assignment, &survey, partitions, build)?;
         let room = self.budget.admit_planned(assignment, &plan)?;
         assignment.begin(Activity::Restore);
-        let mut computation = self.restore(assignment, &plan, &room)?;
+        let mut computation = self.restore(assignment, &plan, survey.ids, &room)?;
         assignment.begin(Activity::Supersteps);
         self.compute(assignment, &mut *computation)?;
         assignment.begin(Activity::StageParts);
-        let parts = self.write(assignment, &plan, &*computation, &room)?;
+        let parts = self.write(assignment, &plan, &*computation, survey.ids, &room)?;
         assignment.turn_to(None);
         assignment.announce(|progress| (progress.phase, progress.parts) = (Phase::Finished, parts));
         Ok(())
@@ -99,11 +102,9 @@ impl Executor {
             && settling_pays(&assignment.mesh, &survey.cuts, &partitions)?;
         let by_slot = self.combine && !self.budget.settles;
         let plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, by_slot)?;
-        if self.has_string_ids() {
-            self.number_options(assignment, &plan, build)?;
-        }
+        self.rebuild_program(assignment, &plan, build)?;
         if let Some(id) = plan.first_unknown(&assignment.mesh, &self.traits.required_vertices)? {
-            let program = &self.job.spec.program.name;
+            let (program, id) = (&self.job.spec.program.name, plan.signedness.number(id));
             return Err(Error::fatal(format!(
                 "{program} was given {id}, which is not a vertex; choose an id that occurs in an edge or in --vertices"
             )));
@@ -117,13 +118,19 @@ impl Executor {
         Ok(Arc::new(plan))
     }
 
-    /// Builds the program again, now that the strings in its options have numbers.
-    fn number_options(&mut self, assignment: &Assignment, plan: &Plan, build: BuildProgram) -> Result<()> {
-        let (options, numbers) = strings::number_parameters(&assignment.mesh, plan, &self.job.spec.program)?;
+    /// Builds the program again, now that the ids' signedness is known and the strings in its options have numbers.
+    fn rebuild_program(&mut self, assignment: &Assignment, plan: &Plan, build: BuildProgram) -> Result<()> {
+        let given = &self.job.spec.program;
+        let number_strings = || strings::number_parameters(&assignment.mesh, plan, given);
+        let (numbered, numbers) = self.has_string_ids().then(number_strings).transpose()?.unzip();
+        let mut options = numbered.unwrap_or_else(|| given.clone());
+        let is_signed = plan.signedness == Signedness::Signed;
+        options.parameters.insert(Parameters::SIGNED_IDS.into(), is_signed.to_string());
         if options != self.options {
             self.program = build(&options)?;
             (self.traits, self.options) = (self.program.traits(), options);
         }
+        let Some(numbers) = numbers else { return Ok(()) };
         match self.traits.required_vertices.iter().find(|id| !numbers.contains(id)) {
             None => Ok(()),
             Some(id) => Err(Error::fatal(format!(
@@ -142,12 +149,13 @@ impl Executor {
         &mut self,
         assignment: &Assignment,
         plan: &Arc<Plan>,
+        ids: IdType,
         room: &Room,
     ) -> Result<Box<dyn Computation>> {
         let checkpoint = assignment.plan.restore.as_ref();
         let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id));
         let initial = match checkpoint {
-            None => initial::read(assignment, &self.job, &self.store, &self.budget, plan)?,
+            None => initial::read(assignment, &self.job, &self.store, &self.budget, plan, ids)?,
             Some(_) => InitialValues::default(),
         };
         memory::keep_freed_memory();
@@ -197,12 +205,18 @@ impl Executor {
         assignment: &Assignment,
         plan: &Plan,
         computation: &dyn Computation,
+        ids: IdType,
         room: &Room,
     ) -> Result<Vec<String>> {
         assignment.announce(|progress| progress.phase = Phase::Writing);
-        let fetch = || Spellings::fetch(assignment, &self.budget, plan, computation, &self.traits.id_columns);
-        let spellings = self.has_string_ids().then(fetch).transpose()?;
+        let id_columns = &self.traits.id_columns;
+        let ids = match self.has_string_ids() {
+            true => {
+                IdWriter::Strings(Spellings::fetch(assignment, &self.budget, plan, computation, id_columns)?)
+            }
+            false => IdWriter::agree_on_integers(&assignment.mesh, plan, computation, ids, id_columns)?,
+        };
         let format = self.job.spec.output_format;
-        output::write(assignment, &self.staging, format, plan, computation, spellings.as_ref(), room)
+        output::write(assignment, &self.staging, format, plan, computation, &ids, room)
     }
 }

@@ -11,6 +11,7 @@ mod attempt;
 mod checkup;
 mod code;
 mod compute;
+mod id_writer;
 mod load;
 mod member;
 mod memory;

@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
 use lockstep_formats::PartWriter;
-use lockstep_program::{Column, NamedColumn};
+use lockstep_program::Column;
 use lockstep_protocol::OutputFormat;
 use lockstep_store::{Store, Writer};
 
+use crate::id_writer::IdWriter;
 use crate::member::{Assignment, Need};
 use crate::memory::{self, Room};
 use crate::storage::failure;
-use crate::strings::Spellings;
 
 /// Keeps a part far below the 5 GiB that a bucket copies in one request.
 const PART_VERTICES: u64 = 1 << 23;
@@ -25,7 +25,7 @@ pub fn write(
     format: OutputFormat,
     plan: &Plan,
     computation: &dyn Computation,
-    spellings: Option<&Spellings>,
+    id_writer: &IdWriter,
     room: &Room,
 ) -> Result<Vec<String>> {
     let mut threads = rayon::current_num_threads();
@@ -47,7 +47,7 @@ pub fn write(
             let name = format!("{attempt}-{tries}/part-{first:05}.{}", format.extension());
             let mut sink =
                 Sink { writer: staging.writer(&name).map_err(failure::of_store)?, assignment, failure: None };
-            let encoded = encode(format, plan, computation, spellings, group.clone(), &mut sink);
+            let encoded = encode(format, plan, computation, id_writer, group.clone(), &mut sink);
             encoded.map_err(|error| {
                 sink.failure.take().unwrap_or_else(|| Error::fatal(format!("cannot encode {name}: {error}")))
             })?;
@@ -61,41 +61,28 @@ fn encode(
     format: OutputFormat,
     plan: &Plan,
     computation: &dyn Computation,
-    spellings: Option<&Spellings>,
+    id_writer: &IdWriter,
     shards: Range<usize>,
     sink: &mut Sink,
 ) -> io::Result<()> {
     let rows = |shard: usize, vertices: Range<usize>| {
         let mut ids = ("id", Column::U64(plan.shards[shard].names().slice(vertices.clone()).collect()));
         let mut results = computation.results(shard, vertices);
-        if let Some(spellings) = spellings {
-            results
-                .iter_mut()
-                .chain([&mut ids])
-                .for_each(|(name, column)| spellings.spell(shard, name, column));
-        }
+        results.iter_mut().chain([&mut ids]).for_each(|column| id_writer.spell(shard, column));
         (ids, results)
     };
     let (no_ids, no_rows) = rows(shards.start, 0..0);
-    let heads: Vec<_> = no_rows.iter().map(|column| (column.0, view(column).kind())).collect();
-    let mut writer = PartWriter::new(format, view(&no_ids).kind(), &heads, sink)?;
+    let heads: Vec<_> = no_rows.iter().map(|column| (column.0, id_writer.view(column).kind())).collect();
+    let mut writer = PartWriter::new(format, id_writer.view(&no_ids).kind(), &heads, sink)?;
     for shard in shards {
         let vertices = plan.shards[shard].ids.len();
         for first in (0..vertices).step_by(BATCH_VERTICES) {
             let (ids, results) = rows(shard, first..vertices.min(first + BATCH_VERTICES));
-            writer.write(view(&ids), &results.iter().map(view).collect::<Vec<_>>())?;
+            writer
+                .write(id_writer.view(&ids), &Vec::from_iter(results.iter().map(|it| id_writer.view(it))))?;
         }
     }
     writer.finish().map(drop)
-}
-
-fn view((_, column): &NamedColumn) -> lockstep_formats::Column<'_> {
-    match column {
-        Column::F64(values) => lockstep_formats::Column::F64(values),
-        Column::U64(values) => lockstep_formats::Column::U64(values),
-        Column::I64(values) => lockstep_formats::Column::I64(values),
-        Column::Text(values) => lockstep_formats::Column::Text(values),
-    }
 }
 
 /// Keeps the real error, which would lose its kind on its way through the encoder.

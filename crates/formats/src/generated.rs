@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 
 use lockstep_generate::{Graph, Lift};
 
+use crate::id_type::IdNotes;
 use crate::reader::batch::{Batch, Content, Rows, Sink, Weights};
 use crate::{Error, Result, Split};
 
@@ -11,7 +12,14 @@ use crate::{Error, Result, Split};
 const STRIDE_POSITIONS: u64 = 1 << 12;
 
 /// Generated weights are never negative, so they suit any program.
-pub(crate) fn read(graph: &Graph, weights: Weights, split: &Split, sink: &mut Sink<'_>) {
+pub(crate) fn read(graph: &Graph, weights: Weights, split: &Split, notes: &IdNotes, sink: &mut Sink<'_>) {
+    let sink = &mut |batch: Batch| {
+        // Narrower ids fit whichever 64-bit type the graph gets.
+        if let (u64::BITS, Batch::Edges { sources, targets, .. }) = (graph.id_bits(), batch) {
+            [sources, targets].iter().for_each(|ids| notes.note_column("the generated graph", ids, false));
+        }
+        sink(batch)
+    };
     let is_weighted = graph.is_weighted() && weights != Weights::Ignored;
     let (positions, mut rows) = (split.share_of(graph.positions()), Rows::new());
     for start in positions.clone().step_by(STRIDE_POSITIONS as usize) {
@@ -59,8 +67,12 @@ pub(crate) fn lifted(
     })?;
     too_large.map_or(Ok(()), |id| {
         let span = lift.span();
-        Err(Error::BadInput(format!(
-            "the base has the id {id}, but its copies are {span} apart; raise the scale"
-        )))
+        Err(Error::BadInput(match id.cast_signed() {
+            ..0 => format!(
+                "the base has an id that is negative or 2^63 or more; number it from 0 to {}",
+                span - 1
+            ),
+            _ => format!("the base has the id {id}, but its copies are {span} apart; raise the scale"),
+        }))
     })
 }

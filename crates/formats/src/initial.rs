@@ -4,14 +4,14 @@
 
 use std::ops::Range;
 
-use lockstep_program::Number;
+use lockstep_program::{Number, parse_id};
 use lockstep_store::{Object, Store};
 
 use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
 use crate::listing::find::{self, FileSet};
 use crate::output::read_parquet_part;
-use crate::{Error, Listing, Result, Values};
+use crate::{Error, IdType, Listing, Part, Result, Values};
 
 const TEXT_SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
 
@@ -51,22 +51,26 @@ impl InitialReader {
         splits
     }
 
-    pub fn read(&self, split: &InitialSplit) -> Result<Vec<(u64, Number)>> {
+    /// Gives the rows whose ids a graph with these `ids` could have.
+    pub fn read(&self, split: &InitialSplit, ids: IdType) -> Result<Vec<(u64, Number)>> {
         let object = self.set.files[split.file].clone();
         let file = InputFile { store: self.store.clone(), url: self.set.url_of(&object), object };
         // From a byte earlier, which shows whether a line starts with the split.
         let (start, mut bytes) = (split.bytes.start.saturating_sub(1), Vec::new());
         file.read(start..split.bytes.end, &mut bytes)?;
         let named = Encoding::from_name(&file.object.path);
+        let mut rows = Vec::new();
+        let take = &mut |id, value| ids.id_in(&file.url, id).map(|id| rows.extend(id.map(|id| (id, value))));
         match (named, if split.bytes.start == 0 { Encoding::from_first_bytes(&bytes) } else { named }) {
-            (Encoding::Plain, Encoding::Plain) => read_text(&file, &split.bytes, bytes),
-            (Encoding::Parquet, Encoding::Parquet) => read_parquet(&file.url, bytes),
+            (Encoding::Plain, Encoding::Plain) => read_text(&file, &split.bytes, bytes, take),
+            (Encoding::Parquet, Encoding::Parquet) => read_parquet(&file.url, bytes, take),
             (Encoding::Parquet, _) => Err(damaged(&file.url, named, "it starts as none does")),
             _ => Err(Error::BadInput(format!(
                 "{} cannot give initial values, which are plain text, or Parquet in files named *.parquet",
                 file.url
             ))),
-        }
+        }?;
+        Ok(rows)
     }
 }
 
@@ -90,32 +94,38 @@ pub(crate) fn check_complete(set: &FileSet) -> Result<()> {
     }
 }
 
-fn read_parquet(url: &str, bytes: Vec<u8>) -> Result<Vec<(u64, Number)>> {
-    fn rows<T: Into<Number>>(ids: Vec<u64>, values: Vec<T>) -> Vec<(u64, Number)> {
-        ids.into_iter().zip(values.into_iter().map(Into::into)).collect()
+/// Takes an id as its file has it, and its value.
+type TakeRow<'a> = &'a mut dyn FnMut(i128, Number) -> Result<()>;
+
+fn read_parquet(url: &str, bytes: Vec<u8>, take: TakeRow) -> Result<()> {
+    fn rows<T: Into<Number>>(part: Part, values: Vec<T>, take: TakeRow) -> Result<()> {
+        part.ids
+            .into_iter()
+            .zip(values)
+            .try_for_each(|(id, value)| take(part.signedness.number(id), value.into()))
     }
     let refuse = |why: &str| {
         Error::BadInput(format!(
-            "{url} cannot give initial values ({why}); they need an id and then a number, 64 bits each"
+            "{url} cannot give initial values ({why}); they need an integer id, and then an integer or a 64-bit float"
         ))
     };
     let mut part = read_parquet_part(bytes.into()).map_err(|why| refuse(&why))?;
     match part.columns.swap_remove(0) {
-        Values::F64(values) => Ok(rows(part.ids, values)),
-        Values::U64(values) => Ok(rows(part.ids, values)),
-        Values::I64(values) => Ok(rows(part.ids, values)),
+        Values::F64(values) => rows(part, values, take),
+        Values::U64(values) => rows(part, values, take),
+        Values::I64(values) => rows(part, values, take),
         Values::Text(_) => Err(refuse("its second column is text")),
     }
 }
 
 /// `bytes` are those of `range`, and the one before if there is one.
-fn read_text(file: &InputFile, range: &Range<u64>, mut bytes: Vec<u8>) -> Result<Vec<(u64, Number)>> {
+fn read_text(file: &InputFile, range: &Range<u64>, mut bytes: Vec<u8>, take: TakeRow) -> Result<()> {
     let skipped = match range.start {
         0 => 0,
         _ => memchr::memchr(b'\n', &bytes).map_or(bytes.len(), |newline| newline + 1),
     };
     if skipped == bytes.len() {
-        return Ok(Vec::new());
+        return Ok(());
     }
     let (mut end, mut more) = (range.end, Vec::new());
     while bytes.last() != Some(&b'\n') && end < file.object.bytes {
@@ -126,12 +136,11 @@ fn read_text(file: &InputFile, range: &Range<u64>, mut bytes: Vec<u8>) -> Result
 
     let text = String::from_utf8_lossy(&bytes[skipped..]);
     let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
-    let mut rows = Vec::new();
     for (nth, line) in lines.filter(|line| !line.is_empty() && !line.starts_with('#')).enumerate() {
         let is_header =
             || range.start == 0 && nth == 0 && line.starts_with(|it: char| it.is_alphabetic() || it == '"');
         match parse_row(line) {
-            Some(row) => rows.push(row),
+            Some((id, value)) => take(id, value)?,
             None if is_header() => {}
             None => {
                 return Err(Error::BadInput(format!(
@@ -143,12 +152,12 @@ fn read_text(file: &InputFile, range: &Range<u64>, mut bytes: Vec<u8>) -> Result
             }
         }
     }
-    Ok(rows)
+    Ok(())
 }
 
-fn parse_row(line: &str) -> Option<(u64, Number)> {
+fn parse_row(line: &str) -> Option<(i128, Number)> {
     let (id, rest) = line.split_once(['\t', ',', ' '])?;
     let value = rest.trim_start_matches(' ').split(['\t', ',', ' ']).next()?;
     let integer = value.parse().map(Number::U64).or_else(|_| value.parse().map(Number::I64));
-    Some((id.parse().ok()?, integer.or_else(|_| value.parse().map(Number::F64)).ok()?))
+    Some((parse_id(id).ok()?, integer.or_else(|_| value.parse().map(Number::F64)).ok()?))
 }

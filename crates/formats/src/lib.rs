@@ -16,6 +16,7 @@ mod bvgraph;
 mod error;
 mod file;
 mod generated;
+mod id_type;
 mod initial;
 mod listing;
 mod output;
@@ -26,8 +27,10 @@ mod recognise;
 mod text;
 
 pub use error::{Error, Result};
+pub use id_type::{IdType, IdsSeen, Integer};
 pub use initial::{InitialReader, InitialSplit};
 pub use listing::{Listing, Split};
+pub use lockstep_program::Signedness;
 pub use output::export::{ExportError, Files, Share, export};
 pub use output::{
     Column, ColumnKind, EdgeWriter, Part, PartWriter, Values, read_part, read_part_with_strings,

@@ -18,7 +18,7 @@ impl Program for Routes {
     const EDGES: Edges = Edges::Own;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
-        Ok(Routes { from: parameters.required("from")?, to: parameters.required("to")? })
+        Ok(Routes { from: parameters.required_vertex("from")?, to: parameters.required_vertex("to")? })
     }
 
     fn compute(&self, vertex: &mut Vertex<Self>, mut messages: Messages<Self>) {
@@ -42,6 +42,10 @@ impl Program for Routes {
 
     fn required_vertices(&self) -> Vec<VertexId> {
         vec![self.from, self.to]
+    }
+
+    fn id_columns(&self) -> Vec<&'static str> {
+        vec!["value"]
     }
 }
 

@@ -3,11 +3,14 @@
 //! All data are *words*: the 8 bytes of an `f64`, `i64` or `u64`. A record is its fields' words in order.
 //! The symbol `lockstep_manifest` is an array of JSON that ends in NUL. Each function below is the symbol of
 //! its name, such as `lockstep_along_edge`. It may be called by many threads at once, and does not unwind.
+//!
+//! The engine sets the word `lockstep_signed_ids` to 1 for a graph with a negative id. The library then reads every
+//! id as an `i64`, and `lockstep_signed_manifest` describes it instead.
 
 use std::ffi::{CStr, c_char};
 
 /// Goes up with any change that a library compiled before it would misread.
-pub const VERSION: u64 = 1;
+pub const VERSION: u64 = 2;
 
 pub type Word = u64;
 

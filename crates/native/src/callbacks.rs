@@ -45,7 +45,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
     }
 
     fn shape() -> S {
-        S::of(&Library::running().manifest)
+        S::of(Library::running().manifest())
     }
 
     unsafe fn read(message: *const Word) -> S::Message {
@@ -124,5 +124,5 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
 }
 
 fn message_words() -> usize {
-    Library::running().manifest.message.len()
+    Library::running().manifest().message.len()
 }

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char};
 use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use libloading::os::unix::{self as loader, RTLD_LOCAL, RTLD_NOW};
 use lockstep_engine::AnyProgram;
-use lockstep_program::Parameters;
+use lockstep_program::{Parameters, Signedness};
 
 use crate::manifest::Manifest;
 use crate::parameters::Arguments;
@@ -18,7 +20,10 @@ use crate::{abi, shapes};
 static RUNNING: OnceLock<Library> = OnceLock::new();
 
 pub struct Library {
-    pub(crate) manifest: Manifest,
+    /// For unsigned ids and for signed ones. They differ only in the types and identities of ids.
+    manifests: [Manifest; 2],
+    /// The library's own word, which is 1 if ids are signed. It lasts as long as the handle.
+    signed_ids: &'static AtomicU64,
     pub(crate) compute: abi::Compute,
     pub(crate) combine: Option<abi::Fold>,
     pub(crate) fold_aggregates: Option<abi::Fold>,
@@ -42,7 +47,7 @@ impl Library {
     }
 
     pub fn name(&self) -> &str {
-        &self.manifest.name
+        &self.manifest().name
     }
 
     /// Refuses an option that is missing, unknown or bad. Gives those that keep their defaults.
@@ -52,9 +57,9 @@ impl Library {
 
     /// Makes this the one library that the process runs. It may be opened again, for other options.
     pub fn into_program(self, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
-        let name = self.manifest.name.clone();
+        let name = self.manifest().name.clone();
         assert_eq!(RUNNING.get_or_init(|| self).name(), name, "a process runs one library");
-        shapes::build(&Library::running().manifest, options)
+        shapes::build(Library::running().manifest(), options)
     }
 
     #[inline]
@@ -62,9 +67,19 @@ impl Library {
         RUNNING.get().expect("only `into_program` leads here")
     }
 
+    #[inline]
+    pub(crate) fn manifest(&self) -> &Manifest {
+        &self.manifests[usize::from(self.signed_ids.load(Relaxed) != 0)]
+    }
+
+    /// This also tells the library how to read ids, so no other thread may be in the library meanwhile.
     pub(crate) fn arguments(&self, options: &mut Parameters) -> Result<Arguments, String> {
-        let mut arguments = Arguments::take(&self.manifest.parameters, options)?;
-        arguments.has_initial_values = self.manifest.initial && options.has_initial_values();
+        let mut arguments = Arguments::take(&self.manifest().parameters, options)?;
+        self.signed_ids.store((options.signedness() == Signedness::Signed).into(), Relaxed);
+        if let Some(refusal) = self.manifest().refusal.clone().filter(|_| options.is_graph_loaded()) {
+            return Err(refusal);
+        }
+        arguments.has_initial_values = self.manifest().initial && options.has_initial_values();
         if let Some(check) = self.check {
             // SAFETY: these are the words of the parameters that the library declared.
             unsafe { check(arguments.words.as_ptr()) }.into_result()?;
@@ -77,8 +92,9 @@ impl Library {
         unsafe {
             let handle =
                 loader::Library::open(Some(path), RTLD_NOW | RTLD_LOCAL).map_err(|it| it.to_string())?;
-            let json = symbol::<*const c_char>(&handle, "manifest")?;
-            let manifest = Manifest::parse(CStr::from_ptr(json).to_bytes())?;
+            let parse =
+                |name| Manifest::parse(CStr::from_ptr(symbol::<*const c_char>(&handle, name)?).to_bytes());
+            let manifest = parse("manifest")?;
             let aggregates = !manifest.aggregate_identity.is_empty();
             Ok(Library {
                 compute: symbol(&handle, "compute")?,
@@ -89,7 +105,8 @@ impl Library {
                 is_superseded: symbol(&handle, "is_superseded").ok(),
                 master: symbol(&handle, "master").ok(),
                 check: symbol(&handle, "check").ok(),
-                manifest,
+                manifests: [manifest, parse("signed_manifest")?],
+                signed_ids: &*symbol::<*const AtomicU64>(&handle, "signed_ids")?,
                 _handle: handle,
             })
         }

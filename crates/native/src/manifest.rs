@@ -43,6 +43,8 @@ pub struct Manifest {
     /// Whether it reads initial values.
     #[serde(default)]
     pub initial: bool,
+    /// Why it cannot run on a graph whose ids have this signedness.
+    pub refusal: Option<String>,
 }
 
 #[derive(Deserialize)]

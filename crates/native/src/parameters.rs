@@ -1,10 +1,9 @@
 //! A job's options, as the words that a library reads.
 
-use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::str::FromStr;
 
-use lockstep_program::{Parameters, VertexId};
+use lockstep_program::{Parameters, Signedness, VertexId};
 use serde::Deserialize;
 
 use crate::abi::Word;
@@ -47,7 +46,16 @@ impl Arguments {
                 Some(default) => options.optional(name)?.unwrap_or_else(|| default.clone()),
                 None => options.required(name)?,
             };
-            arguments.push(*kind, &text).map_err(|why| format!("--{name} {text}: {why}"))?;
+            match kind {
+                Kind::Vertex => arguments.push_vertex(options.vertex_id(name, &text)?),
+                Kind::Vertices => {
+                    arguments.push_vertices(options.vertex_ids(name, &text)?, options.signedness())
+                }
+                Kind::F64 => arguments.words.push(parse::<f64>(name, &text)?.to_bits()),
+                Kind::I64 => arguments.words.push(parse::<i64>(name, &text)? as Word),
+                Kind::U64 => arguments.words.push(parse(name, &text)?),
+                Kind::Bool => arguments.words.push(parse::<bool>(name, &text)?.into()),
+            }
         }
         Ok(arguments)
     }
@@ -56,28 +64,19 @@ impl Arguments {
         self.vertices.concat()
     }
 
-    fn push(&mut self, kind: Kind, text: &str) -> Result<(), String> {
-        match kind {
-            Kind::F64 => self.words.push(parse::<f64>(text)?.to_bits()),
-            Kind::I64 => self.words.push(parse::<i64>(text)? as Word),
-            Kind::U64 => self.words.push(parse(text)?),
-            Kind::Bool => self.words.push(parse::<bool>(text)?.into()),
-            Kind::Vertex => {
-                let id = parse(text)?;
-                self.words.push(id);
-                self.vertices.push(vec![id]);
-            }
-            Kind::Vertices => {
-                let ids = text.split_terminator(',').map(parse).collect::<Result<BTreeSet<VertexId>, _>>()?;
-                let ids = Vec::from_iter(ids);
-                self.words.extend([ids.as_ptr().expose_provenance() as Word, ids.len() as Word]);
-                self.vertices.push(ids);
-            }
-        }
-        Ok(())
+    fn push_vertex(&mut self, id: VertexId) {
+        self.words.push(id);
+        self.vertices.push(vec![id]);
+    }
+
+    fn push_vertices(&mut self, mut ids: Vec<VertexId>, signedness: Signedness) {
+        ids.sort_unstable_by_key(|&id| signedness.sort_key(id));
+        ids.dedup();
+        self.words.extend([ids.as_ptr().expose_provenance() as Word, ids.len() as Word]);
+        self.vertices.push(ids);
     }
 }
 
-fn parse<T: FromStr<Err: Display>>(text: &str) -> Result<T, String> {
-    text.trim().parse().map_err(|error: T::Err| error.to_string())
+fn parse<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, String> {
+    text.trim().parse().map_err(|why: T::Err| format!("--{name} {text}: {why}"))
 }

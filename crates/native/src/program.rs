@@ -36,13 +36,13 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
         let library = Library::running();
-        let manifest = &library.manifest;
+        let arguments = library.arguments(parameters)?;
+        let manifest = library.manifest();
         assert!(manifest.value.len() <= V && manifest.message.len() <= M);
         let mut declarations = manifest.declarations();
         if S::DELIVERY == Delivery::NextSuperstep {
             declarations.delivery = Delivery::NextSuperstep;
         }
-        let arguments = library.arguments(parameters)?;
         Ok(Native {
             needs_extras: !declarations.combines
                 || declarations.edges == Edges::Own
@@ -118,7 +118,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
     }
 
     fn drops_unknown_ids(&self) -> bool {
-        self.library.manifest.drops_unknown_ids
+        self.library.manifest().drops_unknown_ids
     }
 
     #[inline]
@@ -152,12 +152,12 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
     }
 
     fn id_columns(&self) -> Vec<&'static str> {
-        let fields = self.library.manifest.value.iter();
+        let fields = self.library.manifest().value.iter();
         fields.filter(|field| field.is_vertex).map(|field| field.name.as_str()).collect()
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {
-        self.library.manifest.aggregate.iter().map(|field| field.name.as_str()).collect()
+        self.library.manifest().aggregate.iter().map(|field| field.name.as_str()).collect()
     }
 
     fn required_vertices(&self) -> Vec<VertexId> {
@@ -169,7 +169,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Native<S, V, M> {
     /// Called ahead of the library, because a number of the wrong kind fails the job, which a callback cannot do.
     #[inline(never)]
     fn as_first_field(&self, initial: lockstep_program::Number) -> Word {
-        let word = match self.library.manifest.value[0].number {
+        let word = match self.library.manifest().value[0].number {
             Number::F64 => Ok(f64::from(initial).to_bits()),
             Number::I64 => i64::try_from(initial).map(i64::cast_unsigned),
             Number::U64 => u64::try_from(initial),

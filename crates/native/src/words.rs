@@ -58,8 +58,13 @@ impl<const N: usize> Output for Words<N> {
                 Number::U64 => Column::U64(words.collect()),
             }
         };
-        let fields = Library::running().manifest.value.iter().enumerate();
-        fields.map(|(nth, field)| (field.name.as_str(), column(nth, field.number))).collect()
+        let fields = Library::running().manifest().value.iter().enumerate();
+        // The executor takes ids modulo 2^64, and gives them the input's type.
+        fields
+            .map(|(nth, field)| {
+                (field.name.as_str(), column(nth, if field.is_vertex { Number::U64 } else { field.number }))
+            })
+            .collect()
     }
 }
 
@@ -71,7 +76,7 @@ impl<const N: usize> Fold for Combine<N> {
 
     #[inline]
     fn identity() -> Words<N> {
-        Words::padded(&Library::running().manifest.message_identity)
+        Words::padded(&Library::running().manifest().message_identity)
     }
 
     #[inline]
@@ -89,7 +94,7 @@ impl Fold for Aggregators {
     type Item = Words<MOST_WORDS>;
 
     fn identity() -> Self::Item {
-        Words::padded(&Library::running().manifest.aggregate_identity)
+        Words::padded(&Library::running().manifest().aggregate_identity)
     }
 
     fn fold(into: &mut Self::Item, item: Self::Item) {
@@ -100,11 +105,11 @@ impl Fold for Aggregators {
     }
 
     fn carry(earlier: &Self::Item, into: &mut Self::Item) {
-        Library::running().manifest.lasting.iter().for_each(|&word| into.0[word] = earlier.0[word]);
+        Library::running().manifest().lasting.iter().for_each(|&word| into.0[word] = earlier.0[word]);
     }
 
     fn describe(item: &Self::Item, values: &mut Vec<String>) {
-        let words = Library::running().manifest.aggregate.iter().zip(item.0);
+        let words = Library::running().manifest().aggregate.iter().zip(item.0);
         values.extend(words.map(|(field, word)| match field.number {
             Number::F64 => f64::from_bits(word).describe(),
             Number::I64 => word.cast_signed().describe(),

@@ -23,16 +23,16 @@ impl<P: Program> Superstep<P> {
 }
 
 /// Why a job fails that does not drop unknown ids.
-pub fn unknown_target(id: VertexId, superstep: u64) -> String {
+pub fn unknown_target(id: i128, superstep: u64) -> String {
     unknown_id("sent a message to", id, superstep)
 }
 
 /// As [`unknown_target`], for a request.
-pub fn unknown_requested(id: VertexId, superstep: u64) -> String {
+pub fn unknown_requested(id: i128, superstep: u64) -> String {
     unknown_id("requested", id, superstep)
 }
 
-fn unknown_id(deed: &str, id: VertexId, superstep: u64) -> String {
+fn unknown_id(deed: &str, id: i128, superstep: u64) -> String {
     format!(
         "in superstep {superstep} the program {deed} {id}, which is not a vertex; list that id in --vertices, or \
          have the program declare drops_unknown_ids"

@@ -46,6 +46,7 @@ mod master;
 mod number;
 mod output;
 mod parameters;
+mod signedness;
 mod vertex;
 
 pub use datum::Datum;
@@ -57,8 +58,11 @@ pub use master::Master;
 pub use number::Number;
 pub use output::{Column, NamedColumn, Output};
 pub use parameters::Parameters;
+pub use signedness::{Signedness, parse_id};
 pub use vertex::{Edge, Messages, Vertex};
 
+/// The user's id modulo 2^64. A program that orders ids or computes with them asks [`Parameters::signedness`]
+/// whether the graph has negative ones.
 pub type VertexId = u64;
 
 /// What the vertices of program `P` add up in one superstep, and all read in the next.
@@ -130,7 +134,7 @@ pub trait Program: Sized + Send + Sync + 'static {
         Vec::new()
     }
 
-    /// The columns of its output whose values are ids of vertices. With `--ids string` they are written as strings.
+    /// The columns of its output whose values are ids of vertices. They are written in the input's type, as `id` is.
     fn id_columns(&self) -> Vec<&'static str> {
         Vec::new()
     }

@@ -19,7 +19,7 @@ impl Program for BreadthFirst {
     const DELIVERY: Delivery = Delivery::AnyOrder;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
-        Ok(BreadthFirst { sources: parameters.required_list::<VertexId, _>("source")? })
+        Ok(BreadthFirst { sources: parameters.required_vertices("source")? })
     }
 
     #[inline]

@@ -103,7 +103,7 @@ struct Walk {
 
 impl Walk {
     fn new(parameters: &mut Parameters) -> Result<Walk, String> {
-        let seeds = parameters.optional_list::<VertexId, _>("personalise")?.unwrap_or_default();
+        let seeds = parameters.optional_vertices("personalise")?.unwrap_or_default();
         Ok(Walk { plain: PageRank::new(parameters)?, seeds })
     }
 

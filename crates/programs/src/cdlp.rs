@@ -1,6 +1,6 @@
 use std::cmp::Reverse;
 
-use lockstep_program::{Edges, Messages, NoCombiner, Parameters, Program, Vertex, VertexId};
+use lockstep_program::{Edges, Messages, NoCombiner, Parameters, Program, Signedness, Vertex, VertexId};
 
 use crate::tally::tally;
 
@@ -11,6 +11,7 @@ use crate::tally::tally;
 /// that is linked both ways counts twice, and so does a self-loop. A vertex without edges keeps its id.
 pub struct Communities {
     iterations: u64,
+    ids: Signedness,
 }
 
 impl Program for Communities {
@@ -22,12 +23,16 @@ impl Program for Communities {
     const EDGES: Edges = Edges::Both;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
-        Ok(Communities { iterations: parameters.optional("iterations")?.unwrap_or(10) })
+        Ok(Communities {
+            iterations: parameters.optional("iterations")?.unwrap_or(10),
+            ids: parameters.signedness(),
+        })
     }
 
     #[inline]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        let commonest = tally(messages).max_by_key(|&(label, count)| (count, Reverse(label)));
+        let commonest =
+            tally(messages).max_by_key(|&(label, count)| (count, Reverse(self.ids.sort_key(label))));
         *vertex.value = commonest.map_or_else(|| vertex.id(), |(label, _)| label);
         if vertex.superstep() < self.iterations {
             vertex.send_to_neighbours(*vertex.value);

@@ -11,8 +11,8 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use lockstep_program::{
-    Column, Datum, Delivery, Fold, Messages, NamedColumn, Output, Parameters, Program, Vertex, VertexId,
-    Weights,
+    Column, Datum, Delivery, Fold, Messages, NamedColumn, Output, Parameters, Program, Signedness, Vertex,
+    VertexId, Weights,
 };
 
 /// The distances of [`ShortestPaths`](crate::ShortestPaths), and a column `predecessor`. Among the
@@ -20,6 +20,16 @@ use lockstep_program::{
 /// then the one with the smallest id. A source, or a vertex at infinity, is its own predecessor.
 pub struct ShortestPathTree {
     sources: BTreeSet<VertexId>,
+    ids: Signedness,
+}
+
+impl ShortestPathTree {
+    /// `path` as it leaves the vertex `id`.
+    #[inline]
+    fn through(&self, id: VertexId, path: Path) -> Path {
+        let tie_break = path.tie_break & !1 | u64::from(self.ids.number(id) >= 0);
+        Path { distance: path.distance, tie_break, predecessor: id }
+    }
 }
 
 impl Program for ShortestPathTree {
@@ -32,22 +42,25 @@ impl Program for ShortestPathTree {
     const DELIVERY: Delivery = Delivery::AnyOrder;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
-        Ok(ShortestPathTree { sources: parameters.required_list::<VertexId, _>("source")? })
+        Ok(ShortestPathTree {
+            sources: parameters.required_vertices("source")?,
+            ids: parameters.signedness(),
+        })
     }
 
     #[inline]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         let mut path = messages.combined();
         if vertex.superstep() == 0 {
-            *vertex.value = Path { distance: f64::INFINITY, level_edges: 0, predecessor: vertex.id() };
+            *vertex.value = self.through(vertex.id(), Path { distance: f64::INFINITY, ..Path::default() });
             if self.sources.contains(&vertex.id()) {
                 path = Path { distance: 0.0, ..*vertex.value };
             }
         }
         if path.distance < f64::INFINITY && path < *vertex.value {
             // A better predecessor alone changes nothing for the neighbours.
-            if (path.distance, path.level_edges) < (vertex.value.distance, vertex.value.level_edges) {
-                vertex.send_to_neighbours(Path { predecessor: vertex.id(), ..path });
+            if (path.distance, path.level_edges()) < (vertex.value.distance, vertex.value.level_edges()) {
+                vertex.send_to_neighbours(self.through(vertex.id(), path));
             }
             *vertex.value = path;
         }
@@ -59,7 +72,7 @@ impl Program for ShortestPathTree {
         let distance = path.distance + weight;
         Path {
             distance,
-            level_edges: if distance > path.distance { 0 } else { path.level_edges + 1 },
+            tie_break: if distance > path.distance { path.tie_break & 1 } else { path.tie_break + 2 },
             ..path
         }
     }
@@ -87,7 +100,9 @@ impl Program for ShortestPathTree {
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub struct Path {
     distance: f64,
-    level_edges: u64,
+    /// Twice the level edges, plus 1 unless the predecessor is negative. Ids of the same sign sort as their bits
+    /// do, so paths compare in the order of the user's ids without knowing the graph's signedness.
+    tie_break: u64,
     predecessor: VertexId,
 }
 
@@ -98,7 +113,7 @@ impl Fold for Shortest {
 
     #[inline]
     fn identity() -> Path {
-        Path { distance: f64::INFINITY, level_edges: u64::MAX, predecessor: VertexId::MAX }
+        Path { distance: f64::INFINITY, tie_break: u64::MAX, predecessor: VertexId::MAX }
     }
 
     #[inline]
@@ -110,8 +125,13 @@ impl Fold for Shortest {
 }
 
 impl Path {
+    #[inline]
+    fn level_edges(&self) -> u64 {
+        self.tie_break / 2
+    }
+
     fn fields(&self) -> (f64, u64, VertexId) {
-        (self.distance, self.level_edges, self.predecessor)
+        (self.distance, self.tie_break, self.predecessor)
     }
 }
 
@@ -123,9 +143,9 @@ impl Datum for Path {
 
     #[inline]
     fn decode(input: &mut &[u8]) -> Option<Path> {
-        Datum::decode(input).map(|(distance, level_edges, predecessor)| Path {
+        Datum::decode(input).map(|(distance, tie_break, predecessor)| Path {
             distance,
-            level_edges,
+            tie_break,
             predecessor,
         })
     }

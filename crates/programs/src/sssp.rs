@@ -18,7 +18,7 @@ impl Program for ShortestPaths {
     const DELIVERY: Delivery = Delivery::AnyOrder;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
-        Ok(ShortestPaths { sources: parameters.required_list::<VertexId, _>("source")? })
+        Ok(ShortestPaths { sources: parameters.required_vertices("source")? })
     }
 
     #[inline]

@@ -13,10 +13,13 @@
 //! In a small world the pivot's label reaches most vertices within a superstep or two. They then keep it to
 //! themselves unless a neighbour lacks it, which skips most edges, as Afforest does (Sutton et al., 2018).
 
-use lockstep_program::{Edges, Max, Messages, Min, Parameters, Program, Sum, Vertex, VertexId};
+use lockstep_program::{Edges, Max, Messages, Min, Parameters, Program, Signedness, Sum, Vertex, VertexId};
 
 /// Labels each vertex with the smallest id in its component, direction ignored.
-pub struct Components;
+#[derive(Default)]
+pub struct Components {
+    ids: Signedness,
+}
 
 // The stages, which all vertices go through together.
 /// The pivot is found, ...
@@ -41,20 +44,20 @@ const PIVOTS_LABEL: u64 = 0;
 const NOTHING: u64 = u64::MAX;
 
 impl Program for Components {
-    /// A label, and from [`GATHER`] on an id.
+    /// A label, and from [`GATHER`] on an id. After [`CHOOSE`] alone, it is an id's sort key.
     type Value = u64;
     type Message = u64;
     type Combiner = Min<u64>;
     /// How many vertices told their label, and the edges of those that took the pivot's. Then what all hand on from
-    /// superstep to superstep: the stage, the pivot's degree and id, and the smallest id with the pivot's label.
-    type Aggregator = (Sum<u64>, Sum<u64>, (Max<u32>, Max<(u64, VertexId)>, Min<VertexId>));
+    /// superstep to superstep: the stage, the pivot's degree and id, and the least sort key with the pivot's label.
+    type Aggregator = (Sum<u64>, Sum<u64>, (Max<u32>, Max<(u64, VertexId)>, Min<u64>));
 
     const EDGES: Edges = Edges::Both;
     const SENDS_BY_ID: bool = true;
     const REQUESTS: bool = true;
 
-    fn new(_: &mut Parameters) -> Result<Self, String> {
-        Ok(Components)
+    fn new(parameters: &mut Parameters) -> Result<Self, String> {
+        Ok(Components { ids: parameters.signedness() })
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {
@@ -80,18 +83,22 @@ impl Program for Components {
             HOOK..=CALL if before == PIVOTS_LABEL => {}
             HOOK..=CALL => value = hook(vertex, &order, heard),
             GATHER if before == PIVOTS_LABEL => {
-                value = smallest;
+                value = self.ids.sort_key(smallest);
                 vertex.vote_to_halt();
             }
             GATHER => {
                 value = order.id_of(before);
-                if vertex.id() < value {
-                    vertex.send(value, vertex.id());
+                let key = self.ids.sort_key(vertex.id());
+                if key < self.ids.sort_key(value) {
+                    vertex.send(value, key);
                 }
             }
-            CHOOSE => vertex.request(before),
+            CHOOSE => {
+                value = self.ids.sort_key(before).min(heard);
+                vertex.request(before);
+            }
             COPY.. => {
-                value = *vertex.response().expect("every vertex has asked its root");
+                value = self.ids.sort_key(*vertex.response().expect("every vertex has asked its root"));
                 vertex.vote_to_halt();
             }
         }
@@ -110,7 +117,7 @@ impl Program for Components {
         }
         let mut edges_won = 0;
         if stage < GATHER && value == PIVOTS_LABEL && value < before {
-            (edges_won, smallest) = (vertex.out_degree(), smallest.min(vertex.id()));
+            (edges_won, smallest) = (vertex.out_degree(), smallest.min(self.ids.sort_key(vertex.id())));
         }
         vertex.aggregate((tells.into(), edges_won, (stage, pivot, smallest)));
     }

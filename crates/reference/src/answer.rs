@@ -21,7 +21,7 @@ impl Answer {
         let values = match *program {
             Program::PageRank { iterations, damping, tolerance, ref bias } => {
                 let seeds = bias.seeds.as_ref().map(|seeds| graph.indices_of_sources(seeds)).transpose()?;
-                let initial = initial::read(input, &graph.vertices)?;
+                let initial = initial::read(input, &graph)?;
                 bytemuck::cast_vec(algorithms::pagerank(
                     &graph, iterations, damping, tolerance, seeds, initial,
                 )?)

@@ -3,7 +3,7 @@
 //! An answer is a checksummed bundle. Its name is a hash of the program, the input's options and the
 //! versions of the input's files, so one that is out of date is never found.
 
-use lockstep_formats::Listing;
+use lockstep_formats::{Listing, Signedness};
 use lockstep_protocol::InputSpec;
 use lockstep_store::bundle::{BundleReader, BundleWriter};
 use lockstep_store::{Pace, Store};
@@ -17,6 +17,7 @@ use crate::vertices::Vertices;
 const EDGES_KEY: u64 = 0;
 const VERTICES_KEY: u64 = 1;
 const VALUES_KEY: u64 = 2;
+const SIGNED_KEY: u64 = 3;
 const PIECE_NUMBERS: usize = 1 << 20;
 
 pub(crate) fn get_or_compute(
@@ -41,9 +42,13 @@ pub(crate) fn get_or_compute(
 fn write(folder: &Store, name: &str, answer: &Answer) -> lockstep_store::Result<()> {
     let mut bundle = BundleWriter::create(folder, name, None)?;
     let words = answer.vertices.words().as_flattened();
-    for (key, numbers) in
-        [(EDGES_KEY, &[answer.edges][..]), (VERTICES_KEY, words), (VALUES_KEY, &answer.values)]
-    {
+    let is_signed = answer.vertices.signedness == Signedness::Signed;
+    for (key, numbers) in [
+        (EDGES_KEY, &[answer.edges][..]),
+        (VERTICES_KEY, words),
+        (VALUES_KEY, &answer.values),
+        (SIGNED_KEY, &[is_signed.into()]),
+    ] {
         numbers
             .chunks(PIECE_NUMBERS)
             .try_for_each(|piece| bundle.append(key, bytemuck::cast_slice(piece)))?;
@@ -59,6 +64,7 @@ fn read(folder: &Store, name: &str) -> lockstep_store::Result<Answer> {
             Ok::<_, lockstep_store::Error>(numbers)
         })
     };
-    let vertices = Vertices::from_words(numbers(VERTICES_KEY, 0)?.as_chunks().0.to_vec());
+    let signedness = if numbers(SIGNED_KEY, 1)? == [1] { Signedness::Signed } else { Signedness::Unsigned };
+    let vertices = Vertices::from_words(numbers(VERTICES_KEY, 0)?.as_chunks().0.to_vec(), signedness);
     Ok(Answer { edges: numbers(EDGES_KEY, 1)?[0], values: numbers(VALUES_KEY, vertices.len())?, vertices })
 }

@@ -37,7 +37,7 @@ pub(crate) fn output(parts: &Parts, expected: &Expected) -> Result<Verified, Err
     // The places are the vertices by index, copy after copy.
     let seen = Marks::new(vertices);
     let findings = parts.map(|part| {
-        part.check_columns(expected.program)?;
+        part.check_columns(expected.program, expected.answer.vertices.signedness)?;
         expected.check(part, &seen)
     })?;
     if let Some(place) = seen.missing().next() {
@@ -79,9 +79,13 @@ impl Expected<'_> {
                 self.each_row(&part.ids, &values.into_floats(), seen, f64::from_bits, same_bits)
             }
             (_, Values::U64(integers)) => {
-                self.each_row(&part.ids, &integers, seen, |value| value, |found, expected| found == expected)
+                let are_ids = !self.program.id_columns().is_empty();
+                let number =
+                    |bits| if are_ids { self.answer.vertices.signedness.number(bits) } else { bits.into() };
+                let numbers = Vec::from_iter(integers.into_iter().map(number));
+                self.each_row(&part.ids, &numbers, seen, number, |found, expected| found == expected)
             }
-            (_, Values::F64(_)) => Err(Error::Wrong("its values are not all unsigned integers".into())),
+            (_, Values::F64(_)) => Err(Error::Wrong("its values are not all integers".into())),
         }
     }
 
@@ -96,6 +100,7 @@ impl Expected<'_> {
         let (Answer { vertices, values: answers, .. }, mut findings) = (self.answer, Findings::default());
         for (&id, &found) in ids.iter().zip(values) {
             let (copy, vertex) = self.lift.map_or((0, id), |lift| lift.place_of(id));
+            let id = vertices.signedness.number(id);
             let Some(index) = vertices.index_of(vertex).filter(|_| copy < self.copies()) else {
                 return Err(Error::Wrong(format!("{id} is not a vertex")));
             };
@@ -117,10 +122,10 @@ impl Expected<'_> {
         self.lift.map_or(1, Lift::copies)
     }
 
-    fn id_at(&self, place: u64) -> u64 {
+    fn id_at(&self, place: u64) -> i128 {
         let per_copy = self.answer.vertices.len() as u64;
         let vertex = self.answer.vertices.id_of((place % per_copy) as usize);
-        self.lift.map_or(vertex, |lift| lift.id(place / per_copy, vertex))
+        self.lift.map_or(vertex, |lift| lift.id(place / per_copy, vertex as u64).into())
     }
 }
 

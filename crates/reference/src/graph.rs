@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use lockstep_formats::{Batch, Listing, Reader, Split, Weights};
+use lockstep_formats::{Batch, IdType, Listing, Reader, Split, Weights};
 use lockstep_protocol::InputSpec;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -26,6 +26,7 @@ pub(crate) struct Edge {
 
 pub(crate) struct Graph {
     pub vertices: Vertices,
+    pub id_type: IdType,
     /// With `undirected`, twice those in the input.
     pub edges: u64,
     pub is_weighted: bool,
@@ -61,8 +62,10 @@ impl Graph {
         let edges: u64 =
             splits.par_iter().map(|split| find_ids(&reader, split, &ids)).sum::<Result<_, _>>()?;
         listing.check_edge_count(edges)?;
+        let id_type = reader.0.ids_seen().decide()?;
         Ok(Graph {
-            vertices: ids.into_inner().into_vertices(),
+            vertices: ids.into_inner().into_vertices(id_type.signedness()),
+            id_type,
             edges: edges << u32::from(undirected),
             is_weighted: weights != Weights::Ignored,
             undirected,
@@ -71,9 +74,10 @@ impl Graph {
         })
     }
 
-    pub fn indices_of_sources(&self, sources: &BTreeSet<u64>) -> Result<Vec<usize>, Error> {
+    pub fn indices_of_sources(&self, sources: &BTreeSet<i128>) -> Result<Vec<usize>, Error> {
         let unknown = |id| Error::BadProgram(format!("the source {id} is not a vertex of the input"));
-        sources.iter().map(|&id| self.vertices.index_of(id).ok_or_else(|| unknown(id))).collect()
+        let index_of = |id| self.vertices.index_of(self.vertices.signedness.id(id)?);
+        sources.iter().map(|&id| index_of(id).ok_or_else(|| unknown(id))).collect()
     }
 
     /// Hands every edge to `visit` once, some thousands at a time, from all threads and in no order.

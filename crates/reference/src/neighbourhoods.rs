@@ -21,7 +21,9 @@ pub(crate) fn cdlp(graph: &Graph, iterations: u64) -> Result<Vec<u64>, Error> {
             for neighbour in sources.of(vertex).chain(targets.of(vertex)) {
                 *counts.entry(labels[neighbour]).or_default() += 1;
             }
-            let commonest = counts.into_iter().min_by_key(|&(label, count)| (Reverse(count), label));
+            let commonest = counts
+                .into_iter()
+                .min_by_key(|&(label, count)| (Reverse(count), graph.vertices.signedness.number(label)));
             commonest.map_or(labels[vertex], |(label, _)| label)
         };
         labels = (0..labels.len()).into_par_iter().map(update).collect();

@@ -1,6 +1,6 @@
 //! Reads a job's output folder, and refuses one that is incomplete or has anything else in it.
 
-use lockstep_formats as formats;
+use lockstep_formats::{self as formats, Signedness};
 use lockstep_store::Store;
 use rayon::prelude::*;
 
@@ -18,10 +18,23 @@ pub struct Output {
     pub values: Values,
     /// One for each id, or none.
     pub predecessors: Vec<u64>,
+    /// Integers are held modulo 2^64. This tells how to read those of `ids`, `values` and `predecessors`.
+    pub signedness: [Signedness; 3],
 }
 
 impl Output {
-    pub(crate) fn check_columns(&self, program: &Program) -> Result<(), Error> {
+    pub(crate) fn check_columns(&self, program: &Program, of_graph: Signedness) -> Result<(), Error> {
+        let values = if let Values::U64(integers) = &self.values { &integers[..] } else { &[] };
+        let of_values = if program.id_columns().contains(&0) { of_graph } else { Signedness::Unsigned };
+        let columns = [(&self.ids[..], of_graph), (values, of_values), (&self.predecessors, of_graph)];
+        for ((column, expected), found) in columns.into_iter().zip(self.signedness) {
+            if let Some(&id) = column.iter().find(|&&id| found.number(id) != expected.number(id)) {
+                return Err(Error::Wrong(format!(
+                    "a part has {}, which the answer cannot have",
+                    found.number(id)
+                )));
+            }
+        }
         match (program.has_predecessors(), self.predecessors.is_empty()) {
             (true, true) if !self.ids.is_empty() => Err(Error::Wrong("a part has no predecessors".into())),
             (false, false) => Err(Error::Wrong(
@@ -66,8 +79,12 @@ pub fn read_output(output_url: &str) -> Result<Output, Error> {
     let parts = Parts::list(output_url)?.map(Ok)?;
     let ids = parts.iter().flat_map(|part| &part.ids).copied().collect();
     let predecessors = parts.iter().flat_map(|part| &part.predecessors).copied().collect();
+    let signedness = std::array::from_fn(|column| {
+        let mut all = parts.iter().map(|part| part.signedness[column]);
+        all.find(|&it| it == Signedness::Signed).unwrap_or_default()
+    });
     let values = parts.into_iter().map(|part| part.values).fold(Values::U64(Vec::new()), Values::followed_by);
-    Ok(Output { ids, values, predecessors })
+    Ok(Output { ids, values, predecessors, signedness })
 }
 
 /// The parts of a complete output.
@@ -120,15 +137,24 @@ fn read_part(parts: &Parts, path: &str) -> Result<Output, Error> {
     let part = part.map_err(|error| Error::Wrong(error.to_string()))?;
     let foreign = || Error::Wrong(format!("{path} has values that no built-in program gives"));
     let mut columns = part.columns.into_iter();
-    let values = match columns.next() {
-        Some(formats::Values::F64(floats)) => Values::F64(floats),
-        Some(formats::Values::U64(integers)) => Values::U64(integers),
+    let integers = |column| match column {
+        formats::Values::U64(integers) => Ok((integers, Signedness::Unsigned)),
+        formats::Values::I64(integers) => Ok((bytemuck::cast_vec(integers), Signedness::Signed)),
+        _ => Err(foreign()),
+    };
+    let (values, of_values) = match columns.next().ok_or_else(foreign)? {
+        formats::Values::F64(floats) => (Values::F64(floats), Signedness::Unsigned),
+        column => integers(column).map(|(integers, signedness)| (Values::U64(integers), signedness))?,
+    };
+    let (predecessors, of_predecessors) = match (columns.next(), columns.next()) {
+        (None, _) => Default::default(),
+        (Some(column), None) => integers(column)?,
         _ => return Err(foreign()),
     };
-    let predecessors = match (columns.next(), columns.next()) {
-        (None, _) => Vec::new(),
-        (Some(formats::Values::U64(ids)), None) => ids,
-        _ => return Err(foreign()),
-    };
-    Ok(Output { ids: part.ids, values, predecessors })
+    Ok(Output {
+        ids: part.ids,
+        values,
+        predecessors,
+        signedness: [part.signedness, of_values, of_predecessors],
+    })
 }

@@ -11,10 +11,10 @@ use crate::Error;
 #[derive(Clone, Debug)]
 pub(crate) enum Program {
     PageRank { iterations: u64, damping: f64, tolerance: Option<f64>, bias: Bias },
-    Sssp { sources: BTreeSet<u64>, predecessors: bool },
+    Sssp { sources: BTreeSet<i128>, predecessors: bool },
     Wcc,
     Checksum { iterations: u64 },
-    Bfs { sources: BTreeSet<u64> },
+    Bfs { sources: BTreeSet<i128> },
     Cdlp { iterations: u64 },
     Lcc,
 }
@@ -23,7 +23,7 @@ pub(crate) enum Program {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Bias {
     pub is_weighted: bool,
-    pub seeds: Option<BTreeSet<u64>>,
+    pub seeds: Option<BTreeSet<i128>>,
 }
 
 impl Program {
@@ -78,11 +78,11 @@ impl Program {
     }
 }
 
-fn sources(spec: &ProgramSpec) -> Result<BTreeSet<u64>, Error> {
+fn sources(spec: &ProgramSpec) -> Result<BTreeSet<i128>, Error> {
     ids(spec, "source")?.ok_or_else(|| Error::BadProgram(format!("{} needs --source", spec.name)))
 }
 
-fn ids(spec: &ProgramSpec, name: &str) -> Result<Option<BTreeSet<u64>>, Error> {
+fn ids(spec: &ProgramSpec, name: &str) -> Result<Option<BTreeSet<i128>>, Error> {
     let parse_all = |list: &String| list.split(',').map(|id| parse(name, id.trim())).collect();
     spec.parameters.get(name).map(parse_all).transpose()
 }

@@ -2,6 +2,7 @@
 //!
 //! Ids are kept as bits, in words of 64 neighbours, so a graph with dense ids takes about a byte a vertex.
 
+use lockstep_formats::Signedness;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -25,23 +26,24 @@ impl IdSet {
         self.words.drain().for_each(|(key, bits)| *other.words.entry(key).or_default() |= bits);
     }
 
-    pub fn into_vertices(self) -> Vertices {
+    pub fn into_vertices(self, signedness: Signedness) -> Vertices {
         let mut words: Vec<[u64; 2]> = self.words.into_iter().map(Into::into).collect();
-        words.par_sort_unstable();
-        Vertices::from_words(words)
+        words.par_sort_unstable_by_key(|&[key, _]| signedness.number(key * 64));
+        Vertices::from_words(words, signedness)
     }
 }
 
 pub(crate) struct Vertices {
-    /// `id / 64` and the bits, ascending.
+    /// `id / 64` and the bits, in the order of the user's ids.
     words: Vec<[u64; 2]>,
     /// By `id / 64`: the bits, and the index of the first.
     places: FxHashMap<u64, (u64, usize)>,
     len: usize,
+    pub signedness: Signedness,
 }
 
 impl Vertices {
-    pub fn from_words(words: Vec<[u64; 2]>) -> Vertices {
+    pub fn from_words(words: Vec<[u64; 2]>, signedness: Signedness) -> Vertices {
         let mut len = 0;
         let place = |&[key, bits]: &[u64; 2]| {
             let first = len;
@@ -49,7 +51,7 @@ impl Vertices {
             (key, (bits, first))
         };
         let places = words.iter().map(place).collect();
-        Vertices { words, places, len }
+        Vertices { words, places, len, signedness }
     }
 
     pub fn words(&self) -> &[[u64; 2]] {
@@ -67,8 +69,8 @@ impl Vertices {
     }
 
     /// Slow: for naming a vertex in an error.
-    pub fn id_of(&self, index: usize) -> u64 {
-        self.ids().nth(index).expect("an index")
+    pub fn id_of(&self, index: usize) -> i128 {
+        self.signedness.number(self.ids().nth(index).expect("an index"))
     }
 
     /// In the order of their indices.

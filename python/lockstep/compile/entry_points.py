@@ -59,9 +59,11 @@ class EntryPoints:
             self.export("along_edge", program.along_edge, self.along_edge, WORDS, WORDS, F64)
         if program.priority:
             self.export("priority", program.priority, self.priority, WORDS, WORDS, WORDS)
-        text = bytearray(json.dumps(manifest(self.host)).encode() + b"\0")
-        symbol = ir.GlobalVariable(self.module, ir.ArrayType(TEXT.pointee, len(text)), "lockstep_manifest")
-        symbol.initializer, symbol.global_constant = symbol.value_type(text), True
+        for name, signed in ("lockstep_manifest", False), ("lockstep_signed_manifest", True):
+            text = bytearray(json.dumps(manifest(self.host, signed=signed)).encode() + b"\0")
+            symbol = ir.GlobalVariable(self.module, ir.ArrayType(TEXT.pointee, len(text)), name)
+            symbol.initializer, symbol.global_constant = symbol.value_type(text), True
+        host.signed_ids_flag(self.module)
         self.compiler.library.add_ir_module(self.module)
         return str(self.compiler.library.get_llvm_str())
 

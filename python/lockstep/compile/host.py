@@ -29,7 +29,7 @@ from .emitter import (
     describe,
 )
 
-VERSION = 1
+VERSION = 2
 Call = IntEnum(
     "Call",
     "SUPERSTEP VERTEX_COUNT OUT_DEGREE PARAMETERS AGGREGATED AGGREGATE VALUE MESSAGE OUTGOING "
@@ -44,13 +44,28 @@ def word_at(emitter: Emitter, words: Any, nth: int) -> Any:
     return emitter.builder.gep(words, [I64(int(nth))])
 
 
+def signed_ids_flag(module: ir.Module) -> Any:
+    """The executor sets this word for a graph with a negative id. Linking merges all modules' copies."""
+    if (flag := module.globals.get("lockstep_signed_ids")) is None:
+        flag = ir.GlobalVariable(module, I64, "lockstep_signed_ids")
+        flag.initializer, flag.linkage = I64(0), "weak"
+    return flag
+
+
+def ids_are_signed(emitter: Emitter) -> Any:
+    return cgutils.is_not_null(emitter.builder, emitter.builder.load(signed_ids_flag(emitter.builder.module)))
+
+
 def decode(emitter: Emitter, word: Word, bits: Any) -> Value:
     builder = emitter.builder
     if word is layout.FLOAT:
         return Value(FLOAT, builder.bitcast(bits, F64))
     if word is layout.BOOL:
         return Value(BOOL, builder.icmp_unsigned("!=", bits, I64(0)))
-    return Value(INT, (builder.sext if word is layout.INT else builder.zext)(bits, I128))
+    number = builder.sext(bits, I128)
+    if word is layout.ID:
+        number = builder.select(ids_are_signed(emitter), number, builder.zext(bits, I128))
+    return Value(INT, number)
 
 
 def encode(emitter: Emitter, word: Word, value: Value) -> Any:
@@ -60,8 +75,13 @@ def encode(emitter: Emitter, word: Word, value: Value) -> Any:
     if value.type != BOOL and (word is layout.BOOL or value.type != INT):
         raise Refusal(f"expected {word.name}, found {describe(value.type)}")
     number = as_int(emitter, value)
-    beyond = builder.icmp_unsigned(">=", builder.sub(number, I128(int(word.least))), I128(2**64))
-    emitter.fail_if(beyond, f"OverflowError: this number {word.out_of_range}")
+    ranges = {word: cgutils.true_bit}
+    if word is layout.ID:
+        signed = ids_are_signed(emitter)
+        ranges = {layout.SIGNED_ID: signed, layout.UNSIGNED_ID: builder.not_(signed)}
+    for kept, applies in ranges.items():
+        beyond = builder.icmp_unsigned(">=", builder.sub(number, I128(int(kept.least))), I128(2**64))
+        emitter.fail_if(builder.and_(applies, beyond), f"OverflowError: this number {kept.out_of_range}")
     return builder.trunc(number, I64)
 
 

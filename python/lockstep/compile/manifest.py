@@ -16,7 +16,20 @@ ABSENT = {layout.FLOAT: math.nan, layout.INT: layout.INT.least}
 """What the executor passes for a parameter that is None."""
 
 
-def manifest(host: Host) -> dict[str, Any]:
+def manifest(host: Host, *, signed: bool) -> dict[str, Any]:
+    """Describes the program as it runs on a graph with or without a negative id."""
+    try:
+        with layout.ids_of_graph(signed=signed):
+            return describe_program(host)
+    except OverflowError as error:
+        graph = "with negative ids" if signed else "without negative ids"
+        refusal = (
+            f"a Fold's identity does not suit a graph {graph}: {error}; use Min or Max, or another identity"
+        )
+        return describe_program(host) | {"refusal": refusal}
+
+
+def describe_program(host: Host) -> dict[str, Any]:
     program, used, combiner = host.program, host.used, host.program.combiner
     identities = [bits for fold in host.aggregators for bits in fold.layout.bits(fold.identity)]
     if len(identities) > MAX_WORDS:
@@ -55,7 +68,9 @@ def manifest(host: Host) -> dict[str, Any]:
 
 def describe_fields(of: Layout) -> list[dict[str, Any]]:
     fields = zip(of.names, of.words, strict=True)
-    return [{"name": name, "type": word.native, "is_vertex": word is layout.ID} for name, word in fields]
+    return [
+        {"name": name, "type": word.kept_as().native, "is_vertex": word is layout.ID} for name, word in fields
+    ]
 
 
 def describe_combiner(program: Program) -> str | None:

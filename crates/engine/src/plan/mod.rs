@@ -13,6 +13,7 @@ use std::sync::Arc;
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{Cuts, Packed, Partition};
 use lockstep_net::Mesh;
+use lockstep_program::Signedness;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
@@ -41,6 +42,8 @@ pub struct Plan {
     /// Of the whole graph.
     pub vertices: u64,
     pub edges: u64,
+    /// Errors name vertices by this. It is unsigned until the caller sets it.
+    pub signedness: Signedness,
 }
 
 impl Plan {
@@ -89,8 +92,18 @@ impl Plan {
         })?;
         check_names(mesh, &shards)?;
         let slots = stripes.iter().map(|stripe| stripe.slots as u64).sum();
-        let mut plan =
-            Plan { cuts, owners, shards, stripes, slots, junctions, arrivals, vertices: 0, edges: 0 };
+        let mut plan = Plan {
+            cuts,
+            owners,
+            shards,
+            stripes,
+            slots,
+            junctions,
+            arrivals,
+            vertices: 0,
+            edges: 0,
+            signedness: Signedness::Unsigned,
+        };
         (plan.vertices, plan.edges) =
             mesh.all_reduce((plan.own_vertices(), plan.own_edges()), |a, b| (a.0 + b.0, a.1 + b.1))?;
         Ok(plan)

@@ -174,7 +174,10 @@ impl<'a, M: Datum> Arrivals<'a, M> {
                 (Some(found), _) => found,
                 (None, UnknownIds::Drop) => continue,
                 (None, UnknownIds::Fail { superstep }) => {
-                    return Err(Error::fatal(host::unknown_target(id, superstep)));
+                    return Err(Error::fatal(host::unknown_target(
+                        self.plan.signedness.number(id),
+                        superstep,
+                    )));
                 }
             };
             arrived.push(shard, vertex as u32, message)?;

@@ -179,7 +179,7 @@ pub(super) fn respond<P: Program>(
                     vertex = found;
                     values[vertex].encode(&mut frame);
                 } else if let UnknownIds::Fail { superstep } = unknown_ids {
-                    return Err(Error::fatal(host::unknown_requested(id, superstep)));
+                    return Err(Error::fatal(host::unknown_requested(plan.signedness.number(id), superstep)));
                 }
             }
             let asker = plan.owners.get(from.partition.index()).ok_or_else(Error::malformed_frame)?;

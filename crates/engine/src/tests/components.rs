@@ -55,7 +55,7 @@ fn forests_take_logarithmically_many_supersteps_however_they_are_numbered() {
     for (shape_name, shape) in SHAPES {
         for (nth, (naming_name, naming)) in NAMINGS.into_iter().enumerate() {
             let (edges, answers) = forest(shape, naming);
-            let outcome = Cluster { combine: nth != 1, ..THREE }.run(Components, &edges).unwrap();
+            let outcome = Cluster { combine: nth != 1, ..THREE }.run(Components::default(), &edges).unwrap();
             let case = format!("{shape_name}, numbered {naming_name}: {} supersteps", outcome.supersteps);
             assert!(outcome.values == answers, "{case}");
             assert!(outcome.supersteps <= 2 * u64::from(BITS) + 10, "{case}");
@@ -66,11 +66,11 @@ fn forests_take_logarithmically_many_supersteps_however_they_are_numbered() {
 #[test]
 fn components_can_move_to_other_members_after_every_superstep() {
     let (edges, answers) = forest(CHAIN, scramble);
-    let mut outcome = Cluster { stop_at: Some(0), ..THREE }.run(Components, &edges).unwrap();
-    for superstep in 1..=THREE.run(Components, &edges).unwrap().supersteps {
+    let mut outcome = Cluster { stop_at: Some(0), ..THREE }.run(Components::default(), &edges).unwrap();
+    for superstep in 1..=THREE.run(Components::default(), &edges).unwrap().supersteps {
         let (members, resume_from) = (2 + superstep as usize % 3, &outcome.snapshots[..]);
         let cluster = Cluster { members, resume_from, stop_at: Some(superstep), ..THREE };
-        outcome = cluster.run(Components, &edges).unwrap();
+        outcome = cluster.run(Components::default(), &edges).unwrap();
     }
     assert!(outcome.values == answers);
 }
@@ -100,14 +100,14 @@ fn smallest_ids(edges: &[Edge]) -> BTreeMap<u64, u64> {
 fn no_fringe_is_cut_off_while_the_pivots_component_keeps_quiet() {
     for seed in 0..100 {
         let edges = small_world(seed, 10 + seed, 50 * (1 + seed % 7));
-        assert!(serial::run(Components, &edges).0 == smallest_ids(&edges), "seed {seed}");
+        assert!(serial::run(Components::default(), &edges).0 == smallest_ids(&edges), "seed {seed}");
     }
 }
 
 #[test]
 fn most_edges_of_a_small_world_carry_one_message_each_way() {
     let edges = small_world(1, 5000, 500);
-    let outcome = THREE.run(Components, &edges).unwrap();
+    let outcome = THREE.run(Components::default(), &edges).unwrap();
     assert!(outcome.values == smallest_ids(&edges));
     assert!(outcome.totals.messages_sent < 3 * edges.len() as u64, "{:?}", outcome.totals);
 }

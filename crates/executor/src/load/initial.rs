@@ -7,7 +7,7 @@
 //! files again, and any other has a checkpoint that no longer needs them.
 
 use lockstep_engine::{Error, InitialValues, Plan, Result};
-use lockstep_formats::{InitialReader, InitialSplit};
+use lockstep_formats::{IdType, InitialReader, InitialSplit};
 use lockstep_program::Number;
 use lockstep_protocol::JobSetup;
 use lockstep_store::Store;
@@ -28,6 +28,7 @@ pub fn read(
     store: &Store,
     budget: &Budget,
     plan: &Plan,
+    ids: IdType,
 ) -> Result<InitialValues> {
     let Some(url) = &job.spec.input.initial else { return Ok(InitialValues::default()) };
     let open = || InitialReader::new(&read_listing(store, job)?).map_err(failure::of_input);
@@ -41,7 +42,8 @@ pub fn read(
     let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
     let read_split = |split: usize| {
         post.admit(costs[split] * READING_BYTES)?;
-        Ok(assignment.retry(Need::Essential, || reader.read(&splits[split]).map_err(failure::of_input))?)
+        Ok(assignment
+            .retry(Need::Essential, || reader.read(&splits[split], ids).map_err(failure::of_input))?)
     };
     let joined = join(&post, plan, url, own, read_split);
     memory::free_eagerly();
@@ -70,6 +72,7 @@ fn join(
         post.admit(rows.records() * size_of::<Record>() as u64)?;
         let rows = rows.sorted()?;
         if let Some([[id, ..], _]) = rows.windows(2).find(|pair| pair[0][0] == pair[1][0]) {
+            let id = plan.signedness.number(*id);
             return Err(Error::fatal(format!("{url} gives {id} two initial values; leave one out")).into());
         }
         Ok(questions.for_each(|asker, [name, vertex]| {

@@ -234,7 +234,9 @@ pub fn agree_on_plan(
 ) -> Result<Plan> {
     let working_bytes = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
     let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
-    Plan::agree(&assignment.mesh, cuts, owners, partitions, by_slot, working_bytes)
+    let mut plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, by_slot, working_bytes)?;
+    plan.signedness = survey.ids.signedness();
+    Ok(plan)
 }
 
 impl Held {

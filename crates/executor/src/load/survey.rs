@@ -1,8 +1,9 @@
-//! What one pass over the input tells: where to cut it, and how large it is.
+//! What one pass over the input tells: where to cut it, how large it is, and what type its ids have.
 
 use std::sync::Arc;
 
 use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_formats::IdType;
 use lockstep_graph::{Cuts, Renumbering, Resample, Sample, Sampler, Team};
 use lockstep_net::Mesh;
 use lockstep_protocol::{JobSetup, Layout, Rank};
@@ -14,6 +15,7 @@ use super::Share;
 use super::read::{Counts, Spools};
 use crate::member::Assignment;
 use crate::memory::Budget;
+use crate::storage::failure;
 
 #[derive(Clone)]
 pub struct Survey {
@@ -22,17 +24,20 @@ pub struct Survey {
     pub chunk_bytes: u64,
     /// Set if the cuts, and all partitions, are of other ids than the user's.
     pub renumbering: Option<Renumbering>,
+    /// It is saved with the graph, because a later attempt may read none of the input.
+    pub ids: IdType,
 }
 
 impl Survey {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let head = postcard::to_stdvec(&(self.chunk_bytes, self.renumbering)).expect("plain numbers");
+        let head =
+            postcard::to_stdvec(&(self.chunk_bytes, self.renumbering, self.ids)).expect("plain numbers");
         [head, self.cuts.to_bytes()].concat()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Survey> {
-        let ((chunk_bytes, renumbering), cuts) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), chunk_bytes, renumbering })
+        let ((chunk_bytes, renumbering, ids), cuts) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), chunk_bytes, renumbering, ids })
     }
 }
 
@@ -54,7 +59,7 @@ pub struct Surveyor<'a> {
 impl Surveyor<'_> {
     /// Also gives this member's sample.
     pub fn of_input(&self) -> Result<(Survey, Sample)> {
-        let all = self.count()?;
+        let (all, ids) = self.count()?;
         if all.edges + all.listed == 0 {
             let input = &self.job.spec.input.edges;
             return Err(Error::fatal(format!(
@@ -69,14 +74,14 @@ impl Surveyor<'_> {
             Some(sample) => Ok(sample),
             None => self.replay(self.share, split, Sampler::new(stride, split)),
         })?;
-        Ok((self.cut(all, self.share, &sample, stride)?, sample))
+        Ok((self.cut(all, ids, self.share, &sample, stride)?, sample))
     }
 
     pub fn of_renumbered(&self, share: Share, renumbering: Renumbering) -> Result<Survey> {
-        let all = self.count()?;
+        let (all, ids) = self.count()?;
         let stride = Sample::stride(all.edges + all.listed, self.job.partitions);
         let sample = sample_each(share, |split| self.replay(share, split, Sampler::new(stride, split)))?;
-        Ok(Survey { renumbering: Some(renumbering), ..self.cut(all, share, &sample, stride)? })
+        Ok(Survey { renumbering: Some(renumbering), ..self.cut(all, ids, share, &sample, stride)? })
     }
 
     fn replay(&self, share: Share, split: usize, mut sampler: Sampler) -> Result<Sample> {
@@ -87,14 +92,15 @@ impl Surveyor<'_> {
         Ok(sampler.finish())
     }
 
-    fn count(&self) -> Result<Counts> {
-        let own = self.spools.counts(self.share.splits);
-        let all = self.assignment.mesh.all_reduce(own, |a, b| [a, b].into_iter().sum())?;
+    fn count(&self) -> Result<(Counts, IdType)> {
+        let own = (self.spools.counts(self.share.splits), self.spools.input().ids_seen());
+        let (all, ids) =
+            self.assignment.mesh.all_reduce(own, |a, b| ([a.0, b.0].into_iter().sum(), a.1.merge(b.1)))?;
         self.spools.input().check_edge_count(all.edges)?;
-        Ok(all)
+        Ok((all, ids.decide().map_err(failure::of_input)?))
     }
 
-    fn cut(&self, all: Counts, share: Share, sample: &Sample, stride: u64) -> Result<Survey> {
+    fn cut(&self, all: Counts, ids: IdType, share: Share, sample: &Sample, stride: u64) -> Result<Survey> {
         let resample: Resample<Error> = &|stride| {
             self.budget.admit_chunks(self.assignment, own_chunk_bytes(self.assignment, all.chunk_bytes))?;
             sample_each(share, |split| self.replay(share, split, Sampler::of_edges(stride, split)))
@@ -102,7 +108,7 @@ impl Surveyor<'_> {
         let (team, resample) = (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));
         let cuts = Cuts::choose(&team, sample, stride, self.job.partitions, resample)?;
         let cuts = if self.layout.regions { cuts.woven() } else { cuts };
-        Ok(Survey { cuts: Arc::new(cuts), chunk_bytes: all.chunk_bytes, renumbering: None })
+        Ok(Survey { cuts: Arc::new(cuts), chunk_bytes: all.chunk_bytes, renumbering: None, ids })
     }
 }
 

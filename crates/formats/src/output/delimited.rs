@@ -25,7 +25,10 @@ impl<W: Write> DelimitedWriter<W> {
         for row in 0..rows {
             for (index, column) in columns.iter().enumerate() {
                 match column {
-                    Column::U64(values) => {
+                    Column::Ids(kind, ids) if kind.is_signed() => {
+                        self.buffer.extend_from_slice(integer.format(ids[row].cast_signed()).as_bytes())
+                    }
+                    Column::U64(values) | Column::Ids(_, values) => {
                         self.buffer.extend_from_slice(integer.format(values[row]).as_bytes())
                     }
                     Column::I64(values) => {

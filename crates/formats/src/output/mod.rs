@@ -15,6 +15,7 @@ use lockstep_protocol::OutputFormat;
 use self::delimited::DelimitedWriter;
 pub use self::read_back::{Part, Values, read_part, read_part_with_strings};
 use self::row_groups::{Field, ParquetWriter};
+use crate::Integer;
 pub(crate) use read_back::read_parquet_part;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,6 +24,8 @@ pub enum Column<'a> {
     U64(&'a [u64]),
     I64(&'a [i64]),
     Text(&'a [String]),
+    /// Each is given modulo 2^64, and must fit the type.
+    Ids(Integer, &'a [u64]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +34,7 @@ pub enum ColumnKind {
     U64,
     I64,
     Text,
+    Ids(Integer),
 }
 
 impl<'a> Column<'a> {
@@ -44,6 +48,7 @@ impl<'a> Column<'a> {
             Column::U64(values) => (ColumnKind::U64, values.len()),
             Column::I64(values) => (ColumnKind::I64, values.len()),
             Column::Text(values) => (ColumnKind::Text, values.len()),
+            Column::Ids(integer, ids) => (ColumnKind::Ids(integer), ids.len()),
         }
     }
 
@@ -53,6 +58,7 @@ impl<'a> Column<'a> {
             Column::U64(values) => Column::U64(&values[rows]),
             Column::I64(values) => Column::I64(&values[rows]),
             Column::Text(values) => Column::Text(&values[rows]),
+            Column::Ids(integer, ids) => Column::Ids(integer, &ids[rows]),
         }
     }
 }

@@ -4,9 +4,10 @@ use std::borrow::Cow;
 use std::str::FromStr;
 
 use bytes::Bytes;
+use lockstep_program::{Signedness, parse_id};
 use parquet::basic::Type;
 use parquet::column::reader::{get_column_reader, get_typed_column_reader};
-use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int64Type};
+use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int32Type, Int64Type};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
@@ -18,7 +19,10 @@ use crate::{Error, Result};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Part {
+    /// Each is given modulo 2^64.
     pub ids: Vec<u64>,
+    /// It is `Signed` if an id is negative.
+    pub signedness: Signedness,
     /// At least one.
     pub columns: Vec<Values>,
 }
@@ -91,6 +95,10 @@ fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, Parque
         (Type::DOUBLE, _) => read_column::<DoubleType>(&file, index).map(Values::F64),
         (Type::INT64, Some(Number::Unsigned)) => unsigned(index).map(Values::U64),
         (Type::INT64, Some(Number::Signed)) => read_column::<Int64Type>(&file, index).map(Values::I64),
+        (Type::INT32, Some(Number::Unsigned)) => read_column::<Int32Type>(&file, index)
+            .map(|all| Values::U64(all.into_iter().map(|it| it.cast_unsigned().into()).collect())),
+        (Type::INT32, Some(Number::Signed)) => read_column::<Int32Type>(&file, index)
+            .map(|all| Values::I64(all.into_iter().map(i64::from).collect())),
         (Type::BYTE_ARRAY, _) => {
             let texts = read_column::<ByteArrayType>(&file, index)?;
             let texts = texts.iter().map(|text| text.as_utf8().map(str::to_owned));
@@ -99,16 +107,24 @@ fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, Parque
         _ => Err(not_a_part()),
     };
     let ids = |index| match (strings, values(index)?) {
-        (None, Values::U64(ids)) => Ok(ids),
-        (None, Values::I64(ids)) => Ok(bytemuck::cast_vec(ids)),
-        (Some(strings), Values::Text(ids)) => Ok(strings.numbers(&ids)),
+        (None, Values::U64(ids)) => Ok((ids, Signedness::Unsigned)),
+        (None, Values::I64(ids)) => {
+            let signedness = signedness_of(ids.iter().map(|&id| id.into()));
+            Ok((bytemuck::cast_vec(ids), signedness))
+        }
+        (Some(strings), Values::Text(ids)) => Ok((strings.numbers(&ids), Signedness::Unsigned)),
         _ => Err(not_a_part()),
     };
     let column = |index: usize| match strings.is_some_and(|it| it.id_columns.contains(&(index - 1))) {
-        true => ids(index).map(Values::U64),
+        true => ids(index).map(|(ids, _)| Values::U64(ids)),
         false => values(index),
     };
-    Ok(Part { ids: ids(0)?, columns: (1..heads.len()).map(column).collect::<Result<_, _>>()? })
+    let (ids, signedness) = ids(0)?;
+    Ok(Part { ids, signedness, columns: (1..heads.len()).map(column).collect::<Result<_, _>>()? })
+}
+
+fn signedness_of(mut ids: impl Iterator<Item = i128>) -> Signedness {
+    if ids.any(|id| id < 0) { Signedness::Signed } else { Signedness::Unsigned }
 }
 
 fn read_column<T: DataType>(file: &impl FileReader, index: usize) -> Result<Vec<T::T>, ParquetError> {
@@ -133,7 +149,7 @@ fn read_delimited(name: &str, bytes: &[u8], delimiter: u8, strings: Option<Strin
     let (mut ids, mut columns, mut row) = (Vec::new(), vec![Vec::new()], Vec::new());
     while !rest.is_empty() {
         let id = take_row(&mut rest, delimiter, &mut row)
-            .and_then(|id| strings.map_or_else(|| id.parse().ok(), |it| Some((it.number_of)(&id))));
+            .and_then(|id| strings.map_or_else(|| parse_id(&id).ok(), |it| Some((it.number_of)(&id).into())));
         if ids.is_empty() {
             columns.resize(row.len(), Vec::new());
         }
@@ -147,7 +163,12 @@ fn read_delimited(name: &str, bytes: &[u8], delimiter: u8, strings: Option<Strin
         Some(strings) if strings.id_columns.contains(&index) => Values::U64(strings.numbers(&fields)),
         _ => parse_column(fields),
     };
-    Ok(Part { ids, columns: columns.into_iter().enumerate().map(column).collect() })
+    let signedness = signedness_of(ids.iter().copied());
+    let ids =
+        ids.into_iter().map(|id| signedness.id(id)).collect::<Option<_>>().ok_or_else(|| {
+            damaged(name, Encoding::Plain, "it has both negative ids and ids of 2^63 or more")
+        })?;
+    Ok(Part { ids, signedness, columns: columns.into_iter().enumerate().map(column).collect() })
 }
 
 /// Returns the id, and adds the other fields to `row`.

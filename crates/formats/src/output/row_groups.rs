@@ -5,13 +5,14 @@ use std::io::Write;
 use std::sync::Arc;
 
 use parquet::basic::{Encoding, LogicalType, Repetition, Type as PhysicalType};
-use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int64Type};
+use parquet::data_type::{ByteArray, ByteArrayType, DoubleType, Int32Type, Int64Type};
 use parquet::errors::Result;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::Type;
 
 use super::{Column, ColumnKind};
+use crate::Integer;
 
 const GROUP_ROWS: usize = 128 << 10;
 /// A group of long texts ends early, at the first row that takes it past this size.
@@ -34,7 +35,11 @@ impl Field {
         let (physical, logical) = match self.kind {
             ColumnKind::F64 => (PhysicalType::DOUBLE, None),
             ColumnKind::U64 => (PhysicalType::INT64, Some(LogicalType::integer(64, false))),
-            ColumnKind::I64 => (PhysicalType::INT64, None),
+            ColumnKind::I64 | ColumnKind::Ids(Integer::I64) => (PhysicalType::INT64, None),
+            ColumnKind::Ids(integer) => (
+                if integer.bits() == 64 { PhysicalType::INT64 } else { PhysicalType::INT32 },
+                Some(LogicalType::integer(integer.bits() as i8, integer.is_signed())),
+            ),
             ColumnKind::Text => (PhysicalType::BYTE_ARRAY, Some(LogicalType::String)),
         };
         let builder = Type::primitive_type_builder(self.name, physical).with_logical_type(logical);
@@ -87,7 +92,9 @@ impl<W: Write + Send> ParquetWriter<W> {
             for (column, (_, pending)) in columns.iter().zip(&mut self.pending) {
                 match column.slice(start..start + count) {
                     Column::F64(values) => pending.floats.extend_from_slice(values),
-                    Column::U64(values) => pending.integers.extend_from_slice(bytemuck::cast_slice(values)),
+                    Column::U64(values) | Column::Ids(_, values) => {
+                        pending.integers.extend_from_slice(bytemuck::cast_slice(values))
+                    }
                     Column::I64(values) => pending.integers.extend_from_slice(values),
                     Column::Text(values) => {
                         pending.texts.extend(values.iter().map(|text| ByteArray::from(text.as_str())));
@@ -117,7 +124,11 @@ impl<W: Write + Send> ParquetWriter<W> {
             let mut column = group.next_column()?.expect("the schema has a column for each field");
             match kind {
                 ColumnKind::F64 => column.typed::<DoubleType>().write_batch(floats, None, None)?,
-                ColumnKind::U64 | ColumnKind::I64 => {
+                ColumnKind::Ids(integer) if integer.bits() < 64 => {
+                    let narrow = Vec::from_iter(integers.iter().map(|&id| id as i32));
+                    column.typed::<Int32Type>().write_batch(&narrow, None, None)?
+                }
+                ColumnKind::U64 | ColumnKind::I64 | ColumnKind::Ids(_) => {
                     column.typed::<Int64Type>().write_batch(integers, None, None)?
                 }
                 ColumnKind::Text => column.typed::<ByteArrayType>().write_batch(texts, None, None)?,

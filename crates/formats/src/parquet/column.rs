@@ -12,6 +12,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescriptor;
 
 use super::{CheckedPages, guarded};
+use crate::Integer;
 use crate::reader::batch::{Weights, check_weight};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,10 +37,22 @@ impl Number {
             _ => None,
         }
     }
+}
 
-    pub(super) fn is_integer(self) -> bool {
-        self != Number::Float
-    }
+/// The type of a column of integers.
+pub(crate) fn integer_of(column: &ColumnDescriptor) -> Option<Integer> {
+    use ConvertedType::*;
+    Some(match (Number::of(column)?, column.converted_type(), column.physical_type()) {
+        (Number::Float, ..) => return None,
+        (Number::Signed, _, Type::INT64) => Integer::I64,
+        (Number::Unsigned, _, Type::INT64) => Integer::U64,
+        (_, INT_8, _) => Integer::I8,
+        (_, UINT_8, _) => Integer::U8,
+        (_, INT_16, _) => Integer::I16,
+        (_, UINT_16, _) => Integer::U16,
+        (Number::Signed, ..) => Integer::I32,
+        (Number::Unsigned, ..) => Integer::U32,
+    })
 }
 
 pub(super) enum Fault {
@@ -98,13 +111,6 @@ impl NumberColumn {
         guarded(|| self.decode(rows)).map_err(Fault::Damaged)?;
         if self.integers.len() < rows {
             return Err(null_id(&self.levels));
-        }
-        // One pass without a branch tells whether any sign bit is set.
-        if self.number == Number::Signed && self.integers.iter().fold(0, |bits, id| bits | id) < 0 {
-            let index = self.integers.iter().take_while(|&&id| id >= 0).count();
-            let id = self.integers[index];
-            let problem = format!("the id {id} is out of range; ids are 0 or more, so renumber the vertices");
-            return Err(Fault::Value { index, problem });
         }
         Ok(bytemuck::cast_slice(&self.integers))
     }

@@ -9,7 +9,8 @@ use super::column::{Fault, Number, NumberColumn};
 use super::schema::{Chosen, IdKind, Leaf};
 use super::strings::StringColumn;
 use super::window::Window;
-use crate::reader::batch::{BATCH_ROWS, Batch, Sink, Weights};
+use crate::reader::batch::{BATCH_ROWS, Batch, Sink};
+use crate::reader::columns::Request;
 use crate::{Error, Result};
 
 /// All its rows count from the start of the file.
@@ -38,7 +39,7 @@ impl Group<'_> {
         &self,
         chosen: &Chosen<'a>,
         rows: Range<u64>,
-        allowed: Weights,
+        request: &Request,
         sink: &mut Sink<'_>,
     ) -> Result<ControlFlow<()>> {
         self.window.guarded(|| self.window.prefetch(chosen.bytes_in(self.metadata)))?;
@@ -54,17 +55,24 @@ impl Group<'_> {
         let mut target_column = chosen.target.as_ref().map(open_ids).transpose()?;
         let mut weight_column =
             chosen.weight.as_ref().map(|leaf| open_weights(leaf).map(|it| (leaf.name, it))).transpose()?;
+        let note = |leaf: Option<&Leaf<IdKind>>, ids: &[u64]| {
+            if let Some(&Leaf { kind: IdKind::Integer(integer), .. }) = leaf {
+                request.id_notes.note_column(self.window.url(), ids, integer.is_signed());
+            }
+        };
         for row in rows.clone().step_by(BATCH_ROWS) {
             let count = (rows.end - row).min(BATCH_ROWS as u64) as usize;
             let explain = |name| move |fault| self.explain(fault, name, row);
             let sources = source_column.next_ids(count).map_err(explain(source))?;
+            note(Some(&chosen.source), sources);
             let weights = match &mut weight_column {
-                Some((name, column)) => column.next_weights(count, allowed).map_err(explain(name))?,
+                Some((name, column)) => column.next_weights(count, request.weights).map_err(explain(name))?,
                 None => &[],
             };
             let batch = match &mut target_column {
                 Some((name, column)) => {
                     let targets = column.next_ids(count).map_err(explain(name))?;
+                    note(chosen.target.as_ref(), targets);
                     Batch::Edges { sources, targets, weights }
                 }
                 None => Batch::Vertices(sources),
@@ -80,7 +88,8 @@ impl Group<'_> {
         let (group, index) = (self.metadata, leaf.index);
         self.open(leaf, |file| {
             Ok(match leaf.kind {
-                IdKind::Integer(number) => {
+                IdKind::Integer(integer) => {
+                    let number = if integer.is_signed() { Number::Signed } else { Number::Unsigned };
                     IdColumn::Integers(NumberColumn::open(file, group, index, number, skipped_rows)?.into())
                 }
                 IdKind::String(number_of) => {

@@ -16,11 +16,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 
-pub(crate) use self::column::Number;
+pub(crate) use self::column::{Number, integer_of};
 use self::group::Group;
 pub(crate) use self::guard::guarded;
 pub(crate) use self::pages::CheckedPages;
-use self::schema::choose_columns;
+use self::schema::{IdKind, choose_columns};
 use self::window::Window;
 use crate::file::InputFile;
 use crate::reader::batch::{NumberOf, Sink};
@@ -69,6 +69,11 @@ pub(crate) fn read(
     let window = Window::new(file, first_bytes.clone());
     let chosen = choose_columns(metadata.file_metadata().schema_descr(), request, strings)
         .map_err(|problem| Error::BadInput(format!("{}: {problem}", window.url())))?;
+    for leaf in chosen.target.iter().flat_map(|target| [&chosen.source, target]) {
+        if let IdKind::Integer(integer) = leaf.kind {
+            request.id_notes.declare(integer);
+        }
+    }
     let bounds = group_bounds(metadata.row_groups())
         .filter(|bounds| bounds.last().copied() == metadata.file_metadata().num_rows().try_into().ok())
         .ok_or_else(|| window.blame("its counts of rows disagree"))?;
@@ -82,7 +87,7 @@ pub(crate) fn read(
     let window = window.ending_at(end.unwrap_or(0));
     for (metadata, first_row, rows) in groups {
         let group = Group { window: &window, metadata, first_row };
-        if group.read(&chosen, rows, request.weights, sink)?.is_break() {
+        if group.read(&chosen, rows, request, sink)?.is_break() {
             break;
         }
     }

@@ -5,8 +5,9 @@ use std::ops::Range;
 use parquet::file::metadata::RowGroupMetaData;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
-use super::Number;
 use super::strings::holds_strings;
+use super::{Number, integer_of};
+use crate::Integer;
 use crate::reader::batch::NumberOf;
 use crate::reader::columns::Request;
 
@@ -19,7 +20,7 @@ pub(super) struct Leaf<'a, Kind> {
 
 #[derive(Clone, Copy)]
 pub(super) enum IdKind<'a> {
-    Integer(Number),
+    Integer(Integer),
     String(NumberOf<'a>),
 }
 
@@ -59,15 +60,14 @@ pub(super) fn choose_columns<'a>(
         )
     };
     let id = |field| match strings {
-        None => leaf(schema, field, |it| Number::of(it).filter(|it| it.is_integer()).map(IdKind::Integer))
-            .ok_or_else(|| {
-                let is_text = leaf(schema, field, |it| holds_strings(it).then_some(())).is_some();
-                refusal(
-                    field,
-                    "integers, as vertex ids must",
-                    if is_text { "pass --ids string" } else { "cast it" },
-                )
-            }),
+        None => leaf(schema, field, |it| integer_of(it).map(IdKind::Integer)).ok_or_else(|| {
+            let is_text = leaf(schema, field, |it| holds_strings(it).then_some(())).is_some();
+            refusal(
+                field,
+                "integers, as vertex ids must",
+                if is_text { "pass --ids string" } else { "cast it" },
+            )
+        }),
         Some(number_of) => leaf(schema, field, |it| holds_strings(it).then_some(IdKind::String(number_of)))
             .ok_or_else(|| refusal(field, "strings, as it must with --ids string", "cast it")),
     };

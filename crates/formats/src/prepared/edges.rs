@@ -1,9 +1,11 @@
 //! Reads a prepared graph as any other input, from its plain copy of the edges.
 
 use lockstep_graph::Chunk;
+use lockstep_program::Signedness;
 use lockstep_store::Store;
 
 use super::{Folder, Holds};
+use crate::id_type::IdNotes;
 use crate::reader::batch::{Batch, Sink, Weights, check_weight};
 use crate::{Error, Result, Split};
 
@@ -22,10 +24,13 @@ impl Folder {
         store: &Store,
         split: &Split,
         weights: Weights,
+        notes: &IdNotes,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
         let file = &self.manifest.files[split.file];
         let Holds::Edges { sections, .. } = file.holds else { panic!("{} holds no edges", file.name) };
+        notes.declare(self.manifest.ids.integer);
+        let is_signed = self.manifest.ids.signedness() == Signedness::Signed;
         if split.share_of(sections).is_empty() {
             return Ok(());
         }
@@ -36,6 +41,9 @@ impl Folder {
             while !input.is_empty() {
                 chunk.clear();
                 chunk.take_more(&mut input).ok_or_else(|| self.malformed(&file.name))?;
+                for ids in [&chunk.sources, &chunk.targets, &chunk.vertices] {
+                    notes.note_column(&self.set.url, ids, is_signed);
+                }
                 if sink(self.batch(&chunk, weights)?).is_break() {
                     return Ok(());
                 }
@@ -50,9 +58,10 @@ impl Folder {
             return Ok(Batch::Vertices(vertices));
         }
         let weights = if wanted == Weights::Ignored { &[] } else { &weights[..] };
+        let ids = self.manifest.ids.signedness();
         for (edge, &weight) in weights.iter().enumerate() {
             check_weight(weight, wanted).map_err(|why| {
-                let (url, source, target) = (&self.set.url, sources[edge], targets[edge]);
+                let (url, source, target) = (&self.set.url, ids.number(sources[edge]), ids.number(targets[edge]));
                 Error::BadInput(format!(
                     "{url}: the weight {weight} of the edge from {source} to {target} {why}, and prepare again"
                 ))

@@ -1,7 +1,7 @@
 //! The folder that `lockstep prepare` writes: a graph as it is once loaded, and as it was before.
 //!
 //! ```text
-//! manifest.prepared        the format's number; the graph's id, its layout, and what every other file holds
+//! manifest.prepared        the format's number; the graph's id, layout and type of ids, and what every other file holds
 //! survey.prepared          where the partitions are cut
 //! partitions-*.prepared    each partition, and apart from it its weights if the input had any
 //! edges-*.prepared         the edges and listed vertices as they were read, for a job that needs another layout
@@ -24,11 +24,11 @@ use serde::{Deserialize, Serialize};
 pub use self::partitions::PartitionReader;
 pub use self::write::{Draft, EdgeCopier};
 use crate::listing::find::{self, FileSet};
-use crate::{Error, Result};
+use crate::{Error, IdType, Result};
 
 /// Must rise with any change to what the bytes of a manifest, a survey, a partition or a chunk mean. The
 /// command's tests keep a graph in this format.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const EXTENSION: &str = ".prepared";
 const MANIFEST: &str = "manifest.prepared";
 const FORMAT_KEY: u64 = 0;
@@ -39,6 +39,7 @@ const ADVICE: &str = "prepare the graph again, and leave its folder alone while 
 struct Manifest {
     id: String,
     graph: PreparedGraph,
+    ids: IdType,
     files: Vec<File>,
 }
 
@@ -209,7 +210,8 @@ mod tests {
             };
             let files = [Holds::Partitions(vec![PartitionId(0)]), Holds::Edges { sections: 1, rows }];
             let files = files.map(|holds| File { name: String::new(), bytes: 99, holds }).into();
-            Manifest { id: String::new(), graph, files }.is_sound()
+            Manifest { id: String::new(), graph, ids: crate::IdsSeen::default().decide().unwrap(), files }
+                .is_sound()
         };
         assert!(is_sound(1, 20) && !is_sound(u32::MAX, 20) && !is_sound(1, u64::MAX));
     }

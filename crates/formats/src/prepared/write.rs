@@ -7,6 +7,7 @@ use lockstep_store::{Result, Store};
 
 use super::partitions::keys;
 use super::{BODY_KEY, EXTENSION, FORMAT, FORMAT_KEY, File, Holds, MANIFEST, Manifest, label};
+use crate::IdType;
 
 /// Worth a request to a bucket.
 const SECTION_BYTES: usize = 2 << 20;
@@ -51,8 +52,8 @@ impl<'a> Draft<'a> {
     }
 
     /// `files` are all the graph's others, from all drafts. Gives its path in the store.
-    pub fn write_manifest(self, graph: PreparedGraph, files: Vec<File>) -> Result<String> {
-        let manifest = Manifest { id: self.graph_id.to_owned(), graph, files };
+    pub fn write_manifest(self, graph: PreparedGraph, ids: IdType, files: Vec<File>) -> Result<String> {
+        let manifest = Manifest { id: self.graph_id.to_owned(), graph, ids, files };
         let mut bundle = BundleWriter::create_labelled(self.store, &self.path_of(MANIFEST), MANIFEST)?;
         bundle.append(FORMAT_KEY, &postcard::to_stdvec(&FORMAT).expect("a plain number"))?;
         bundle.append(BODY_KEY, &postcard::to_stdvec(&manifest).expect("a manifest is plain data"))?;

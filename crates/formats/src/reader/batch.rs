@@ -18,6 +18,7 @@ pub(crate) fn check_weight(weight: f64, accepts: Weights) -> Result<f64, &'stati
     }
 }
 
+/// Ids are given modulo 2^64. [`Reader::ids_seen`](crate::Reader::ids_seen) tells whether they are signed.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Batch<'a> {
     /// `weights` is empty when they are ignored or no edge of this batch has one; a missing weight is 1.
@@ -48,11 +49,23 @@ pub(crate) struct Rows {
     pub(crate) targets: Vec<u64>,
     /// Ends at the last row that had a weight.
     pub(crate) weights: Vec<f64>,
+    /// The union of the bits of the ids that a parser of text has added since this was last taken. A parser has
+    /// them in registers, which saves a second pass.
+    pub(crate) id_bits: u64,
+    /// How many negative ids a parser of text has added since this was last taken.
+    pub(crate) negative_ids: usize,
 }
 
 impl Rows {
     pub(crate) fn new() -> Rows {
-        Rows { count: 0, sources: vec![0; BATCH_ROWS], targets: vec![0; BATCH_ROWS], weights: Vec::new() }
+        Rows {
+            count: 0,
+            sources: vec![0; BATCH_ROWS],
+            targets: vec![0; BATCH_ROWS],
+            weights: Vec::new(),
+            id_bits: 0,
+            negative_ids: 0,
+        }
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -66,6 +79,13 @@ impl Rows {
             set_weight(&mut self.weights, self.count, weight);
         }
         self.count += 1;
+    }
+
+    /// As [`Self::push`], for ids from -2^63 to 2^64 - 1.
+    pub(crate) fn push_numbers(&mut self, source: i128, target: i128, weight: Option<f64>) {
+        self.negative_ids += usize::from(source < 0) + usize::from(target < 0);
+        self.id_bits |= (source | target) as u64;
+        self.push(source as u64, target as u64, weight);
     }
 
     /// Hands the rows, if any, to `sink`, and forgets them.

@@ -1,5 +1,8 @@
 //! Which columns of a file hold the source, the target and the weight: one rule for text and Parquet.
 
+use std::sync::Arc;
+
+use crate::id_type::IdNotes;
 use crate::reader::batch::{Content, Weights};
 
 const WELL_KNOWN_ENDS: [(&str, &str); 3] = [("src", "dst"), ("source", "target"), ("from", "to")];
@@ -15,6 +18,8 @@ pub(crate) struct Request {
     /// The user's two or three column names, or none.
     pub(crate) names: Vec<String>,
     pub(crate) header: Option<bool>,
+    /// Where the reader notes the numeric ids that it meets.
+    pub(crate) id_notes: Arc<IdNotes>,
 }
 
 /// Positions, from 0. A vertex is a source without a target.

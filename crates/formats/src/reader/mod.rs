@@ -17,11 +17,12 @@ use self::opened::{Opened, RecentFiles};
 use crate::bvgraph::BvGraph;
 use crate::file::encoding::Encoding;
 use crate::file::{InputFile, damaged};
+use crate::id_type::IdNotes;
 use crate::listing::Edges;
 use crate::listing::find::{self, FileSet};
 use crate::recognise::Format;
 use crate::text::declared::Wanted;
-use crate::{Error, Listing, Result, Split, generated, parquet, prepared, text};
+use crate::{Error, IdsSeen, Integer, Listing, Result, Split, generated, parquet, prepared, text};
 
 /// Reads the splits of one listing, from any number of threads.
 pub struct Reader {
@@ -29,6 +30,7 @@ pub struct Reader {
     vertices: Option<Source>,
     lift: Option<Lift>,
     input: InputSpec,
+    id_notes: Arc<IdNotes>,
 }
 
 enum EdgeSource {
@@ -61,9 +63,22 @@ impl Reader {
                 recent: RecentFiles::default(),
             })
         };
-        let edges = Request { content: Content::Edges, weights, names, header: input.header };
+        let id_notes = Arc::<IdNotes>::default();
+        let edges = Request {
+            content: Content::Edges,
+            weights,
+            names,
+            header: input.header,
+            id_notes: id_notes.clone(),
+        };
         // What the user says about the edges' header must not cost a list of vertices its first id.
-        let vertices = Request { content: Content::Vertices, weights, names: Vec::new(), header: None };
+        let vertices = Request {
+            content: Content::Vertices,
+            weights,
+            names: Vec::new(),
+            header: None,
+            id_notes: id_notes.clone(),
+        };
         Ok(Reader {
             edges: match &listing.edges {
                 Edges::Files(set) => EdgeSource::Files(source(set, edges)?),
@@ -76,6 +91,7 @@ impl Reader {
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
             lift: listing.lift,
             input: input.clone(),
+            id_notes,
         })
     }
 
@@ -86,6 +102,14 @@ impl Reader {
             EdgeSource::BvGraph(_, file) => !file.store.is_local(),
             EdgeSource::Generated(..) => false,
         }
+    }
+
+    /// What all reads so far have shown of the ids' type.
+    pub fn ids_seen(&self) -> IdsSeen {
+        let seen = self.id_notes.seen();
+        // These ids have the type that `lockstep generate` writes, since a lift outgrows its base's.
+        let is_generated = self.lift.is_some() || matches!(self.edges, EdgeSource::Generated(..));
+        if is_generated { seen.declared_as(Integer::U64) } else { seen }
     }
 
     /// Gives `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
@@ -114,11 +138,11 @@ impl Reader {
     fn read_base(&self, split: &Split, strings: Option<NumberOf<'_>>, sink: &mut Sink<'_>) -> Result<()> {
         let Source { store, set, request, recent } = match (split.content, &self.edges) {
             (Content::Edges, EdgeSource::Generated(graph, weights)) => {
-                generated::read(graph, *weights, split, sink);
+                generated::read(graph, *weights, split, &self.id_notes, sink);
                 return Ok(());
             }
             (Content::Edges, EdgeSource::Prepared(folder, store, weights)) => {
-                return folder.read(store, split, *weights, sink);
+                return folder.read(store, split, *weights, &self.id_notes, sink);
             }
             (Content::Edges, EdgeSource::BvGraph(graph, file)) => return graph.read(file, split, sink),
             (Content::Edges, EdgeSource::Files(source)) => source,

@@ -15,9 +15,11 @@ pub(super) enum Problem {
          if the file is DIMACS, end its name in .gr; if the ids are strings, pass --ids string"
     )]
     NotAnId(String),
-    #[error("the id {0} is out of range; ids run from 0 to 2^64 - 1, so renumber the vertices")]
+    #[error(
+        "the id {0} is out of range; ids run from -2^63 to 2^64 - 1, so renumber the vertices or pass --ids string"
+    )]
     IdOutOfRange(String),
-    #[error("{0:?} is not a vertex id; write ids as whole numbers, without a sign, a point or an exponent")]
+    #[error("{0:?} is not a vertex id; write ids as whole numbers, without a plus, a point or an exponent")]
     FractionalId(String),
     #[error(
         "{0:?} has too few columns; an edge needs a source and a target, separated by a tab, comma or space"
@@ -118,7 +120,7 @@ impl Grammar {
         let target = if target.is_some() { id(found[1])? } else { 0 };
         let weight =
             found[2].filter(|field| !field.is_empty()).map(|field| parse_weight(field, self.weights));
-        rows.push(source, target, weight.transpose()?);
+        rows.push_numbers(source, target, weight.transpose()?);
         Ok(())
     }
 }
@@ -144,12 +146,21 @@ pub(super) fn significant(line: &[u8]) -> Result<Option<&[u8]>, Problem> {
     })
 }
 
-pub(super) fn parse_id(field: &[u8]) -> Result<u64, Problem> {
+pub(super) fn parse_id(field: &[u8]) -> Result<i128, Problem> {
     let append_digit = |id: u64, byte: &u8| {
         let digit = byte.wrapping_sub(b'0');
         if digit < 10 { id.checked_mul(10)?.checked_add(u64::from(digit)) } else { None }
     };
-    field.iter().try_fold(0, append_digit).filter(|_| !field.is_empty()).ok_or_else(|| why_not_an_id(field))
+    let digits = field.strip_prefix(b"-").unwrap_or(field);
+    let magnitude = digits.iter().try_fold(0, append_digit).filter(|_| !digits.is_empty());
+    magnitude.and_then(|it| with_sign(digits.len() < field.len(), it)).ok_or_else(|| why_not_an_id(field))
+}
+
+/// `None` below -2^63.
+#[inline]
+pub(super) fn with_sign(has_minus: bool, magnitude: u64) -> Option<i128> {
+    let number = if has_minus { -i128::from(magnitude) } else { magnitude.into() };
+    (number >= i64::MIN.into()).then_some(number)
 }
 
 #[cold]

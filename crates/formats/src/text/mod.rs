@@ -12,6 +12,7 @@ mod portable;
 mod stream;
 mod strings;
 
+use std::mem::take;
 use std::ops::{ControlFlow, Range};
 
 use self::grammar::{BadLine, Grammar, Problem, significant};
@@ -70,8 +71,8 @@ type Parser<'a> = Box<dyn Fn(&[u8], &mut Rows) -> Result<usize, BadLine> + 'a>;
 fn parser<'a>(
     lines: &mut Lines<'_>,
     end: u64,
-    file: &InputFile,
-    request: &Request,
+    file: &'a InputFile,
+    request: &'a Request,
     strings: Option<NumberOf<'a>>,
 ) -> Result<Option<Parser<'a>>, Stop> {
     if lines.peek_line()?.starts_with(BYTE_ORDER_MARK) {
@@ -79,7 +80,13 @@ fn parser<'a>(
     }
     Ok(match strings {
         None => read_top(lines, end, request)?.map(|grammar| -> Parser {
-            Box::new(move |text, rows| fastest::parse_some_lines(text, &grammar, rows))
+            Box::new(move |text, rows| {
+                let first = rows.count;
+                let parsed = fastest::parse_some_lines(text, &grammar, rows)?;
+                let ids = [&rows.sources[first..rows.count], &rows.targets[first..rows.count]];
+                request.id_notes.note(&file.url, ids, take(&mut rows.id_bits), take(&mut rows.negative_ids));
+                Ok(parsed)
+            })
         }),
         Some(number_of) => {
             StringGrammar::read_top(lines, end, &file.url, request)?.map(|grammar| -> Parser {

@@ -1,7 +1,7 @@
 //! Lines of plain whole numbers, on any processor, and for lists of vertices. Any other line, and so
 //! every error, is left to the general parser.
 
-use super::grammar::{BadLine, Grammar};
+use super::grammar::{BadLine, Grammar, with_sign};
 use crate::reader::batch::Rows;
 
 /// As [`Grammar::parse_lines`], for rows in the leading columns.
@@ -23,11 +23,11 @@ pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Re
 
 /// Returns what follows the line, if it was taken.
 fn parse_common_line<'a>(text: &'a [u8], grammar: &Grammar, rows: &mut Rows) -> Option<&'a [u8]> {
-    let (source, mut rest) = number(text)?;
+    let (source, mut rest) = id(text)?;
     let (mut target, mut weight) = (0, None);
     if grammar.columns.target.is_some() {
         let [separator @ (b'\t' | b' ' | b','), after @ ..] = rest else { return None };
-        (target, rest) = number(after)?;
+        (target, rest) = id(after)?;
         if let Some(after) = rest.strip_prefix(&[*separator]) {
             let third;
             (third, rest) = number(after)?;
@@ -35,8 +35,14 @@ fn parse_common_line<'a>(text: &'a [u8], grammar: &Grammar, rows: &mut Rows) -> 
         }
     }
     let ([b'\n', rest @ ..] | [b'\r', b'\n', rest @ ..]) = rest else { return None };
-    rows.push(source, target, weight);
+    rows.push_numbers(source, target, weight);
     Some(rest)
+}
+
+fn id(text: &[u8]) -> Option<(i128, &[u8])> {
+    let has_minus = text.first() == Some(&b'-');
+    let (magnitude, rest) = number(&text[usize::from(has_minus)..])?;
+    Some((with_sign(has_minus, magnitude)?, rest))
 }
 
 /// The value of up to 20 leading digits, if there are any and it fits, and what follows them.

@@ -9,7 +9,12 @@ use crate::support::{Folder, assert_bad_input, gzip};
 fn read(folder: &Folder, name: &str) -> Result<Vec<(u64, Number)>> {
     let input = InputSpec { initial: Some(folder.input(name).edges), ..folder.write("edges", "1 2\n") };
     let reader = InitialReader::new(&Listing::list(&input)?)?.unwrap();
-    Ok(reader.splits().iter().map(|split| reader.read(split)).collect::<Result<Vec<_>>>()?.concat())
+    Ok(reader
+        .splits()
+        .iter()
+        .map(|split| reader.read(split, lockstep_formats::IdsSeen::default().decide()?))
+        .collect::<Result<Vec<_>>>()?
+        .concat())
 }
 
 #[test]

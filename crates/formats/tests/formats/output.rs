@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use lockstep_formats::{Column, ColumnKind, Part, PartWriter, Values, read_part};
+use lockstep_formats::{Column, ColumnKind, Part, PartWriter, Signedness, Values, read_part};
 use lockstep_protocol::OutputFormat;
 
 use crate::support::{Folder, assert_bad_input};
@@ -34,6 +34,7 @@ fn encode(format: OutputFormat, part: &Part, rows_per_call: usize) -> Vec<u8> {
 fn large_part() -> Part {
     let rows = 0..300_000u64;
     Part {
+        signedness: Signedness::Unsigned,
         ids: rows.clone().map(|row| row.pow(3) * 683).collect(),
         columns: vec![Values::F64(
             rows.map(|row| f64::from_bits(row.wrapping_mul(0x9e37_79b9_7f4a_7c15) % (0x7ff << 52))).collect(),
@@ -43,7 +44,11 @@ fn large_part() -> Part {
 
 /// One of each kind, with the widest gaps between ids.
 fn awkward_parts() -> [(&'static str, Part); 4] {
-    let part = |values| Part { ids: vec![0, 1, (1 << 63) + 1, u64::MAX], columns: vec![values] };
+    let part = |values| Part {
+        signedness: Signedness::Unsigned,
+        ids: vec![0, 1, (1 << 63) + 1, u64::MAX],
+        columns: vec![values],
+    };
     [
         ("f64", part(Values::F64(vec![2.0, f64::INFINITY, 5e-324, 0.1 + 0.2]))),
         ("u64", part(Values::U64(vec![u64::MAX, 0, 1 << 63, 1]))),
@@ -54,7 +59,7 @@ fn awkward_parts() -> [(&'static str, Part); 4] {
 
 fn wide_part() -> Part {
     let columns = awkward_parts().into_iter().rev().flat_map(|(_, part)| part.columns).collect();
-    Part { ids: vec![0, 1, 2, u64::MAX], columns }
+    Part { signedness: Signedness::Unsigned, ids: vec![0, 1, 2, u64::MAX], columns }
 }
 
 #[test]
@@ -70,8 +75,11 @@ fn parts_read_back_exactly_and_do_not_depend_on_the_calls_that_wrote_them() {
 
 #[test]
 fn text_has_no_header_and_the_shortest_floats() {
-    let part =
-        Part { ids: vec![1, 2, 3, 4], columns: vec![Values::F64(vec![0.1, 2.0, 2.5e-10, f64::INFINITY])] };
+    let part = Part {
+        signedness: Signedness::Unsigned,
+        ids: vec![1, 2, 3, 4],
+        columns: vec![Values::F64(vec![0.1, 2.0, 2.5e-10, f64::INFINITY])],
+    };
     assert_eq!(encode(OutputFormat::Tsv, &part, 4), b"1\t0.1\n2\t2.0\n3\t2.5e-10\n4\tinf\n");
     assert_eq!(encode(OutputFormat::Csv, &part, 4), b"1,0.1\n2,2.0\n3,2.5e-10\n4,inf\n");
 }
@@ -79,7 +87,7 @@ fn text_has_no_header_and_the_shortest_floats() {
 #[test]
 fn duckdb_polars_and_pyarrow_read_a_folder_of_parts_as_it_is() {
     let folder = Folder::new();
-    let empty = |values| Part { ids: Vec::new(), columns: vec![values] };
+    let empty = |values| Part { signedness: Signedness::Unsigned, ids: Vec::new(), columns: vec![values] };
     let empties = [
         Values::F64(vec![]),
         Values::U64(vec![]),
@@ -125,7 +133,11 @@ assert table['third'].to_pylist() == [2**64 - 1, 0, 2**63, 1]",
 fn an_empty_part_is_valid_and_a_truncated_one_is_not() {
     for format in FORMATS {
         let name = format!("part.{}", format.extension());
-        let empty = Part { ids: Vec::new(), columns: vec![Values::U64(Vec::new())] };
+        let empty = Part {
+            signedness: Signedness::Unsigned,
+            ids: Vec::new(),
+            columns: vec![Values::U64(Vec::new())],
+        };
         assert_eq!(read_part(&name, encode(format, &empty, 1)), Ok(empty));
         let mut bytes = encode(format, &awkward_parts()[0].1, 1);
         bytes.pop();

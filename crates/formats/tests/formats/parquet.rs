@@ -114,7 +114,6 @@ def write(name, good, bad, column):
     columns = {'a': [1] * 20_001, 'b': [2] * 20_001, column: [good] * 20_000 + [bad]}
     pq.write_table(pa.table(columns), name, row_group_size=9_000, store_decimal_as_integer=True)
 write('null', 1, None, 'b')
-write('negative', 1, -5, 'a')
 write('nan', 1.0, float('nan'), 'c')
 write('downhill', 1, -1, 'c')
 not_ids = dict(float=1.0, text='1', list=[1], date=datetime.date(2020, 1, 1), decimal=decimal.Decimal('1.5'))
@@ -126,7 +125,6 @@ pq.write_table(pa.table({'a': [1]}), 'one-column')",
         assert_bad_input(read(&folder.input(name), Weights::NonNegative, 2), phrases)
     };
     refuses("null", &["null, row 20001, column \"b\"", "is null"]);
-    refuses("negative", &["row 20001, column \"a\"", "-5 is out of range"]);
     refuses("nan", &["row 20001, column \"c\"", "not a number"]);
     refuses("downhill", &["row 20001, column \"c\"", "is negative"]);
     refuses("one-column", &["a source and a target", "[\"a\"]"]);

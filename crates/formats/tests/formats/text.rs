@@ -39,7 +39,7 @@ fn a_bad_line_is_named_with_its_file_its_number_and_a_remedy() {
         ("1,,2", "\"\" is not a vertex id"),
         ("1,000 2,000", "is not a vertex id"),
         ("1 18446744073709551616", "out of range"),
-        ("-1 2", "out of range"),
+        ("-9223372036854775809 2", "out of range"),
         ("1.0 2", "whole numbers"),
         ("1 2e3", "whole numbers"),
         ("1 2 -0.5", "is negative"),
@@ -69,7 +69,9 @@ fn line_numbers_are_true_far_into_a_split_file() {
 #[test]
 fn a_malformed_first_edge_never_passes_for_a_header() {
     let folder = Folder::new();
-    for line in ["1 x", "x 1", "1x 2y", "-1 -2", "1;2", "nan nan", "x y 0.5", "'1','2'", "x", "\u{1} \u{2}"] {
+    for line in
+        ["1 x", "x 1", "1x 2y", "-1.5 -2.5", "1;2", "nan nan", "x y 0.5", "'1','2'", "x", "\u{1} \u{2}"]
+    {
         let input = folder.write("edges", format!("{line}\n3 4\n"));
         assert_bad_input(read(&input, Weights::Ignored, 1), &["line 1:"]);
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 
 use clap::{Args, Parser};
+use lockstep_program::Parameters;
 use lockstep_protocol::Ids;
 
 use super::values;
@@ -35,6 +36,9 @@ fn name_and_value(text: &str) -> Result<(String, String), &'static str> {
     let (name, value) = text.split_once('=').ok_or("expected a name and a value, such as alpha=0.5")?;
     if name == "initial" {
         return Err("that name is kept for the files of --initial");
+    }
+    if name == Parameters::SIGNED_IDS {
+        return Err("Lockstep finds out from the input whether ids are signed; leave this option out");
     }
     Ok((name.into(), value.into()))
 }

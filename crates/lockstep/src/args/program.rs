@@ -34,10 +34,10 @@ pub struct ProgramArgs {
     #[arg(long)]
     weighted: bool,
     /// pagerank: start from these vertices, and jump only to them
-    #[arg(long, value_name = "ID[,ID...]", alias = "personalize")]
+    #[arg(long, value_name = "ID[,ID...]", allow_hyphen_values = true, alias = "personalize")]
     personalise: Vec<String>,
     /// sssp, bfs: the vertex from which distances are measured; of several, the nearest counts
-    #[arg(long, value_name = "ID[,ID...]")]
+    #[arg(long, value_name = "ID[,ID...]", allow_hyphen_values = true)]
     source: Vec<String>,
     /// sssp: also write each vertex's predecessor on a shortest path; a source, or a vertex that is
     /// not reached, is its own

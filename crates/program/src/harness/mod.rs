@@ -157,10 +157,10 @@ impl<P: Program> Harness<P> {
             messages += sent.messages.values().map(|inbox| inbox.len() as u64).sum::<u64>();
             if !program.drops_unknown_ids() {
                 if let Some(&id) = sent.messages.keys().find(|id| !vertices.contains_key(id)) {
-                    return Err(host::unknown_target(id, superstep.number));
+                    return Err(host::unknown_target(id.into(), superstep.number));
                 }
                 if let Some(&id) = sent.requests.values().find(|id| !vertices.contains_key(id)) {
-                    return Err(host::unknown_requested(id, superstep.number));
+                    return Err(host::unknown_requested(id.into(), superstep.number));
                 }
             }
             let respond = |(asker, of)| Some((asker, vertices.get(&of)?.value.clone()));

@@ -28,7 +28,9 @@ impl<'a> Claims<'a> {
             predecessors: zeroed_vec(if program.has_predecessors() { vertices.len() } else { 0 }),
         };
         let seen = Marks::new(vertices.len() as u64);
-        parts.map(|part| part.check_columns(program).and_then(|()| claims.take(part, &seen)))?;
+        parts.map(|part| {
+            part.check_columns(program, vertices.signedness).and_then(|()| claims.take(part, &seen))
+        })?;
         match seen.missing().next() {
             Some(vertex) => {
                 Err(Error::Wrong(format!("vertex {} is missing", vertices.id_of(vertex as usize))))
@@ -38,10 +40,12 @@ impl<'a> Claims<'a> {
     }
 
     fn take(&self, part: Output, seen: &Marks) -> Result<(), Error> {
-        let index_of =
-            |id| self.vertices.index_of(id).ok_or_else(|| Error::Wrong(format!("{id} is not a vertex")));
+        let number = |id| self.vertices.signedness.number(id);
+        let index_of = |id| {
+            self.vertices.index_of(id).ok_or_else(|| Error::Wrong(format!("{} is not a vertex", number(id))))
+        };
         for (row, (id, distance)) in part.ids.into_iter().zip(part.values.into_floats()).enumerate() {
-            let vertex = index_of(id)?;
+            let (vertex, id) = (index_of(id)?, number(id));
             if !seen.insert(vertex as u64) {
                 return Err(Error::Wrong(format!("vertex {id} appears more than once")));
             }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::ControlFlow;
 
 use lockstep_engine::{Error, Result};
-use lockstep_formats::{Batch, Listing, Reader, Split};
+use lockstep_formats::{Batch, IdsSeen, Listing, Reader, Split};
 use lockstep_graph::{Chunk, Sample};
 use lockstep_program::Weights;
 use lockstep_protocol::{Ids, JobSetup};
@@ -48,6 +48,11 @@ impl Input {
 
     pub fn is_remote(&self) -> bool {
         self.reader.is_remote()
+    }
+
+    /// It covers every split that this member has spooled.
+    pub fn ids_seen(&self) -> IdsSeen {
+        self.reader.ids_seen()
     }
 
     /// Fails if the `edges` of all splits' chunks together are not as many as the input declares.

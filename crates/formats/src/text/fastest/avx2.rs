@@ -4,6 +4,8 @@
 //! The newlines of a few KiB are found first. No line then waits for the one before it to reveal where
 //! it starts, and the processor works on several at once.
 //!
+//! Minus signs are looked for only after the general parser has met one, so that text without any pays nothing.
+//!
 //! Every function enables the same features, without which the compiler does not inline them all.
 
 use std::arch::x86_64::*;
@@ -58,7 +60,10 @@ pub(super) fn parse_lines(text: &[u8], grammar: &Grammar, rows: &mut Rows) -> Re
         let count = find_newlines(stretch, &mut newlines);
         let mut ends = &newlines[..count];
         while !ends.is_empty() {
-            let taken = parse_common_lines(text, start, base, ends, grammar, rows);
+            let taken = match rows.negative_ids {
+                0 => parse_common_lines::<false>(text, start, base, ends, grammar, rows),
+                _ => parse_common_lines::<true>(text, start, base, ends, grammar, rows),
+            };
             if taken > 0 {
                 start = base + usize::from(ends[taken - 1]) + 1;
                 ends = &ends[taken..];
@@ -107,7 +112,7 @@ fn find_newlines(stretch: &[u8], positions: &mut [u16; STRETCH_BYTES + 8]) -> us
 /// Parses the lines from `start` that end at `base + ends[..]`, until one is not common or `rows` is
 /// full. Returns how many it took.
 #[target_feature(enable = "avx2,bmi1,popcnt")]
-fn parse_common_lines(
+fn parse_common_lines<const SIGNED: bool>(
     text: &[u8],
     mut start: usize,
     base: usize,
@@ -117,12 +122,24 @@ fn parse_common_lines(
 ) -> usize {
     let first_row = rows.count;
     let slots = rows.sources[first_row..].iter_mut().zip(&mut rows.targets[first_row..]);
-    let mut taken = 0;
+    let (mut taken, mut id_bits) = (0, 0);
     for (&end, (source, target)) in ends.iter().zip(slots) {
         let end = base + usize::from(end);
         let Some(window) = Window::around(text, start) else { break };
-        let Some((ids, weight)) = window.parse(end - start, grammar) else { break };
+        let Some((mut ids, minuses, weight)) = window.parse::<SIGNED>(end - start, grammar) else { break };
+        if SIGNED {
+            // Half of all hashed ids are negative, so this must not branch on a sign.
+            let too_low = |side: usize| minuses[side] & (ids[side] > 1 << 63);
+            if too_low(0) | too_low(1) {
+                break;
+            }
+            for (id, has_minus) in ids.iter_mut().zip(minuses) {
+                rows.negative_ids += usize::from(has_minus & (*id != 0));
+                *id = std::hint::select_unpredictable(has_minus, id.wrapping_neg(), *id);
+            }
+        }
         [*source, *target] = ids;
+        id_bits |= ids[0] | ids[1];
         if let Some(weight) = weight {
             set_weight(&mut rows.weights, first_row + taken, weight);
         }
@@ -130,6 +147,7 @@ fn parse_common_lines(
         start = end + 1;
     }
     rows.count += taken;
+    rows.id_bits |= id_bits;
     taken
 }
 
@@ -146,36 +164,50 @@ impl<'a> Window<'a> {
         self.0.last_chunk().expect("a window ends with its line")
     }
 
-    /// `newline` is the position of the line's end.
+    /// Gives the ids without their signs, whether each has a minus, and the weight. `newline` is the position of
+    /// the line's end.
     #[target_feature(enable = "avx2,bmi1,popcnt")]
-    fn parse(self, newline: usize, grammar: &Grammar) -> Option<([u64; 2], Option<f64>)> {
+    fn parse<const SIGNED: bool>(
+        self,
+        newline: usize,
+        grammar: &Grammar,
+    ) -> Option<([u64; 2], [bool; 2], Option<f64>)> {
         let line = self.line();
         let mut non_digits = bits_not_digits(line);
+        let mut minuses = [false; 2];
+        if SIGNED {
+            let signs = bits_equal(line, b'-');
+            let of_source = signs & 1;
+            non_digits ^= of_source;
+            let of_target = signs & (non_digits & non_digits.wrapping_neg()) << 1;
+            non_digits ^= of_target;
+            minuses = [of_source != 0, of_target != 0];
+        }
         let mut next_non_digit = || {
             let position = non_digits.trailing_zeros() as usize;
             non_digits &= non_digits.wrapping_sub(1);
             position
         };
         let (source_end, target_end) = (next_non_digit(), next_non_digit());
-        let ids = self.ids(source_end, target_end)?;
+        let ids = self.ids(source_end, target_end, minuses.map(usize::from))?;
         let separator = line[source_end];
         if !matches!(separator, b'\t' | b' ' | b',') {
             return None;
         }
         if target_end == newline {
-            return Some((ids, None));
+            return Some((ids, minuses, None));
         }
 
         let end = newline - usize::from(*line[..LINE_BYTES - 1].get(newline - 1)? == b'\r');
         if target_end == end {
-            return Some((ids, None));
+            return Some((ids, minuses, None));
         }
         if line[target_end] != separator {
             return None;
         }
         if grammar.columns.weight.is_none() {
             let first_carriage_return = bits_equal(line, b'\r').trailing_zeros() as usize;
-            return (first_carriage_return >= end).then_some((ids, None));
+            return (first_carriage_return >= end).then_some((ids, minuses, None));
         }
         let weight = match self.short_decimal(target_end + 1, [next_non_digit(), next_non_digit()], end) {
             Some(weight) => weight,
@@ -184,14 +216,14 @@ impl<'a> Window<'a> {
                 check_weight(weight, grammar.weights).ok()?
             }
         };
-        Some((ids, Some(weight)))
+        Some((ids, minuses, Some(weight)))
     }
 
-    /// The numbers that end at the line's first two bytes that are not digits.
+    /// The numbers that end at the line's first two bytes that are neither digits nor their `signs`.
     #[target_feature(enable = "avx2,bmi1,popcnt")]
-    fn ids(self, source_end: usize, target_end: usize) -> Option<[u64; 2]> {
+    fn ids(self, source_end: usize, target_end: usize, signs: [usize; 2]) -> Option<[u64; 2]> {
         let ends = [source_end, target_end];
-        let digits = [source_end, target_end.wrapping_sub(source_end + 1)];
+        let digits = [source_end - signs[0], target_end.wrapping_sub(source_end + 1 + signs[1])];
         if (1..=16).contains(&digits[0]) && (1..=16).contains(&digits[1]) {
             return Some(self.numbers(ends, digits));
         }

@@ -32,7 +32,7 @@ pub(super) fn parse_pairs(text: &[u8], rows: &mut Rows) -> usize {
     };
     let expected = cast::<_, [u8; 8]>([[separator, b'\n']; 4]);
     let mut marks = Marks { count: 0, positions: [u8::MAX; _], bytes: [0; _] };
-    let (mut start, mut row) = (0, rows.count);
+    let (mut start, mut row, mut id_bits) = (0, rows.count, _mm512_setzero_si512());
     let (sources, targets) = (&mut rows.sources[..BATCH_ROWS], &mut rows.targets[..BATCH_ROWS]);
     'text: loop {
         marks.find(&text[start..]);
@@ -49,6 +49,7 @@ pub(super) fn parse_pairs(text: &[u8], rows: &mut Rows) -> usize {
             let window = |line| text.get(line_start(line)..)?.first_chunk();
             let Some((first, second)) = window(0).zip(window(2)) else { break 'text };
             let Some(ids) = eight_ids([first, second], bounds) else { break 'text };
+            id_bits = _mm512_or_si512(id_bits, ids);
             let ids: [u64; 8] = cast(_mm512_permutexvar_epi64(cast([0u64, 2, 4, 6, 1, 3, 5, 7]), ids));
             sources[row..row + 4].copy_from_slice(&ids[..4]);
             targets[row..row + 4].copy_from_slice(&ids[4..]);
@@ -56,6 +57,7 @@ pub(super) fn parse_pairs(text: &[u8], rows: &mut Rows) -> usize {
         }
     }
     rows.count = row;
+    rows.id_bits |= _mm512_reduce_or_epi64(id_bits).cast_unsigned();
     start
 }
 

@@ -13,12 +13,18 @@ use crate::reader::columns::Request;
 const DISTURBANCES: &[u8] = b"09 \t,\r\n.-e#\"/:\0\xb1";
 
 type Parser = fn(&[u8], &Grammar, &mut Rows) -> Result<usize, BadLine>;
-/// Sources, targets and the bits of weights.
-type Parsed = Vec<[Vec<u64>; 3]>;
+/// Sources, targets and the bits of weights, and what the parser has noted of the ids so far.
+type Parsed = Vec<([Vec<u64>; 3], (u64, usize))>;
 
 /// The batches, or the error. The first batch has `room` rows to spare, so that its end falls in `text`.
 fn parse_all(parser: Parser, text: &[u8], weights: Weights, room: usize) -> Result<Parsed, BadLine> {
-    let request = Request { content: Content::Edges, weights, names: Vec::new(), header: None };
+    let request = Request {
+        content: Content::Edges,
+        weights,
+        names: Vec::new(),
+        header: None,
+        id_notes: Default::default(),
+    };
     let grammar = Grammar::without_header(&request).unwrap();
     let mut rows = Rows { count: BATCH_ROWS - room, ..Rows::new() };
     let (mut batches, mut start) = (Vec::new(), 0);
@@ -26,9 +32,10 @@ fn parse_all(parser: Parser, text: &[u8], weights: Weights, room: usize) -> Resu
         start += parser(&text[start..], &grammar, &mut rows)
             .map_err(|bad| BadLine { start: start + bad.start, ..bad })?;
         if rows.is_full() || start == text.len() {
+            let noted = (rows.id_bits, rows.negative_ids);
             let _ = rows.flush(Content::Edges, &mut |batch| {
                 let Batch::Edges { sources, targets, weights } = batch else { unreachable!() };
-                batches.push([sources.to_vec(), targets.to_vec(), bytemuck::cast_slice(weights).to_vec()]);
+                batches.push(([sources, targets, bytemuck::cast_slice(weights)].map(<[u64]>::to_vec), noted));
                 ControlFlow::Continue(())
             });
         }
@@ -125,6 +132,23 @@ fn ids_of_every_length_and_around_the_limit_agree_in_every_lane() {
                 assert_parsers_agree(&among_plain_lines(line.as_bytes(), before), 100);
             }
         }
+    }
+}
+
+#[test]
+fn negative_ids_of_every_length_and_any_byte_among_them_agree() {
+    let after_a_negative_id = |line: &[u8]| among_plain_lines(&[b"-1\t2\n", line].concat(), 5);
+    let magnitudes = (0..22).map(|length| "7".repeat(length));
+    for id in magnitudes.chain([0, (1u64 << 63) - 1, 1 << 63, (1 << 63) + 1].map(|it| it.to_string())) {
+        for line in [format!("-{id}\t5"), format!("{id}\t-{id}"), format!("-{id},-{id},-{id}\r")] {
+            assert_parsers_agree(&after_a_negative_id(line.as_bytes()), 100);
+        }
+    }
+    let line = *b"-12,-34,5.6";
+    for (place, byte) in (0..line.len()).flat_map(|place| (0..=u8::MAX).map(move |byte| (place, byte))) {
+        let mut line = line;
+        line[place] = byte;
+        assert_parsers_agree(&after_a_negative_id(&line), 100);
     }
 }
 

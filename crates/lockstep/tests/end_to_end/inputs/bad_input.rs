@@ -47,7 +47,7 @@ fn a_bad_line_is_named_by_file_and_number() {
         ("pagerank", "12\tbanana\t1", "banana"),
         ("pagerank", "12", "target"),
         ("wcc", "18446744073709551616\t1\t1", "18446744073709551616"),
-        ("wcc", "-1\t1\t1", "-1"),
+        ("wcc", "-9223372036854775809\t1\t1", "-9223372036854775809"),
         ("sssp --source 1", "1\t2\t-0.5", "negative"),
         ("sssp --source 1", "1\t2\tNaN", "NaN"),
     ] {

@@ -6,4 +6,5 @@ mod bvgraph;
 mod formats;
 mod generated;
 mod initial;
+mod signed_ids;
 mod string_ids;
