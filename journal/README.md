@@ -6,6 +6,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 ## Input and output
 
 - [parsing](parsing.md): One strict parser defines the text format, and vector parsers either take a line or pass it on to that one.
+- [columns](columns.md): Names choose the columns, and a table that could be read in two ways is refused with the option to pass.
 - [webgraph](webgraph.md): Workers read ranges of a BVGraph through the `webgraph` crate's traits, from marks that the listing holds.
 - [recognising-input](recognising-input.md): A file's first bytes decide its format, and a folder whose files are not one graph is refused, tables with a log among them.
 - [string-ids](string-ids.md): A string's number is its place in byte order, not a hash, so none collide and a site stays together.
@@ -55,6 +56,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 ## Operations
 
 - [authentication](authentication.md): Every connection begins with mutual TLS, on one raw key that is derived from a secret in the store.
+- [builds](builds.md): A build is a hash of all shipped source and dependencies, and a job stays with the build of the coordinator that started it.
 - [http](http.md): One thread serves HTTP, and callers share paced questions to the coordinator rather than a cache.
 - [history](history.md): Times are added up at the barrier and supersteps merge into spans, so a job's history stays small.
 - [job-page](job-page.md): The coordinator draws the charts with plotters, and the browser builds the rest from the API.

@@ -19,7 +19,7 @@ use crate::post::{Post, Stop};
 use crate::storage::failure;
 
 /// A split's bytes, its columns and its rows, for each byte that it has in its file.
-const READING_BYTES: u64 = 6;
+const READING_BYTES: u64 = 8;
 
 /// All members call this together.
 pub fn read(
@@ -31,7 +31,7 @@ pub fn read(
     ids: IdType,
 ) -> Result<InitialValues> {
     let Some(url) = &job.spec.input.initial else { return Ok(InitialValues::default()) };
-    let open = || InitialReader::new(&read_listing(store, job)?).map_err(failure::of_input);
+    let open = || InitialReader::new(&read_listing(store, job)?, &job.spec.input).map_err(failure::of_input);
     let reader = assignment.retry(Need::Essential, open)?.expect("the listing is of the job's input");
     let splits = reader.splits();
     let costs = Vec::from_iter(splits.iter().map(InitialSplit::bytes));

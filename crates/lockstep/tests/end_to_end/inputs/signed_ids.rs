@@ -91,6 +91,9 @@ fn every_program_and_option_takes_negative_ids() {
     let cluster = Cluster::start(&site, 3);
     cluster.check_into("paths", "sssp --predecessors --source -5 --input edges.tsv", "--output-format tsv");
     cluster.check_into("start", "checksum --iterations 0 --input edges.parquet", "");
+    site.write("one.tsv", "-1\t-2\n");
+    let first = cluster.check("wcc --input one.tsv", "").reading.first_edge.unwrap();
+    assert_eq!([first.source, first.target], ["-1", "-2"]);
     python(&site, CHECK_HASHED);
     for question in [
         "wcc --vertices listed.txt",
