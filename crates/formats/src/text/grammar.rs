@@ -23,8 +23,6 @@ pub(super) enum Problem {
         "the id {0} is out of range; ids run from -2^63 to 2^64 - 1, so renumber the vertices or pass --ids string"
     )]
     IdOutOfRange(String),
-    #[error("the id {0} is negative, but this format numbers its vertices from 1; correct the line")]
-    NegativeId(String),
     #[error("{0:?} is not a vertex id; write ids as whole numbers, without a plus, a point or an exponent")]
     FractionalId(String),
     #[error("{0:?} has too few columns; each row needs {1}, and the delimiter of the file's first line")]
@@ -276,11 +274,6 @@ pub(super) fn parse_id(field: &[u8]) -> Result<i128, Problem> {
 pub(super) fn with_sign(has_minus: bool, magnitude: u64) -> Option<i128> {
     let number = if has_minus { -i128::from(magnitude) } else { magnitude.into() };
     (number >= i64::MIN.into()).then_some(number)
-}
-
-/// For formats that number their vertices upwards.
-pub(super) fn parse_unsigned(field: &[u8]) -> Result<u64, Problem> {
-    parse_id(field)?.try_into().map_err(|_| Problem::NegativeId(excerpt(field)))
 }
 
 #[cold]
