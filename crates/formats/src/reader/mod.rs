@@ -178,6 +178,13 @@ impl Reader {
             _ if !is_plain && split.piece > 0 => Ok(()),
             Format::Declared(declared) => {
                 let wanted = Wanted { weights: request.weights, is_undirected: self.input.undirected };
+                // Such a file lists all of its vertices, so the ends of its edges show nothing more.
+                let sink = &mut |batch: Batch| {
+                    if let Batch::Vertices(ids) = batch {
+                        self.id_notes.note_column(&file.url, ids, false);
+                    }
+                    sink(batch)
+                };
                 declared.read(&file, encoding, first_bytes, range, wanted, sink)
             }
             _ if is_plain => text::read_plain(&file, first_bytes, range, request, strings, sink),

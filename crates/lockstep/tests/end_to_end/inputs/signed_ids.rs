@@ -112,6 +112,29 @@ fn every_program_and_option_takes_negative_ids() {
 }
 
 #[test]
+fn narrow_parquet_does_not_narrow_the_ids_of_other_files() {
+    let site = Site::new();
+    site.write("more.tsv", "1\t300\n");
+    site.write("more.gr", "p sp 300 1\na 1 2 1\n");
+    site.write("more.mtx", "%%MatrixMarket matrix coordinate pattern general\n300 300 1\n1 300\n");
+    python(&site, "import duckdb; duckdb.sql(\"copy (select 1::int1 src, 2::int1 dst) to 'edges.parquet'\")");
+    let cluster = Cluster::start(&site, 1);
+    for kind in ["tsv", "gr", "mtx"] {
+        for name in ["edges.parquet", &format!("more.{kind}")] {
+            site.write(&format!("{kind}/{name}"), std::fs::read(site.path(name)).unwrap());
+        }
+        cluster.check_into(&format!("of-{kind}"), &format!("wcc --input {kind}"), "");
+        // Unlike `verify`, PyArrow keeps only as many bits as a column declares.
+        python(
+            &site,
+            &format!(
+                "import pyarrow.parquet as pq; assert 300 in pq.read_table('of-{kind}')['id'].to_pylist()"
+            ),
+        );
+    }
+}
+
+#[test]
 fn a_users_binary_takes_and_writes_negative_ids() {
     let site = Site::new();
     site.write("edges.tsv", "-1\t2\n2\t-3\n");
