@@ -82,6 +82,27 @@ def test_the_example_takes_the_smallest_signed_id(cluster):
     assert cluster.run(wcc, EDGES).to_dict() == wcc.run_uncompiled(EDGES) == expected
 
 
+class Pair(NamedTuple):
+    sender: VertexId
+    first_target: VertexId
+
+
+@program()
+def firsts(vertex: Vertex[Pair, Pair], messages):
+    if vertex.superstep == 0 and vertex.out_degree > 0:
+        vertex.send_to_neighbours(Pair(vertex.id, vertex.edges[0].target))
+    for message in messages:
+        vertex.value = message
+        break
+    vertex.vote_to_halt()
+
+
+def test_edges_and_messages_come_in_the_same_order_compiled_or_not(cluster):
+    edges = [(source, target) for source in (4, -4) for target in (-2, 2)]
+    compiled = {vertex: Pair(**fields) for vertex, fields in cluster.run(firsts, edges).to_dict().items()}
+    assert compiled == firsts.run_uncompiled(edges) and compiled[2].sender == -4
+
+
 @program()
 def step_down(vertex: Vertex[VertexId, int], messages):
     vertex.value = vertex.id - 1
