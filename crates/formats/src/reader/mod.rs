@@ -18,11 +18,12 @@ use self::opened::{Opened, RecentFiles};
 use crate::bvgraph::BvGraph;
 use crate::file::encoding::Encoding;
 use crate::file::{InputFile, damaged};
+use crate::id_type::IdNotes;
 use crate::listing::Edges;
 use crate::listing::find::{self, FileSet};
 use crate::recognise::Format;
 use crate::text::declared::Wanted;
-use crate::{Error, Listing, Result, Split, generated, parquet, prepared, text};
+use crate::{Error, IdsSeen, Integer, Listing, Result, Split, generated, parquet, prepared, text};
 
 /// Reads the splits of one listing, from any number of threads.
 pub struct Reader {
@@ -30,6 +31,7 @@ pub struct Reader {
     vertices: Option<Source>,
     lift: Option<Lift>,
     input: InputSpec,
+    id_notes: Arc<IdNotes>,
     /// Whether the caller will stop after the first batch.
     pub(crate) is_glance: bool,
 }
@@ -65,7 +67,9 @@ impl Reader {
             })
         };
         let edges = Request::new(Table::Edges, input, weights, listing.look.edges.as_ref());
+        let id_notes = edges.id_notes.clone();
         let vertices = Request::new(Table::Vertices, input, weights, listing.look.vertices.as_ref());
+        let vertices = Request { id_notes: id_notes.clone(), ..vertices };
         Ok(Reader {
             edges: match &listing.edges {
                 Edges::Files(set) => EdgeSource::Files(source(set, edges)?),
@@ -78,6 +82,7 @@ impl Reader {
             vertices: listing.vertices.as_ref().map(|set| source(set, vertices)).transpose()?,
             lift: listing.lift,
             input: input.clone(),
+            id_notes,
             is_glance: false,
         })
     }
@@ -89,6 +94,14 @@ impl Reader {
             EdgeSource::BvGraph(_, file) => !file.store.is_local(),
             EdgeSource::Generated(..) => false,
         }
+    }
+
+    /// What all reads so far have shown of the ids' type.
+    pub fn ids_seen(&self) -> IdsSeen {
+        let seen = self.id_notes.seen();
+        // These ids have the type that `lockstep generate` writes, since a lift outgrows its base's.
+        let is_generated = self.lift.is_some() || matches!(self.edges, EdgeSource::Generated(..));
+        if is_generated { seen.declared_as(Integer::U64) } else { seen }
     }
 
     /// Gives `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
@@ -132,11 +145,11 @@ impl Reader {
     ) -> Result<()> {
         let Source { store, set, request, recent } = match (split.content, &self.edges) {
             (Content::Edges, EdgeSource::Generated(graph, weights)) => {
-                generated::read(graph, *weights, split, sink);
+                generated::read(graph, *weights, split, &self.id_notes, sink);
                 return Ok(());
             }
             (Content::Edges, EdgeSource::Prepared(folder, store, weights)) => {
-                return folder.read(store, split, *weights, sink);
+                return folder.read(store, split, *weights, &self.id_notes, sink);
             }
             (Content::Edges, EdgeSource::BvGraph(graph, file)) => return graph.read(file, split, sink),
             (Content::Edges, EdgeSource::Files(source)) => source,
@@ -165,6 +178,13 @@ impl Reader {
             _ if !is_plain && split.piece > 0 => Ok(()),
             Format::Declared(declared) => {
                 let wanted = Wanted { weights: request.weights, is_undirected: self.input.undirected };
+                // Such a file lists all of its vertices, so the ends of its edges show nothing more.
+                let sink = &mut |batch: Batch| {
+                    if let Batch::Vertices(ids) = batch {
+                        self.id_notes.note_column(&file.url, ids, false);
+                    }
+                    sink(batch)
+                };
                 declared.read(&file, encoding, first_bytes, range, wanted, sink)
             }
             _ if is_plain => text::read_plain(&file, first_bytes, range, request, strings, sink),

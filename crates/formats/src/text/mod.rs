@@ -14,6 +14,7 @@ mod stream;
 mod strings;
 mod top;
 
+use std::mem::take;
 use std::ops::{ControlFlow, Range};
 
 use lockstep_program::Number;
@@ -73,13 +74,19 @@ type Parser<'a> = Box<dyn Fn(&[u8], &mut Rows) -> Result<usize, BadLine> + 'a>;
 fn parser<'a>(
     lines: &mut Lines<'_>,
     end: u64,
-    file: &InputFile,
-    request: &Request,
+    file: &'a InputFile,
+    request: &'a Request,
     strings: Option<NumberOf<'a>>,
 ) -> Result<Option<Parser<'a>>, Stop> {
     Ok(top::read(lines, end, &file.url, request)?.map(|grammar| -> Parser {
         match strings {
-            None => Box::new(move |text, rows| fastest::parse_some_lines(text, &grammar, rows)),
+            None => Box::new(move |text, rows| {
+                let first = rows.count;
+                let parsed = fastest::parse_some_lines(text, &grammar, rows)?;
+                let ids = [&rows.sources[first..rows.count], &rows.targets[first..rows.count]];
+                request.id_notes.note(&file.url, ids, take(&mut rows.id_bits), take(&mut rows.negative_ids));
+                Ok(parsed)
+            }),
             Some(number_of) => Box::new(move |text, rows| {
                 parse_each_line(text, rows, |line, rows| grammar.parse_string_line(line, number_of, rows))
             }),
@@ -103,7 +110,7 @@ pub(crate) fn read_initial(
     first_bytes: Vec<u8>,
     range: Range<u64>,
     request: &Request,
-) -> Result<Vec<(u64, Number)>> {
+) -> Result<Vec<(i128, Number)>> {
     let read = || {
         let (mut lines, mut rows) = (lines_from_top(file, first_bytes, &range), Vec::new());
         let Some(grammar) = top::read(&mut lines, range.end, &file.url, request)? else { return Ok(rows) };

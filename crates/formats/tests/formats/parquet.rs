@@ -116,7 +116,6 @@ def write(name, good, bad, column):
     columns = {'src': [1] * 20_001, 'dst': [2] * 20_001, column: [good] * 20_000 + [bad]}
     pq.write_table(pa.table(columns), name, row_group_size=9_000, store_decimal_as_integer=True)
 write('null', 1, None, 'dst')
-write('negative', 1, -5, 'src')
 write('nan', 1.0, float('nan'), 'weight')
 write('downhill', 1, -1, 'weight')
 not_ids = dict(float=1.0, text='1', list=[1], date=datetime.date(2020, 1, 1), decimal=decimal.Decimal('1.5'))
@@ -128,7 +127,6 @@ pq.write_table(pa.table({'a': [1]}), 'one-column')",
         assert_bad_input(read(&folder.input(name), Weights::NonNegative, 2), phrases)
     };
     refuses("null", &["null, row 20001, column \"dst\"", "is null"]);
-    refuses("negative", &["row 20001, column \"src\"", "-5 is out of range"]);
     refuses("nan", &["row 20001, column \"weight\"", "not a number"]);
     refuses("downhill", &["row 20001, column \"weight\"", "is negative"]);
     refuses("one-column", &["a source and a target", "[\"a\"]"]);

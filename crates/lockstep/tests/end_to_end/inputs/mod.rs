@@ -7,4 +7,5 @@ mod columns;
 mod formats;
 mod generated;
 mod initial;
+mod signed_ids;
 mod string_ids;
