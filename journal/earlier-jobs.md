@@ -13,8 +13,7 @@ copy which does not keep modification times counts as changed.
 
 **A changed input.** A warning with exit code 0 would let a nightly script take yesterday's answer for today's. So `submit` and `run` fail,
 as they already did for other options under the same id. `wait` asks only about the job, and does not look at the input. An input that is gone
-gives only a warning, because removing the input of a finished job is ordinary. The job's own output is left out of the input's fingerprint,
-since it may lie in the input's folder.
+gives only a warning, because removing the input of a finished job is ordinary.
 
 **Telling a retry from a later submission.** A client repeats its request when a reply is lost, and that must not be reported as an earlier job. Asking
 for the status first would race with other clients. Each submission now carries a random key, which is logged with the job.

@@ -17,12 +17,6 @@ use crate::output::Output;
 /// Listing some kinds of input reads much of them, and a client waits only so long for a reply.
 const INPUT_PATIENCE: Duration = Duration::from_secs(10);
 
-/// The job's own output is left out, since it may lie in the input's folder.
-pub(crate) fn of_input(mut files: Vec<Object>, output_url: &str) -> Fingerprint {
-    files.retain(|file| !file.path.strip_prefix(output_url).is_some_and(|rest| rest.starts_with('/')));
-    of(&files)
-}
-
 /// The number of files is that of the commit, so a part that is removed even before this listing is missed later.
 pub(crate) async fn of_published(io: &Io, output: &Output, parts: u64) -> Fingerprint {
     let mut retries = io.retries();
@@ -62,12 +56,12 @@ pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
 }
 
 pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
-    let (read, spec) = (record.start.as_ref().map(|start| start.input), record.spec.clone());
+    let (read, input) = (record.start.as_ref().map(|start| start.input), record.spec.input.clone());
     Task::start(io, |io| async move {
         let Some(read) = read else { return Finding::Unknown("the job has not started".to_owned()) };
-        let url = &spec.input.edges;
-        match io.start(Operation::ListInput(spec.input.clone())).within(&io, INPUT_PATIENCE).await {
-            Some(Ok(Answer::Input { files, .. })) => match of_input(files, &spec.output) == read {
+        let url = &input.edges;
+        match io.start(Operation::ListInput(input.clone())).within(&io, INPUT_PATIENCE).await {
+            Some(Ok(Answer::Input { files, .. })) => match of(&files) == read {
                 true => Finding::Unchanged,
                 false => Finding::Changed(format!("its input has changed since it read {url}")),
             },
@@ -91,7 +85,7 @@ async fn output_files(io: &Io, output: &Output) -> Result<Vec<Object>, Error> {
 }
 
 /// The order of the files does not matter.
-fn of(files: &[Object]) -> Fingerprint {
+pub(crate) fn of(files: &[Object]) -> Fingerprint {
     let hash = |file: &Object| xxh3_64(format!("{}\0{}\0{}", file.path, file.bytes, file.version).as_bytes());
     Fingerprint { files: files.len() as u64, digest: files.iter().map(hash).fold(0, u64::wrapping_add) }
 }

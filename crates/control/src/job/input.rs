@@ -61,7 +61,7 @@ pub(super) async fn list(
     let is_undirected = input.undirected || prepared.is_some_and(|graph| graph.is_undirected);
     Ok(Listed {
         path,
-        fingerprint: fingerprint::of_input(files, &spec.output),
+        fingerprint: fingerprint::of(&files),
         prepared,
         reading,
         estimated_edges: estimated_edges.saturating_mul(1 + u64::from(is_undirected)),

@@ -86,10 +86,10 @@ fn submitting_again_succeeds_while_a_job_runs_and_fails_once_it_is_cancelled() {
 fn run_on_a_kept_store_checks_the_output_of_an_earlier_job_even_within_the_input() {
     let site = Site::new();
     site.write("edges/a.tsv", "1\t2\n");
-    let line = "run wcc --input edges --output edges/out --workers 1 --store store --job-id nightly";
+    let line = "run wcc --input edges --output edges/_out --workers 1 --store store --job-id nightly";
     site.lockstep(line).succeeded();
     site.lockstep(line).exited_with(0, &[EARLIER]);
-    fs::remove_dir_all(site.path("edges/out")).unwrap();
+    fs::remove_dir_all(site.path("edges/_out")).unwrap();
     site.lockstep(line).exited_with(1, &[EARLIER, "out is gone"]);
 }
 
