@@ -30,7 +30,7 @@ fn however_a_file_is_split_each_byte_is_fetched_about_once_and_in_few_requests()
             // The look at the first rows reads at most a page of each column, however large the file is.
             let (requests, bytes) =
                 (gets() - before.0, proxy.bytes_carried(Direction::FromTarget) - before.1);
-            assert!(requests <= 8 && bytes <= 1 << 20, "listing {path}: {requests} GETs, {bytes} bytes");
+            assert!(requests <= 5 && bytes <= 512 << 10, "listing {path}: {requests} GETs, {bytes} bytes");
             for splits in [1, 3, 500] {
                 let before = (gets(), proxy.bytes_carried(Direction::FromTarget));
                 let reader = Reader::new(&listing, &input, Weights::Any).unwrap();
