@@ -43,6 +43,11 @@ pub(crate) fn is_target(name: &str) -> bool {
     names_an_end(name, &TARGET_WORDS)
 }
 
+pub(crate) fn is_well_known(name: &str) -> bool {
+    let is_value = VALUES.iter().any(|words| is_among(name, words));
+    is_source(name) || is_target(name) || is_weight(name) || is_id(name) || is_value
+}
+
 fn names_an_end(name: &str, role_words: &[&str]) -> bool {
     let name = normalised(name);
     let rest = without_vertex_words(&name);

@@ -7,30 +7,32 @@ use std::net::IpAddr;
 
 use crate::reader::names;
 
-/// `ids` are the fields of `first` that would be ids, and `below` holds the fields of the rows that follow.
-pub(super) fn is_row(first: &[&str], ids: &[&str], below: &[Vec<String>]) -> bool {
+/// `columns` are those that would hold ids, and `below` holds the fields of the rows that follow `first`.
+pub(super) fn is_row(first: &[&str], columns: &[usize], below: &[Vec<String>]) -> bool {
+    let ids: Vec<&str> = columns.iter().filter_map(|&at| first.get(at).copied()).collect();
     // A header may be repeated where files were joined, so a copy of the line is no evidence.
-    let others = below.iter().filter(|row| row[..] != *first).flatten();
-    let others: Vec<&str> = others.map(String::as_str).collect();
-    let occurs_again = |id: &&str| others.contains(id);
-    if !ids.is_empty() && ids.iter().all(occurs_again) {
-        return true;
-    }
+    let rows = below.iter().filter(|row| row[..] != *first);
+    let others = rows.flat_map(|row| columns.iter().filter_map(|&at| row.get(at)));
+    let others: Vec<&str> = others.map(String::as_str).filter(|id| !id.is_empty()).collect();
     // pandas writes `0,1` above columns that have no names, but that is an edge if the ids below are numbers.
     let labelled = first.strip_prefix(&[""]).unwrap_or(first);
     if labelled.first() == Some(&"0") && names::only_count(labelled) {
-        return !below.first().is_some_and(|row| row.iter().any(|it| it.contains(char::is_alphabetic)));
+        return !others.iter().any(|id| id.contains(char::is_alphabetic));
     }
-    if first.iter().any(|field| names_no_column(field)) {
+    let occurs_again = |id: &&str| others.contains(id);
+    if ids.iter().all(occurs_again) || first.iter().any(|field| names_no_column(field)) {
         return true;
     }
     // `user1,user2` may well be a header, even above ids such as `user17`.
-    if let [one, other] = ids
+    if let [one, other] = ids[..]
         && one.strip_suffix('1').is_some_and(|name| {
             other.strip_suffix('2') == Some(name) && !name.ends_with(|last: char| last.is_ascii_digit())
         })
     {
         return ids.iter().any(occurs_again);
+    }
+    if others.is_empty() {
+        return ids.iter().all(|id| have_one_form(id, ids[0]));
     }
     ids.iter().any(|id| others.iter().any(|other| have_one_form(id, other)))
 }

@@ -8,6 +8,7 @@ use super::first_row;
 use super::grammar::{Grammar, Problem, checked_line, excerpt, is_comment};
 use super::lines::{Lines, Stop};
 use crate::reader::columns::{Request, Table};
+use crate::reader::names;
 
 /// How many rows are compared with a first line of string ids.
 const MOST_ROWS_BELOW: usize = 1000;
@@ -25,7 +26,7 @@ pub(super) fn read(
     // If the first column may hold text, then `#rust` may be the start of a row.
     let starts_with_number =
         request.ids != Ids::String && request.positions().is_none_or(|positions| positions.contains(&0));
-    let mut last_comment = Vec::new();
+    let mut comment = None;
     loop {
         let offset = lines.offset();
         let stop = |problem| Stop::Line { offset, problem };
@@ -34,11 +35,12 @@ pub(super) fn read(
         };
         let line = checked_line(line).map_err(stop)?;
         if matches!(line, [b'#'] | [b'#' | b'%', b' ', ..]) || starts_with_number && is_comment(line) {
-            last_comment = line.trim_ascii_start()[1..].to_vec();
+            let text = FirstLine { line: &line.trim_ascii_start()[1..], below: b"", url, request };
+            comment = text.names_in_comment().or(comment);
         } else if !line.trim_ascii().is_empty() {
             let (line, text) = (&line.to_vec(), lines.peek_lines_before(u64::MAX)?);
             let below = text.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default();
-            let grammar = FirstLine { line, below, url, request }.grammar(&last_comment).map_err(stop)?;
+            let grammar = FirstLine { line, below, url, request }.grammar(comment).map_err(stop)?;
             if grammar.header.is_some() {
                 lines.skip_line()?;
             }
@@ -58,15 +60,15 @@ pub(super) struct FirstLine<'a> {
 }
 
 impl FirstLine<'_> {
-    /// `comment` is the last comment before the line, without its mark.
-    pub(super) fn grammar(&self, comment: &[u8]) -> Result<Grammar, Problem> {
+    /// `comment` holds the words of the last comment above the line that has the wanted names.
+    pub(super) fn grammar(&self, comment: Option<Vec<String>>) -> Result<Grammar, Problem> {
         let FirstLine { line, url, request, .. } = *self;
         let has_strings = request.ids == Ids::String;
         let mut dialect = self.dialect_of(line);
         // A quoted header shows that the file's writer quotes.
         let as_header = Dialect { quotes: dialect.quotes.or(Some(true)), ..dialect };
         let header = as_header.names(line).unwrap_or_default();
-        let in_comment = self.names_in(comment, header.len());
+        let in_comment = comment.as_ref().filter(|words| words.len() == header.len());
         if self.is_header(&borrowed(&header), as_header, in_comment.is_some())? {
             let columns = request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(|why| {
                 let is_a_guess =
@@ -84,7 +86,8 @@ impl FirstLine<'_> {
             return Err(Problem::NotText);
         }
         let mut fields = dialect.names(line)?;
-        let columns = match &in_comment {
+        comment.iter().try_for_each(|words| self.check_comment(words, header.len()))?;
+        let columns = match in_comment {
             Some(names) => request.by_name(url, &borrowed(names)),
             None => {
                 // A list without names may end its lines with a delimiter.
@@ -123,11 +126,32 @@ impl FirstLine<'_> {
         self.request.quotes.or(is_clear.then_some(true))
     }
 
-    /// SNAP and NumPy name the columns in a comment. It counts if it names them all, and the wanted ones among them.
-    fn names_in(&self, comment: &[u8], width: usize) -> Option<Vec<String>> {
-        let names = Dialect { quotes: Some(true), ..self.dialect_of(comment) }.names(comment).ok()?;
-        let is_header = could_be_header(comment) && self.request.is_named_by(&borrowed(&names));
-        (is_header && names.len() == width).then_some(names)
+    /// SNAP and NumPy name the columns in a comment. This gives the words of one that has the wanted names.
+    fn names_in_comment(&self) -> Option<Vec<String>> {
+        let names = Dialect { quotes: Some(true), ..self.dialect_of(self.line) }.names(self.line).ok()?;
+        (could_be_header(self.line) && self.request.is_named_by(&borrowed(&names))).then_some(names)
+    }
+
+    /// A comment may be prose, as `format: src dst` is, so it can move the ids from the first columns only if
+    /// it has a well-known name for each column. If it has not, it is unclear which columns are meant.
+    fn check_comment(&self, words: &[String], width: usize) -> Result<(), Problem> {
+        let are_ids_first = match self.request.table {
+            Table::Edges => {
+                names::is_source(&words[0]) && words.get(1).is_some_and(|it| names::is_target(it))
+            }
+            _ => names::is_id(&words[0]),
+        };
+        let are_known = words.iter().all(|word| names::is_well_known(word));
+        // The comment is a list of columns if it has either a word for each column or only well-known words.
+        let is_in_doubt = are_known != (words.len() == width);
+        if is_in_doubt && !are_ids_first && self.request.names.is_empty() {
+            return Err(Problem::Columns(format!(
+                "the comment {words:?} above this line may or may not name its columns; pass {} with positions \
+                 from 1",
+                self.request.table.option()
+            )));
+        }
+        Ok(())
     }
 
     fn is_header(
@@ -155,13 +179,11 @@ impl FirstLine<'_> {
         if !request.names.is_empty() && request.positions().is_none() {
             return Ok(true);
         }
-        let positions = request.positions().unwrap_or(vec![0, 1]);
-        let ids = positions.iter().take(request.table.needed_columns()).filter_map(|&at| fields.get(at));
+        let mut columns = request.positions().unwrap_or(vec![0, 1]);
+        columns.truncate(request.table.needed_columns());
         let below = self.below.split(|&byte| byte == b'\n').take(MOST_ROWS_BELOW);
         let below = below.filter_map(|line| dialect.names(checked_line(line).ok()?).ok());
-        if fields.is_empty()
-            || first_row::is_row(fields, &Vec::from_iter(ids.copied()), &Vec::from_iter(below))
-        {
+        if fields.is_empty() || first_row::is_row(fields, &columns, &Vec::from_iter(below)) {
             return Ok(false);
         }
         Err(Problem::Columns(format!(

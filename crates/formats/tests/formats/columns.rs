@@ -83,6 +83,18 @@ fn what_names_do_not_settle_is_refused_when_the_input_is_listed() {
 }
 
 #[test]
+fn a_comment_that_may_be_prose_does_not_move_the_columns() {
+    let folder = Folder::new();
+    for text in ["# format: src dst\n1 2 5\n", "# source -> target\n1 2 5\n", "# dst src\n2 1 5\n"] {
+        assert_bad_input(read(&folder.write("edges", text), Weights::Ignored, 1), &["comment", "--columns"]);
+        assert!(read(&with_columns(folder.write("edges", text), &["1", "2"]), Weights::Ignored, 1).is_ok());
+    }
+    assert_eq!(edges(&folder.write("edges", "# dst src\n# made today\n2 1\n")), [(1, 2, 1.0)]);
+    assert_eq!(edges(&folder.write("edges", "# src dst\n1 2 5\n")), [(1, 2, 5.0)]);
+    assert_eq!(edges(&folder.write("edges", "# edges from source to target\n1 2\n")), [(1, 2, 1.0)]);
+}
+
+#[test]
 fn an_unclear_weight_stops_only_a_program_that_uses_weights() {
     let folder = Folder::new();
     for text in ["src,dst,year\n1,2,7\n", "src,dst,cost,length\n1,2,7,7\n", "# from to sign\n1 2 7\n"] {
@@ -163,6 +175,7 @@ fn a_first_line_of_string_ids_is_an_edge_if_it_is_like_the_rows_below() {
     let folder = Folder::new();
     for text in [
         "v17,v3\nv4,v5\n",
+        "v17,v3\n",
         "v0 v1\nv1 v2\n",
         "page_1\tpage_2\r\npage_2\tpage_3\r\n",
         "example.com,example.de\na,b\n",
@@ -179,6 +192,8 @@ fn a_first_line_of_string_ids_is_an_edge_if_it_is_like_the_rows_below() {
     }
     for text in [
         "follower,followee\na,b\nfollower,followee\n",
+        "0,1,2\na,b,0\nb,c,1\n",
+        "0,1\n\n5,7\na,b\n",
         "word,synonym\nterm,word\n",
         "user1,user2\nuser17,user3\n",
         "tract2010,tract2020\nt1,t2\n",

@@ -33,10 +33,10 @@ pub struct InputArgs {
     /// The columns of --initial that hold the ids and the values, by name or by position from 1
     #[arg(long, value_name = "ID,VALUE", value_parser = initial_column_names)]
     initial_columns: Option<ColumnNames>,
-    /// The first line of each text file is a header [default: judged by that line]
+    /// The first line of each text file of edges is a header [default: judged by that line]
     #[arg(long, conflicts_with = "no_header")]
     header: bool,
-    /// Text files have no header
+    /// Text files of edges have no header
     #[arg(long)]
     no_header: bool,
     /// Text is quoted as in CSV [default: yes, but string ids between tabs or spaces need this or --no-quotes

@@ -45,7 +45,7 @@ fn grammars(delimiter: &str) -> Vec<Grammar> {
             let request = &Request::new(Table::Edges, &InputSpec::default(), weights, None);
             let line = first_line.replace(' ', delimiter);
             grammars.push(
-                FirstLine { line: line.as_bytes(), below: b"", url: "edges", request }.grammar(b"").unwrap(),
+                FirstLine { line: line.as_bytes(), below: b"", url: "edges", request }.grammar(None).unwrap(),
             );
         }
     }
