@@ -14,7 +14,7 @@ from .arguments import column_names, flag
 from .errors import UsageError
 from .folds import Broadcast, Fold
 from .inputs import EDGES, INITIAL, ROLES, VERTICES, Table
-from .layout import FLOAT, ID
+from .layout import FLOAT, ID, ids_of_graph
 from .source import Place
 from .vertex import SECOND_PASS, Edge
 
@@ -74,8 +74,18 @@ class Job:
             self.edges[target].append(Edge(source, weight))
 
     def run(self, parameters: dict[str, Any]) -> dict[int, Any]:
-        program = self.program
         self.check(parameters)
+        with ids_of_graph(signed=self.has_signed_ids()):
+            return self.run_supersteps(parameters)
+
+    def has_signed_ids(self) -> bool:
+        ids = [*self.values, *self.initial]
+        if (least := min(ids, default=0)) < 0 and max(ids) >= 2**63:
+            raise UsageError(f"no 64-bit type holds both of the ids {least} and {max(ids)}")
+        return min(self.values, default=0) < 0
+
+    def run_supersteps(self, parameters: dict[str, Any]) -> dict[int, Any]:
+        program = self.program
         while self.awake or self.sent:
             self.compute(parameters)
             self.responses = {asker: self.values.get(asked) for asker, asked in self.requests.items()}

@@ -14,7 +14,7 @@ use crate::listing::find::{self, FileSet};
 use crate::output::read_parquet_part;
 use crate::parquet::Footer;
 use crate::reader::columns::{Choice, Request, Table};
-use crate::{Error, Listing, Result, Values, Weights, text};
+use crate::{Error, IdType, Listing, Part, Result, Values, Weights, text};
 
 const TEXT_SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
 
@@ -62,7 +62,14 @@ impl InitialReader {
         splits
     }
 
-    pub fn read(&self, split: &InitialSplit) -> Result<Vec<(u64, Number)>> {
+    /// Gives the rows whose ids a graph with these `ids` could have.
+    pub fn read(&self, split: &InitialSplit, ids: IdType) -> Result<Vec<(u64, Number)>> {
+        let url = self.set.url_of(&self.set.files[split.file]);
+        let with_id = |(id, value)| ids.id_in(&url, id).map(|id| Some((id?, value))).transpose();
+        self.read_rows(split)?.into_iter().filter_map(with_id).collect()
+    }
+
+    fn read_rows(&self, split: &InitialSplit) -> Result<Vec<(i128, Number)>> {
         let (file, first_bytes, encoding) = self.open(split.file)?;
         if encoding == Encoding::Plain {
             return text::read_initial(&file, first_bytes, split.bytes.clone(), &self.request);
@@ -132,20 +139,24 @@ pub(crate) fn check_complete(set: &FileSet) -> Result<()> {
     }
 }
 
-fn read_parquet(url: &str, bytes: Vec<u8>, chosen: [usize; 2]) -> Result<Vec<(u64, Number)>> {
-    fn rows<T: Into<Number>>(ids: Vec<u64>, values: Vec<T>) -> Vec<(u64, Number)> {
-        ids.into_iter().zip(values.into_iter().map(Into::into)).collect()
+fn read_parquet(url: &str, bytes: Vec<u8>, chosen: [usize; 2]) -> Result<Vec<(i128, Number)>> {
+    fn rows<T: Into<Number>>(part: Part, values: Vec<T>) -> Vec<(i128, Number)> {
+        part.ids
+            .iter()
+            .map(|&id| part.signedness.number(id))
+            .zip(values.into_iter().map(Into::into))
+            .collect()
     }
     let refuse = |why: &str| {
         Error::BadInput(format!(
-            "{url} cannot give initial values ({why}); they need an id and a number, 64 bits each"
+            "{url} cannot give initial values ({why}); they need an integer id, and an integer or a 64-bit float"
         ))
     };
     let mut part = read_parquet_part(bytes.into(), chosen).map_err(|why| refuse(&why))?;
     match part.columns.swap_remove(0) {
-        Values::F64(values) => Ok(rows(part.ids, values)),
-        Values::U64(values) => Ok(rows(part.ids, values)),
-        Values::I64(values) => Ok(rows(part.ids, values)),
+        Values::F64(values) => Ok(rows(part, values)),
+        Values::U64(values) => Ok(rows(part, values)),
+        Values::I64(values) => Ok(rows(part, values)),
         Values::Text(_) => Err(refuse("its values are text")),
     }
 }

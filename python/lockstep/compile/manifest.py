@@ -12,7 +12,20 @@ from ..source import CompileError, Place
 from .host import VERSION, Callback, Host
 
 
-def manifest(host: Host) -> dict[str, Any]:
+def manifest(host: Host, *, signed: bool) -> dict[str, Any]:
+    """Describes the program as it runs on a graph with or without a negative id."""
+    try:
+        with layout.ids_of_graph(signed=signed):
+            return describe_program(host)
+    except OverflowError as error:
+        graph = "with negative ids" if signed else "without negative ids"
+        refusal = (
+            f"a Fold's identity does not suit a graph {graph}: {error}; use Min or Max, or another identity"
+        )
+        return describe_program(host) | {"refusal": refusal}
+
+
+def describe_program(host: Host) -> dict[str, Any]:
     program, used, combiner = host.program, host.used, host.program.combiner
     identities = [bits for fold in host.aggregators for bits in fold.layout.bits(fold.identity)]
     if len(identities) > MAX_WORDS:
@@ -51,7 +64,9 @@ def manifest(host: Host) -> dict[str, Any]:
 
 def describe_fields(of: Layout) -> list[dict[str, Any]]:
     fields = zip(of.names, of.words, strict=True)
-    return [{"name": name, "type": word.native, "is_vertex": word is layout.ID} for name, word in fields]
+    return [
+        {"name": name, "type": word.kept_as().native, "is_vertex": word is layout.ID} for name, word in fields
+    ]
 
 
 def describe_combiner(program: Program) -> str | None:

@@ -73,13 +73,12 @@ fn first_rows(
         strings.len() as u64 - 1
     };
     let has_strings = input.ids == Ids::String;
-    let show = |id: u64| if has_strings { strings.borrow()[id as usize].clone() } else { id.to_string() };
     let (mut has_rows, mut first_edge) = (false, None);
     for (file, _) in listing.wholes().iter().filter(|(file, _)| file.content == content) {
         reader.read_base(file, has_strings.then_some(&number_of), &mut |batch| {
             if let Batch::Edges { sources, targets, weights } = batch {
                 let weight = weights.first().map(|weight| format!("{weight:?}"));
-                first_edge = Some(FirstEdge { source: show(sources[0]), target: show(targets[0]), weight });
+                first_edge = Some((sources[0], targets[0], weight));
             }
             has_rows = true;
             ControlFlow::Break(())
@@ -88,5 +87,15 @@ fn first_rows(
             break;
         }
     }
+    let signedness = reader.ids_seen().decide()?.signedness();
+    let show = |id: u64| match has_strings {
+        true => strings.borrow()[id as usize].clone(),
+        false => signedness.number(id).to_string(),
+    };
+    let first_edge = first_edge.map(|(source, target, weight)| FirstEdge {
+        source: show(source),
+        target: show(target),
+        weight,
+    });
     Ok((reader.first_choice(content), first_edge))
 }

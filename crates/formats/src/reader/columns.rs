@@ -3,13 +3,14 @@
 //! The user's choice comes first, and then the [well-known names](super::names). Positions decide only where a
 //! file has no names. Whatever these leave open is refused, with the option that would settle it.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use lockstep_protocol::{ChosenColumn, ColumnRole, Ids, InputSpec};
 use serde::{Deserialize, Serialize};
 
 use super::batch::Weights;
 use super::names;
+use crate::id_type::IdNotes;
 
 /// What the rows of a table are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +63,8 @@ pub(crate) struct Request {
     pub(crate) quotes: Option<bool>,
     /// The choice for the input's first file, which the listing makes and all other files must agree with.
     pub(crate) first_choice: OnceLock<Choice>,
+    /// Where the reader notes the numeric ids that it meets.
+    pub(crate) id_notes: Arc<IdNotes>,
 }
 
 /// The columns that were chosen in one file, whatever the program.
@@ -100,7 +103,16 @@ impl Request {
             Table::InitialValues => (input.initial_columns.clone(), None),
         };
         let first_choice = first.cloned().map_or_else(OnceLock::new, OnceLock::from);
-        Request { table, weights, ids: input.ids, names, header, quotes: input.quotes, first_choice }
+        Request {
+            table,
+            weights,
+            ids: input.ids,
+            names,
+            header,
+            quotes: input.quotes,
+            first_choice,
+            id_notes: Arc::default(),
+        }
     }
 
     /// The user's columns, from 0, if all of them are given as positions.

@@ -1,7 +1,7 @@
 //! Lines whose ids are plain whole numbers and that have no quotes, on any processor and in any order of
 //! columns. Any other line, and so every error, is left to the general parser.
 
-use super::grammar::{BadLine, Grammar, MAX_LINE_BYTES, parse_weight};
+use super::grammar::{BadLine, Grammar, MAX_LINE_BYTES, parse_weight, with_sign};
 use crate::reader::batch::Rows;
 use crate::reader::columns::Columns;
 
@@ -29,9 +29,9 @@ fn parse_common_line<'a>(text: &'a [u8], grammar: &Grammar, rows: &mut Rows) -> 
     let (mut source, mut target, mut weight, mut width, mut rest) = (0, 0, None, 0, text);
     loop {
         if width == source_at {
-            (source, rest) = number(rest)?;
+            (source, rest) = id(rest)?;
         } else if Some(width) == target_at {
-            (target, rest) = number(rest)?;
+            (target, rest) = id(rest)?;
         } else {
             let end = rest.iter().position(|&byte| byte == delimiter || b"\t\n\r\"".contains(&byte))?;
             if end == 0 && delimiter == b' ' {
@@ -52,8 +52,14 @@ fn parse_common_line<'a>(text: &'a [u8], grammar: &Grammar, rows: &mut Rows) -> 
         return None;
     }
     let ([b'\n', rest @ ..] | [b'\r', b'\n', rest @ ..]) = rest else { return None };
-    rows.push(source, target, weight);
+    rows.push_numbers(source, target, weight);
     Some(rest)
+}
+
+fn id(text: &[u8]) -> Option<(i128, &[u8])> {
+    let has_minus = text.first() == Some(&b'-');
+    let (magnitude, rest) = number(&text[usize::from(has_minus)..])?;
+    Some((with_sign(has_minus, magnitude)?, rest))
 }
 
 /// The value of up to 20 leading digits, if there are any and it fits, and what follows them.
