@@ -81,6 +81,8 @@ pub struct WorkerInfo {
     pub name: String,
     /// Where peers reach this worker.
     pub address: String,
+    /// Workers on the same machine share a network link, and fail together.
+    pub machine: String,
     pub threads: u32,
     pub memory_bytes: u64,
     pub build: Build,

@@ -44,6 +44,26 @@ pub struct Progress {
     pub wait: Option<Wait>,
     /// Only from the first member.
     pub series: Option<Box<Series>>,
+    /// What this member has measured on each of its links to other machines.
+    pub links: Vec<LinkUse>,
+}
+
+/// One member's measurements of one link, added up since the attempt began.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkUse {
+    pub peer: Rank,
+    pub to_peer: Transit,
+    pub from_peer: Transit,
+}
+
+/// The traffic in one direction of a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Transit {
+    /// The bytes that are known to have arrived.
+    pub bytes: u64,
+    /// The time during which the sender had bytes that the receiver had made room for, and these had not arrived.
+    /// It leaves out all time in which either end held the other up, so it measures the path between them.
+    pub micros: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

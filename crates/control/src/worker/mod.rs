@@ -29,6 +29,7 @@ pub struct Config {
     pub name: String,
     /// Where peers reach this worker.
     pub address: String,
+    pub machine: String,
     pub threads: u32,
     pub memory_bytes: u64,
     pub scratch: PathBuf,
@@ -85,10 +86,17 @@ impl Worker {
     /// No two processes may be given the same seed.
     pub fn new(config: Config, seed: u64, now: Tick) -> Worker {
         let io = Io::new(now, seed);
-        let Config { store_url, name, address, threads, memory_bytes, scratch, build } = config;
+        let Config { store_url, name, address, machine, threads, memory_bytes, scratch, build } = config;
         let worker = name.clone();
-        let info =
-            WorkerInfo { incarnation: Incarnation(io.nonce()), name, address, threads, memory_bytes, build };
+        let info = WorkerInfo {
+            incarnation: Incarnation(io.nonce()),
+            name,
+            address,
+            machine,
+            threads,
+            memory_bytes,
+            build,
+        };
         Worker {
             coordinators: Coordinators::new(&io, &store_url, info),
             resources: Resources { worker, store_url, threads, memory_bytes, scratch, build },

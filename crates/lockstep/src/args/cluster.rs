@@ -54,6 +54,9 @@ pub struct WorkerArgs {
     /// What status and logs call this worker
     #[arg(long)]
     pub name: Option<String>,
+    /// Workers with the same machine share a network link and fail together [default: the host's name and address]
+    #[arg(long, value_name = "NAME")]
+    pub machine: Option<String>,
     #[command(flatten)]
     pub resources: ResourceArgs,
 }

@@ -39,6 +39,7 @@ pub fn worker(args: WorkerArgs, build: Build) -> Result<()> {
         advertise: args.address.advertise,
         http: args.http,
         name: args.name,
+        machine: args.machine,
         threads: args.resources.threads,
         memory_bytes: args.resources.memory_bytes,
         scratch: args.resources.scratch,

@@ -73,7 +73,7 @@ pub(crate) fn advertised(bound: SocketAddr, given: Option<String>) -> String {
 }
 
 /// That of the default route or, on a network without one, of the first interface that leads anywhere.
-fn outward_ip() -> IpAddr {
+pub(crate) fn outward_ip() -> IpAddr {
     // Connecting a UDP socket chooses a route and sends nothing. The address is reserved for documentation.
     let by_route = || {
         let socket = UdpSocket::bind("0.0.0.0:0").ok()?;

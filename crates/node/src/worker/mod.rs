@@ -15,7 +15,7 @@ use lockstep_security::{Connection, Introduction, Secret};
 
 use self::driver::{Input, WorkerDriver};
 use crate::connection::Keyring;
-use crate::connection::port::Port;
+use crate::connection::port::{Port, outward_ip};
 use crate::http::HttpPort;
 use crate::notice::Notice;
 use crate::operations::{Operations, await_store};
@@ -35,6 +35,8 @@ pub struct WorkerOptions {
     pub http: Option<String>,
     /// By default the advertised address.
     pub name: Option<String>,
+    /// By default the host's name and address.
+    pub machine: Option<String>,
     /// By default one for each core that this process may use.
     pub threads: Option<u32>,
     /// By default [`crate::machine_memory_bytes`].
@@ -56,6 +58,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
         store_url: store.url().to_owned(),
         name: options.name.unwrap_or_else(|| port.advertised.clone()),
         address: port.advertised.clone(),
+        machine: options.machine.unwrap_or_else(default_machine),
         threads: options.threads.unwrap_or_else(cores),
         memory_bytes: options.memory_bytes.unwrap_or_else(host::machine_memory_bytes),
         scratch,
@@ -91,6 +94,13 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let tell = driver.teller();
     notice.pass_to(move || tell(Event::Notice));
     event_loop::run(Worker::new(config, host::random(), Tick::default()), driver, inbox)
+}
+
+/// The host's name alone would not do: clones of a virtual machine may share one, and so do network namespaces
+/// that each have a link of their own.
+fn default_machine() -> String {
+    let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+    format!("{}/{}", host.trim(), outward_ip())
 }
 
 fn make_scratch(scratch: PathBuf) -> Result<PathBuf, Error> {

@@ -37,7 +37,8 @@ pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_byt
     let listener = world.network.workers.listen(process, &address);
     let (store_url, name) = (node.store_url.to_owned(), node.name.clone());
     let (scratch, build) = Default::default();
-    let config = Config { store_url, name, address, threads: 1, memory_bytes, scratch, build };
+    let machine = name.clone();
+    let config = Config { store_url, name, address, machine, threads: 1, memory_bytes, scratch, build };
     let mut driver = Driver {
         machine: Worker::new(config, world.dice.seed(), clock.now()),
         node: node.clone(),

@@ -1,6 +1,7 @@
 //! What each member is told of an attempt: only its own part, so that what a coordinator sends does not
 //! grow with the square of the cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_net::Routes;
@@ -11,15 +12,18 @@ use crate::ledger::{Plan, Seat};
 pub(super) struct Briefing {
     plan: Arc<Plan>,
     pub routes: Routes,
+    machines: Arc<[u32]>,
     graph: Readers,
     checkpoint: Readers,
 }
 
 impl Briefing {
-    pub fn new(plan: Arc<Plan>, members: usize, exchange: Option<Exchange>) -> Briefing {
+    pub fn new(plan: Arc<Plan>, seats: &[Seat], exchange: Option<Exchange>) -> Briefing {
+        let members = seats.len();
         let checkpoint_files = plan.restore.as_ref().map_or(&[][..], |checkpoint| &checkpoint.files);
         Briefing {
             routes: Routes::new(members, exchange),
+            machines: number_machines(seats),
             graph: Readers::of(&plan.graph, &plan.owners, members),
             checkpoint: Readers::of(checkpoint_files, &plan.owners, members),
             plan,
@@ -35,12 +39,22 @@ impl Briefing {
         AttemptPlan {
             attempt: self.plan.attempt,
             members: seats.len() as u32,
+            machines: self.machines.clone(),
             addresses: self.routes.neighbours(rank).map(with_address).collect(),
             owners: self.plan.owners.clone(),
             graph: self.graph.files_for(rank, &self.plan.graph),
             restore: self.plan.restore.as_ref().map(own_part),
         }
     }
+}
+
+fn number_machines(seats: &[Seat]) -> Arc<[u32]> {
+    let mut numbers = BTreeMap::new();
+    let number = |seat: &Seat| {
+        let next = numbers.len() as u32;
+        *numbers.entry(seat.worker.machine.clone()).or_insert(next)
+    };
+    seats.iter().map(number).collect()
 }
 
 /// By rank, the positions in a list of the files that hold any of that member's partitions, ascending.

@@ -80,7 +80,7 @@ impl LiveAttempt {
             io: io.clone(),
             setup: Arc::new(setup),
             plan: logged.plan.clone(),
-            briefing: Briefing::new(logged.plan.clone(), logged.seats.len(), record.spec.exchange),
+            briefing: Briefing::new(logged.plan.clone(), &logged.seats, record.spec.exchange),
             seats: logged.seats.clone(),
             ranks: logged.seats.iter().map(|seat| seat.worker.incarnation).zip((0..).map(Rank)).collect(),
             heard: logged.seats.iter().map(|_| None).collect(),

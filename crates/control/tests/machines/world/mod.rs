@@ -74,6 +74,7 @@ impl World {
     pub fn add_worker_with(&mut self, adjust: impl FnOnce(&mut worker::Config)) -> usize {
         let index = self.workers.len();
         let mut config = worker::Config {
+            machine: format!("machine-{}", self.workers.len()),
             store_url: "/store".into(),
             name: format!("w{index}"),
             address: format!("worker {index}"),
