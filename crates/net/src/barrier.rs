@@ -70,7 +70,7 @@ impl Barrier {
 
     /// Accounts for a frame from a member that is [awaited](Self::awaits).
     pub fn handle(&mut self, from: Rank, header: Header) -> Result<Arrival, Error> {
-        if header.kind == Kind::Ping || header.attempt != self.attempt {
+        if header.attempt != self.attempt {
             return Ok(Arrival::Discard);
         }
         let peer = self.index(from);

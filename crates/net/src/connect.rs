@@ -1,5 +1,6 @@
-//! Makes the links of a mesh. Of each pair of members one dials the other's worker and greets it, and
-//! the other answers with one byte once it is in the same attempt.
+//! Makes the connections of a mesh. One member dials the other's worker and greets it, and the other answers
+//! with one byte once it is in the same attempt. A connection that stalls or breaks is replaced in the same way, by
+//! whichever end notices.
 //!
 //! A member that is about to become another program makes no links, for their encryption would not survive
 //! that. Until then it calls its neighbours now and again, only to be waited for.
@@ -7,6 +8,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -20,23 +22,26 @@ use crate::mesh::Shared;
 /// Few, since a thousand members may share a machine, and each call takes a thread at its other end too.
 const FIRST_DIALLERS: usize = 4;
 const PATIENCE_ASKERS: usize = 8;
+/// When many connections stall together, replacing all of them at once would add to the congestion.
+const MOST_REDIALS: usize = 8;
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const WELCOME: u8 = b'L';
 
 /// Each member dials about half of its neighbours, so that none has all the work.
-fn dials(from: Rank, to: Rank) -> bool {
+pub(crate) fn dials_first(from: Rank, to: Rank) -> bool {
     (from < to) == (from.0 ^ to.0).count_ones().is_multiple_of(2)
 }
 
 /// Returns when all of this member's calls are answered, or the attempt is over.
 pub(crate) fn dial_all(mesh: &Shared) {
-    let peers = mesh.unlinked().filter(|&peer| dials(mesh.options.rank, peer));
+    let peers = mesh.unlinked().filter(|&peer| dials_first(mesh.options.rank, peer));
     let queue: Mutex<VecDeque<_>> = Mutex::new(peers.map(|peer| (peer, FIRST_PAUSE)).collect());
     let (timeout, has_moved) = (mesh.options.failure_timeout, AtomicBool::new(false));
     let next = || queue.lock().pop_front().filter(|_| mesh.is_wanted());
     let dial_some = || {
         while let Some((peer, pause)) = next() {
-            if dial(mesh, peer, timeout).is_err() {
+            let index = mesh.index_of(peer).expect("it is a neighbour");
+            if dial(mesh, index, timeout).is_err() {
                 // However many peers are not there yet, each has a turn about ten times in a timeout.
                 let turns = 1 + queue.lock().len() / FIRST_DIALLERS;
                 thread::sleep(pause.min(timeout / 10 / turns as u32));
@@ -62,13 +67,29 @@ pub(crate) fn dial_all(mesh: &Shared) {
     });
 }
 
+/// Starts one try at replacing the connection to a neighbour, which stays in use meanwhile. Returns false if no try
+/// can start now.
+pub(crate) fn redial(mesh: &Arc<Shared>, index: usize) -> bool {
+    if !mesh.options.is_ready || mesh.redials.load(Ordering::Relaxed) >= MOST_REDIALS {
+        return false;
+    }
+    let own = mesh.clone();
+    let task = move || {
+        let _tried_again_later = dial(&own, index, own.options.failure_timeout / 2);
+        own.redials.fetch_sub(1, Ordering::Relaxed);
+    };
+    mesh.redials.fetch_add(1, Ordering::Relaxed);
+    let spawned = thread::Builder::new().name("redial".into()).spawn(task);
+    spawned.inspect_err(|_| _ = mesh.redials.fetch_sub(1, Ordering::Relaxed)).is_ok()
+}
+
 /// Returns when the attempt is over.
 pub(crate) fn ask_for_patience(mesh: &Shared) {
     let ask = |to| {
         let connection = connect(mesh, to, mesh.options.failure_timeout / 4)?;
-        connection.greet(hello(mesh, to))
+        connection.greet(hello(mesh, to, 0))
     };
-    while !mesh.interrupt.wait(mesh.ping_interval()) {
+    while !mesh.interrupt.wait(mesh.timers().ping_interval()) {
         thread::scope(|scope| {
             for share in mesh.neighbours.chunks(mesh.neighbours.len().div_ceil(PATIENCE_ASKERS).max(1)) {
                 // No thread can start while this process is becoming the other program.
@@ -79,7 +100,7 @@ pub(crate) fn ask_for_patience(mesh: &Shared) {
     }
 }
 
-fn hello(mesh: &Shared, to: Rank) -> PeerHello {
+fn hello(mesh: &Shared, to: Rank, number: u64) -> PeerHello {
     let options = &mesh.options;
     PeerHello {
         job: options.job,
@@ -87,6 +108,7 @@ fn hello(mesh: &Shared, to: Rank) -> PeerHello {
         from: options.rank,
         to,
         is_ready: options.is_ready,
+        number,
     }
 }
 
@@ -97,30 +119,36 @@ fn connect(mesh: &Shared, to: Rank, timeout: Duration) -> io::Result<Connection>
     Ok(Handshake::as_client(&mesh.options.identity, socket)?.complete(timeout)?)
 }
 
-fn dial(mesh: &Shared, to: Rank, timeout: Duration) -> io::Result<()> {
-    let stream = connect(mesh, to, timeout)?.call(&mesh.options.identity, hello(mesh, to), timeout)?;
+fn dial(mesh: &Shared, index: usize, timeout: Duration) -> io::Result<()> {
+    let peer = &mesh.transport.peers[index];
+    let connection = connect(mesh, peer.rank, timeout)?;
+    let number = peer.next_number();
+    let stream = connection.call(&mesh.options.identity, hello(mesh, peer.rank, number), timeout)?;
     await_welcome(&stream)?;
+    // The old connection may have recovered meanwhile, or the peer may have made a new one.
+    if !mesh.transport.needs_connection(index) {
+        return Ok(());
+    }
     // The answer may have crossed with our giving up on an earlier call. This confirms which call stands.
     welcome(&stream)?;
-    mesh.install(to, stream)
+    mesh.install(index, number, stream)
 }
 
 /// Answers a call that is meant for this member of this attempt, and drops any other.
 pub(crate) fn answer(mesh: &Shared, call: Call, socket: TcpStream) -> io::Result<()> {
-    let (options, PeerHello { job, attempt, from, to, is_ready }) = (&mesh.options, call.hello);
-    if (job, attempt, to) != (options.job, options.attempt, options.rank) || mesh.neighbour(from).is_none() {
-        return Err(ErrorKind::InvalidData.into());
-    }
+    let (options, PeerHello { job, attempt, from, to, is_ready, number }) = (&mesh.options, call.hello);
+    let is_meant = (job, attempt, to) == (options.job, options.attempt, options.rank);
+    let index = mesh.index_of(from).filter(|_| is_meant).ok_or(ErrorKind::InvalidData)?;
     if !is_ready {
         mesh.announce();
     } else if !options.is_ready {
         // The socket closes as this process becomes the other program, and so the peer calls that at once.
         mesh.interrupt.wait(options.failure_timeout);
-    } else if dials(from, to) {
+    } else if mesh.is_wanted() && mesh.transport.peers[index].would_accept(number) {
         let stream = Stream::answer(&options.identity, call, socket, options.failure_timeout)?;
         welcome(&stream)?;
         await_welcome(&stream)?;
-        mesh.install(from, stream)?;
+        mesh.install(index, number, stream)?;
     }
     Ok(())
 }

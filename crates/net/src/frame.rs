@@ -7,8 +7,6 @@ pub enum Kind {
     Data,
     /// The sender's last frame of the round. Its payload is the sender's note.
     End,
-    /// Only shows that the link is alive.
-    Ping,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,13 +23,14 @@ pub struct Header {
 }
 
 /// A frame's first sender and last receiver. Either may be one link beyond the one that it is on.
-#[derive(Clone, Copy)]
-pub(crate) struct Path {
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Path {
     pub from: Rank,
     pub to: Rank,
 }
 
-pub(crate) struct Frame {
+#[derive(Debug, PartialEq)]
+pub struct Frame {
     pub header: Header,
     pub path: Path,
     pub payload: Vec<u8>,
@@ -55,7 +54,7 @@ impl Header {
     pub(crate) fn decode(bytes: &[u8; HEADER_BYTES]) -> Option<(Header, Path, usize)> {
         let field = |at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().expect("4 bytes"));
         let header = Header {
-            kind: *[Kind::Data, Kind::End, Kind::Ping].get(usize::from(bytes[0]))?,
+            kind: *[Kind::Data, Kind::End].get(usize::from(bytes[0]))?,
             attempt: Attempt(field(1)),
             round: field(5),
             sequence: field(9),

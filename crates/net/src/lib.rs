@@ -4,8 +4,8 @@
 //! the round with a note. [`Routes`] say which members have links, and who relays for the rest. A
 //! [`Barrier`] decides when a member has everything; a [`Mesh`] owns the sockets.
 //!
-//! There is no network thread on the data path: whoever sends also reads, so a member that waits for
-//! room to send keeps draining its peers, and none can deadlock another.
+//! A [`Link`] carries the frames between two members. It survives the loss of its connection, which is dialled
+//! again within the attempt, and it sends only what the receiver has granted room for.
 
 mod barrier;
 mod connect;
@@ -17,12 +17,14 @@ mod mesh;
 mod round;
 mod routes;
 mod traffic;
+mod transport;
 
 use lockstep_protocol::Rank;
 
 pub use barrier::{Arrival, Barrier};
-pub use frame::{Header, Kind};
+pub use frame::{Frame, Header, Kind, Path};
 pub use interrupt::Interrupt;
+pub use link::{Budget, Demand, Link, Timers, Wire};
 pub use mesh::{Mesh, MeshOptions};
 pub use round::{Cost, Crossing, Round};
 pub use routes::{Leg, Routes};
@@ -31,7 +33,7 @@ pub use routes::{Leg, Routes};
 pub enum Error {
     #[error("the attempt was abandoned")]
     Interrupted,
-    #[error("the link to member {0} broke or fell silent")]
+    #[error("the link to member {0} carries nothing, even over new connections")]
     Unreachable(Rank),
     #[error("member {0} {1}")]
     Mismatch(Rank, String),

@@ -35,6 +35,8 @@ impl Mesh {
                 attempt: Attempt(1),
                 rank,
                 members,
+                machines: vec![0; members].into(),
+                buffer_bytes: Mesh::LEAST_BUFFER_BYTES,
                 addresses,
                 exchange: Some(exchange),
                 failure_timeout,

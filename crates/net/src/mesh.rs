@@ -1,39 +1,37 @@
 //! A link from this member to each of its neighbours, for the length of one attempt.
 //!
-//! The mesh connects, and keeps its links alive with pings, on threads of its own. So a member that
-//! computes for long, waits for the store, or has given the attempt up does not look dead to its peers.
+//! The mesh connects, and keeps its links alive, on threads of its own. So a member that computes for long or
+//! waits for the store does not look dead to its peers, and its frames keep moving meanwhile.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::thread;
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{Attempt, Call, Exchange, JobKey, Rank, Wait};
+use lockstep_protocol::{Attempt, Call, Exchange, JobKey, LinkUse, Rank, Wait};
 use lockstep_security::{Identity, Stream};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use socket2::SockRef;
 
-use crate::frame::Path;
-use crate::link::{Incoming, Outgoing};
-use crate::{Error, Header, Interrupt, Kind, Leg, Round, Routes, connect};
+use crate::transport::{Peer, Summary, Transport};
+use crate::{Error, Interrupt, Leg, Round, Routes, Timers, connect};
 
-/// What the kernel may hold back for all links together. Left to itself, it allows megabytes for each.
-const UNSENT_BYTES: u32 = 32 << 20;
-/// What all links together may hold of ciphertext, in each direction. One link has no use for more than
-/// stays in a core's cache.
-const CIPHERTEXT_BYTES: usize = 2 << 20;
-const LINK_CIPHERTEXT_BYTES: usize = 64 << 10;
+/// The background thread polls this often while bulk data is moving.
+const BUSY_PAUSE: Duration = Duration::from_millis(1);
 
 pub struct MeshOptions {
     pub job: JobKey,
     pub attempt: Attempt,
     pub rank: Rank,
     pub members: usize,
+    /// The number of each member's machine, by rank.
+    pub machines: Arc<[u32]>,
+    /// The size of each of the mesh's [`Mesh::BUFFERS`], which must be at least [`Mesh::LEAST_BUFFER_BYTES`].
+    pub buffer_bytes: u64,
     /// Of each neighbour's worker.
     pub addresses: BTreeMap<Rank, String>,
     pub exchange: Option<Exchange>,
@@ -52,13 +50,18 @@ pub(crate) struct Shared {
     pub routes: Routes,
     /// Ascending.
     pub neighbours: Vec<Neighbour>,
+    /// It has a peer for each neighbour, at the same index.
+    pub transport: Transport,
+    /// How many threads are dialling to replace a connection.
+    pub redials: AtomicUsize,
+    background: OnceLock<Thread>,
+    /// Whether the background thread is in a pause that is too long for bulk data.
+    is_background_idle: AtomicBool,
     /// Held to wait for, or announce, a new link, a neighbour that is not ready, or the interrupt.
     changing: Mutex<()>,
     changed: Condvar,
     pub rounds: AtomicU32,
     pub sent_bytes: AtomicU64,
-    /// By leg, of all its links together.
-    queued_bytes: [AtomicUsize; 2],
     /// Set while this member can do nothing more in a round without its neighbours.
     pub waiting_since: Mutex<Option<Instant>>,
 }
@@ -68,47 +71,53 @@ pub(crate) struct Neighbour {
     pub leg: Leg,
     /// Whether this member needed something of it when it last looked at its links.
     pub is_awaited: AtomicBool,
-    link: OnceLock<Link>,
-}
-
-pub(crate) struct Link {
-    pub stream: Stream,
-    pub outgoing: Mutex<Outgoing>,
-    pub incoming: Mutex<Incoming>,
-}
-
-impl Neighbour {
-    pub fn link(&self) -> &Link {
-        self.link.get().expect("rounds begin once all links are made")
-    }
 }
 
 impl Mesh {
+    /// A mesh keeps what it has sent on each of the two legs, and holds what it has received from its own machine and
+    /// from the others. Each of those may exceed its buffer by a frame for each link.
+    pub const BUFFERS: u64 = 4;
+    pub const LEAST_BUFFER_BYTES: u64 = 2 << 20;
+
     /// Starts to connect, in the background.
     pub fn start(options: MeshOptions) -> io::Result<Mesh> {
-        let routes = Routes::new(options.members, options.exchange);
+        let (routes, own) = (Routes::new(options.members, options.exchange), options.rank);
         let neighbour = |rank| {
-            let leg = routes.leg(options.rank, rank).expect("neighbours have a link");
-            Neighbour { rank, leg, is_awaited: AtomicBool::new(false), link: OnceLock::new() }
+            let leg = routes.leg(own, rank).expect("neighbours have a link");
+            Neighbour { rank, leg, is_awaited: AtomicBool::new(false) }
         };
-        let shared = Arc::new(Shared {
+        let is_local = |rank: Rank| options.machines[rank.index()] == options.machines[own.index()];
+        let peer = |rank| Peer::new(rank, !is_local(rank), connect::dials_first(own, rank));
+        let interrupt = Interrupt::new()?;
+        let transport = Transport::new(
+            routes.neighbours(own).map(peer).collect(),
+            (0..options.members as u32).filter(|&rank| is_local(Rank(rank))).count(),
+            options.buffer_bytes,
+            Timers { failure_timeout: options.failure_timeout },
+            &interrupt,
+        )?;
+        let mesh = Mesh(Arc::new(Shared {
             routes,
-            neighbours: routes.neighbours(options.rank).map(neighbour).collect(),
+            neighbours: routes.neighbours(own).map(neighbour).collect(),
+            transport,
+            redials: AtomicUsize::new(0),
+            background: OnceLock::new(),
+            is_background_idle: AtomicBool::new(false),
             options,
-            interrupt: Interrupt::new()?,
+            interrupt,
             changing: Mutex::new(()),
             changed: Condvar::new(),
             rounds: AtomicU32::new(0),
             sent_bytes: AtomicU64::new(0),
-            queued_bytes: Default::default(),
             waiting_since: Mutex::new(None),
-        });
-        let dial = if shared.options.is_ready { connect::dial_all } else { connect::ask_for_patience };
-        for (name, task) in [("dial", dial), ("ping", Shared::keep_alive)] {
-            let shared = shared.clone();
-            thread::Builder::new().name(name.into()).spawn(move || task(&shared))?;
-        }
-        Ok(Mesh(shared))
+        }));
+        let dial = if mesh.0.options.is_ready { connect::dial_all } else { connect::ask_for_patience };
+        let (dialler, keeper) = (mesh.0.clone(), mesh.0.clone());
+        thread::Builder::new().name("dial".into()).spawn(move || dial(&dialler))?;
+        let background =
+            thread::Builder::new().name("links".into()).spawn(move || keeper.run_in_background())?;
+        mesh.0.background.get_or_init(|| background.thread().clone());
+        Ok(mesh)
     }
 
     /// Takes a connection that a peer made to this member's worker. If that fails, the peer calls again.
@@ -119,7 +128,7 @@ impl Mesh {
 
     /// Takes a link that was made elsewhere, as by a fuzzer that plays the peer.
     pub fn adopt(&self, peer: Rank, stream: Stream) -> io::Result<()> {
-        self.0.install(peer, stream)
+        self.0.install(self.0.index_of(peer).ok_or(io::ErrorKind::InvalidInput)?, 0, stream)
     }
 
     /// Returns once every link is made. Gives up when, for [`TICKS_TO_LINK`], none has been added and no
@@ -172,6 +181,16 @@ impl Mesh {
         Some(Wait { peers: awaited.map(|it| it.rank).collect(), lasted })
     }
 
+    /// Returns what this member has measured on its links to other machines. Any thread may ask.
+    pub fn measurements(&self) -> Vec<LinkUse> {
+        self.0.transport.measurements()
+    }
+
+    /// Returns whether bulk data for or from another machine is waiting on the network right now.
+    pub fn is_congested(&self) -> bool {
+        self.0.transport.remote_peers().any(|peer| peer.summary.is_busy.load(Ordering::Relaxed))
+    }
+
     pub fn interrupt(&self) -> &Interrupt {
         &self.0.interrupt
     }
@@ -180,6 +199,7 @@ impl Mesh {
     pub fn abandon(&self) {
         self.0.interrupt.raise();
         self.0.announce();
+        self.0.wake_background();
     }
 
     /// Begins the next round. Every member must begin the same rounds, each after finishing the last.
@@ -231,7 +251,7 @@ impl Drop for Mesh {
 }
 
 /// Silence is counted in ticks that this process was awake for, so its own pause accuses nobody.
-pub(crate) const TICKS_TO_FAILURE: u32 = 20;
+const TICKS_TO_FAILURE: u32 = 20;
 /// A call that stalls is given up only after the failure timeout, and the next needs time too. Otherwise one
 /// lost handshake would look like a link that cannot be made, and cost a worker.
 const TICKS_TO_LINK: u32 = TICKS_TO_FAILURE * 3 / 2;
@@ -241,41 +261,36 @@ impl Shared {
         self.options.failure_timeout / TICKS_TO_FAILURE
     }
 
-    pub fn ping_interval(&self) -> Duration {
-        self.tick() * 3
+    pub fn timers(&self) -> Timers {
+        Timers { failure_timeout: self.options.failure_timeout }
     }
 
-    /// The neighbours, starting after this member so that they do not all turn to the same one first.
-    pub fn in_turn(&self) -> impl Iterator<Item = &Neighbour> {
-        let (below, above) =
-            self.neighbours.split_at(self.neighbours.partition_point(|it| it.rank < self.options.rank));
-        above.iter().chain(below)
+    /// Returns the neighbours with their indexes, starting after this member so that the members do not all turn to
+    /// the same one first.
+    pub fn in_turn(&self) -> impl Iterator<Item = (usize, &Neighbour)> {
+        let below = self.neighbours.partition_point(|it| it.rank < self.options.rank);
+        (below..self.neighbours.len()).chain(0..below).map(|index| (index, &self.neighbours[index]))
     }
 
-    pub fn neighbour(&self, rank: Rank) -> Option<&Neighbour> {
-        self.neighbours.binary_search_by_key(&rank, |it| it.rank).ok().map(|index| &self.neighbours[index])
+    pub fn index_of(&self, rank: Rank) -> Option<usize> {
+        self.neighbours.binary_search_by_key(&rank, |it| it.rank).ok()
+    }
+
+    pub fn summary(&self, index: usize) -> &Summary {
+        &self.transport.peers[index].summary
     }
 
     pub fn unlinked(&self) -> impl Iterator<Item = Rank> {
-        self.in_turn().filter(|it| it.link.get().is_none()).map(|it| it.rank)
-    }
-
-    pub fn queued_bytes(&self, leg: Leg) -> usize {
-        self.queued_bytes[leg as usize].load(Ordering::Relaxed)
+        let is_linked = |index| self.summary(index).is_linked.load(Ordering::Relaxed);
+        self.in_turn().filter(move |&(index, _)| !is_linked(index)).map(|(_, it)| it.rank)
     }
 
     pub fn is_wanted(&self) -> bool {
         self.interrupt.check().is_ok()
     }
 
-    pub fn install(&self, peer: Rank, stream: Stream) -> io::Result<()> {
-        let links = self.neighbours.len();
-        stream.socket().set_nonblocking(true)?;
-        SockRef::from(stream.socket()).set_tcp_notsent_lowat(UNSENT_BYTES / links as u32)?;
-        let stream = stream.with_buffers((CIPHERTEXT_BYTES / links).min(LINK_CIPHERTEXT_BYTES));
-        let link = Link { stream, outgoing: Mutex::default(), incoming: Mutex::default() };
-        let neighbour = self.neighbour(peer).ok_or(io::ErrorKind::InvalidData)?;
-        neighbour.link.set(link).map_err(|_| io::ErrorKind::AlreadyExists)?;
+    pub fn install(&self, index: usize, number: u64, stream: Stream) -> io::Result<()> {
+        self.transport.install(index, number, stream)?;
         self.announce();
         Ok(())
     }
@@ -285,34 +300,36 @@ impl Shared {
         self.changed.notify_all();
     }
 
-    /// Changes a link's queue, keeping the total true.
-    pub fn with_outgoing<T>(&self, to: &Neighbour, change: impl FnOnce(&mut Outgoing, &Stream) -> T) -> T {
-        let mut outgoing = to.link().outgoing.lock();
-        let before = outgoing.queued_bytes;
-        let result = change(&mut outgoing, &to.link().stream);
-        self.queued_bytes[to.leg as usize]
-            .fetch_add(outgoing.queued_bytes.wrapping_sub(before), Ordering::Relaxed);
-        result
+    /// A thread calls this after it has queued bulk data, which it may leave behind in order to compute.
+    pub fn hurry_background(&self) {
+        if self.is_background_idle.swap(false, Ordering::Relaxed) {
+            self.wake_background();
+        }
     }
 
-    fn keep_alive(&self) {
-        let ping =
-            Header { kind: Kind::Ping, attempt: self.options.attempt, round: 0, sequence: 0, messages: 0 };
-        while !self.interrupt.wait(self.ping_interval()) {
-            for neighbour in self.neighbours.iter().filter(|it| it.link.get().is_some()) {
-                let _found_by_the_next_round = self.with_outgoing(neighbour, |outgoing, stream| {
-                    if !outgoing.active && outgoing.queued_bytes == 0 {
-                        outgoing.push(
-                            ping,
-                            Path { from: self.options.rank, to: neighbour.rank },
-                            Arc::default(),
-                        );
-                    }
-                    let flushed = outgoing.flush(stream);
-                    outgoing.active = false;
-                    flushed
-                });
+    fn wake_background(&self) {
+        self.background.get().inspect(|thread| thread.unpark());
+    }
+
+    /// This thread polls by the clock instead of waiting on the sockets, because otherwise every small frame would wake
+    /// it as well as the thread that wants the frame. Its pause is an eighth of the time since bulk data last moved.
+    fn run_in_background(self: &Arc<Self>) {
+        let longest_pause = self.timers().reply_delay();
+        let (mut busy_at, mut ticked_at) = (None, Instant::now());
+        while self.is_wanted() {
+            let is_busy = || self.transport.peers.iter().any(|it| it.summary.is_busy.load(Ordering::Relaxed));
+            let was_busy = is_busy();
+            self.transport.poll_unless_polled();
+            if was_busy || is_busy() {
+                busy_at = Some(Instant::now());
             }
+            if ticked_at.elapsed() >= longest_pause {
+                ticked_at = Instant::now();
+                self.transport.tick(|index| connect::redial(self, index));
+            }
+            let pause = busy_at.map_or(longest_pause, |at| (at.elapsed() / 8).max(BUSY_PAUSE));
+            self.is_background_idle.store(pause > 2 * BUSY_PAUSE, Ordering::Relaxed);
+            thread::park_timeout(pause.min(longest_pause.saturating_sub(ticked_at.elapsed())));
         }
     }
 }

@@ -1,9 +1,8 @@
-//! Moves one round's frames over the mesh's sockets, and passes on those that are for others.
+//! Sends and delivers one round's frames, and passes on those that are for others.
 //!
-//! Memory is bounded in total, not for each peer. A sender waits while more than [`QUEUE_BYTES`] of a
-//! leg have not been taken by the kernel, whose own window is the receiver's credit. A relay stops reading
-//! its row while that much waits to go across. A link that has ended the round is not read, so a fast
-//! peer's next round waits in that window too.
+//! Memory is bounded in total, not for each peer. A sender waits while its links of one leg keep more than a buffer
+//! of unacknowledged frames. A relay takes no frames from its row while that much waits to go across. No frames are
+//! taken from a link that has ended the round, so a fast peer's next round soon runs out of credit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,20 +11,16 @@ use std::time::{Duration, Instant};
 
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags};
 
 use crate::frame::{Frame, HEADER_BYTES, Path};
-use crate::interrupt::poll_for;
 use crate::mesh::{Neighbour, Shared};
+use crate::transport::Summary;
 use crate::{Arrival, Barrier, Cost, Error, Header, Leg};
 
-const QUEUE_BYTES: usize = 4 << 20;
 /// Less than this waits on its link for more, or for the end of the leg, to share a system call.
-const FLUSH_BYTES: usize = 32 << 10;
+const FLUSH_BYTES: u64 = 32 << 10;
 /// After sending this much, a thread also reads, so that its peers' data keeps moving.
 const READ_EVERY_BYTES: u64 = 512 << 10;
-/// Of one link at a time, so that a busy one does not starve the others.
-const TURN_BYTES: usize = 1 << 20;
 
 pub(crate) type Receive<'a, E> = &'a (dyn Fn(Rank, u64, Vec<u8>) -> Result<(), E> + Sync);
 
@@ -45,8 +40,6 @@ pub(crate) struct Traffic<'a, E> {
 struct Reader {
     /// By leg.
     notes: [BTreeMap<Rank, Vec<u8>>; 2],
-    /// For how long each neighbour has been waited for without a byte.
-    silence: Vec<Duration>,
     waited: Duration,
     /// See [`Cost::ending`].
     ending: Duration,
@@ -61,12 +54,11 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             let peers = mesh.neighbours.iter().filter(|it| it.leg == leg).map(|it| it.rank);
             Mutex::new(Barrier::new(mesh.options.attempt, round, peers))
         };
-        let silence = vec![Duration::ZERO; mesh.neighbours.len()];
         Traffic {
             mesh,
             receive,
             barriers: [Leg::Along, Leg::Across].map(barrier),
-            reader: Mutex::new(Reader { silence, ..Reader::default() }),
+            reader: Mutex::default(),
             sent_bytes: AtomicU64::new(0),
             sending_nanos: AtomicU64::new(0),
         }
@@ -79,15 +71,15 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             return (self.receive)(from, messages, payload);
         }
         let (began, sent_before) = (Instant::now(), self.sent_bytes.load(Ordering::Relaxed));
-        self.pass_on(Path { from, to }, messages, payload)?;
+        self.pass_on(Path { from, to }, messages, payload);
         if sent_before / READ_EVERY_BYTES != self.sent_bytes.load(Ordering::Relaxed) / READ_EVERY_BYTES
             && let Some(mut reader) = self.reader.try_lock()
         {
-            self.pump(&mut reader, Duration::ZERO)?;
+            self.mesh.transport.poll_unless_polled();
+            self.take_frames(&mut reader)?;
         }
         let mut took = began.elapsed();
-        let is_full =
-            || [Leg::Along, Leg::Across].into_iter().any(|leg| self.mesh.queued_bytes(leg) > QUEUE_BYTES);
+        let is_full = || self.is_full(Leg::Along) || self.is_full(Leg::Across);
         if is_full() {
             let mut reader = self.reader.lock();
             took += self.pump_while(&mut reader, Instant::now(), is_full)?;
@@ -101,13 +93,15 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     pub fn end(&self, leg: Leg, note: Arc<Vec<u8>>) -> Result<BTreeMap<Rank, Vec<u8>>, E> {
         self.mesh.interrupt.check()?;
         let (began, from) = (Instant::now(), self.mesh.options.rank);
-        for neighbour in self.mesh.in_turn().filter(|neighbour| neighbour.leg == leg) {
+        for (index, neighbour) in self.mesh.in_turn().filter(|(_, neighbour)| neighbour.leg == leg) {
             let path = Path { from, to: neighbour.rank };
-            self.enqueue(neighbour, |barrier| barrier.end_for(path.to), path, note.clone(), 0)?;
+            self.enqueue(index, |barrier| barrier.end_for(path.to), path, note.clone(), 0);
         }
         let mut reader = self.reader.lock();
         reader.leg = Some(leg);
-        let is_shut = || !self.barriers[leg as usize].lock().is_open() || self.mesh.queued_bytes(leg) > 0;
+        let is_shut = || {
+            !self.barriers[leg as usize].lock().is_open() || self.total(leg, |link| &link.unsent_bytes) > 0
+        };
         let took = self.pump_while(&mut reader, began, is_shut)?;
         (reader.ending, reader.leg) = (reader.ending + took, None);
         Ok(std::mem::take(&mut reader.notes[leg as usize]))
@@ -129,121 +123,103 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         let (waited_before, mut result) = (reader.waited, Ok(()));
         *self.mesh.waiting_since.lock() = Some(began);
         while result.is_ok() && is_stuck() {
-            result = self.pump(reader, self.mesh.tick());
+            result = self.pump(reader);
         }
         *self.mesh.waiting_since.lock() = None;
         result.map(|()| began.elapsed().saturating_sub(reader.waited - waited_before))
     }
 
-    fn pass_on(&self, path: Path, messages: u64, payload: Vec<u8>) -> Result<(), Error> {
+    fn pass_on(&self, path: Path, messages: u64, payload: Vec<u8>) {
         let hop = self.mesh.routes.next_hop(self.mesh.options.rank, path.to);
-        let neighbour = self.mesh.neighbour(hop).expect("routes lead to neighbours");
-        self.enqueue(
-            neighbour,
-            |barrier| barrier.data_for(hop, messages),
-            path,
-            Arc::new(payload),
-            FLUSH_BYTES,
-        )
+        let index = self.mesh.index_of(hop).expect("routes lead to neighbours");
+        self.enqueue(index, |barrier| barrier.data_for(hop, messages), path, Arc::new(payload), FLUSH_BYTES);
     }
 
     fn enqueue(
         &self,
-        neighbour: &Neighbour,
+        index: usize,
         header: impl FnOnce(&mut Barrier) -> Header,
         path: Path,
         payload: Arc<Vec<u8>>,
-        flush_bytes: usize,
-    ) -> Result<(), Error> {
+        flush_bytes: u64,
+    ) {
         let bytes = (HEADER_BYTES + payload.len()) as u64;
         self.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.mesh.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
-        let flushed = self.mesh.with_outgoing(neighbour, |outgoing, stream| {
-            outgoing.push(header(&mut self.barriers[neighbour.leg as usize].lock()), path, payload);
-            if outgoing.queued_bytes >= flush_bytes { outgoing.flush(stream) } else { Ok(()) }
-        });
-        flushed.map_err(|_| Error::Unreachable(neighbour.rank))
+        let header = || header(&mut self.barriers[self.mesh.neighbours[index].leg as usize].lock());
+        self.mesh.transport.send(index, header, path, payload, flush_bytes);
+        if self.mesh.summary(index).is_busy.load(Ordering::Relaxed) {
+            self.mesh.hurry_background();
+        }
     }
 
-    /// Waits up to `timeout` for any link to be ready, then writes and reads what it can.
-    fn pump(&self, reader: &mut Reader, timeout: Duration) -> Result<(), E> {
-        let mut interests = Vec::with_capacity(self.mesh.neighbours.len());
-        let mut sockets = Vec::with_capacity(self.mesh.neighbours.len() + 1);
-        let mut has_work = false;
-        for (index, neighbour) in self.mesh.neighbours.iter().enumerate() {
-            let wanted = self.interest(neighbour);
-            // All links are read all along, but only those of the leg that is ending owe anything yet.
-            let is_due = wanted.contains(PollFlags::IN) && reader.leg == Some(neighbour.leg);
-            neighbour.is_awaited.store(is_due || wanted.contains(PollFlags::OUT), Ordering::Relaxed);
-            if !wanted.is_empty() {
-                let link = neighbour.link();
-                let is_buffered =
-                    wanted.contains(PollFlags::IN) && link.incoming.lock().is_ahead(&link.stream);
-                has_work |= is_buffered;
-                interests.push((index, wanted, is_buffered));
-                sockets.push(PollFd::new(link.stream.socket(), wanted));
-            }
-        }
-        sockets.push(PollFd::new(&self.mesh.interrupt.signal, PollFlags::IN));
-        let began = Instant::now();
-        poll_for(&mut sockets, if has_work || interests.is_empty() { Duration::ZERO } else { timeout });
-        let waited = began.elapsed().min(2 * timeout);
-        reader.waited += waited;
-        self.mesh.interrupt.check()?;
+    /// Adds up one figure over the links of a leg.
+    fn total(&self, leg: Leg, figure: impl Fn(&Summary) -> &AtomicU64) -> u64 {
+        let links = self.mesh.neighbours.iter().enumerate().filter(|(_, neighbour)| neighbour.leg == leg);
+        links.map(|(index, _)| figure(self.mesh.summary(index)).load(Ordering::Relaxed)).sum()
+    }
 
-        for (&(index, wanted, is_buffered), socket) in interests.iter().zip(&sockets) {
-            let neighbour = &self.mesh.neighbours[index];
-            // Errors and hang-ups count as both.
-            if wanted.contains(PollFlags::OUT) && socket.revents().intersects(!PollFlags::IN) {
-                let flushed = self.mesh.with_outgoing(neighbour, |outgoing, stream| outgoing.flush(stream));
-                flushed.map_err(|_| Error::Unreachable(neighbour.rank))?;
-            }
-            if !wanted.contains(PollFlags::IN) {
-                continue;
-            }
-            if is_buffered || socket.revents().intersects(!PollFlags::OUT) {
-                reader.silence[index] = Duration::ZERO;
-                self.read_from(reader, neighbour)?;
-            } else {
-                reader.silence[index] += waited;
-                if reader.silence[index] > self.mesh.options.failure_timeout {
-                    return Err(Error::Unreachable(neighbour.rank).into());
-                }
+    fn is_full(&self, leg: Leg) -> bool {
+        self.total(leg, |link| &link.kept_bytes) > self.mesh.options.buffer_bytes
+    }
+
+    /// Delivers the frames that have arrived. If there are none, waits a while for something to happen on the links.
+    fn pump(&self, reader: &mut Reader) -> Result<(), E> {
+        if !self.take_frames(reader)? {
+            self.check_awaited(reader)?;
+            reader.waited += self.mesh.transport.poll(self.mesh.tick());
+        }
+        Ok(self.mesh.interrupt.check()?)
+    }
+
+    /// Notes which neighbours this member is about to wait for, and fails if one that it needs is unreachable.
+    fn check_awaited(&self, reader: &Reader) -> Result<(), Error> {
+        let is_full = [Leg::Along, Leg::Across].map(|leg| self.is_full(leg));
+        for (index, neighbour) in self.mesh.neighbours.iter().enumerate() {
+            let (link, is_read) = (self.mesh.summary(index), &self.mesh.transport.peers[index].is_read);
+            let is_read = is_read.load(Ordering::Relaxed) && !link.has_frame.load(Ordering::Relaxed);
+            let backlog = if is_full[neighbour.leg as usize] { &link.kept_bytes } else { &link.unsent_bytes };
+            let has_backlog = backlog.load(Ordering::Relaxed) > 0;
+            // All links are read all along, but only those of the leg that is ending owe anything yet.
+            let is_due = is_read && reader.leg == Some(neighbour.leg);
+            neighbour.is_awaited.store(is_due || has_backlog, Ordering::Relaxed);
+            // A mesh that is not ready makes no calls, so it cannot replace a connection.
+            let is_lost = link.is_unreachable.load(Ordering::Relaxed)
+                || (link.is_broken.load(Ordering::Relaxed) && !self.mesh.options.is_ready);
+            if is_lost && (is_read || has_backlog) {
+                return Err(Error::Unreachable(neighbour.rank));
             }
         }
         Ok(())
     }
 
-    /// A peer that has ended the round but takes nothing is not timed here: it awaits us, and times us.
-    fn interest(&self, neighbour: &Neighbour) -> PollFlags {
-        let is_awaited = self.barriers[neighbour.leg as usize].lock().awaits(neighbour.rank);
-        let mut flags = PollFlags::empty();
-        flags.set(PollFlags::OUT, neighbour.link().outgoing.lock().queued_bytes > 0);
-        flags.set(PollFlags::IN, is_awaited && self.has_room_for(neighbour.leg));
-        flags
-    }
-
-    /// What comes across has arrived, so there is always room for it.
-    fn has_room_for(&self, leg: Leg) -> bool {
-        leg == Leg::Across || self.mesh.queued_bytes(Leg::Across) <= QUEUE_BYTES
-    }
-
-    fn read_from(&self, reader: &mut Reader, neighbour: &Neighbour) -> Result<(), E> {
-        let (link, mut read_bytes) = (neighbour.link(), 0);
-        let mut incoming = link.incoming.lock();
-        while read_bytes < TURN_BYTES && self.has_room_for(neighbour.leg) {
-            let frame = incoming.read(&link.stream).map_err(|_| Error::Unreachable(neighbour.rank))?;
-            let Some(Frame { header, path, payload }) = frame else { break };
-            read_bytes += HEADER_BYTES + payload.len();
-            let arrival = self.barriers[neighbour.leg as usize].lock().handle(neighbour.rank, header)?;
-            match arrival {
-                Arrival::Data => self.deliver(neighbour.rank, path, header.messages, payload)?,
-                Arrival::Note => {
-                    reader.notes[neighbour.leg as usize].insert(neighbour.rank, payload);
-                    break;
-                }
-                Arrival::Discard => {}
+    /// Delivers all the frames that have arrived and can be used now. Returns whether there were any.
+    fn take_frames(&self, reader: &mut Reader) -> Result<bool, E> {
+        let (mut has_taken, mut is_relay_full) = (false, self.is_full(Leg::Across));
+        for (index, neighbour) in self.mesh.in_turn() {
+            // What comes across has arrived, so there is always room for it.
+            let is_read = |is_relay_full: bool| {
+                (neighbour.leg == Leg::Across || !is_relay_full)
+                    && self.barriers[neighbour.leg as usize].lock().awaits(neighbour.rank)
+            };
+            while is_read(is_relay_full)
+                && let Some(frame) = self.mesh.transport.take(index)
+            {
+                self.handle(reader, neighbour, frame)?;
+                (has_taken, is_relay_full) = (true, self.mesh.routes.rows() > 1 && self.is_full(Leg::Across));
             }
+            self.mesh.transport.peers[index].is_read.store(is_read(is_relay_full), Ordering::Relaxed);
+        }
+        Ok(has_taken)
+    }
+
+    fn handle(&self, reader: &mut Reader, from: &Neighbour, frame: Frame) -> Result<(), E> {
+        let Frame { header, path, payload } = frame;
+        let arrival = self.barriers[from.leg as usize].lock().handle(from.rank, header)?;
+        match arrival {
+            Arrival::Data => self.deliver(from.rank, path, header.messages, payload)?,
+            Arrival::Note => drop(reader.notes[from.leg as usize].insert(from.rank, payload)),
+            Arrival::Discard => {}
         }
         Ok(())
     }
@@ -256,7 +232,8 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
                 return (self.receive)(from, messages, payload);
             }
             if own == relay && neighbour == from {
-                return Ok(self.pass_on(path, messages, payload)?);
+                self.pass_on(path, messages, payload);
+                return Ok(());
             }
         }
         Err(Error::Mismatch(neighbour, format!("sent a frame from {from} to {to} the wrong way")).into())

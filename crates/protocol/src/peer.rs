@@ -13,6 +13,8 @@ pub struct PeerHello {
     pub to: Rank,
     /// If not, the caller wants no link yet. It only says that it is alive, and should be waited for.
     pub is_ready: bool,
+    /// Of two connections between the same members in one attempt, the one with the higher number replaces the other.
+    pub number: u64,
 }
 
 /// A peer's greeting, with what the peer and the worker agreed.

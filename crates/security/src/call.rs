@@ -65,7 +65,7 @@ impl Connection {
     }
 
     fn into_link(self) -> Stream {
-        if self.needs_encryption { self.stream } else { Stream::clear(self.stream.into_socket()) }
+        if self.needs_encryption { self.stream } else { Stream::unprotected(self.stream.into_socket()) }
     }
 }
 

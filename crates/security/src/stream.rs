@@ -16,6 +16,7 @@ const DEFAULT_BUFFER_BYTES: usize = 4 << 10;
 pub struct Stream {
     socket: TcpStream,
     cipher: Option<Box<Cipher>>,
+    is_unprotected: bool,
 }
 
 struct Cipher {
@@ -45,15 +46,25 @@ impl Records {
 }
 
 impl Stream {
-    /// For a socket whose [`crate::Connection`] does not need encryption.
+    /// Wraps a socket whose two ends are in one kernel.
     pub fn clear(socket: TcpStream) -> Stream {
-        Stream { socket, cipher: None }
+        Stream { socket, cipher: None, is_unprotected: false }
+    }
+
+    pub(crate) fn unprotected(socket: TcpStream) -> Stream {
+        Stream { socket, cipher: None, is_unprotected: true }
+    }
+
+    /// Returns whether bytes could be damaged on their way without a read failing. Both ends give the same answer.
+    pub fn is_unprotected(&self) -> bool {
+        self.is_unprotected
     }
 
     pub(crate) fn encrypted(socket: TcpStream, session: rustls::Connection) -> Stream {
         let (received, unsent) = Default::default();
         let cipher = Cipher { session: session.into(), received, unsent, buffer_bytes: 0 };
-        Stream { socket, cipher: Some(cipher.into()) }.with_buffers(DEFAULT_BUFFER_BYTES)
+        Stream { socket, cipher: Some(cipher.into()), is_unprotected: false }
+            .with_buffers(DEFAULT_BUFFER_BYTES)
     }
 
     /// Sets how much ciphertext one system call may move. About as much is held in each direction.

@@ -12,7 +12,7 @@ use crate::*;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const HELLO: PeerHello =
-    PeerHello { job: JobKey(1), attempt: Attempt(1), from: Rank(0), to: Rank(1), is_ready: true };
+    PeerHello { job: JobKey(1), attempt: Attempt(1), from: Rank(0), to: Rank(1), is_ready: true, number: 1 };
 
 fn sockets() -> [TcpStream; 2] {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

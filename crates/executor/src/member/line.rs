@@ -57,6 +57,7 @@ pub struct State {
     /// Calls from peers that have heard of an attempt before this executor has.
     early_calls: Vec<(Call, TcpStream)>,
     identity: Option<Identity>,
+    link_buffer_bytes: u64,
     /// Whether this program has taken another executor's place.
     is_successor: bool,
 }
@@ -86,7 +87,10 @@ impl Line {
         let (job, resources) = match succession {
             Some(succession) => self.resume(succession),
             None => match channel::receive_with_socket(&worker)? {
-                (ToExecutor::Setup(job, resources), _) => (job, resources),
+                (ToExecutor::Setup(job, resources), _) => {
+                    self.state.lock().link_buffer_bytes = memory::link_buffer_bytes(resources.memory_bytes);
+                    (job, resources)
+                }
                 _ => return Err(io::Error::other("the worker did not begin with the job's setup")),
             },
         };
@@ -126,6 +130,7 @@ impl Line {
     fn resume(self: &Arc<Self>, succession: Succession) -> (Arc<JobSetup>, Resources) {
         let mut state = self.state.lock();
         state.orders = succession.orders;
+        state.link_buffer_bytes = memory::link_buffer_bytes(succession.resources.memory_bytes);
         (state.identity, state.is_successor) = (Some(Identity::new(succession.credentials)), true);
         self.begin(&mut state, &succession.job, succession.plan, succession.rank);
         (succession.job, succession.resources)
@@ -214,6 +219,8 @@ impl Line {
             attempt: plan.attempt,
             rank,
             members: plan.members as usize,
+            machines: plan.machines.clone(),
+            buffer_bytes: state.link_buffer_bytes,
             addresses: plan.addresses.clone(),
             exchange: job.spec.exchange,
             failure_timeout: job.failure_timeout,
@@ -237,9 +244,11 @@ impl Line {
             state.urgent = false;
             state.count_activity();
             let mut progress = state.progress.clone();
-            progress.wait = state.current.as_ref().and_then(|current| current.mesh.wait());
-            let last_words = state.last_words.clone();
+            let (current, last_words) = (state.current.clone(), state.last_words.clone());
             drop(state);
+            if let Some(current) = current {
+                (progress.wait, progress.links) = (current.mesh.wait(), current.mesh.measurements());
+            }
             progress.trouble = last_words.clone().or(progress.trouble);
             [progress.own.memory_bytes, progress.own.peak_memory_bytes] = memory::resident_and_peak_bytes();
             let _writing = self.writing.lock();

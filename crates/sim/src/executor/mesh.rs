@@ -119,7 +119,7 @@ impl Assignment {
     }
 
     fn hello(&self, from: Rank, to: Rank) -> PeerHello {
-        PeerHello { job: self.line.job.key, attempt: self.plan.attempt, from, to, is_ready: true }
+        PeerHello { job: self.line.job.key, attempt: self.plan.attempt, from, to, is_ready: true, number: 1 }
     }
 
     pub fn neighbour(&self, rank: Rank) -> Option<&Neighbour> {

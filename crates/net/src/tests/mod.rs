@@ -1,3 +1,5 @@
+mod replacement;
+
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
@@ -251,6 +253,8 @@ fn a_call_that_is_never_answered_leaves_time_for_a_slow_second_one() {
             attempt: Attempt(1),
             rank: Rank(rank),
             members: 2,
+            machines: [0, 0].into(),
+            buffer_bytes: Mesh::LEAST_BUFFER_BYTES,
             addresses: [(Rank(1 - rank), address.clone())].into(),
             exchange: None,
             failure_timeout: timeout,

@@ -1,0 +1,84 @@
+//! Receiver-driven flow control, as in Homa: a sender waits until the receiver has granted it room.
+//!
+//! Each link has a small standing credit, so light rounds never wait for a grant. The rest comes from a budget that
+//! a group of links shares. That bounds both the bytes in flight towards a member and the bytes that it holds.
+
+/// A machine's workers together let this much be in flight towards them. It is a round trip of 5 ms at 25 Gbit/s,
+/// and it makes a queue of about 130 ms at 1 Gbit/s.
+const MACHINE_IN_FLIGHT_BYTES: u64 = 16 << 20;
+/// The budget is spread over this many senders at once, so that a few slow ones do not hold all of it.
+const SENDERS_AT_ONCE: u64 = 8;
+const LEAST_LINK_IN_FLIGHT_BYTES: u64 = 256 << 10;
+const LEAST_STANDING_BYTES: u64 = 4 << 10;
+/// A smaller grant would cost more in packets than it is worth.
+const LEAST_GRANT_BYTES: u64 = 64 << 10;
+
+/// The limits of one group of links.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    /// Each link may always send this far beyond what has been taken from it.
+    pub standing_bytes: u64,
+    in_flight_bytes: u64,
+    link_in_flight_bytes: u64,
+    /// The most that may be in flight, or have arrived and not been taken.
+    buffer_bytes: u64,
+}
+
+/// What a link has of its group's budget, and what more its peer wants.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demand {
+    pub in_flight_bytes: u64,
+    pub held_bytes: u64,
+    pub ungranted_bytes: u64,
+}
+
+impl Budget {
+    /// Returns the budget of the links that stay within this machine, which only memory limits.
+    pub fn within_machine(links: usize, buffer_bytes: u64) -> Budget {
+        Budget::new(links as u64, buffer_bytes, buffer_bytes)
+    }
+
+    /// Returns the budget of the links to other machines, for one of this machine's `workers`.
+    pub fn between_machines(links: usize, workers: usize, buffer_bytes: u64) -> Budget {
+        let machine = std::env::var("LOCKSTEP_TRY_MACHINE_KB")
+            .map_or(MACHINE_IN_FLIGHT_BYTES, |it| it.parse::<u64>().unwrap() << 10);
+        let share = (machine / workers as u64).max(2 * LEAST_LINK_IN_FLIGHT_BYTES);
+        Budget::new(links as u64, share.min(buffer_bytes), buffer_bytes)
+    }
+
+    fn new(links: u64, in_flight_bytes: u64, buffer_bytes: u64) -> Budget {
+        let at_once = links.clamp(1, SENDERS_AT_ONCE);
+        Budget {
+            standing_bytes: (in_flight_bytes / 2 / links.max(1)).max(LEAST_STANDING_BYTES),
+            in_flight_bytes,
+            link_in_flight_bytes: (in_flight_bytes / at_once).max(LEAST_LINK_IN_FLIGHT_BYTES),
+            buffer_bytes,
+        }
+    }
+
+    /// Returns how much more to grant one `link`, and adds that to the `group`, which is the sum of all its links.
+    ///
+    /// A link `is_starved` if the member is waiting for a frame from it. Such a link is granted room even when the
+    /// buffer is full, because the buffer may be full of frames that cannot be taken until this one has been.
+    pub fn grant(&self, group: &mut Demand, link: Demand, is_starved: bool) -> u64 {
+        let mut room = (self.in_flight_bytes.saturating_sub(group.in_flight_bytes))
+            .min(self.link_in_flight_bytes.saturating_sub(link.in_flight_bytes));
+        if !is_starved {
+            room = room.min(self.buffer_bytes.saturating_sub(group.held_bytes + group.in_flight_bytes));
+        }
+        let bytes = if room >= link.ungranted_bytes.min(LEAST_GRANT_BYTES) { room } else { 0 };
+        let bytes = bytes.min(link.ungranted_bytes);
+        group.in_flight_bytes += bytes;
+        bytes
+    }
+}
+
+impl std::iter::Sum for Demand {
+    fn sum<I: Iterator<Item = Demand>>(links: I) -> Demand {
+        links.fold(Demand::default(), |sum, link| Demand {
+            in_flight_bytes: sum.in_flight_bytes + link.in_flight_bytes,
+            held_bytes: sum.held_bytes + link.held_bytes,
+            ungranted_bytes: sum.ungranted_bytes.saturating_add(link.ungranted_bytes),
+        })
+    }
+}

@@ -1,0 +1,341 @@
+//! A link between two members, which outlives the connections that carry it. It has no socket and no clock.
+//!
+//! In each direction the frames form one stream of bytes, which crosses the connection in segments. As in TCP
+//! itself, a byte is known by its offset, the sender keeps it until it is acknowledged, and the receiver says how far
+//! the sender may go. A new connection needs no negotiation: each end sends again from its first unacknowledged byte,
+//! and drops what it receives for the second time.
+//!
+//! Invariant: [`Link::take`] returns exactly the frames that the peer pushed, each once and in order, however often
+//! and wherever connections are cut.
+//!
+//! The receiver has room for all that it has granted, so it always reads. Acknowledgements and pings therefore never
+//! wait behind data that nobody wants yet, and silence on a connection means that it, or the peer, has stopped.
+
+mod credit;
+mod incoming;
+mod outgoing;
+mod segment;
+#[cfg(test)]
+mod tests;
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_protocol::Transit;
+
+pub use self::credit::{Budget, Demand};
+use self::incoming::{Incoming, Reading};
+use self::outgoing::Outgoing;
+use self::segment::Segment;
+use crate::Frame;
+use crate::frame::{Header, Path};
+
+/// A link is given up when this many connections in a row have carried none of the bytes that were due. Such a path
+/// lets handshakes through but not data, as one does that drops large packets.
+const MOST_USELESS_CONNECTIONS: u32 = 3;
+
+/// A connection that does not block. Each call fails with [`ErrorKind::WouldBlock`] if it can do nothing now.
+pub trait Wire {
+    /// Adds up to `most_bytes` to `buffer`, and returns their number, which is 0 at the end of the connection.
+    fn read_onto(&mut self, buffer: &mut Vec<u8>, most_bytes: usize) -> io::Result<usize>;
+
+    /// Returns whether a read could succeed although nothing more arrives.
+    fn is_ahead(&self) -> bool;
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize>;
+
+    /// Passes on whatever earlier writes have left in a buffer.
+    fn flush(&mut self) -> io::Result<()>;
+}
+
+/// The periods of a link, which all follow from the cluster's failure timeout.
+#[derive(Clone, Copy, Debug)]
+pub struct Timers {
+    pub failure_timeout: Duration,
+}
+
+impl Timers {
+    /// An acknowledgement waits this long for data that it could travel with. [`Link::write`] must be called at least
+    /// as often.
+    pub fn reply_delay(self) -> Duration {
+        (self.failure_timeout / 80).min(Duration::from_millis(60))
+    }
+
+    pub fn ping_interval(self) -> Duration {
+        self.failure_timeout * 3 / 20
+    }
+
+    /// A connection that has not answered for this long may be replaced. By default that is half a second, which
+    /// leaves TCP the time for one retransmission.
+    pub fn stall_timeout(self) -> Duration {
+        self.failure_timeout / 10
+    }
+}
+
+pub struct Link {
+    timers: Timers,
+    standing_bytes: u64,
+    /// This many new bytes are acknowledged at once.
+    acknowledge_bytes: u64,
+    outgoing: Outgoing,
+    incoming: Incoming,
+    /// The peer may send its stream up to the first of these offsets, and has queued it up to the second.
+    granted: u64,
+    wanted: u64,
+    /// The last header that was sent on this connection, with the end of the last whole frame at that time.
+    told: Option<(Segment, u64)>,
+    spoke_at: Duration,
+    heard_at: Duration,
+    reply_due_at: Option<Duration>,
+    is_pinging: bool,
+    /// Since when this end has expected bytes from the peer, and none has come.
+    unanswered_since: Option<Duration>,
+    /// Since when this end has had bytes on their way, and none of them has been acknowledged.
+    unacknowledged_since: Option<Duration>,
+    /// How many connections have been made since bytes were last carried or none were due, and when the first was.
+    useless_connections: Option<(u32, Duration)>,
+    measured_at: Duration,
+    to_peer: Duration,
+    from_peer: Duration,
+}
+
+impl Link {
+    /// The time is that of any steady clock. It should stand still while this process does, so that a process that
+    /// was paused does not blame its peers.
+    pub fn new(timers: Timers, standing_bytes: u64, acknowledge_bytes: u64, now: Duration) -> Link {
+        Link {
+            timers,
+            standing_bytes,
+            acknowledge_bytes,
+            outgoing: Outgoing::default(),
+            incoming: Incoming::default(),
+            granted: standing_bytes,
+            wanted: 0,
+            told: None,
+            spoke_at: now,
+            heard_at: now,
+            reply_due_at: None,
+            is_pinging: false,
+            unanswered_since: None,
+            unacknowledged_since: None,
+            useless_connections: None,
+            measured_at: now,
+            to_peer: Duration::ZERO,
+            from_peer: Duration::ZERO,
+        }
+    }
+
+    /// Moves the link to a new connection. The one before must not be read or written again.
+    pub fn reconnect(&mut self, now: Duration) {
+        self.measure(now);
+        self.outgoing.rewind();
+        self.incoming.reconnect();
+        (self.told, self.unanswered_since) = (None, None);
+        self.useless_connections.get_or_insert((0, now)).0 += 1;
+        self.update_timers(now);
+    }
+
+    pub fn push(&mut self, now: Duration, header: Header, path: Path, payload: Arc<Vec<u8>>) {
+        self.measure(now);
+        self.outgoing.push(header.encode(path, payload.len()), payload);
+    }
+
+    /// Returns the peer's next frame, if all of it has arrived.
+    pub fn take(&mut self, now: Duration) -> Option<Frame> {
+        self.measure(now);
+        let frame = self.incoming.take()?;
+        self.granted = self.granted.max(self.incoming.taken + self.standing_bytes);
+        Some(frame)
+    }
+
+    pub fn grant(&mut self, now: Duration, bytes: u64) {
+        self.measure(now);
+        self.granted += bytes;
+        // The small frame that ends a round should not have to ask again.
+        if bytes > 0 && self.granted >= self.wanted {
+            self.granted += self.standing_bytes.min(self.acknowledge_bytes);
+        }
+    }
+
+    /// Reads all that the connection has. After an error the connection must be replaced.
+    pub fn read(&mut self, now: Duration, wire: &mut impl Wire) -> io::Result<()> {
+        self.measure(now);
+        let carried_before = self.carried_bytes();
+        let result = loop {
+            let needs_reply = match self.incoming.read(wire) {
+                Ok(Reading::Bytes) => true,
+                Ok(Reading::Header(segment)) if self.is_possible(segment) => self.heed(segment),
+                Ok(Reading::Header(_)) => break Err(io::Error::other("a segment contradicts what was sent")),
+                Ok(Reading::Nothing) => break Ok(()),
+                Err(error) => break Err(error),
+            };
+            (self.heard_at, self.unanswered_since, self.is_pinging) = (now, None, false);
+            if needs_reply {
+                self.reply_due_at.get_or_insert(now + self.timers.reply_delay());
+            }
+        };
+        if self.carried_bytes() != carried_before {
+            self.useless_connections = None;
+        }
+        self.update_timers(now);
+        result
+    }
+
+    fn is_possible(&self, segment: Segment) -> bool {
+        segment.received <= self.outgoing.queued
+            && segment.offset + u64::from(segment.length) <= self.granted.min(segment.queued)
+    }
+
+    /// Returns whether the segment needs a reply.
+    fn heed(&mut self, segment: Segment) -> bool {
+        if segment.received > self.outgoing.acknowledged {
+            self.unacknowledged_since = None;
+        }
+        self.outgoing.acknowledge(segment.received, segment.granted);
+        self.wanted = self.wanted.max(segment.queued);
+        segment.is_ping || segment.length > 0
+    }
+
+    /// Writes all that is due and has credit. Returns false if the connection would not take all of that.
+    /// After an error the connection must be replaced.
+    pub fn write(&mut self, now: Duration, wire: &mut impl Wire) -> io::Result<bool> {
+        self.measure(now);
+        let is_complete = loop {
+            if unless_blocked(wire.flush().map(|()| 1))?.is_none() {
+                break false;
+            }
+            if !self.outgoing.is_within_segment() && !self.begin_segment(now) {
+                break true;
+            }
+            if !self.outgoing.write(wire)? {
+                break false;
+            }
+        };
+        self.update_timers(now);
+        Ok(is_complete)
+    }
+
+    /// Returns false if there is nothing to say.
+    fn begin_segment(&mut self, now: Duration) -> bool {
+        let segment = Segment {
+            offset: self.outgoing.sent,
+            queued: self.outgoing.queued,
+            received: self.incoming.received,
+            granted: self.granted,
+            length: self.outgoing.next_length(),
+            is_ping: self.told.is_none() || now >= self.spoke_at + self.timers.ping_interval(),
+        };
+        let is_due = self.reply_due_at.is_some_and(|due_at| now >= due_at);
+        if segment.length == 0 && !segment.is_ping && !is_due && !self.is_peer_held_up(segment) {
+            return false;
+        }
+        self.outgoing.begin(segment);
+        (self.told, self.spoke_at, self.reply_due_at) = (Some((segment, self.incoming.completed)), now, None);
+        self.is_pinging |= segment.is_ping;
+        true
+    }
+
+    /// Returns whether the peer may be unable to go on until it hears the news in `segment`.
+    fn is_peer_held_up(&self, segment: Segment) -> bool {
+        let Some((told, completed)) = self.told else { return true };
+        let has_credit_for_it = told.granted < segment.granted.min(self.wanted);
+        let needs_its_credit = told.queued <= self.outgoing.limit && self.outgoing.limit < segment.queued;
+        // The peer frees a frame only when all of it is acknowledged.
+        let to_acknowledge = (segment.received - told.received).max(self.incoming.completed - completed);
+        has_credit_for_it || needs_its_credit || to_acknowledge >= self.acknowledge_bytes
+    }
+
+    fn update_timers(&mut self, now: Duration) {
+        let keep_if = |is_running: bool, since: Option<Duration>| is_running.then(|| since.unwrap_or(now));
+        let is_unacknowledged = self.outgoing.sent > self.outgoing.acknowledged;
+        let is_arriving = self.demand().in_flight_bytes > 0;
+        self.unacknowledged_since = keep_if(is_unacknowledged, self.unacknowledged_since);
+        self.unanswered_since =
+            keep_if(is_unacknowledged || is_arriving || self.is_pinging, self.unanswered_since);
+        if !is_arriving && self.outgoing.in_flight_bytes() == 0 {
+            self.useless_connections = None;
+        }
+    }
+
+    /// Counts the time since the last call by the state that the link has been in since then.
+    fn measure(&mut self, now: Duration) {
+        let elapsed = now.saturating_sub(self.measured_at);
+        self.measured_at += elapsed;
+        if self.demand().in_flight_bytes > 0 {
+            self.from_peer += elapsed;
+        }
+        // A peer delays the acknowledgement of a few bytes on purpose, so those count only once it is overdue.
+        if self.outgoing.in_flight_bytes() > 2 * self.acknowledge_bytes {
+            self.to_peer += elapsed;
+        } else if let Some(since) = self.unacknowledged_since {
+            self.to_peer += now.saturating_sub(since + self.timers.reply_delay() * 5 / 2).min(elapsed);
+        }
+    }
+
+    fn carried_bytes(&self) -> u64 {
+        self.incoming.received + self.outgoing.acknowledged
+    }
+}
+
+/// What a link's owner needs to know of it.
+impl Link {
+    pub fn has_frame(&self) -> bool {
+        self.incoming.has_frame()
+    }
+
+    /// Returns the bytes of the frames that are not yet wholly acknowledged.
+    pub fn kept_bytes(&self) -> u64 {
+        self.outgoing.kept_bytes()
+    }
+
+    /// Returns the bytes that the present connection has not taken yet.
+    pub fn unsent_bytes(&self) -> u64 {
+        self.outgoing.queued - self.outgoing.sent
+    }
+
+    pub fn demand(&self) -> Demand {
+        Demand {
+            in_flight_bytes: self.granted.min(self.wanted).saturating_sub(self.incoming.received),
+            held_bytes: self.incoming.received - self.incoming.taken,
+            ungranted_bytes: self.wanted.saturating_sub(self.granted),
+        }
+    }
+
+    /// Returns whether more than a few bytes are waiting to cross, in either direction.
+    pub fn is_busy(&self) -> bool {
+        let outgoing = self.outgoing.queued - self.outgoing.acknowledged;
+        self.wanted > self.incoming.received || outgoing > self.acknowledge_bytes
+    }
+
+    /// Returns for how long this connection has owed an answer and given no byte.
+    pub fn unanswered_for(&self, now: Duration) -> Duration {
+        self.unanswered_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
+    /// Returns whether new connections have failed to help for the whole failure timeout.
+    pub fn is_unreachable(&self, now: Duration) -> bool {
+        let is_overdue = |since: Duration| now > since + self.timers.failure_timeout;
+        is_overdue(self.heard_at)
+            || self
+                .useless_connections
+                .is_some_and(|(count, since)| count > MOST_USELESS_CONNECTIONS && is_overdue(since))
+    }
+
+    /// Returns the traffic to the peer and from it, so far.
+    pub fn transit(&mut self, now: Duration) -> [Transit; 2] {
+        self.measure(now);
+        [(self.outgoing.acknowledged, self.to_peer), (self.incoming.received, self.from_peer)]
+            .map(|(bytes, time)| Transit { bytes, micros: time.as_micros() as u64 })
+    }
+}
+
+/// Returns `None` if the call should be tried later. A call that moves no bytes means that the peer has closed.
+pub(crate) fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
+    match result {
+        Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
+        Ok(bytes) => Ok(Some(bytes)),
+        Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => Ok(None),
+        Err(error) => Err(error),
+    }
+}

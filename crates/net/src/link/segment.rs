@@ -1,0 +1,41 @@
+//! The unit in which a link's bytes cross a connection.
+
+/// The header of a segment. It is followed by `length` bytes of the sender's stream.
+///
+/// Every field but the last two is an offset in one of the link's two streams. Each header repeats all that
+/// its sender knows, so a header that is lost with its connection never needs to be sent again.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Segment {
+    /// Where the bytes that follow belong in the sender's stream.
+    pub offset: u64,
+    /// The end of all that the sender has queued, which tells the peer how much credit it wants.
+    pub queued: u64,
+    /// The sender acknowledges the peer's stream up to here.
+    pub received: u64,
+    /// The peer may send its stream up to here.
+    pub granted: u64,
+    pub length: u32,
+    /// A ping asks for a segment in reply, although it has no bytes to acknowledge.
+    pub is_ping: bool,
+}
+
+pub(super) const SEGMENT_HEADER_BYTES: usize = 37;
+
+impl Segment {
+    pub fn encode(self) -> [u8; SEGMENT_HEADER_BYTES] {
+        let mut bytes = [self.is_ping.into(); SEGMENT_HEADER_BYTES];
+        let offsets = [self.offset, self.queued, self.received, self.granted];
+        for (place, offset) in bytes.as_chunks_mut().0.iter_mut().zip(offsets) {
+            *place = offset.to_le_bytes();
+        }
+        bytes[32..36].copy_from_slice(&self.length.to_le_bytes());
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8; SEGMENT_HEADER_BYTES]) -> Segment {
+        let [offset, queued, received, granted] =
+            std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        let length = u32::from_le_bytes(bytes[32..36].try_into().expect("4 bytes"));
+        Segment { offset, queued, received, granted, length, is_ping: bytes[36] != 0 }
+    }
+}

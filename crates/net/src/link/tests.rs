@@ -1,0 +1,219 @@
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use fastrand::Rng;
+use lockstep_protocol::{Attempt, Rank};
+
+use super::*;
+use crate::Kind;
+
+const TIMERS: Timers = Timers { failure_timeout: Duration::from_secs(5) };
+const MILLISECOND: Duration = Duration::from_millis(1);
+const HEADER: Header = Header { kind: Kind::Data, attempt: Attempt(1), round: 0, sequence: 0, messages: 0 };
+const PATH: Path = Path { from: Rank(0), to: Rank(1) };
+
+type Pipe = Rc<RefCell<VecDeque<u8>>>;
+
+/// One end of a connection in memory, which moves only so many more bytes before it blocks.
+struct End {
+    from_peer: Pipe,
+    to_peer: Pipe,
+    allowance: usize,
+}
+
+fn connection() -> [End; 2] {
+    let (there, back) = (Pipe::default(), Pipe::default());
+    let end =
+        |from: &Pipe, to: &Pipe| End { from_peer: from.clone(), to_peer: to.clone(), allowance: usize::MAX };
+    [end(&back, &there), end(&there, &back)]
+}
+
+impl End {
+    fn spend(&mut self, wanted: usize) -> io::Result<usize> {
+        let bytes = wanted.min(self.allowance);
+        self.allowance -= bytes;
+        if bytes == 0 { Err(ErrorKind::WouldBlock.into()) } else { Ok(bytes) }
+    }
+}
+
+impl Wire for End {
+    fn read_onto(&mut self, buffer: &mut Vec<u8>, most_bytes: usize) -> io::Result<usize> {
+        let waiting = self.from_peer.borrow().len();
+        let bytes = self.spend(most_bytes.min(waiting))?;
+        buffer.extend(self.from_peer.borrow_mut().drain(..bytes));
+        Ok(bytes)
+    }
+
+    fn is_ahead(&self) -> bool {
+        false
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        let bytes = self.spend(slices.iter().map(|slice| slice.len()).sum())?;
+        let mut left = bytes;
+        for slice in slices {
+            self.to_peer.borrow_mut().extend(&slice[..left.min(slice.len())]);
+            left = left.saturating_sub(slice.len());
+        }
+        Ok(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn link() -> Link {
+    Link::new(TIMERS, 4 << 10, 16 << 10, Duration::ZERO)
+}
+
+fn exchange(links: &mut [Link; 2], ends: &mut [End; 2], now: Duration) {
+    for (link, end) in links.iter_mut().zip(ends) {
+        link.read(now, end).unwrap();
+        link.write(now, end).unwrap();
+    }
+}
+
+#[test]
+fn frames_arrive_once_and_in_order_wherever_connections_are_cut() {
+    let mut cuts_within_a_frame = 0;
+    for seed in 0..150 {
+        let mut rng = Rng::with_seed(seed);
+        let size = |rng: &mut Rng| 1 << rng.u32(0..18);
+        let (mut links, mut ends, mut now) = ([link(), link()], connection(), Duration::ZERO);
+        // An end that has not heard of the newest connection goes on using the one before.
+        let mut next_ends = [None, None];
+        let (mut due, mut to_push) = ([VecDeque::new(), VecDeque::new()], 40);
+        while to_push > 0 || due.iter().any(|frames| !frames.is_empty()) {
+            now += MILLISECOND;
+            assert!(now < Duration::from_secs(600), "seed {seed} makes no progress");
+            let side = rng.usize(..2);
+            let (link, end) = (&mut links[side], &mut ends[side]);
+            end.allowance = size(&mut rng);
+            match rng.u32(..100) {
+                0..5 if to_push > 0 => {
+                    let mut payload = vec![0; rng.usize(..size(&mut rng.clone()))];
+                    rng.fill(&mut payload);
+                    let header = Header { sequence: to_push, ..HEADER };
+                    link.push(now, header, PATH, Arc::new(payload.clone()));
+                    due[1 - side].push_back(Frame { header, path: PATH, payload });
+                    to_push -= 1;
+                }
+                5 => next_ends = connection().map(Some),
+                6..16 if next_ends[side].is_some() => {
+                    cuts_within_a_frame += u32::from(link.incoming.received > link.incoming.completed);
+                    *end = next_ends[side].take().unwrap();
+                    link.reconnect(now);
+                }
+                16..26 => link.grant(now, link.demand().ungranted_bytes.min(size(&mut rng) as u64)),
+                26..36 => link.take(now).into_iter().for_each(|frame| {
+                    assert!(due[side].pop_front() == Some(frame), "seed {seed} gave a wrong frame");
+                }),
+                36..68 => link.read(now, end).unwrap(),
+                _ => drop(link.write(now, end).unwrap()),
+            }
+        }
+        assert!(links.iter_mut().all(|link| link.take(now).is_none()), "seed {seed} gave an extra frame");
+    }
+    assert!(cuts_within_a_frame > 500, "only {cuts_within_a_frame} cuts fell within a frame");
+}
+
+#[test]
+fn a_sender_keeps_a_frame_until_it_is_acknowledged_and_sends_no_more_than_it_is_granted() {
+    let (mut links, mut ends, now) = ([link(), link()], connection(), Duration::ZERO);
+    links[0].push(now, HEADER, PATH, Arc::new(vec![1; 1 << 20]));
+    (0..5).for_each(|_| exchange(&mut links, &mut ends, now));
+    assert_eq!(links[1].demand().held_bytes, 4 << 10);
+    links[1].grant(now, 100_000);
+    (0..5).for_each(|_| exchange(&mut links, &mut ends, now));
+    assert_eq!(links[1].demand().held_bytes, (4 << 10) + 100_000);
+    assert!(links[0].kept_bytes() > 1 << 20);
+
+    links[1].grant(now, links[1].demand().ungranted_bytes);
+    (0..5).for_each(|_| exchange(&mut links, &mut ends, now));
+    assert!(links[1].has_frame() && links[0].kept_bytes() == 0);
+}
+
+#[test]
+fn a_group_of_links_is_granted_no_more_than_its_budget() {
+    let budget = Budget::between_machines(99, 8, 32 << 20);
+    let (mut group, wanting) = (Demand::default(), Demand { ungranted_bytes: 1 << 30, ..Demand::default() });
+    let grants: Vec<u64> = (0..99).map(|_| budget.grant(&mut group, wanting, true)).collect();
+    assert_eq!(grants.iter().sum::<u64>() * 8, 16 << 20);
+    assert_eq!(grants.iter().filter(|&&bytes| bytes > 0).count(), 8);
+
+    let full = Demand { held_bytes: 32 << 20, ..Demand::default() };
+    assert_eq!(budget.grant(&mut full.clone(), wanting, false), 0);
+    assert!(budget.grant(&mut full.clone(), wanting, true) > 0);
+}
+
+#[test]
+fn an_idle_link_is_never_in_doubt_but_one_that_loses_either_direction_soon_is() {
+    for lost in 0..2 {
+        let (mut links, mut ends, mut now) = ([link(), link()], connection(), Duration::ZERO);
+        let silence = |links: &[Link; 2], now| links[0].unanswered_for(now).max(links[1].unanswered_for(now));
+        while now < 3 * TIMERS.failure_timeout {
+            now += TIMERS.reply_delay();
+            exchange(&mut links, &mut ends, now);
+            assert!(silence(&links, now) < TIMERS.stall_timeout());
+            assert!(!links.iter().any(|link| link.is_unreachable(now)));
+        }
+        ends[lost].to_peer = Pipe::default();
+        let cut_at = now;
+        while silence(&links, now) <= TIMERS.stall_timeout() {
+            now += TIMERS.reply_delay();
+            exchange(&mut links, &mut ends, now);
+            assert!(now - cut_at < TIMERS.failure_timeout / 3);
+        }
+    }
+}
+
+#[test]
+fn a_path_that_carries_only_small_packets_is_given_up_although_each_connection_answers() {
+    let (mut links, mut now) = ([link(), link()], Duration::ZERO);
+    links[0].push(now, HEADER, PATH, Arc::new(vec![1; 2000]));
+    while !links.iter().any(|link| link.is_unreachable(now)) {
+        assert!(now < 2 * TIMERS.failure_timeout);
+        now += TIMERS.stall_timeout();
+        let mut ends = connection();
+        links.iter_mut().for_each(|link| link.reconnect(now));
+        links[0].write(now, &mut ends[0]).unwrap();
+        ends[0].to_peer.borrow_mut().truncate(segment::SEGMENT_HEADER_BYTES);
+        ends[0].to_peer = Pipe::default();
+        (0..2).for_each(|_| exchange(&mut links, &mut ends, now));
+    }
+    assert!(now > TIMERS.failure_timeout);
+}
+
+#[test]
+fn a_segment_that_leaves_a_gap_or_exceeds_its_credit_ends_the_connection() {
+    let sound = Segment { queued: 1 << 20, length: 100, ..Segment::default() };
+    let segments = [
+        sound,
+        Segment { offset: 1, ..sound },
+        Segment { length: 5000, ..sound },
+        Segment { received: 1, ..sound },
+    ];
+    let is_accepted = |segment: Segment| {
+        let [mut near, far] = connection();
+        far.to_peer.borrow_mut().extend(segment.encode());
+        link().read(Duration::ZERO, &mut near).is_ok()
+    };
+    assert_eq!(segments.map(is_accepted), [true, false, false, false]);
+}
+
+#[test]
+fn a_frame_takes_memory_as_its_bytes_arrive_whatever_length_it_announces() {
+    let ([mut near, far], mut link, bytes) = (connection(), link(), (16 << 20) + 9);
+    let length = (crate::frame::HEADER_BYTES + bytes) as u32;
+    far.to_peer.borrow_mut().extend(Segment { queued: u64::MAX, length, ..Segment::default() }.encode());
+    far.to_peer.borrow_mut().extend(HEADER.encode(PATH, u32::MAX as usize));
+    far.to_peer.borrow_mut().extend(vec![7; bytes]);
+    link.grant(Duration::ZERO, length.into());
+    while !far.to_peer.borrow().is_empty() {
+        link.read(Duration::ZERO, &mut near).unwrap();
+    }
+    assert_eq!(link.demand().held_bytes, u64::from(length));
+    assert!(link.incoming.reserved_bytes() <= 32 << 20);
+}

@@ -1,0 +1,124 @@
+//! One TCP connection of a link.
+//!
+//! Damage on the way must never reach the link, which acknowledges whatever it reads. TLS sees to that where it is on.
+//! Where it is off and the bytes leave the machine, they travel in records with a checksum, because TCP's own 16 bits
+//! miss too much at these volumes.
+
+use std::io::{self, ErrorKind, IoSlice, Write};
+use std::net::TcpStream;
+use std::os::fd::AsRawFd;
+
+use lockstep_security::Stream;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::link::Wire;
+
+/// A record begins with the length of its content and a checksum, whose seed is the record's number.
+const RECORD_HEADER_BYTES: usize = 12;
+pub(super) const MOST_RECORD_BYTES: usize = 64 << 10;
+
+pub(super) struct Connection {
+    stream: Stream,
+    records: Option<Box<Records>>,
+}
+
+#[derive(Default)]
+struct Records {
+    content_bytes: usize,
+    written: u64,
+    unsent: Vec<u8>,
+    verified: u64,
+    /// This begins with a record, of which `unread` has been verified and not yet been read.
+    received: Vec<u8>,
+    unread: std::ops::Range<usize>,
+}
+
+impl Connection {
+    /// The connection buffers about `buffer_bytes` in each direction.
+    pub fn new(stream: Stream, buffer_bytes: usize) -> io::Result<Connection> {
+        stream.socket().set_nonblocking(true)?;
+        let records = Records { content_bytes: buffer_bytes.min(MOST_RECORD_BYTES), ..Records::default() };
+        let records = stream.is_unprotected().then(|| Box::new(records));
+        Ok(Connection { stream: stream.with_buffers(buffer_bytes), records })
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        self.stream.socket()
+    }
+
+    /// Returns whether the kernel has bytes that the other end's kernel has not acknowledged. If so, silence is the
+    /// network's doing. If not, it is more likely that the peer is waiting for a core.
+    pub fn is_path_suspect(&self) -> bool {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the descriptor is an open socket, and this request writes one int to the address that it is given.
+        let result = unsafe { libc::ioctl(self.socket().as_raw_fd(), libc::TIOCOUTQ, &mut bytes) };
+        result != 0 || bytes > 0
+    }
+}
+
+impl Wire for Connection {
+    fn read_onto(&mut self, buffer: &mut Vec<u8>, most_bytes: usize) -> io::Result<usize> {
+        let Some(records) = &mut self.records else { return self.stream.read_onto(buffer, most_bytes) };
+        while records.unread.is_empty() {
+            records.received.drain(..std::mem::take(&mut records.unread).end);
+            let wanted = records.verify_next()?;
+            if wanted > 0 && self.stream.read_onto(&mut records.received, wanted)? == 0 {
+                return Ok(0);
+            }
+        }
+        let bytes = records.unread.len().min(most_bytes);
+        buffer.extend_from_slice(&records.received[records.unread.start..][..bytes]);
+        records.unread.start += bytes;
+        Ok(bytes)
+    }
+
+    fn is_ahead(&self) -> bool {
+        self.stream.is_ahead() || self.records.as_ref().is_some_and(|records| !records.unread.is_empty())
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.flush()?;
+        let Some(records) = &mut self.records else { return (&self.stream).write_vectored(slices) };
+        let (record, most_bytes) = (&mut records.unsent, RECORD_HEADER_BYTES + records.content_bytes);
+        record.resize(RECORD_HEADER_BYTES, 0);
+        for slice in slices {
+            record.extend_from_slice(&slice[..slice.len().min(most_bytes - record.len())]);
+        }
+        let (header, content) = record.split_at_mut(RECORD_HEADER_BYTES);
+        header[..4].copy_from_slice(&(content.len() as u32).to_le_bytes());
+        header[4..].copy_from_slice(&xxh3_64_with_seed(content, records.written).to_le_bytes());
+        records.written += 1;
+        Ok(content.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let Some(records) = &mut self.records else { return (&self.stream).flush() };
+        while !records.unsent.is_empty() {
+            let written = (&self.stream).write(&records.unsent)?;
+            records.unsent.drain(..written);
+        }
+        Ok(())
+    }
+}
+
+impl Records {
+    /// Makes the first record readable if all of it is here. Otherwise returns how many more bytes to read, which
+    /// reach to the end of the header after it.
+    fn verify_next(&mut self) -> io::Result<usize> {
+        let Some((header, rest)) = self.received.split_first_chunk::<RECORD_HEADER_BYTES>() else {
+            return Ok(RECORD_HEADER_BYTES - self.received.len());
+        };
+        let damaged = || io::Error::new(ErrorKind::InvalidData, "a record was damaged on its way");
+        let length = u32::from_le_bytes(header[..4].try_into().expect("4 bytes")) as usize;
+        if !(1..=MOST_RECORD_BYTES).contains(&length) {
+            return Err(damaged());
+        }
+        let Some(content) = rest.get(..length) else { return Ok(length + RECORD_HEADER_BYTES - rest.len()) };
+        if header[4..] != xxh3_64_with_seed(content, self.verified).to_le_bytes() {
+            return Err(damaged());
+        }
+        self.verified += 1;
+        self.unread = RECORD_HEADER_BYTES..RECORD_HEADER_BYTES + length;
+        Ok(0)
+    }
+}
