@@ -30,6 +30,8 @@ pub struct Demand {
     pub in_flight_bytes: u64,
     pub held_bytes: u64,
     pub ungranted_bytes: u64,
+    /// The part of those that the next frame needs. It is 0 while a whole frame waits to be taken.
+    pub next_frame_bytes: u64,
 }
 
 impl Budget {
@@ -58,16 +60,18 @@ impl Budget {
 
     /// Returns how much more to grant one `link`, and adds that to the `group`, which is the sum of all its links.
     ///
-    /// A link `is_starved` if the member is waiting for a frame from it. Such a link is granted room even when the
-    /// buffer is full, because the buffer may be full of frames that cannot be taken until this one has been.
+    /// A link `is_starved` if the member is waiting for a frame from it. Such a link is granted the rest of that
+    /// frame even when the buffer is full, because the buffer may be full of frames that cannot be taken until this one
+    /// has been.
     pub fn grant(&self, group: &mut Demand, link: Demand, is_starved: bool) -> u64 {
-        let mut room = (self.in_flight_bytes.saturating_sub(group.in_flight_bytes))
-            .min(self.link_in_flight_bytes.saturating_sub(link.in_flight_bytes));
-        if !is_starved {
-            room = room.min(self.buffer_bytes.saturating_sub(group.held_bytes + group.in_flight_bytes));
-        }
-        let bytes = if room >= link.ungranted_bytes.min(LEAST_GRANT_BYTES) { room } else { 0 };
-        let bytes = bytes.min(link.ungranted_bytes);
+        let needed = if is_starved { link.next_frame_bytes } else { 0 };
+        let free = self.buffer_bytes.saturating_sub(group.held_bytes + group.in_flight_bytes);
+        let bytes = (self.in_flight_bytes.saturating_sub(group.in_flight_bytes))
+            .min(self.link_in_flight_bytes.saturating_sub(link.in_flight_bytes))
+            .min(free.max(needed))
+            .min(link.ungranted_bytes);
+        let is_worthwhile = bytes >= link.ungranted_bytes.min(LEAST_GRANT_BYTES).min(self.in_flight_bytes / 2);
+        let bytes = if is_worthwhile || (1..=bytes).contains(&needed) { bytes } else { 0 };
         group.in_flight_bytes += bytes;
         bytes
     }
@@ -79,6 +83,7 @@ impl std::iter::Sum for Demand {
             in_flight_bytes: sum.in_flight_bytes + link.in_flight_bytes,
             held_bytes: sum.held_bytes + link.held_bytes,
             ungranted_bytes: sum.ungranted_bytes.saturating_add(link.ungranted_bytes),
+            next_frame_bytes: sum.next_frame_bytes + link.next_frame_bytes,
         })
     }
 }

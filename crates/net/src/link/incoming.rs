@@ -59,6 +59,12 @@ impl Incoming {
         !self.frames.is_empty()
     }
 
+    /// Returns the offset up to which the stream is known to be needed before a frame can be taken.
+    pub fn needed(&self) -> u64 {
+        let length = self.begun.as_ref().map_or(0, |(_, length)| *length);
+        if self.has_frame() { self.received } else { self.completed + (HEADER_BYTES + length) as u64 }
+    }
+
     pub fn take(&mut self) -> Option<Frame> {
         let frame = self.frames.pop_front()?;
         self.taken += (HEADER_BYTES + frame.payload.len()) as u64;

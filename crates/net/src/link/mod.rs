@@ -299,6 +299,7 @@ impl Link {
             in_flight_bytes: self.granted.min(self.wanted).saturating_sub(self.incoming.received),
             held_bytes: self.incoming.received - self.incoming.taken,
             ungranted_bytes: self.wanted.saturating_sub(self.granted),
+            next_frame_bytes: self.wanted.min(self.incoming.needed()).saturating_sub(self.granted),
         }
     }
 

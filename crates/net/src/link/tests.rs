@@ -145,7 +145,30 @@ fn a_group_of_links_is_granted_no_more_than_its_budget() {
 
     let full = Demand { held_bytes: 32 << 20, ..Demand::default() };
     assert_eq!(budget.grant(&mut full.clone(), wanting, false), 0);
-    assert!(budget.grant(&mut full.clone(), wanting, true) > 0);
+    assert!(budget.grant(&mut full.clone(), Demand { next_frame_bytes: 1, ..wanting }, true) > 0);
+}
+
+#[test]
+fn a_member_that_takes_no_frames_holds_its_buffer_and_a_frame_for_each_link_at_most() {
+    const LINKS: usize = 32;
+    const FRAME_BYTES: u64 = 20_000;
+    const BUFFER_BYTES: u64 = 2 << 20;
+    let (budget, now) = (Budget::within_machine(LINKS, BUFFER_BYTES), Duration::ZERO);
+    let mut pairs: Vec<_> = (0..LINKS).map(|_| ([link(), link()], connection())).collect();
+    let payload = Arc::new(vec![1; FRAME_BYTES as usize]);
+    for (links, _) in &mut pairs {
+        (0..20).for_each(|_| links[0].push(now, HEADER, PATH, payload.clone()));
+    }
+    let mut group = Demand::default();
+    for _ in 0..20 {
+        pairs.iter_mut().for_each(|(links, ends)| exchange(links, ends, now));
+        group = pairs.iter().map(|([_, link], _)| link.demand()).sum();
+        for ([_, link], _) in &mut pairs {
+            link.grant(now, budget.grant(&mut group, link.demand(), !link.has_frame()));
+        }
+    }
+    assert!(pairs.iter().all(|([_, link], _)| link.has_frame()));
+    assert!(group.held_bytes <= BUFFER_BYTES + LINKS as u64 * 2 * FRAME_BYTES, "{group:?}");
 }
 
 #[test]
