@@ -17,6 +17,7 @@ use lockstep_protocol::{Call, PeerHello, Rank};
 use lockstep_security::{Connection, Handshake, Stream};
 use parking_lot::Mutex;
 
+use crate::Dialler;
 use crate::mesh::Shared;
 
 /// Few, since a thousand members may share a machine, and each call takes a thread at its other end too.
@@ -27,14 +28,9 @@ const MOST_REDIALS: usize = 8;
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const WELCOME: u8 = b'L';
 
-/// Each member dials about half of its neighbours, so that none has all the work.
-pub(crate) fn dials_first(from: Rank, to: Rank) -> bool {
-    (from < to) == (from.0 ^ to.0).count_ones().is_multiple_of(2)
-}
-
 /// Returns when all of this member's calls are answered, or the attempt is over.
 pub(crate) fn dial_all(mesh: &Shared) {
-    let peers = mesh.unlinked().filter(|&peer| dials_first(mesh.options.rank, peer));
+    let peers = mesh.unlinked().filter(|&peer| Dialler::new(mesh.options.rank, peer).dials_first());
     let queue: Mutex<VecDeque<_>> = Mutex::new(peers.map(|peer| (peer, FIRST_PAUSE)).collect());
     let (timeout, has_moved) = (mesh.options.failure_timeout, AtomicBool::new(false));
     let next = || queue.lock().pop_front().filter(|_| mesh.is_wanted());
@@ -122,7 +118,7 @@ fn connect(mesh: &Shared, to: Rank, timeout: Duration) -> io::Result<Connection>
 fn dial(mesh: &Shared, index: usize, timeout: Duration) -> io::Result<()> {
     let peer = &mesh.transport.peers[index];
     let connection = connect(mesh, peer.rank, timeout)?;
-    let number = peer.next_number();
+    let number = peer.dialler.lock().next_number();
     let stream = connection.call(&mesh.options.identity, hello(mesh, peer.rank, number), timeout)?;
     await_welcome(&stream)?;
     // The old connection may have recovered meanwhile, or the peer may have made a new one.
@@ -144,7 +140,7 @@ pub(crate) fn answer(mesh: &Shared, call: Call, socket: TcpStream) -> io::Result
     } else if !options.is_ready {
         // The socket closes as this process becomes the other program, and so the peer calls that at once.
         mesh.interrupt.wait(options.failure_timeout);
-    } else if mesh.is_wanted() && mesh.transport.peers[index].would_accept(number) {
+    } else if mesh.is_wanted() && mesh.transport.peers[index].dialler.lock().would_accept(number) {
         let stream = Stream::answer(&options.identity, call, socket, options.failure_timeout)?;
         welcome(&stream)?;
         await_welcome(&stream)?;

@@ -24,7 +24,7 @@ use lockstep_protocol::Rank;
 pub use barrier::{Arrival, Barrier};
 pub use frame::{Frame, Header, Kind, Path};
 pub use interrupt::Interrupt;
-pub use link::{Budget, Demand, Link, Timers, Wire};
+pub use link::{Budget, Demand, Dialler, Link, Timers, Wire};
 pub use mesh::{Mesh, MeshOptions};
 pub use round::{Cost, Crossing, Round};
 pub use routes::{Leg, Routes};

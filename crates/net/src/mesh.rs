@@ -87,7 +87,7 @@ impl Mesh {
             Neighbour { rank, leg, is_awaited: AtomicBool::new(false) }
         };
         let is_local = |rank: Rank| options.machines[rank.index()] == options.machines[own.index()];
-        let peer = |rank| Peer::new(rank, !is_local(rank), connect::dials_first(own, rank));
+        let peer = |rank| Peer::new(own, rank, !is_local(rank));
         let interrupt = Interrupt::new()?;
         let transport = Transport::new(
             routes.neighbours(own).map(peer).collect(),

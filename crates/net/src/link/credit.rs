@@ -70,7 +70,8 @@ impl Budget {
             .min(self.link_in_flight_bytes.saturating_sub(link.in_flight_bytes))
             .min(free.max(needed))
             .min(link.ungranted_bytes);
-        let is_worthwhile = bytes >= link.ungranted_bytes.min(LEAST_GRANT_BYTES).min(self.in_flight_bytes / 2);
+        let is_worthwhile =
+            bytes >= link.ungranted_bytes.min(LEAST_GRANT_BYTES).min(self.in_flight_bytes / 2);
         let bytes = if is_worthwhile || (1..=bytes).contains(&needed) { bytes } else { 0 };
         group.in_flight_bytes += bytes;
         bytes

@@ -12,6 +12,7 @@
 //! wait behind data that nobody wants yet, and silence on a connection means that it, or the peer, has stopped.
 
 mod credit;
+mod dialler;
 mod incoming;
 mod outgoing;
 mod segment;
@@ -25,6 +26,7 @@ use std::time::Duration;
 use lockstep_protocol::Transit;
 
 pub use self::credit::{Budget, Demand};
+pub use self::dialler::Dialler;
 use self::incoming::{Incoming, Reading};
 use self::outgoing::Outgoing;
 use self::segment::Segment;
@@ -312,6 +314,19 @@ impl Link {
     /// Returns for how long this connection has owed an answer and given no byte.
     pub fn unanswered_for(&self, now: Duration) -> Duration {
         self.unanswered_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
+    /// Returns whether the connection has been silent for so long that it should be replaced. The path is suspect if
+    /// the kernel has bytes that the peer's kernel has not acknowledged. Otherwise the peer may only be too busy to
+    /// answer, and it gets more time, because handshakes would add to its load.
+    pub fn is_in_doubt(&self, now: Duration, is_path_suspect: impl FnOnce() -> bool) -> bool {
+        let (silence, stall_timeout) = (self.unanswered_for(now), self.timers.stall_timeout());
+        silence > stall_timeout * 5 / 2 || (silence > stall_timeout && is_path_suspect())
+    }
+
+    /// Returns when [`Link::write`] will have a ping or an acknowledgement to send, if nothing happens before.
+    pub fn write_due_at(&self) -> Duration {
+        (self.spoke_at + self.timers.ping_interval()).min(self.reply_due_at.unwrap_or(Duration::MAX))
     }
 
     /// Returns whether new connections have failed to help for the whole failure timeout.

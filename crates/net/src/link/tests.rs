@@ -240,3 +240,26 @@ fn a_frame_takes_memory_as_its_bytes_arrive_whatever_length_it_announces() {
     assert_eq!(link.demand().held_bytes, u64::from(length));
     assert!(link.incoming.reserved_bytes() <= 32 << 20);
 }
+
+#[test]
+fn both_ends_keep_the_same_connection_in_whichever_order_their_calls_complete() {
+    let mut ends = [Dialler::new(Rank(0), Rank(1)), Dialler::new(Rank(1), Rank(0))];
+    let mut rng = Rng::with_seed(0);
+    for _ in 0..200 {
+        let mut calls: Vec<u64> = (0..rng.usize(1..5)).map(|_| ends[rng.usize(..2)].next_number()).collect();
+        let kept = ends.each_mut().map(|end| {
+            rng.shuffle(&mut calls);
+            let mut kept = None;
+            for &number in &calls {
+                if end.would_accept(number) {
+                    end.install(number);
+                    kept = Some(number);
+                }
+            }
+            kept
+        });
+        assert!(kept[0].is_some() && kept[0] == kept[1]);
+        assert_eq!(calls.iter().filter(|&&number| Some(number) == kept[0]).count(), 1);
+    }
+    assert!(ends[0].would_accept(u64::MAX) && ends[0].next_number() == u64::MAX);
+}

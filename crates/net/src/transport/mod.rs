@@ -26,7 +26,7 @@ use socket2::SockRef;
 use self::clock::Clock;
 use self::connection::{Connection, MOST_RECORD_BYTES};
 use crate::frame::Path;
-use crate::link::{Budget, Link, Timers, Wire};
+use crate::link::{Budget, Dialler, Link, Timers, Wire};
 use crate::{Frame, Header, Interrupt};
 
 /// What all connections together may hold of ciphertext, in each direction.
@@ -52,15 +52,13 @@ pub(crate) struct Transport {
 pub(crate) struct Peer {
     pub rank: Rank,
     is_remote: bool,
-    /// Of the two ends, this one makes the first connection, and is the first to try to replace one.
-    pub dials_first: bool,
     /// The member sets this while it would take a frame from this peer.
     pub is_read: AtomicBool,
     /// A copy of what others need to know of the state, which they can read without the lock.
     pub summary: Summary,
     state: Mutex<Option<State>>,
-    /// The highest number that either end is known to have given a connection.
-    last_number: AtomicU64,
+    /// A thread that needs both locks takes that of the state first.
+    pub dialler: Mutex<Dialler>,
 }
 
 #[derive(Default)]
@@ -77,13 +75,9 @@ pub(crate) struct Summary {
 /// A link has this from its first connection on.
 struct State {
     link: Link,
-    /// Both ends keep the connection with the highest number, so they agree even if both dial at once.
-    number: u64,
     /// This is `None` after the connection has broken.
     connection: Option<Connection>,
     awaits_room: bool,
-    /// While the connection is in doubt, when to dial next and how long to pause after that.
-    redial: Option<(Duration, Duration)>,
 }
 
 #[derive(Default)]
@@ -95,25 +89,9 @@ struct Poller {
 }
 
 impl Peer {
-    pub fn new(rank: Rank, is_remote: bool, dials_first: bool) -> Peer {
-        let (is_read, summary, state, last_number) = Default::default();
-        Peer { rank, is_remote, dials_first, is_read, summary, state, last_number }
-    }
-
-    /// Returns a number for a connection that this end is about to dial. The two ends never choose the same one.
-    pub fn next_number(&self) -> u64 {
-        let next = |last: u64| last + 1 + u64::from((last % 2 == 1) == self.dials_first);
-        next(
-            self.last_number
-                .fetch_update(Relaxed, Relaxed, |last| Some(next(last)))
-                .expect("it always updates"),
-        )
-    }
-
-    /// Notes the number of a call from the peer, and returns whether that connection would replace the present one.
-    pub fn would_accept(&self, number: u64) -> bool {
-        self.last_number.fetch_max(number, Relaxed);
-        self.state.lock().as_ref().is_none_or(|state| state.number < number)
+    pub fn new(own: Rank, rank: Rank, is_remote: bool) -> Peer {
+        let (is_read, summary, state) = Default::default();
+        Peer { rank, is_remote, is_read, summary, state, dialler: Dialler::new(own, rank).into() }
     }
 }
 
@@ -148,7 +126,7 @@ impl Transport {
         let (peer, links) = (&self.peers[index], self.peers.len());
         let connection = Connection::new(stream, (CIPHERTEXT_BYTES / links).min(MOST_RECORD_BYTES))?;
         let (mut state, now) = (peer.state.lock(), self.clock.now());
-        if state.as_ref().is_some_and(|state| state.number >= number) {
+        if !peer.dialler.lock().would_accept(number) {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
         // A new socket is writable, so this wakes whoever polls, who then uses it.
@@ -167,7 +145,8 @@ impl Transport {
                 Link::new(self.timers, standing_bytes, acknowledge_bytes, now)
             }
         };
-        let new = State { link, number, connection: Some(connection), awaits_room: true, redial: None };
+        peer.dialler.lock().install(number);
+        let new = State { link, connection: Some(connection), awaits_room: true };
         peer.summary.copy(state.insert(new), now);
         Ok(())
     }
@@ -270,33 +249,17 @@ impl Transport {
     /// Sends the pings and acknowledgements that are due, and calls `redial` for each peer whose connection should be
     /// replaced. That returns false if it cannot dial now. This must be called once in each [`Timers::reply_delay`].
     pub fn tick(&self, mut redial: impl FnMut(usize) -> bool) {
-        let stall_timeout = self.timers.stall_timeout();
         for (index, peer) in self.peers.iter().enumerate() {
             self.with_state(index, |state, now| {
                 self.write(index, state, now);
-                if !self.is_in_doubt(state, now) {
-                    return state.redial = None;
-                }
-                let head_start = if peer.dials_first { Duration::ZERO } else { stall_timeout / 2 };
-                let (at, pause) = *state.redial.get_or_insert((now + head_start, stall_timeout));
-                if now >= at && redial(index) {
-                    state.redial = Some((now + pause, (pause * 2).min(self.timers.failure_timeout / 5)));
-                }
+                peer.dialler.lock().tick(now, self.timers, state.is_in_doubt(now), || redial(index));
             });
         }
     }
 
     /// Returns whether a peer has no connection that is known to work.
     pub fn needs_connection(&self, index: usize) -> bool {
-        self.with_state(index, |state, now| self.is_in_doubt(state, now)).unwrap_or(true)
-    }
-
-    fn is_in_doubt(&self, state: &State, now: Duration) -> bool {
-        let (silence, stall_timeout) = (state.link.unanswered_for(now), self.timers.stall_timeout());
-        // Handshakes would only add to the load of a machine that is too busy to answer, so it gets more time.
-        state.connection.as_ref().is_none_or(|connection| {
-            silence > stall_timeout * 5 / 2 || (silence > stall_timeout && connection.is_path_suspect())
-        })
+        self.with_state(index, |state, now| state.is_in_doubt(now)).unwrap_or(true)
     }
 
     pub fn remote_peers(&self) -> impl Iterator<Item = &Peer> {
@@ -350,6 +313,12 @@ impl Transport {
             let _closes_anyway = epoll::delete(&self.epoll, connection.socket());
             let _closes_anyway = SockRef::from(connection.socket()).set_linger(Some(Duration::ZERO));
         }
+    }
+}
+
+impl State {
+    fn is_in_doubt(&self, now: Duration) -> bool {
+        self.connection.as_ref().is_none_or(|it| self.link.is_in_doubt(now, || it.is_path_suspect()))
     }
 }
 
