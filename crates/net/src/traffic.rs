@@ -167,6 +167,10 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     fn pump(&self, reader: &mut Reader) -> Result<(), E> {
         if !self.take_frames(reader)? {
             self.check_awaited(reader)?;
+            // With many links, frames that are each too small to have been written can fill the buffer.
+            if self.is_full(Leg::Along) || self.is_full(Leg::Across) {
+                self.mesh.transport.flush();
+            }
             reader.waited += self.mesh.transport.poll(self.mesh.tick());
         }
         Ok(self.mesh.interrupt.check()?)

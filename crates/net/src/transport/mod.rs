@@ -170,6 +170,18 @@ impl Transport {
         sent.expect("rounds begin once all links are made");
     }
 
+    /// Writes the small frames that are waiting on their links for more.
+    pub fn flush(&self) {
+        let is_waiting = |index: &usize| self.peers[*index].summary.unsent_bytes.load(Relaxed) > 0;
+        for index in (0..self.peers.len()).filter(is_waiting) {
+            self.with_state(index, |state, now| {
+                if !state.awaits_room {
+                    self.write(index, state, now);
+                }
+            });
+        }
+    }
+
     pub fn take(&self, index: usize) -> Option<Frame> {
         if !self.peers[index].summary.has_frame.load(Relaxed) {
             return None;
