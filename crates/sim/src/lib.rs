@@ -1,4 +1,4 @@
-//! A seeded simulator: the real coordinator, worker, barrier and snapshot votes, in a made-up world.
+//! A seeded simulator: the real coordinator, worker, links, barrier and snapshot votes, in a made-up world.
 //!
 //! A seed decides the clusters, the jobs, every delay and every fault, and replays exactly. Safety is
 //! checked at every write and every reply, and completion at the end.

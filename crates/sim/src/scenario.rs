@@ -45,6 +45,7 @@ pub struct Scenario {
     /// The longest that a member holds a permit for, besides the time that the store takes.
     pub transfer_time: Duration,
     pub stores_are_remote: bool,
+    pub links: LinkPlan,
     pub max_queued_jobs: u32,
     pub max_store_transfers: u32,
     pub store_bytes_per_second: Option<u64>,
@@ -55,7 +56,7 @@ pub struct Scenario {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Theme {
-    /// No faults, so nothing may be redone.
+    /// No faults but those of a [`LinkPlan`], so nothing may be redone.
     Calm,
     /// Any faults, all of which pass.
     Faults,
@@ -67,6 +68,23 @@ pub enum Theme {
     Storm,
     /// See [`Scale::Wide`]. What the cluster asks of the coordinator and the store is bounded.
     Wide,
+}
+
+/// What the connections between members are like. None of this may cost an attempt.
+#[derive(Debug, Default)]
+pub struct LinkPlan {
+    /// Connections stall, are reset and deliver late, at any byte.
+    pub are_faulty: bool,
+    pub splits_writes: bool,
+    /// Most frames must wait for a grant.
+    pub has_scarce_credit: bool,
+}
+
+impl LinkPlan {
+    fn draw(dice: &Dice, theme: Theme) -> LinkPlan {
+        let are_faulty = dice.one_in(if theme == Theme::Calm { 2 } else { 8 });
+        LinkPlan { are_faulty, splits_writes: dice.one_in(4), has_scarce_credit: dice.one_in(4) }
+    }
 }
 
 #[derive(Debug)]
@@ -125,6 +143,7 @@ impl Scenario {
             store_delay: millis(8),
             transfer_time: millis(8),
             stores_are_remote: true,
+            links: LinkPlan::default(),
             max_queued_jobs: 16,
             max_store_transfers: 32,
             store_bytes_per_second: None,
@@ -146,6 +165,7 @@ impl Scenario {
             store_delay: if is_storm { millis(2) } else { dice.pick(&[millis(1), millis(8), millis(40)]) },
             transfer_time: if !is_storm && dice.one_in(5) { seconds(2) } else { millis(1) },
             stores_are_remote: dice.one_in(2),
+            links: if is_storm { LinkPlan::default() } else { LinkPlan::draw(dice, theme) },
             max_queued_jobs: dice.pick(&[1, 8, 8]),
             max_store_transfers: dice.among(1..=3) as u32,
             store_bytes_per_second: dice.one_in(3).then_some(1000),

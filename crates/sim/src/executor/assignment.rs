@@ -1,6 +1,6 @@
 //! An executor's place in one attempt. Once that is abandoned, all its waits are interrupted.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +24,11 @@ pub struct Assignment {
     /// Ascending.
     pub neighbours: Vec<Neighbour>,
     pub rounds: Cell<u32>,
+    /// While a round waits, it polls the links in place of the background thread.
+    pub is_in_round: Cell<bool>,
+    /// The neighbours that the background thread is to dial again.
+    pub redials: RefCell<Vec<Rank>>,
+    pub is_saving_checkpoint: Cell<bool>,
     is_abandoned: Cell<bool>,
 }
 
@@ -46,6 +51,9 @@ impl Assignment {
             routes,
             neighbours,
             rounds: Cell::new(0),
+            is_in_round: Cell::new(false),
+            redials: RefCell::default(),
+            is_saving_checkpoint: Cell::new(false),
             is_abandoned: Cell::new(false),
         }
     }

@@ -1,34 +1,56 @@
-//! Making and keeping links to the neighbours that the real [`Routes`] name.
+//! Runs the real [`Link`], [`Dialler`] and [`Budget`] for each neighbour that the real [`Routes`] name.
+//!
+//! This file stands for `connect.rs` and `transport` of `lockstep-net`. Unlike them it does not tick all the time, but
+//! only when a link has something due, or else ticks would take most of a run's time.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_net::{Header, Leg, Routes};
-use lockstep_protocol::{PartitionId, PeerHello, Rank, Trouble};
+use lockstep_net::{Budget, Dialler, Frame, Header, Leg, Link, Path, Routes, Timers};
+use lockstep_protocol::{PeerHello, Rank, Trouble};
 
+use super::connection::Connection;
 use super::{Assignment, Error, Result};
+use crate::coverage::Seen;
 use crate::world::millis;
 use crate::world::network::Socket;
 
-pub type Link = Socket<PeerMessage, PeerMessage>;
-pub type Messages = Vec<(PartitionId, u64)>;
+/// After this many replacements a link is spared, because it rightly gives up on a path where every connection fails.
+const MOST_DOOMED_CONNECTIONS: u32 = 3;
+/// The frames here are small, so where credit is to be scarce these limits are too.
+const SCARCE_BUFFER_BYTES: u64 = 400;
+const SCARCE_STANDING_BYTES: u64 = 60;
+const AMPLE_BUFFER_BYTES: u64 = 2 << 20;
 
-#[derive(Clone)]
+pub type PeerSocket = Socket<PeerMessage, PeerMessage>;
+
 pub enum PeerMessage {
     Hello(PeerHello),
     Welcome,
-    Ping,
-    /// A data frame has messages, and the end of a round has a count of votes.
-    Frame(Header, Messages, usize),
+    Bytes(Vec<u8>),
 }
 
 pub struct Neighbour {
     pub rank: Rank,
     pub leg: Leg,
-    pub link: RefCell<Option<Link>>,
-    /// Whether a frame has gone out since the last time for a ping.
-    pub is_active: Cell<bool>,
+    /// Whether the member would take a frame from this neighbour.
+    pub is_read: Cell<bool>,
+    pub end: RefCell<Option<End>>,
+    dialler: RefCell<Dialler>,
+}
+
+/// A link has this from its first connection on.
+pub struct End {
+    pub link: Link,
+    /// This is `None` after the connection has broken.
+    pub connection: Option<Connection>,
+    /// When the link must next be written and judged.
+    due_at: Duration,
+    replacements: u32,
+    /// Whether a connection has been replaced within the frame that is now arriving.
+    was_replaced_in_frame: bool,
 }
 
 impl Neighbour {
@@ -36,45 +58,79 @@ impl Neighbour {
         Neighbour {
             rank,
             leg: routes.leg(own, rank).expect("neighbours have a link"),
-            link: RefCell::default(),
-            is_active: Cell::new(false),
+            is_read: Cell::new(false),
+            end: RefCell::default(),
+            dialler: Dialler::new(own, rank).into(),
         }
+    }
+
+    pub fn with_end<T>(&self, change: impl FnOnce(&mut End) -> T) -> T {
+        change(self.end.borrow_mut().as_mut().expect("rounds begin once all links are made"))
     }
 }
 
-fn dials(from: Rank, to: Rank) -> bool {
-    (from < to) == (from.0 ^ to.0).count_ones().is_multiple_of(2)
+impl End {
+    pub fn push(&mut self, now: Duration, header: Header, path: Path, payload: Vec<u8>) {
+        self.link.push(now, header, path, Arc::new(payload));
+        self.due_at = now;
+    }
+
+    pub fn take(&mut self, now: Duration) -> Option<Frame> {
+        let frame = self.link.has_frame().then(|| self.link.take(now))??;
+        (self.due_at, self.was_replaced_in_frame) = (now, false);
+        Some(frame)
+    }
+
+    pub fn read(&mut self, now: Duration) {
+        while let Some(connection) = &mut self.connection
+            && connection.is_readable()
+        {
+            self.due_at = now;
+            if self.link.read(now, connection).is_err() {
+                self.connection = None;
+            }
+        }
+    }
+
+    /// Half of the links are judged as if the kernel had noticed the silence too.
+    fn is_in_doubt(&self, now: Duration, peer: Rank) -> bool {
+        self.connection.is_none() || self.link.is_in_doubt(now, || peer.0.is_multiple_of(2))
+    }
 }
 
 impl Assignment {
     pub fn connect(self: &Rc<Self>) {
-        for peer in self.in_turn().map(|it| it.rank).filter(|&peer| dials(self.rank, peer)) {
-            self.line.process.spawn(self.clone().keep_dialling(peer));
+        for neighbour in self.in_turn().filter(|it| it.dialler.borrow().dials_first()) {
+            self.line.process.spawn(self.clone().keep_dialling(neighbour.rank));
         }
-        self.line.process.spawn(self.clone().keep_alive());
+        self.line.process.spawn(self.clone().run_in_background());
     }
 
-    pub fn accept(self: &Rc<Self>, hello: PeerHello, link: Link) {
-        if hello != self.hello(hello.from, self.rank) {
+    pub fn accept(self: &Rc<Self>, hello: PeerHello, socket: PeerSocket) {
+        let PeerHello { from, number, .. } = hello;
+        let would_accept = || self.neighbour(from).is_some_and(|it| it.dialler.borrow_mut().would_accept(number));
+        if hello != self.hello(from, self.rank, number) || self.check().is_err() || !would_accept() {
             return;
         }
         let this = self.clone();
         self.line.process.spawn(async move {
-            link.send(PeerMessage::Welcome);
-            if link.next(&this.line.process, this.timeout()).await.is_some() {
-                this.install(hello.from, link);
+            socket.send(PeerMessage::Welcome);
+            if socket.next(&this.line.process, this.timeout()).await.is_some() {
+                this.install(from, number, socket);
             }
         });
     }
 
     pub fn retire_links(&self) {
-        let links = self.neighbours.iter().filter_map(|it| Some((it.rank, it.link.take()?)));
-        self.line.stale_links.borrow_mut().extend(links.inspect(|(_, link)| link.shut_down()));
+        for (rank, end) in self.neighbours.iter().filter_map(|it| Some((it.rank, it.end.take()?))) {
+            end.connection.iter().for_each(Connection::shut_down);
+            self.line.stale_links.borrow_mut().push((rank, end, None));
+        }
     }
 
     pub async fn wait_until_linked(&self) -> Result<()> {
         let process = &self.line.process;
-        let unlinked = || self.in_turn().filter(|it| it.link.borrow().is_none()).map(|it| it.rank);
+        let unlinked = || self.in_turn().filter(|it| it.end.borrow().is_none()).map(|it| it.rank);
         while let Some(missing) = unlinked().next() {
             let (before, deadline) = (unlinked().count(), process.now() + self.timeout());
             let has_grown = || unlinked().count() < before;
@@ -88,38 +144,147 @@ impl Assignment {
     }
 
     async fn keep_dialling(self: Rc<Self>, peer: Rank) {
-        let process = &self.line.process;
         let (mut patience, mut pause) = (self.timeout() / 8, millis(1));
-        loop {
-            let link = process.world.network.workers.dial(process, &self.plan.addresses[&peer]);
-            link.send(PeerMessage::Hello(self.hello(self.rank, peer)));
-            if link.next(process, patience).await.is_some() {
-                link.send(PeerMessage::Welcome);
-                return self.install(peer, link);
-            }
-            drop(link);
-            if self.sleep(pause).await.is_err() {
-                return;
-            }
+        while !self.dial(peer, patience).await && self.sleep(pause).await.is_ok() {
             (patience, pause) = (self.timeout(), (pause * 2).min(self.timeout() / 10));
         }
     }
 
-    async fn keep_alive(self: Rc<Self>) {
-        while self.sleep(self.timeout() * 3 / 10).await.is_ok() {
-            for neighbour in self.neighbours.iter().filter(|it| !it.is_active.take()) {
-                neighbour.link.borrow().iter().for_each(|link| link.send(PeerMessage::Ping));
+    /// Returns whether the call was answered.
+    async fn dial(&self, peer: Rank, patience: Duration) -> bool {
+        let (process, neighbour) = (&self.line.process, self.neighbour(peer).expect("only neighbours are called"));
+        let socket = process.world.network.workers.dial(process, &self.plan.addresses[&peer]);
+        let number = neighbour.dialler.borrow_mut().next_number();
+        socket.send(PeerMessage::Hello(self.hello(self.rank, peer, number)));
+        let is_answered = socket.next(process, patience).await.is_some();
+        if is_answered && neighbour.end.borrow().as_ref().is_none_or(|end| end.is_in_doubt(process.now(), peer)) {
+            socket.send(PeerMessage::Welcome);
+            self.install(peer, number, socket);
+        }
+        is_answered
+    }
+
+    fn install(&self, peer: Rank, number: u64, socket: PeerSocket) {
+        let (process, neighbour) = (&self.line.process, self.neighbour(peer).expect("only neighbours call"));
+        let (now, mut dialler) = (process.now(), neighbour.dialler.borrow_mut());
+        if self.check().is_err() || !dialler.would_accept(number) {
+            return;
+        }
+        dialler.install(number);
+        let mut end = neighbour.end.borrow_mut();
+        if let Some(end) = end.as_mut() {
+            process.trace(format_args!("replaces its connection to member {peer} by number {number}"));
+            self.leave_connection(end);
+            end.link.reconnect(now);
+        }
+        let end = end.get_or_insert_with(|| {
+            let standing_bytes = self.budget().standing_bytes;
+            let link = Link::new(self.timers(), standing_bytes, standing_bytes * 4, now);
+            End { link, connection: None, due_at: now, replacements: 0, was_replaced_in_frame: false }
+        });
+        let (mut connection, dice) = (Connection::new(process, socket), &process.world.dice);
+        if process.world.scenario.links.are_faulty && end.replacements < MOST_DOOMED_CONNECTIONS && dice.one_in(2) {
+            connection.doom(if end.replacements > 0 && dice.one_in(2) { 150 } else { 3000 });
+        }
+        (end.connection, end.due_at) = (Some(connection), now);
+        process.wake();
+    }
+
+    /// Delayed bytes come now, which is the worst moment: the peer may already be sending them again.
+    fn leave_connection(&self, end: &mut End) {
+        let (world, held_before) = (&self.line.process.world, end.link.demand().held_bytes);
+        if end.connection.as_mut().is_some_and(Connection::release) {
+            end.read(self.line.process.now());
+            if end.link.demand().held_bytes > held_before {
+                world.see(Seen::OldConnectionDeliveredLate);
+            }
+        }
+        end.replacements += 1;
+        if !end.link.has_frame() && end.link.demand().held_bytes > 0 {
+            let is_again = std::mem::replace(&mut end.was_replaced_in_frame, true);
+            world.see(if is_again { Seen::ReplacedTwiceInAFrame } else { Seen::ReplacedInMidFrame });
+        }
+        if self.is_saving_checkpoint.get() {
+            world.see(Seen::ReplacedDuringCheckpoint);
+        }
+    }
+
+    async fn run_in_background(self: Rc<Self>) {
+        let poll_unless_polled = || {
+            if !self.is_in_round.get() {
+                self.read_links();
+                self.write_links();
+            }
+            for peer in self.redials.take() {
+                let this = self.clone();
+                self.line.process.spawn(async move { _ = this.dial(peer, this.timeout() / 2).await });
+            }
+            None::<()>
+        };
+        let _interrupted = self.wait_for(poll_unless_polled).await;
+    }
+
+    pub fn read_links(&self) {
+        let now = self.line.process.now();
+        self.neighbours.iter().for_each(|it| it.end.borrow_mut().iter_mut().for_each(|end| end.read(now)));
+    }
+
+    /// Grants credit, writes what is due, and asks for the connections that are in doubt to be replaced.
+    pub fn write_links(&self) {
+        let (process, timers) = (&self.line.process, self.timers());
+        let (now, mut next_due_at) = (process.now(), Duration::MAX);
+        self.grant(now);
+        for neighbour in &self.neighbours {
+            let mut end = neighbour.end.borrow_mut();
+            let Some(end) = end.as_mut() else { continue };
+            if now >= end.due_at {
+                if let Some(connection) = &mut end.connection {
+                    end.link.write(now, connection).expect("only reads fail here");
+                }
+                neighbour.dialler.borrow_mut().tick(now, timers, end.is_in_doubt(now, neighbour.rank), || {
+                    self.redials.borrow_mut().push(neighbour.rank);
+                    true
+                });
+                let is_overdue = end.connection.is_none() || end.link.unanswered_for(now) > timers.stall_timeout();
+                end.due_at = if is_overdue { now + timers.stall_timeout() / 2 } else { end.link.write_due_at() };
+            }
+            next_due_at = next_due_at.min(end.due_at);
+        }
+        if next_due_at < Duration::MAX {
+            let tick_nanos = (next_due_at.as_nanos() as u64).next_multiple_of(timers.reply_delay().as_nanos() as u64);
+            process.has_reached(Duration::from_nanos(tick_nanos));
+        }
+    }
+
+    fn grant(&self, now: Duration) {
+        if !self.line.process.world.scenario.links.has_scarce_credit {
+            return;
+        }
+        let demands = self.neighbours.iter().filter_map(|it| Some(it.end.borrow().as_ref()?.link.demand()));
+        let (budget, mut group) = (self.budget(), demands.sum());
+        for neighbour in self.in_turn() {
+            let mut end = neighbour.end.borrow_mut();
+            let Some(end) = end.as_mut() else { continue };
+            let is_starved = neighbour.is_read.get() && !end.link.has_frame();
+            if let bytes @ 1.. = budget.grant(&mut group, end.link.demand(), is_starved) {
+                self.line.process.world.see(Seen::CreditGranted);
+                end.link.grant(now, bytes);
+                end.due_at = now;
             }
         }
     }
 
-    fn install(&self, peer: Rank, link: Link) {
-        self.neighbour(peer).expect("only neighbours call").link.borrow_mut().get_or_insert(link);
-        self.line.process.wake();
+    /// Where credit is ample, the standing credit covers any frame, so nothing needs to be granted.
+    fn budget(&self) -> Budget {
+        let is_scarce = self.line.process.world.scenario.links.has_scarce_credit;
+        let buffer_bytes = if is_scarce { SCARCE_BUFFER_BYTES } else { AMPLE_BUFFER_BYTES };
+        let mut budget = Budget::within_machine(self.neighbours.len(), buffer_bytes);
+        budget.standing_bytes = if is_scarce { SCARCE_STANDING_BYTES } else { buffer_bytes };
+        budget
     }
 
-    fn hello(&self, from: Rank, to: Rank) -> PeerHello {
-        PeerHello { job: self.line.job.key, attempt: self.plan.attempt, from, to, is_ready: true, number: 1 }
+    fn hello(&self, from: Rank, to: Rank, number: u64) -> PeerHello {
+        PeerHello { job: self.line.job.key, attempt: self.plan.attempt, from, to, is_ready: true, number }
     }
 
     pub fn neighbour(&self, rank: Rank) -> Option<&Neighbour> {
@@ -131,6 +296,10 @@ impl Assignment {
         let (below, above) =
             self.neighbours.split_at(self.neighbours.partition_point(|it| it.rank < self.rank));
         above.iter().chain(below)
+    }
+
+    fn timers(&self) -> Timers {
+        Timers { failure_timeout: self.timeout() }
     }
 
     pub fn timeout(&self) -> Duration {

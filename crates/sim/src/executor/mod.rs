@@ -1,9 +1,10 @@
-//! A model of `lockstep-executor`, file for file, around its real `Cadence` and the real `Barrier`.
+//! A model of `lockstep-executor`, file for file, around its real `Cadence`, `Barrier` and `Link`.
 //!
 //! This file is its `line.rs`: one thread takes orders and reports progress, while another runs attempts.
 
 mod assignment;
 mod attempt;
+mod connection;
 mod mesh;
 mod probe;
 mod round;
@@ -14,14 +15,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lockstep_net::Frame;
 use lockstep_protocol::{
     AttemptPlan, JobSetup, Orders, PeerHello, Progress, Rank, Resources, Share, ToExecutor, Trouble,
 };
 
 use self::assignment::Assignment;
 use self::attempt::Executor;
-use self::mesh::Neighbour;
-pub use self::mesh::{Link, PeerMessage};
+use self::mesh::{End, Neighbour};
+pub use self::mesh::{PeerMessage, PeerSocket};
 use crate::node::Node;
 use crate::world::network::{Received, Socket};
 use crate::world::{Process, millis, until};
@@ -30,7 +32,7 @@ const REPORT_EVERY: Duration = millis(100);
 
 pub enum FromWorker {
     Instruction(ToExecutor),
-    Call(PeerHello, Link),
+    Call(PeerHello, PeerSocket),
 }
 
 enum Error {
@@ -53,8 +55,8 @@ struct Line {
     orders: Cell<Orders>,
     /// How many threads are using storage, or waiting to try again.
     storage_calls: Cell<usize>,
-    /// From earlier attempts. See [`round`].
-    stale_links: RefCell<Vec<(Rank, Link)>>,
+    /// From earlier attempts, each with the frame that is held back. See [`round`].
+    stale_links: RefCell<Vec<(Rank, End, Option<Frame>)>>,
 }
 
 struct Listener {
@@ -63,7 +65,7 @@ struct Listener {
     current: Option<Rc<Assignment>>,
     /// The attempt that the computation has yet to turn to.
     next: Rc<Cell<Option<Rc<Assignment>>>>,
-    early_calls: Vec<(PeerHello, Link)>,
+    early_calls: Vec<(PeerHello, PeerSocket)>,
 }
 
 pub fn start(node: &Rc<Node>, process: &Rc<Process>, worker: Socket<Progress, FromWorker>) {

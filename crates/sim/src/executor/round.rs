@@ -4,15 +4,16 @@
 //! This one goes on reading them, and holds each stale frame back until the new attempt is in the same
 //! round. So the attempt number on a frame is all that keeps it out.
 
-use std::time::Duration;
-
-use lockstep_net::{Arrival, Barrier, Header, Kind, Leg};
+use lockstep_net::{Arrival, Barrier, Frame, Header, Kind, Leg, Path};
 use lockstep_protocol::{PartitionId, Trouble};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use super::mesh::{Messages, Neighbour};
-use super::{Assignment, Error, PeerMessage, Result};
+use super::mesh::Neighbour;
+use super::{Assignment, Error, Result};
 use crate::coverage::Seen;
-use crate::world::network::Received;
+
+type Messages = Vec<(PartitionId, u64)>;
 
 /// What one round brings.
 pub struct Delivery {
@@ -28,8 +29,6 @@ struct Round<'a> {
     ayes: [usize; 2],
     /// For this member, or to be passed on by it.
     held: Messages,
-    /// By neighbour.
-    heard_at: Vec<Duration>,
 }
 
 impl Assignment {
@@ -47,8 +46,8 @@ impl Assignment {
             barriers: [Leg::Along, Leg::Across].map(barrier),
             ayes: [0; 2],
             held: messages,
-            heard_at: vec![self.line.process.now(); self.neighbours.len()],
         };
+        self.neighbours.iter().for_each(|it| it.is_read.set(true));
         let row_ayes = round.run(Leg::Along, vote.into()).await?;
         let ayes = round.run(Leg::Across, row_ayes).await?;
         Ok(Delivery { messages: round.held, ayes })
@@ -68,22 +67,17 @@ impl Round<'_> {
             let batch: Messages =
                 leaving.extract_if(.., |(hop, _)| *hop == to.rank).map(|(_, it)| it).collect();
             if !batch.is_empty() {
-                send(member, to, PeerMessage::Frame(barrier.data_for(to.rank, batch.len() as u64), batch, 0));
+                send(member, to, barrier.data_for(to.rank, batch.len() as u64), &batch);
             }
             // A member may have links to several in another row, of whom one speaks for it.
             let speaks = leg == Leg::Along || member.routes.relay(member.rank, to.rank) == member.rank;
-            send(
-                member,
-                to,
-                PeerMessage::Frame(barrier.end_for(to.rank), Vec::new(), if speaks { ayes } else { 0 }),
-            );
+            send(member, to, barrier.end_for(to.rank), &if speaks { ayes } else { 0 });
         }
         self.held.extend(leaving.into_iter().map(|(_, message)| message));
-        let read_all = || {
-            let read = self.read_stale().and_then(|()| self.read());
-            (read.is_err() || self.barriers[leg as usize].is_open()).then_some(read)
-        };
-        member.wait_for(read_all).await??;
+        member.is_in_round.set(true);
+        let ended = member.wait_for(|| self.pump(leg).map(|is_over| is_over.then_some(())).transpose()).await;
+        member.is_in_round.set(false);
+        ended??;
         Ok(ayes + self.ayes[leg as usize])
     }
 
@@ -91,50 +85,53 @@ impl Round<'_> {
         self.barriers[peer.leg as usize].awaits(peer.rank)
     }
 
-    fn take(&mut self, from: &Neighbour, message: PeerMessage) -> Result<()> {
-        let PeerMessage::Frame(header, messages, ayes) = message else { return Ok(()) };
-        match self.barriers[from.leg as usize].handle(from.rank, header) {
-            Ok(Arrival::Data) => self.held.extend(messages),
-            Ok(Arrival::Note) => self.ayes[from.leg as usize] += ayes,
-            Ok(Arrival::Discard) => {}
-            Err(mismatch) => return Err(Error::Trouble(Trouble::Broken(mismatch.to_string()))),
+    fn take(&mut self, from: &Neighbour, Frame { header, payload, .. }: Frame) -> Result<()> {
+        match self.barriers[from.leg as usize].handle(from.rank, header).map_err(broken)? {
+            Arrival::Data => self.held.extend(decode::<Messages>(&payload)?),
+            Arrival::Note => self.ayes[from.leg as usize] += decode::<usize>(&payload)?,
+            Arrival::Discard => {}
         }
         Ok(())
     }
 
-    /// The links of both legs are read in either.
-    fn read(&mut self) -> Result<()> {
-        let (member, process) = (self.member, &self.member.line.process);
-        for (index, peer) in member.neighbours.iter().enumerate() {
-            let link = peer.link.borrow();
-            let link = link.as_ref().expect("rounds begin once all links are made");
-            while self.awaits(peer) {
-                match link.receive(process) {
-                    Some(Received::Message(message)) => self.take(peer, message)?,
-                    None if !process.has_reached(self.heard_at[index] + member.timeout()) => break,
-                    None | Some(Received::Closed) => {
-                        return Err(Error::Trouble(Trouble::Unreachable(peer.rank)));
-                    }
-                }
-                self.heard_at[index] = process.now();
+    /// Returns whether `leg` has opened and all that was sent on it has left. The links of both legs are read in either.
+    fn pump(&mut self, leg: Leg) -> Result<bool> {
+        let (member, now) = (self.member, self.member.line.process.now());
+        self.read_stale()?;
+        member.read_links();
+        for peer in &member.neighbours {
+            while peer.with_end(|end| end.link.has_frame()) && self.awaits(peer) {
+                self.take(peer, peer.with_end(|end| end.take(now)).expect("it has a frame"))?;
+                peer.is_read.set(self.awaits(peer));
             }
         }
-        Ok(())
+        member.write_links();
+        let mut has_left = true;
+        for peer in &member.neighbours {
+            let (has_backlog, is_unreachable) =
+                peer.with_end(|end| (end.link.unsent_bytes() > 0, end.link.is_unreachable(now)));
+            if is_unreachable && (has_backlog || peer.is_read.get()) {
+                return Err(Error::Trouble(Trouble::Unreachable(peer.rank)));
+            }
+            has_left &= !has_backlog || peer.leg != leg;
+        }
+        Ok(has_left && self.barriers[leg as usize].is_open())
     }
 
     fn read_stale(&mut self) -> Result<()> {
         let (member, process, round) = (self.member, &self.member.line.process, self.number);
-        let is_due = |it: &PeerMessage| !matches!(it, PeerMessage::Frame(header, ..) if header.round > round);
         let mut outcome = Ok(());
-        member.line.stale_links.borrow_mut().retain(|(from, link)| {
-            while let Some(from) = member.neighbour(*from).filter(|it| outcome.is_ok() && self.awaits(it))
-                && let Some(received) = link.receive_if(process, is_due)
-            {
-                let Received::Message(message) = received else { return false };
-                if matches!(message, PeerMessage::Frame(header, ..) if header.round == round) {
+        member.line.stale_links.borrow_mut().retain_mut(|(from, end, next)| {
+            while let Some(from) = member.neighbour(*from).filter(|it| outcome.is_ok() && self.awaits(it)) {
+                end.read(process.now());
+                *next = next.take().or_else(|| end.take(process.now()));
+                let Some(frame) = next.take_if(|frame| frame.header.round <= round) else {
+                    return next.is_some() || end.connection.is_some();
+                };
+                if frame.header.round == round {
                     process.world.see(Seen::StaleFrameInItsRound);
                 }
-                outcome = self.take(from, message);
+                outcome = self.take(from, frame);
             }
             true
         });
@@ -142,19 +139,24 @@ impl Round<'_> {
     }
 }
 
-fn send(member: &Assignment, to: &Neighbour, frame: PeerMessage) {
-    to.is_active.set(true);
-    let link = to.link.borrow();
-    let link = link.as_ref().expect("rounds begin once all links are made");
-    let is_data = matches!(frame, PeerMessage::Frame(Header { kind: Kind::Data, .. }, ..));
-    if is_data && member.line.node.garbles_a_frame.take() {
-        let world = &member.line.process.world;
+fn send(member: &Assignment, to: &Neighbour, header: Header, content: &impl Serialize) {
+    let (process, world) = (&member.line.process, &member.line.process.world);
+    let mut copies = 1;
+    if header.kind == Kind::Data && member.line.node.garbles_a_frame.take() {
         world.see(Seen::FrameGarbled);
         world.checks.garbled_at.borrow_mut().push(world.now());
-        if world.dice.one_in(2) {
-            return;
-        }
-        link.send(frame.clone());
+        copies = world.dice.pick(&[0, 2]);
     }
-    link.send(frame);
+    for _ in 0..copies {
+        let payload = postcard::to_stdvec(content).expect("it is plain data");
+        to.with_end(|end| end.push(process.now(), header, Path { from: member.rank, to: to.rank }, payload));
+    }
+}
+
+fn decode<T: DeserializeOwned>(payload: &[u8]) -> Result<T> {
+    postcard::from_bytes(payload).map_err(broken)
+}
+
+fn broken(error: impl ToString) -> Error {
+    Error::Trouble(Trouble::Broken(error.to_string()))
 }

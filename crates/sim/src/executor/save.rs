@@ -43,7 +43,9 @@ impl Saver {
     async fn save_next(&self, assignment: &Assignment) -> Result<()> {
         let (id, snapshot) = assignment.wait_for(|| self.0.take()).await?;
         let path = format!("{}/{}", id.folder(&assignment.line.job.folder), assignment.rank);
+        assignment.is_saving_checkpoint.set(true);
         let file = upload(assignment, path, &snapshot).await?;
+        assignment.is_saving_checkpoint.set(false);
         assignment.line.process.world.see(Seen::CheckpointFileSaved);
         let part = CheckpointPart { superstep: id.superstep, file, cost: millis(5) };
         assignment.announce(|progress| progress.checkpoint = Some(part));

@@ -9,7 +9,7 @@ use lockstep_protocol::{FromCoordinator, Orders, Progress, ToCoordinator, ToExec
 
 use super::{Answers, Clock, Node, Notice};
 use crate::coverage::Seen;
-use crate::executor::{self, FromWorker, Link, PeerMessage};
+use crate::executor::{self, FromWorker, PeerMessage, PeerSocket};
 use crate::world::network::{Listener, Received, Socket, socket_pair};
 use crate::world::{Process, until};
 
@@ -22,7 +22,7 @@ struct Driver {
     notice: Rc<Notice>,
     listener: Rc<Listener<PeerMessage, PeerMessage>>,
     /// Those whose greeting has yet to come.
-    callers: Vec<Link>,
+    callers: Vec<PeerSocket>,
     coordinators: BTreeMap<ConnectionId, Socket<ToCoordinator, FromCoordinator>>,
     executors: BTreeMap<ExecutorId, Executor>,
 }
