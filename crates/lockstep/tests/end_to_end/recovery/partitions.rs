@@ -64,13 +64,13 @@ fn a_partition_that_leaves_too_few_pauses_the_job_until_it_heals() {
 }
 
 #[test]
-fn a_connection_that_breaks_once_costs_a_rollback_but_no_worker() {
+fn a_connection_that_breaks_once_costs_neither_a_rollback_nor_a_worker() {
     let rig = NetworkRig::start(Folder, 3);
     let mut job = rig.submit("job", CHECKSUM_UNCOMBINED, [2, 3], OFTEN);
     job.advance_past_checkpoint(10);
     assert!(rig.network().disconnect("w0", "w1") > 0);
     let report = job.finish();
-    assert_eq!((report.attempt, report.workers.len()), (Attempt(2), 3));
+    assert_eq!((report.attempt, report.workers.len()), (Attempt(1), 3));
 }
 
 #[test]

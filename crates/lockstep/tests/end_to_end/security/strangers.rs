@@ -46,7 +46,14 @@ fn greetings(rig: &NetworkRig) -> [Vec<u8>; 2] {
         memory_bytes: 1 << 30,
         build: Build::default(),
     };
-    let peer = PeerHello { job: JobKey(1), attempt: Attempt(1), from: Rank(1), to: Rank(0), is_ready: true };
+    let peer = PeerHello {
+        job: JobKey(1),
+        attempt: Attempt(1),
+        from: Rank(1),
+        to: Rank(0),
+        is_ready: true,
+        number: 1,
+    };
     [channel::encode(&ToCoordinator::Hello(leader(rig).coordinator, worker)), channel::encode(&peer)]
 }
 

@@ -17,6 +17,7 @@ struct Wiretap(Arc<Mutex<Tapped>>);
 #[derive(Default)]
 struct Tapped {
     seen: Vec<u8>,
+    connections: usize,
     /// The first stream to be longer than this has a bit flipped there.
     flip_at: Option<usize>,
 }
@@ -33,6 +34,7 @@ impl Wiretap {
 
     fn connect(&self, caller: TcpStream, target: SocketAddr) {
         let Ok(callee) = TcpStream::connect(target) else { return };
+        self.0.lock().connections += 1;
         let ends = Arc::new([caller, callee]);
         for from in 0..2 {
             let (tap, ends) = (self.clone(), ends.clone());
@@ -96,7 +98,7 @@ fn a_tap_reads_links_only_if_both_workers_turn_tls_off_and_never_reads_control()
 
 #[test]
 fn a_bit_that_is_flipped_on_a_link_never_reaches_the_answer() {
-    // In either handshake, where it costs a call; and in loading and computing, where it costs an attempt.
+    // In either handshake, where it costs a call; and in loading and computing, where it costs a connection.
     side_by_side([(150, false), (900, false), (10_000, true), (300_000, true)], |(flip_at, is_in_use)| {
         let (site, links) = (Site::new(), Wiretap::default());
         site.write("edges.tsv", graphs::random(4000, 20_000).tsv());
@@ -105,6 +107,7 @@ fn a_bit_that_is_flipped_on_a_link_never_reaches_the_answer() {
         let report =
             cluster.check("checksum --iterations 50 --input edges.tsv", "--workers 2 --min-workers 1");
         assert_eq!(links.0.lock().flip_at, None, "no link carried that much");
-        assert!(report.attempt > Attempt(1) || !is_in_use);
+        assert!(report.attempt == Attempt(1) || !is_in_use);
+        assert!(links.0.lock().connections > 1, "the damaged connection was not replaced");
     });
 }
