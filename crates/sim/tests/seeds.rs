@@ -10,9 +10,17 @@ use xxhash_rust::xxh3::Xxh3;
 
 #[test]
 fn every_promise_holds_in_five_hundred_runs() {
-    let failures =
-        Vec::from_iter(run_all(10_000..10_500, Scale::Small).failures.iter().map(ToString::to_string));
+    let summary = run_all(10_000..10_500, Scale::Small);
+    let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for event in [
+        Seen::ReplacedInMidFrame,
+        Seen::ReplacedTwiceInAFrame,
+        Seen::ReplacedDuringCheckpoint,
+        Seen::OldConnectionDeliveredLate,
+    ] {
+        assert!(summary.coverage.count(event) > 0, "no run had {event:?}");
+    }
 }
 
 #[test]

@@ -108,7 +108,8 @@ impl Assignment {
 
     pub fn accept(self: &Rc<Self>, hello: PeerHello, socket: PeerSocket) {
         let PeerHello { from, number, .. } = hello;
-        let would_accept = || self.neighbour(from).is_some_and(|it| it.dialler.borrow_mut().would_accept(number));
+        let would_accept =
+            || self.neighbour(from).is_some_and(|it| it.dialler.borrow_mut().would_accept(number));
         if hello != self.hello(from, self.rank, number) || self.check().is_err() || !would_accept() {
             return;
         }
@@ -152,12 +153,15 @@ impl Assignment {
 
     /// Returns whether the call was answered.
     async fn dial(&self, peer: Rank, patience: Duration) -> bool {
-        let (process, neighbour) = (&self.line.process, self.neighbour(peer).expect("only neighbours are called"));
+        let (process, neighbour) =
+            (&self.line.process, self.neighbour(peer).expect("only neighbours are called"));
         let socket = process.world.network.workers.dial(process, &self.plan.addresses[&peer]);
         let number = neighbour.dialler.borrow_mut().next_number();
         socket.send(PeerMessage::Hello(self.hello(self.rank, peer, number)));
         let is_answered = socket.next(process, patience).await.is_some();
-        if is_answered && neighbour.end.borrow().as_ref().is_none_or(|end| end.is_in_doubt(process.now(), peer)) {
+        if is_answered
+            && neighbour.end.borrow().as_ref().is_none_or(|end| end.is_in_doubt(process.now(), peer))
+        {
             socket.send(PeerMessage::Welcome);
             self.install(peer, number, socket);
         }
@@ -183,7 +187,10 @@ impl Assignment {
             End { link, connection: None, due_at: now, replacements: 0, was_replaced_in_frame: false }
         });
         let (mut connection, dice) = (Connection::new(process, socket), &process.world.dice);
-        if process.world.scenario.links.are_faulty && end.replacements < MOST_DOOMED_CONNECTIONS && dice.one_in(2) {
+        if process.world.scenario.links.are_faulty
+            && end.replacements < MOST_DOOMED_CONNECTIONS
+            && dice.one_in(2)
+        {
             connection.doom(if end.replacements > 0 && dice.one_in(2) { 150 } else { 3000 });
         }
         (end.connection, end.due_at) = (Some(connection), now);
@@ -241,17 +248,25 @@ impl Assignment {
                 if let Some(connection) = &mut end.connection {
                     end.link.write(now, connection).expect("only reads fail here");
                 }
-                neighbour.dialler.borrow_mut().tick(now, timers, end.is_in_doubt(now, neighbour.rank), || {
-                    self.redials.borrow_mut().push(neighbour.rank);
-                    true
-                });
-                let is_overdue = end.connection.is_none() || end.link.unanswered_for(now) > timers.stall_timeout();
-                end.due_at = if is_overdue { now + timers.stall_timeout() / 2 } else { end.link.write_due_at() };
+                neighbour.dialler.borrow_mut().tick(
+                    now,
+                    timers,
+                    end.is_in_doubt(now, neighbour.rank),
+                    || {
+                        self.redials.borrow_mut().push(neighbour.rank);
+                        true
+                    },
+                );
+                let is_overdue =
+                    end.connection.is_none() || end.link.unanswered_for(now) > timers.stall_timeout();
+                end.due_at =
+                    if is_overdue { now + timers.stall_timeout() / 2 } else { end.link.write_due_at() };
             }
             next_due_at = next_due_at.min(end.due_at);
         }
         if next_due_at < Duration::MAX {
-            let tick_nanos = (next_due_at.as_nanos() as u64).next_multiple_of(timers.reply_delay().as_nanos() as u64);
+            let tick_nanos =
+                (next_due_at.as_nanos() as u64).next_multiple_of(timers.reply_delay().as_nanos() as u64);
             process.has_reached(Duration::from_nanos(tick_nanos));
         }
     }

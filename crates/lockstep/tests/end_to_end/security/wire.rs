@@ -20,6 +20,8 @@ struct Tapped {
     connections: usize,
     /// The first stream to be longer than this has a bit flipped there.
     flip_at: Option<usize>,
+    /// The first short TLS record beyond this place in a stream is made to seem 8 KiB longer.
+    lengthen_after: Option<usize>,
 }
 
 impl Wiretap {
@@ -50,6 +52,10 @@ impl Wiretap {
             tapped.seen.extend(&buffer[..bytes]);
             if let Some(at) = tapped.flip_at.take_if(|at| (carried..carried + bytes).contains(at)) {
                 buffer[at - carried] ^= 1;
+            }
+            let begins_a_short_record = buffer[..bytes].starts_with(&[23, 3, 3, 0]);
+            if tapped.lengthen_after.take_if(|after| carried > *after && begins_a_short_record).is_some() {
+                buffer[3] ^= 0x20;
             }
             drop(tapped);
             carried += bytes;
@@ -107,7 +113,36 @@ fn a_bit_that_is_flipped_on_a_link_never_reaches_the_answer() {
         let report =
             cluster.check("checksum --iterations 50 --input edges.tsv", "--workers 2 --min-workers 1");
         assert_eq!(links.0.lock().flip_at, None, "no link carried that much");
-        assert!(report.attempt == Attempt(1) || !is_in_use);
+        assert_eq!((report.attempt, report.workers.len()), (Attempt(1), 2));
         assert!(links.0.lock().connections > 1, "the damaged connection was not replaced");
+        assert!(!is_in_use || has_replaced_a_connection(&cluster), "the damage went unnoticed");
     });
+}
+
+/// Runs a job whose links are damaged as `damage` says, and asserts that this costs a connection and nothing more.
+fn assert_damage_costs_a_connection(worker_options: &str, damage: impl FnOnce(&mut Tapped)) {
+    let (site, links) = (Site::new(), Wiretap::default());
+    site.write("edges.tsv", graphs::random(4000, 20_000).tsv());
+    let cluster = tapped_cluster(&site, &Wiretap::default(), &links, [worker_options; 2]);
+    damage(&mut links.0.lock());
+    let report = cluster.check("checksum --iterations 50 --input edges.tsv", "--workers 2 --min-workers 1");
+    assert_eq!((report.attempt, report.workers.len()), (Attempt(1), 2));
+    assert!(has_replaced_a_connection(&cluster), "the damage went unnoticed");
+}
+
+fn has_replaced_a_connection(cluster: &Cluster) -> bool {
+    cluster.workers.values().all(|worker| worker.log().contains("replaced the connection"))
+}
+
+#[test]
+fn a_bit_that_is_flipped_on_a_link_without_tls_costs_only_the_connection() {
+    side_by_side([10_000, 300_000], |flip_at| {
+        assert_damage_costs_a_connection("--tls never", |tapped| tapped.flip_at = Some(flip_at));
+    });
+}
+
+/// The receiver sees no error at first, but waits for the rest of a record that never comes.
+#[test]
+fn a_tls_record_whose_length_is_damaged_costs_only_the_connection() {
+    assert_damage_costs_a_connection("", |tapped| tapped.lengthen_after = Some(10_000));
 }

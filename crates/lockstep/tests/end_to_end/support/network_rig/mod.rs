@@ -25,7 +25,7 @@ use lockstep_testkit::{Direction, Proxy, S3Server};
 use rustix::process::{self, Pid};
 
 pub use self::job::{CHECKSUM, CHECKSUM_UNCOMBINED, Job, OFTEN, Order, PAGERANK, SSSP, SUPERSTEPS, WCC};
-pub use self::network::{CLIENT, Network, Stall};
+pub use self::network::{CLIENT, Mishap, Network, Stall};
 use crate::support::{Outcome, Process, Signal, Site, Storage, eventually, private_address};
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(2);

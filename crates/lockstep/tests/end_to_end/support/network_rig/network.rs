@@ -10,9 +10,10 @@
 //! Links between executors also pass a *gate*. While it is shut they trickle, a byte at a time, so that a
 //! job stands still with every link alive, and moves on only as the test [ticks](Network::tick).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -26,6 +27,8 @@ pub const CLIENT: &str = "client";
 
 const TRICKLE_INTERVAL: Duration = Duration::from_millis(150);
 const BUFFER_BYTES: usize = 256 << 10;
+/// Only data frames make a read this long, so its middle is within one.
+const BULK_BYTES: usize = 1000;
 /// It is for the processes to give up on each other, not for the network.
 const PATIENCE: Duration = Duration::MAX;
 
@@ -40,6 +43,16 @@ pub enum Stall {
     Dripping,
 }
 
+/// What befalls a connection between executors after it has delivered part of a frame. Nothing more comes back on it,
+/// so the sender never learns how much of the frame arrived.
+#[derive(Clone, Copy, Debug)]
+pub enum Mishap {
+    Close,
+    Stall,
+    /// The rest of the frame arrives when either end has dialled again.
+    DeliverLate,
+}
+
 pub struct Network {
     identity: Identity,
     state: Mutex<State>,
@@ -51,6 +64,8 @@ struct State {
     blocked: Vec<Route>,
     /// By callee, with how many more handshakes it is to strike.
     stalls: BTreeMap<String, (Stall, usize)>,
+    /// Each strikes the next connection that carries a data frame on its route, in this order.
+    mishaps: VecDeque<(Route, Mishap)>,
     gate_is_open: bool,
     ticks: u64,
     tick_bytes: usize,
@@ -112,6 +127,14 @@ impl Network {
         Some(*stall)
     }
 
+    pub fn strike_in_mid_frame(&self, from: &str, to: &str, mishaps: &[Mishap]) {
+        self.state.lock().mishaps.extend(mishaps.iter().map(|&mishap| ((from.into(), to.into()), mishap)));
+    }
+
+    pub fn mishaps_left(&self) -> usize {
+        self.state.lock().mishaps.len()
+    }
+
     /// Closes the connections that two processes have now, and says how many there were.
     pub fn disconnect(&self, one: &str, other: &str) -> usize {
         self.connections(one, other).iter().map(|ends| close(ends)).count()
@@ -167,8 +190,8 @@ impl Network {
         };
         let (there, back) = ((from.clone(), to.clone()), (to, from));
         let ends = Arc::new(ends);
-        self.state.lock().connections.push((there.clone(), Arc::downgrade(&ends)));
-        let [caller, callee] = &*ends;
+        self.change(|state| state.connections.push((there.clone(), Arc::downgrade(&ends))));
+        let ([caller, callee], is_struck) = (&*ends, &AtomicBool::new(false));
         let end_with = |outcome: io::Result<()>, route, receiver: &Stream| {
             self.await_route(route);
             if outcome.and_then(|()| receiver.socket().shutdown(Shutdown::Write)).is_err() {
@@ -176,10 +199,12 @@ impl Network {
             }
         };
         thread::scope(|scope| {
-            scope.spawn(|| end_with(self.carry(caller, callee, &there, !to_coordinator), &there, callee));
+            scope.spawn(|| {
+                end_with(self.carry(caller, callee, &there, !to_coordinator, is_struck), &there, callee)
+            });
             let outcome = match to_coordinator {
                 true => self.carry_from_coordinator(callee, caller, &back),
-                false => self.carry(callee, caller, &back, true),
+                false => self.carry(callee, caller, &back, true, is_struck),
             };
             end_with(outcome, &back, caller);
         });
@@ -219,13 +244,30 @@ impl Network {
         Ok(Handshake::as_client(&self.identity, TcpStream::connect(target)?)?.complete(PATIENCE)?)
     }
 
-    fn carry(&self, from: &Stream, mut to: &Stream, route: &Route, gated: bool) -> io::Result<()> {
+    fn carry(
+        &self,
+        from: &Stream,
+        mut to: &Stream,
+        route: &Route,
+        gated: bool,
+        is_struck: &AtomicBool,
+    ) -> io::Result<()> {
         let (mut buffer, mut used_tick, mut is_handshake) = (vec![0; BUFFER_BYTES], 0, true);
         loop {
             // The one byte that completes a call passes the gate, so that calls do not time out there.
             let bytes = read_what_waits(from, &mut buffer[..if is_handshake { 1 } else { BUFFER_BYTES }])?;
             if bytes == 0 {
                 return Ok(());
+            }
+            if is_struck.load(Ordering::Relaxed) {
+                continue;
+            }
+            let is_due = |(doomed, _): &mut (Route, Mishap)| doomed == route && bytes >= BULK_BYTES;
+            let mishap = self.state.lock().mishaps.pop_front_if(is_due);
+            if let Some((_, mishap)) = mishap {
+                is_struck.store(true, Ordering::Relaxed);
+                self.strike(mishap, &buffer[..bytes], to, route)?;
+                continue;
             }
             let mut waiting = &buffer[..bytes];
             while !waiting.is_empty() {
@@ -235,6 +277,25 @@ impl Network {
                 to.flush()?;
             }
             is_handshake = false;
+        }
+    }
+
+    /// An error closes both ends.
+    fn strike(&self, mishap: Mishap, bytes: &[u8], mut to: &Stream, route: &Route) -> io::Result<()> {
+        let ends = BTreeSet::from([&route.0, &route.1]);
+        let calls = |state: &State| {
+            state.connections.iter().filter(|((from, to), _)| BTreeSet::from([from, to]) == ends).count()
+        };
+        let ((early, late), calls_before) = (bytes.split_at(bytes.len() / 2), calls(&self.state.lock()));
+        to.write_all(early).and_then(|()| to.flush())?;
+        match mishap {
+            Mishap::Close => Err(io::ErrorKind::ConnectionReset.into()),
+            Mishap::Stall => Ok(()),
+            Mishap::DeliverLate => {
+                let is_held = |state: &mut State| calls(state) == calls_before && !state.is_dismantled;
+                self.changed.wait_while(&mut self.state.lock(), is_held);
+                to.write_all(late).and_then(|()| to.flush())
+            }
         }
     }
 
