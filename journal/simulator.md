@@ -14,7 +14,7 @@ scripts/planted-bugs
 
 ## Design
 
-The coordinator, the worker, the log, the claim, the commit, `Barrier` and `Cadence` are the code that
+The coordinator, the worker, the log, the claim, the commit, `Link`, `Dialler`, `Barrier` and `Cadence` are the code that
 ships. Time, connections and stores are simulated. The executor and the client block on real I/O, so they
 are models, and **a change to how either talks to `control` needs the same change in its model**.
 

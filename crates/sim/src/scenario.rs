@@ -78,12 +78,20 @@ pub struct LinkPlan {
     pub splits_writes: bool,
     /// Most frames must wait for a grant.
     pub has_scarce_credit: bool,
+    /// Links ping and acknowledge only about three times in a failure timeout, and are that much slower to doubt a
+    /// connection. On a wide cluster those segments would otherwise take most of a run's time.
+    pub are_lazy: bool,
 }
 
 impl LinkPlan {
     fn draw(dice: &Dice, theme: Theme) -> LinkPlan {
         let are_faulty = dice.one_in(if theme == Theme::Calm { 2 } else { 8 });
-        LinkPlan { are_faulty, splits_writes: dice.one_in(4), has_scarce_credit: dice.one_in(4) }
+        LinkPlan {
+            are_faulty,
+            splits_writes: dice.one_in(4),
+            has_scarce_credit: dice.one_in(4),
+            are_lazy: false,
+        }
     }
 }
 
@@ -143,7 +151,7 @@ impl Scenario {
             store_delay: millis(8),
             transfer_time: millis(8),
             stores_are_remote: true,
-            links: LinkPlan::default(),
+            links: LinkPlan { are_lazy: true, ..LinkPlan::default() },
             max_queued_jobs: 16,
             max_store_transfers: 32,
             store_bytes_per_second: None,

@@ -26,6 +26,7 @@ pub struct Assignment {
     pub rounds: Cell<u32>,
     /// While a round waits, it polls the links in place of the background thread.
     pub is_in_round: Cell<bool>,
+    pub links_due_at: Cell<Duration>,
     /// The neighbours that the background thread is to dial again.
     pub redials: RefCell<Vec<Rank>>,
     pub is_saving_checkpoint: Cell<bool>,
@@ -52,6 +53,7 @@ impl Assignment {
             neighbours,
             rounds: Cell::new(0),
             is_in_round: Cell::new(false),
+            links_due_at: Cell::default(),
             redials: RefCell::default(),
             is_saving_checkpoint: Cell::new(false),
             is_abandoned: Cell::new(false),

@@ -48,6 +48,8 @@ pub struct End {
     pub connection: Option<Connection>,
     /// When the link must next be written and judged.
     due_at: Duration,
+    /// If the link [is lazy](crate::scenario::LinkPlan::are_lazy), the period of its ticks.
+    lazy_tick: Option<Duration>,
     replacements: u32,
     /// Whether a connection has been replaced within the frame that is now arriving.
     was_replaced_in_frame: bool,
@@ -77,7 +79,8 @@ impl End {
 
     pub fn take(&mut self, now: Duration) -> Option<Frame> {
         let frame = self.link.has_frame().then(|| self.link.take(now))??;
-        (self.due_at, self.was_replaced_in_frame) = (now, false);
+        self.was_replaced_in_frame = false;
+        self.note_news(now);
         Some(frame)
     }
 
@@ -85,16 +88,33 @@ impl End {
         while let Some(connection) = &mut self.connection
             && connection.is_readable()
         {
-            self.due_at = now;
             if self.link.read(now, connection).is_err() {
                 self.connection = None;
             }
+            self.note_news(now);
+        }
+    }
+
+    fn note_news(&mut self, now: Duration) {
+        if self.lazy_tick.is_none() || self.link.unsent_bytes() > 0 {
+            self.due_at = now;
+        }
+    }
+
+    fn next_due_at(&self, now: Duration, timers: Timers) -> Duration {
+        let is_overdue = self.connection.is_none() || self.link.unanswered_for(now) > timers.stall_timeout();
+        match self.lazy_tick {
+            Some(tick) => now + tick,
+            None if is_overdue => now + timers.stall_timeout() / 2,
+            None => self.link.write_due_at(),
         }
     }
 
     /// Half of the links are judged as if the kernel had noticed the silence too.
     fn is_in_doubt(&self, now: Duration, peer: Rank) -> bool {
-        self.connection.is_none() || self.link.is_in_doubt(now, || peer.0.is_multiple_of(2))
+        let could_have_answered = self.lazy_tick.is_none_or(|tick| self.link.unanswered_for(now) > 2 * tick);
+        self.connection.is_none()
+            || (could_have_answered && self.link.is_in_doubt(now, || peer.0.is_multiple_of(2)))
     }
 }
 
@@ -184,7 +204,15 @@ impl Assignment {
         let end = end.get_or_insert_with(|| {
             let standing_bytes = self.budget().standing_bytes;
             let link = Link::new(self.timers(), standing_bytes, standing_bytes * 4, now);
-            End { link, connection: None, due_at: now, replacements: 0, was_replaced_in_frame: false }
+            let lazy_tick = process.world.scenario.links.are_lazy.then(|| self.timeout() * 3 / 10);
+            End {
+                link,
+                connection: None,
+                due_at: now,
+                lazy_tick,
+                replacements: 0,
+                was_replaced_in_frame: false,
+            }
         });
         let (mut connection, dice) = (Connection::new(process, socket), &process.world.dice);
         if process.world.scenario.links.are_faulty
@@ -194,6 +222,7 @@ impl Assignment {
             connection.doom(if end.replacements > 0 && dice.one_in(2) { 150 } else { 3000 });
         }
         (end.connection, end.due_at) = (Some(connection), now);
+        self.links_due_at.set(now);
         process.wake();
     }
 
@@ -217,8 +246,11 @@ impl Assignment {
     }
 
     async fn run_in_background(self: Rc<Self>) {
+        let process = &self.line.process;
         let poll_unless_polled = || {
-            if !self.is_in_round.get() {
+            let is_due =
+                !process.world.scenario.links.are_lazy || process.has_reached(self.links_due_at.get());
+            if is_due && !self.is_in_round.get() {
                 self.read_links();
                 self.write_links();
             }
@@ -239,7 +271,8 @@ impl Assignment {
     /// Grants credit, writes what is due, and asks for the connections that are in doubt to be replaced.
     pub fn write_links(&self) {
         let (process, timers) = (&self.line.process, self.timers());
-        let (now, mut next_due_at) = (process.now(), Duration::MAX);
+        let now = process.now();
+        let mut next_due_at = now + 10 * self.timeout();
         self.grant(now);
         for neighbour in &self.neighbours {
             let mut end = neighbour.end.borrow_mut();
@@ -257,18 +290,14 @@ impl Assignment {
                         true
                     },
                 );
-                let is_overdue =
-                    end.connection.is_none() || end.link.unanswered_for(now) > timers.stall_timeout();
-                end.due_at =
-                    if is_overdue { now + timers.stall_timeout() / 2 } else { end.link.write_due_at() };
+                end.due_at = end.next_due_at(now, timers);
             }
             next_due_at = next_due_at.min(end.due_at);
         }
-        if next_due_at < Duration::MAX {
-            let tick_nanos =
-                (next_due_at.as_nanos() as u64).next_multiple_of(timers.reply_delay().as_nanos() as u64);
-            process.has_reached(Duration::from_nanos(tick_nanos));
-        }
+        let tick_nanos = timers.reply_delay().as_nanos() as u64;
+        self.links_due_at
+            .set(Duration::from_nanos((next_due_at.as_nanos() as u64).next_multiple_of(tick_nanos)));
+        process.has_reached(self.links_due_at.get());
     }
 
     fn grant(&self, now: Duration) {

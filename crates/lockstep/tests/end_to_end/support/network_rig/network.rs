@@ -66,6 +66,9 @@ struct State {
     stalls: BTreeMap<String, (Stall, usize)>,
     /// Each strikes the next connection that carries a data frame on its route, in this order.
     mishaps: VecDeque<(Route, Mishap)>,
+    /// The route that was last struck, until its sender has repeated the frame. Nothing comes back meanwhile, or else
+    /// the sender could learn in time what has arrived, and have nothing to repeat.
+    awaits_repetition: Option<Route>,
     gate_is_open: bool,
     ticks: u64,
     tick_bytes: usize,
@@ -262,10 +265,14 @@ impl Network {
             if is_struck.load(Ordering::Relaxed) {
                 continue;
             }
+            if gated && !is_handshake {
+                self.await_repetition(route, bytes);
+            }
             let is_due = |(doomed, _): &mut (Route, Mishap)| doomed == route && bytes >= BULK_BYTES;
             let mishap = self.state.lock().mishaps.pop_front_if(is_due);
             if let Some((_, mishap)) = mishap {
                 is_struck.store(true, Ordering::Relaxed);
+                self.change(|state| state.awaits_repetition = Some(route.clone()));
                 self.strike(mishap, &buffer[..bytes], to, route)?;
                 continue;
             }
@@ -278,6 +285,16 @@ impl Network {
             }
             is_handshake = false;
         }
+    }
+
+    fn await_repetition(&self, route: &Route, bytes: usize) {
+        let mut state = self.state.lock();
+        if state.awaits_repetition.take_if(|struck| struck == route && bytes >= BULK_BYTES).is_some() {
+            self.changed.notify_all();
+        }
+        let is_back = |(from, to): &Route| (to, from) == (&route.0, &route.1);
+        let is_held = |state: &mut State| state.awaits_repetition.as_ref().is_some_and(is_back);
+        self.changed.wait_while_for(&mut state, is_held, TRICKLE_INTERVAL);
     }
 
     /// An error closes both ends.
