@@ -101,6 +101,8 @@ pub fn mesh(rank: Rank, members: usize, links: Vec<(Rank, TcpStream)>) -> Mesh {
         attempt: Attempt(1),
         rank,
         members,
+        machines: vec![0; members].into(),
+        buffer_bytes: Mesh::LEAST_BUFFER_BYTES,
         addresses: Default::default(),
         exchange: Some(Exchange::Relayed),
         failure_timeout: Duration::from_secs(1 << 20),

@@ -13,6 +13,7 @@ mod mesh;
 mod parquet;
 mod pieces;
 mod saved;
+mod segments;
 mod text;
 
 use std::path::Path;
@@ -35,6 +36,7 @@ const TARGETS: &[Target] = &[
     Target { name: "handshake", seeds: handshake::seeds, run: handshake::first_bytes },
     Target { name: "control", seeds: control::message_seeds, run: control::message },
     Target { name: "log", seeds: control::log_seeds, run: control::log },
+    Target { name: "segments", seeds: segments::seeds, run: segments::connections },
     Target { name: "frames", seeds: mesh::frame_seeds, run: mesh::frames },
     Target { name: "supersteps", seeds: mesh::superstep_seeds, run: mesh::supersteps },
     Target { name: "shuffle", seeds: mesh::shuffle_seeds, run: mesh::shuffle },

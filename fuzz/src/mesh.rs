@@ -1,5 +1,6 @@
 //! What members send each other. The fuzzer plays all neighbours of one real member, over real sockets.
-//! The seeds are what that member heard in a real run.
+//! The seeds are what that member heard in a real run. The segments around the frames are kept sound here, and have
+//! a target of their own.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
@@ -20,6 +21,8 @@ const MEMBERS: usize = 4;
 const TESTED: Rank = Rank(0);
 const HEADER_BYTES: usize = 33;
 const LENGTH_AT: usize = 21;
+const SEGMENT_HEADER_BYTES: usize = 37;
+const SEGMENT_LENGTH_AT: usize = 32;
 
 type Member<'a> = &'a (dyn Fn(&Mesh) -> Result<()> + Sync);
 
@@ -27,7 +30,7 @@ fn neighbours(rank: Rank) -> Vec<Rank> {
     Routes::new(MEMBERS, Some(Exchange::Relayed)).neighbours(rank).collect()
 }
 
-/// Runs all members, and gives the bytes that the tested one got from each neighbour.
+/// Runs all members, and gives the stream of frames that the tested one got from each neighbour.
 fn record(member: Member) -> Vec<Vec<u8>> {
     let (mut links, mut taps) = (BTreeMap::<Rank, Vec<_>>::new(), Vec::new());
     for low in (0..MEMBERS as u32).map(Rank) {
@@ -54,7 +57,7 @@ fn record(member: Member) -> Vec<Vec<u8>> {
         taps.iter()
             .flat_map(|(peer, tested)| [peer, tested])
             .for_each(|it| it.shutdown(Shutdown::Read).unwrap());
-        copiers.into_iter().map(|copier| copier.join().unwrap()).collect()
+        copiers.into_iter().map(|copier| unwrap_segments(&copier.join().unwrap())).collect()
     })
 }
 
@@ -67,13 +70,37 @@ fn copy_and_keep(mut from: &TcpStream, mut to: &TcpStream) -> Vec<u8> {
     kept
 }
 
-/// Runs the tested member on links that hold these bytes and then end.
+/// Splits off the first segment or frame, if all of it is there.
+fn split_off<'a>(bytes: &mut &'a [u8], header_bytes: usize, length_at: usize) -> Option<&'a [u8]> {
+    let length = u32::from_le_bytes(*bytes.get(length_at..)?.first_chunk()?);
+    bytes.split_off(..header_bytes + length as usize)
+}
+
+fn whole_frames(mut stream: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || split_off(&mut stream, HEADER_BYTES, LENGTH_AT))
+}
+
+fn unwrap_segments(mut bytes: &[u8]) -> Vec<u8> {
+    let segments = std::iter::from_fn(|| split_off(&mut bytes, SEGMENT_HEADER_BYTES, SEGMENT_LENGTH_AT));
+    segments.flat_map(|segment| &segment[SEGMENT_HEADER_BYTES..]).copied().collect()
+}
+
+/// Returns one segment that grants all credit, and has the stream's whole frames and then one that fits no round.
+/// That stops a member which wants more. A close would not do, because the member must still be able to send.
+fn wrap_in_a_segment(stream: &[u8]) -> Vec<u8> {
+    let mut last = [0; HEADER_BYTES];
+    last[1..9].copy_from_slice([1, u32::MAX].map(u32::to_le_bytes).as_flattened());
+    let body = whole_frames(stream).chain([&last[..]]).collect::<Vec<_>>().concat();
+    let offsets = [0, body.len() as u64, 0, u64::MAX].map(u64::to_le_bytes);
+    [offsets.as_flattened(), &(body.len() as u32).to_le_bytes(), &[0], &body].concat()
+}
+
+/// Runs the tested member on links that hold these streams of frames.
 fn replay(member: Member, streams: &[impl AsRef<[u8]>]) -> Option<()> {
     let (mut links, mut far_ends) = (Vec::new(), Vec::new());
     for (index, rank) in neighbours(TESTED).into_iter().enumerate() {
         let [near, mut far] = socket_pair();
-        far.write_all(streams.get(index).map_or(&[], AsRef::as_ref)).unwrap();
-        far.shutdown(Shutdown::Write).unwrap();
+        far.write_all(&wrap_in_a_segment(streams.get(index).map_or(&[], AsRef::as_ref))).unwrap();
         links.push((rank, near));
         far_ends.push(far);
     }
@@ -91,7 +118,7 @@ pub fn frame_seeds() -> Seeds {
     vec![join(record(&exchange_greetings))]
 }
 
-/// Each piece is all the bytes of one link.
+/// Each piece is all the frames of one link.
 pub fn frames(input: &[u8]) -> Option<()> {
     replay(&exchange_greetings, &split(input))
 }
@@ -100,11 +127,7 @@ pub fn superstep_seeds() -> Seeds {
     let seed = |number: usize| {
         let mut pieces = Vec::new();
         for (link, stream) in record(&|mesh| JOBS[number].run(mesh)).iter().enumerate() {
-            let mut stream = &stream[..];
-            while let Some(length) = stream.get(LENGTH_AT..).and_then(<[u8]>::first_chunk) {
-                let frame = stream.split_off(..HEADER_BYTES + u32::from_le_bytes(*length) as usize).unwrap();
-                pieces.push(tagged(link, frame));
-            }
+            pieces.extend(whole_frames(stream).map(|frame| tagged(link, frame)));
         }
         tagged(number, &join(pieces))
     };
