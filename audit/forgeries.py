@@ -48,7 +48,7 @@ def unexcused_submission(job, index):
 
 
 def fail_a_submission(state, more=""):
-    """The last submission of a job that is done, on an unchanged input, exits with 1 and blames an earlier job."""
+    """The last submission of a done job, on an unchanged input, exits with 1 and blames an earlier job."""
 
     def lie(job):
         having(job, "wait", code=0)
