@@ -22,6 +22,9 @@ deleted. On a disk the walk follows no link, and enters only directories that th
 The first draft of the table took any two numbers for a saved graph file, which would have matched a user's `graph/2024-11`. The first
 number must now be one of the job's attempts.
 
-**Limits.** A user's file with exactly one of those names is deleted. A new kind of file that is missing from the table stays for ever;
+A job whose input was `jobs/ID/graph/1-0` still overwrote and then deleted it. A job writes nothing before it is in the log, so the client
+now lists the folder of a job that the user has named, and refuses it if such a file is there and the coordinator knows no such job.
+
+**Limits.** A user's file that gets exactly one of those names after the submission is deleted. A new kind of file that is missing from the table stays for ever;
 the simulator and the storage tests fail on what a job leaves behind. Staging is still deleted whole, because the commit's safety rests on
 its being gone, so an output inside a staging folder is refused.

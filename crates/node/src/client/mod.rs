@@ -90,12 +90,29 @@ impl Client {
         }
     }
 
+    /// A job writes files only once it is in the log, and never leaves the log. So a file that was there while
+    /// the log had no such job is somebody else's, and the job would overwrite or delete it.
+    fn check_folder_is_free(&mut self, job: &JobId) -> Result<(), Error> {
+        let Some(file) = places::file_named_like_a_jobs(self.finder.store(), job) else { return Ok(()) };
+        match self.call_about(job, Request::Status, Some(CHANGE_PATIENCE)) {
+            Err(Error::NoSuchJob(_)) => Err(Error::Refused(format!(
+                "{file} was not written by this cluster, but has a name that job {job} would use for a file \
+                 of its own and then delete; move it, or choose another --job-id"
+            ))),
+            outcome => outcome.map(drop),
+        }
+    }
+
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
         let Submission { id, mut spec, code } = submission;
+        let is_named = id.is_some();
         let id = id.unwrap_or_else(|| JobId(format!("job-{:012x}", host::random() >> 16)));
         id.check().map_err(Error::Refused)?;
         spec.output = places::resolve_output(self.finder.store().url(), &spec)?;
+        if is_named && spec.checkup.is_none() {
+            self.check_folder_is_free(&id)?;
+        }
         if let Some(code) = code {
             self.upload_code(&id, &code)?;
         }

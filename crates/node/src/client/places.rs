@@ -1,11 +1,11 @@
-//! Settles which folder a job's output is, before the job is submitted.
+//! Settles which folder a job's output is, and looks in the job's own folder, before the job is submitted.
 //!
 //! A claim lies beside the output's name, so every job must use the folder's real name. Fixing that name
 //! now also keeps the output in one place if a link is pointed elsewhere while the job runs.
 
 use lockstep_protocol::{Beacon, JobId, JobSpec};
 use lockstep_store::outputs::is_claims_folder;
-use lockstep_store::{Owned, real_url};
+use lockstep_store::{Owned, Store, real_url};
 
 use crate::Error;
 
@@ -36,6 +36,15 @@ pub(super) fn resolve_output(store_url: &str, spec: &JobSpec) -> Result<String, 
         )),
         None => Ok(output),
     }
+}
+
+/// Gives the URL of a file in the job's folder that some attempt of the job could write. Code is left out,
+/// because clients upload it before they submit. A store that cannot be listed does not hold up a submission.
+pub(super) fn file_named_like_a_jobs(store: &Store, job: &JobId) -> Option<String> {
+    let folder = job.folder();
+    let is_like = |name: &str| !name.starts_with("code/") && Owned::Job { attempts: u32::MAX }.has_file(name);
+    let file = store.list(&folder).ok()?.into_iter().find(|file| is_like(&file.path[folder.len() + 1..]))?;
+    Some(format!("{}/{}", store.url(), file.path))
 }
 
 /// Other places in the store are fine, since the cluster deletes only its own files.

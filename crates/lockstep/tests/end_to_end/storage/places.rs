@@ -148,3 +148,27 @@ fn a_users_files_in_a_jobs_folder_outlast_the_job() {
         site.lockstep(&format!("verify {question} --output {output}")).succeeded();
     });
 }
+
+#[test]
+fn a_new_job_is_refused_a_folder_where_a_users_file_has_one_of_the_clusters_names() {
+    on_each_storage(|cluster, root| {
+        let store = cluster.site.store(&cluster.store);
+        let submit = |id: &str, program: &str| {
+            let line =
+                format!("submit {program} --input {root}/edges.tsv --output {root}/{id} --job-id {id}");
+            cluster.lockstep(&line)
+        };
+        for (id, name) in [("monday", "graph/1-0"), ("tuesday", "checkpoints/2-5/0")] {
+            let path = format!("jobs/{id}/{name}");
+            store.put(&path, EDGES.into()).unwrap();
+            submit(id, "wcc").exited_with(1, &[&path, "another --job-id"]);
+            assert_eq!(store.get(&path).unwrap(), EDGES);
+        }
+
+        // A job's own files must not keep it from being submitted again.
+        let endless = format!("{ENDLESS} --checkpoint-every 1");
+        submit("busy", &endless).succeeded();
+        cluster.await_status("busy", |status| status.checkpoint_superstep.is_some());
+        submit("busy", &endless).exited_with(0, &["earlier job"]);
+    });
+}
