@@ -106,6 +106,7 @@ pub fn mesh(rank: Rank, members: usize, links: Vec<(Rank, TcpStream)>) -> Mesh {
         failure_timeout: Duration::from_secs(1 << 20),
         identity: IDENTITY.clone(),
         is_ready: false,
+        replaces_connections: false,
     };
     let mesh = Mesh::start(options).unwrap();
     links.into_iter().for_each(|(peer, socket)| mesh.adopt(peer, Stream::clear(socket)).unwrap());

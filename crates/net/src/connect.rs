@@ -70,7 +70,7 @@ pub(crate) fn dial_all(mesh: &Shared) {
 /// Starts one try at replacing the connection to a neighbour, which stays in use meanwhile. Returns false if no try
 /// can start now.
 pub(crate) fn redial(mesh: &Arc<Shared>, index: usize) -> bool {
-    if !mesh.options.is_ready || mesh.redials.load(Ordering::Relaxed) >= MOST_REDIALS {
+    if !mesh.options.replaces_connections || mesh.redials.load(Ordering::Relaxed) >= MOST_REDIALS {
         return false;
     }
     let own = mesh.clone();

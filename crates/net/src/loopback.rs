@@ -42,6 +42,7 @@ impl Mesh {
                 failure_timeout,
                 identity: identity.clone(),
                 is_ready: true,
+                replaces_connections: true,
             })
         };
         let meshes = (0..members as u32).map(Rank).map(start).collect::<io::Result<Vec<Mesh>>>()?;

@@ -39,6 +39,8 @@ pub struct MeshOptions {
     pub identity: Identity,
     /// A mesh that is not ready makes no links, and keeps its neighbours waiting for one that is.
     pub is_ready: bool,
+    /// A checkup turns this off, because it is to name a connection that fails instead of getting round it.
+    pub replaces_connections: bool,
 }
 
 /// Dropping it abandons the attempt, and closes the links.

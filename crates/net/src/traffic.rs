@@ -183,9 +183,8 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             // All links are read all along, but only those of the leg that is ending owe anything yet.
             let is_due = is_read && reader.leg == Some(neighbour.leg);
             neighbour.is_awaited.store(is_due || has_backlog, Ordering::Relaxed);
-            // A mesh that is not ready makes no calls, so it cannot replace a connection.
             let is_lost = link.is_unreachable.load(Ordering::Relaxed)
-                || (link.is_broken.load(Ordering::Relaxed) && !self.mesh.options.is_ready);
+                || (link.is_broken.load(Ordering::Relaxed) && !self.mesh.options.replaces_connections);
             if is_lost && (is_read || has_backlog) {
                 return Err(Error::Unreachable(neighbour.rank));
             }

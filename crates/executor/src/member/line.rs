@@ -225,6 +225,7 @@ impl Line {
             exchange: job.spec.exchange,
             failure_timeout: job.failure_timeout,
             identity: state.identity().clone(),
+            replaces_connections: job.spec.checkup.is_none(),
             is_ready: state.is_successor || succession::binary_of(job).is_none(),
         };
         match Mesh::start(options) {

@@ -260,6 +260,7 @@ fn a_call_that_is_never_answered_leaves_time_for_a_slow_second_one() {
             failure_timeout: timeout,
             identity: identity.clone(),
             is_ready: true,
+            replaces_connections: true,
         })
     };
     let meshes = [0, 1].map(|rank| start(rank).unwrap());

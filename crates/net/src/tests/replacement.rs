@@ -112,6 +112,7 @@ fn meshes_behind(proxy: &Arc<Proxy>, tls: Tls, members: u32, exchange: Exchange)
             failure_timeout: TIMEOUT,
             identity: identity.clone(),
             is_ready: true,
+            replaces_connections: true,
         })
     };
     let meshes = Arc::new((0..members).map(|rank| start(rank).unwrap()).collect::<Vec<_>>());

@@ -64,7 +64,7 @@ fn the_same_source_gives_the_same_build_in_any_folder_whatever_its_tests() {
     let site = copy_of_workspace();
     let original = build_of(Path::new(env!("CARGO_MANIFEST_DIR")), "1.95.0");
     assert_eq!(build_of(&site.path("crates/lockstep"), "1.95.0"), original);
-    for test in ["crates/net/src/tests.rs", "crates/engine/src/tests/mod.rs", "crates/sim/tests/seeds.rs"] {
+    for test in ["crates/graph/src/tests.rs", "crates/engine/src/tests/mod.rs", "crates/sim/tests/seeds.rs"] {
         assert_eq!(build_with_edit(&site, test), original, "{test}");
     }
     // The command has this identity too, so Cargo has run the build script since the last edit.
