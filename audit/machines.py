@@ -10,6 +10,9 @@ from pathlib import Path
 
 SUBNET = "198.51.100"
 LISTEN_PORT, HTTP_PORT = 7000, 7080
+# A command that follows these words, and all that it starts, ends when its caller does.
+IN_OWN_NAMESPACES = ["setpriv", "--pdeathsig", "KILL", "unshare", "--map-root-user", "--net"]
+IN_OWN_NAMESPACES += ["--mount-proc", "--pid", "--kill-child"]
 NOBODY = "02:00:00:00:01:00"
 
 

@@ -13,17 +13,17 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 
 
-def option_parser(description):
+def option_parser(description, scale=24, trials=3):
     """A parser with the options that choose the graph, the binary and the number of trials."""
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
     add("--kind", default="web", choices=["web", "power-law", "road"], help="the graph (web)")
-    add("--scale", type=int, default=24, help="about 2^SCALE vertices (24)")
+    add("--scale", type=int, default=scale, help="about 2^SCALE vertices (%(default)s)")
     add("--seed", type=int, default=1, help="the graph's seed (1)")
     add("--input", help="use these edges instead of generating a graph")
-    add("--trials", type=positive, default=3, help="how often to run the job (3)")
+    add("--trials", type=positive, default=trials, help="how often to run the job (%(default)s)")
     add("--binary", help="time this `lockstep` instead of building one")
     add("--folder", help="where the graph and all that is written go (the temporary folder)")
     return parser
