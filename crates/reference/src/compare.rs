@@ -1,6 +1,6 @@
 //! When an output counts as the same as the reference's answer.
 //!
-//! Parts are checked one by one, and all that is remembered of them is a bit for each vertex.
+//! Parts are checked one by one, and all that is remembered of them is at most a bit for each vertex.
 
 use std::fmt::Debug;
 
@@ -11,56 +11,93 @@ use crate::answer::Answer;
 use crate::marks::Marks;
 use crate::output::{Output, Parts, Values};
 use crate::program::Program;
+use crate::shares::PlaceHash;
 use crate::{Error, Verified};
 
 /// For each rank, relative to itself; and for the distance of their sum from 1.
 const RANK_BOUND: f64 = 1e-9;
 
-pub(crate) struct Expected<'a> {
-    pub program: &'a Program,
-    pub answer: &'a Answer,
+pub(crate) struct Expected {
+    pub program: Program,
+    pub answer: Answer,
     /// If there is one, the answer holds the ranks of its base.
     pub lift: Option<Lift>,
 }
 
-/// What one part holds.
+/// What one part holds, or several together.
 #[derive(Default)]
-struct Findings {
+pub(crate) struct Findings {
+    pub rows: u64,
+    pub places: PlaceHash,
     differing: u64,
     first_difference: Option<String>,
-    rank_sum: f64,
-    worst_relative_error: f64,
+    pub rank_sum: f64,
+    pub worst_relative_error: f64,
+}
+
+impl Findings {
+    pub fn check_values(&self) -> Result<(), Error> {
+        let Findings { differing, rows, .. } = self;
+        match &self.first_difference {
+            Some(first) => Err(Error::Wrong(format!("{first}; {differing} of {rows} vertices differ"))),
+            None => Ok(()),
+        }
+    }
 }
 
 pub(crate) fn output(parts: &Parts, expected: &Expected) -> Result<Verified, Error> {
-    let vertices = expected.copies() * expected.answer.vertices.len() as u64;
-    // The places are the vertices by index, copy after copy.
-    let seen = Marks::new(vertices);
-    let findings = parts.map(|part| {
-        part.check_columns(expected.program, expected.answer.vertices.signedness)?;
-        expected.check(part, &seen)
-    })?;
+    let seen = Marks::new(expected.vertices());
+    let findings = expected.check_parts(parts, Some(&seen))?;
     if let Some(place) = seen.missing().next() {
         return Err(Error::Wrong(format!("vertex {} is missing", expected.id_at(place))));
     }
-    if let Some(difference) = findings.iter().find_map(|part| part.first_difference.as_ref()) {
-        let differing: u64 = findings.iter().map(|part| part.differing).sum();
-        return Err(Error::Wrong(format!("{difference}; {differing} of {vertices} vertices differ")));
-    }
-    let sum = compensated_sum(findings.iter().map(|part| part.rank_sum));
-    if matches!(expected.program, Program::PageRank { .. }) && !is_close(sum, 1.0) {
-        return Err(Error::Wrong(format!("the ranks sum to {sum}, not to 1")));
+    findings.check_values()?;
+    if expected.has_ranks() {
+        check_rank_sum(findings.rank_sum)?;
     }
     Ok(Verified {
-        vertices,
-        edges: expected.copies() * expected.answer.edges,
-        worst_relative_error: findings.iter().map(|part| part.worst_relative_error).fold(0.0, f64::max),
+        vertices: expected.vertices(),
+        edges: expected.edges(),
+        worst_relative_error: findings.worst_relative_error,
     })
 }
 
-impl Expected<'_> {
-    fn check(&self, part: Output, seen: &Marks) -> Result<Findings, Error> {
-        match (self.program, part.values) {
+pub(crate) fn check_rank_sum(sum: f64) -> Result<(), Error> {
+    if is_close(sum, 1.0) { Ok(()) } else { Err(Error::Wrong(format!("the ranks sum to {sum}, not to 1"))) }
+}
+
+impl Expected {
+    /// Each vertex has a *place* below this number: the vertices go by index, copy after copy.
+    pub fn vertices(&self) -> u64 {
+        self.copies() * self.answer.vertices.len() as u64
+    }
+
+    pub fn edges(&self) -> u64 {
+        self.copies() * self.answer.edges
+    }
+
+    pub fn has_ranks(&self) -> bool {
+        matches!(self.program, Program::PageRank { .. })
+    }
+
+    /// Marks the place of each row in `seen`, if that is given, and then refuses a place that comes twice.
+    pub fn check_parts(&self, parts: &Parts, seen: Option<&Marks>) -> Result<Findings, Error> {
+        let each = parts.map(|part| {
+            part.check_columns(&self.program, self.answer.vertices.signedness)?;
+            self.check(part, seen)
+        })?;
+        Ok(Findings {
+            rows: each.iter().map(|part| part.rows).sum(),
+            places: each.iter().map(|part| part.places).sum(),
+            differing: each.iter().map(|part| part.differing).sum(),
+            rank_sum: compensated_sum(each.iter().map(|part| part.rank_sum)),
+            worst_relative_error: each.iter().map(|part| part.worst_relative_error).fold(0.0, f64::max),
+            first_difference: each.into_iter().find_map(|part| part.first_difference),
+        })
+    }
+
+    fn check(&self, part: Output, seen: Option<&Marks>) -> Result<Findings, Error> {
+        match (&self.program, part.values) {
             (Program::PageRank { .. }, values) => {
                 let (ranks, copies, mut worst) = (values.into_floats(), self.copies() as f64, 0f64);
                 let rank = |bits| f64::from_bits(bits) / copies;
@@ -93,18 +130,21 @@ impl Expected<'_> {
         &self,
         ids: &[u64],
         values: &[T],
-        seen: &Marks,
+        seen: Option<&Marks>,
         decode: impl Fn(u64) -> T,
         mut agree: impl FnMut(T, T) -> bool,
     ) -> Result<Findings, Error> {
-        let (Answer { vertices, values: answers, .. }, mut findings) = (self.answer, Findings::default());
+        let Answer { vertices, values: answers, .. } = &self.answer;
+        let mut findings = Findings { rows: ids.len() as u64, ..Findings::default() };
         for (&id, &found) in ids.iter().zip(values) {
             let (copy, vertex) = self.lift.map_or((0, id), |lift| lift.place_of(id));
             let id = vertices.signedness.number(id);
             let Some(index) = vertices.index_of(vertex).filter(|_| copy < self.copies()) else {
                 return Err(Error::Wrong(format!("{id} is not a vertex")));
             };
-            if !seen.insert(copy * vertices.len() as u64 + index as u64) {
+            let place = copy * vertices.len() as u64 + index as u64;
+            findings.places += PlaceHash::of(place);
+            if seen.is_some_and(|seen| !seen.insert(place)) {
                 return Err(Error::Wrong(format!("vertex {id} appears more than once")));
             }
             let expected = decode(answers[index]);

@@ -17,6 +17,7 @@
 //! String ids are all held too, and a vertex is then known by its string's place among them.
 //!
 //! Shortest paths can also be checked [without an answer](verify_by_conditions), and so without holding edges.
+//! Several machines can [each check a share](verify_share) of an output.
 
 mod adjacency;
 mod algorithms;
@@ -31,6 +32,7 @@ mod marks;
 mod neighbourhoods;
 mod output;
 mod program;
+mod shares;
 #[cfg(test)]
 mod tests;
 mod vertices;
@@ -45,6 +47,7 @@ use crate::dictionary::Dictionary;
 use crate::output::Parts;
 pub use crate::output::{Output, Values, read_output};
 use crate::program::{Bias, Program};
+pub use crate::shares::{ShareSummary, combine_shares, verify_share};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Verified {
@@ -72,6 +75,9 @@ pub enum Error {
          to a source across edges that add nothing to a distance; verify without --by-conditions"
     )]
     Undecided { passes: u32, vertices: u64 },
+    /// The summaries are not those of all shares of one check, so they say nothing about the output.
+    #[error("cannot decide: {0}")]
+    BadShares(String),
     #[error(transparent)]
     Input(#[from] lockstep_formats::Error),
     #[error(transparent)]
@@ -89,10 +95,20 @@ pub fn verify(
     cache_url: Option<&str>,
 ) -> Result<Verified, Error> {
     let (program, parts) = open(program, input, output_url)?;
+    let expected = expect(&program, input, cache_url)?;
+    let verified = compare::output(&parts, &expected)?;
+    // Many trees may be right, so there is no one answer to compare predecessors with.
+    if program.has_predecessors() {
+        drop(expected);
+        conditions::check(&program, input, &parts, Effort::USUAL)?;
+    }
+    Ok(verified)
+}
 
+fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Result<Expected, Error> {
     // The plain ranks of a lift follow from those of its base.
     let recipe = Recipe::from_url(&input.edges).map_err(lockstep_formats::Error::from)?;
-    let (input, lift) = match (&recipe, &program) {
+    let (input, lift) = match (&recipe, program) {
         (Some(recipe), Program::PageRank { bias, .. })
             if *bias == Bias::default() && input.initial.is_none() =>
         {
@@ -100,18 +116,12 @@ pub fn verify(
         }
         _ => (input.clone(), None),
     };
-    let compute = || Answer::compute(&program, &input, recipe.is_some());
+    let compute = || Answer::compute(program, &input, recipe.is_some());
     let answer = match cache_url {
-        Some(url) => cache::get_or_compute(url, &program, &input, compute)?,
+        Some(url) => cache::get_or_compute(url, program, &input, compute)?,
         None => compute()?,
     };
-    let verified = compare::output(&parts, &Expected { program: &program, answer: &answer, lift })?;
-    // Many trees may be right, so there is no one answer to compare predecessors with.
-    if program.has_predecessors() {
-        drop(answer);
-        conditions::check(&program, &input, &parts, Effort::USUAL)?;
-    }
-    Ok(verified)
+    Ok(Expected { program: program.clone(), answer, lift })
 }
 
 /// Accepts what [`verify`] accepts for `sssp`, by the conditions that only shortest paths meet. It takes

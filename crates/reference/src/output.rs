@@ -1,6 +1,6 @@
 //! Reads a job's output folder, and refuses one that is incomplete or has anything else in it.
 
-use lockstep_formats::{self as formats, Signedness};
+use lockstep_formats::{self as formats, Share, Signedness};
 use lockstep_store::Store;
 use rayon::prelude::*;
 
@@ -105,7 +105,8 @@ impl Parts {
             Some(marker) if marker.bytes > 0 => return Err(Error::Wrong("_SUCCESS is not empty".into())),
             Some(_) => {}
         }
-        let paths: Vec<String> = parts.into_iter().map(|part| part.path).collect();
+        let mut paths: Vec<String> = parts.into_iter().map(|part| part.path).collect();
+        paths.sort_unstable();
         match paths.iter().find(|path| !path.starts_with("part-") || path.contains('/')) {
             Some(path) => Err(Error::Wrong(format!("{path} does not belong in an output folder"))),
             None => Ok(Parts { folder, paths, strings: None }),
@@ -114,6 +115,14 @@ impl Parts {
 
     pub fn with_strings(self, dictionary: Dictionary, id_columns: &'static [usize]) -> Parts {
         Parts { strings: Some((dictionary, id_columns)), ..self }
+    }
+
+    pub fn paths(&self) -> &[String] {
+        &self.paths
+    }
+
+    pub fn only(self, share: Share) -> Parts {
+        Parts { paths: self.paths[share.of(self.paths.len())].to_vec(), ..self }
     }
 
     /// Hands each part to `take`, holding only a few at a time.

@@ -37,7 +37,16 @@ impl Share {
         (index < count).then_some(Share { index, count })
     }
 
-    fn of(self, total: usize) -> Range<usize> {
+    pub fn index(self) -> u32 {
+        self.index
+    }
+
+    pub fn count(self) -> u32 {
+        self.count
+    }
+
+    /// The ranges of all shares follow each other, and together cover `0..total`.
+    pub fn of(self, total: usize) -> Range<usize> {
         let start_of = |index: u32| (total as u128 * u128::from(index) / u128::from(self.count)) as usize;
         start_of(self.index)..start_of(self.index + 1)
     }

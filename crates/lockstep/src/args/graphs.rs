@@ -1,5 +1,7 @@
 //! Options of the commands that need no cluster.
 
+use std::path::PathBuf;
+
 use clap::Args;
 use lockstep_formats::Share;
 use lockstep_generate::{Base, GraphSpec, Ids, Kind, Recipe, StreetWeights, Streets};
@@ -84,8 +86,19 @@ pub struct VerifyArgs {
     /// holds no edges in memory: 9 bytes a vertex, or 17 with --predecessors
     #[arg(long, conflicts_with = "cache")]
     pub by_conditions: bool,
+    /// Check only this share of the output's parts, counted from 0, while other machines check the rest.
+    /// It prints a summary, and `verify-shares` gives the verdict on all the summaries
+    #[arg(long, value_name = "I/N", value_parser = values::share, conflicts_with = "by_conditions")]
+    pub share: Option<Share>,
     #[command(flatten)]
     pub input: InputArgs,
     #[command(flatten)]
     pub program: ProgramArgs,
+}
+
+#[derive(Args)]
+pub struct VerifySharesArgs {
+    /// Files that hold what `verify --share` printed, one or more summaries in each
+    #[arg(value_name = "FILE", required = true)]
+    pub summaries: Vec<PathBuf>,
 }

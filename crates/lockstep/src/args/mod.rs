@@ -67,6 +67,9 @@ pub enum Command {
     /// Compare a job's output with a single-machine reference run
     #[command(after_help = VERIFY_EXAMPLES)]
     Verify(VerifyArgs),
+    /// Combine the summaries of `verify --share`; exit 0 only if the whole output is right
+    #[command(after_help = VERIFY_SHARES_EXAMPLES)]
+    VerifyShares(VerifySharesArgs),
     /// Print a script that makes a shell complete commands and options
     #[command(after_help = COMPLETIONS_EXAMPLES)]
     Completions(CompletionsArgs),
@@ -165,3 +168,9 @@ Examples:
   lockstep verify pagerank --input 'generated:files?scale=24&copies=17&base=links' --output big/ --cache answers/
   lockstep verify sssp --input roads/ --source 42 --output distances/
   lockstep verify sssp --input s3://maps/roads --source 7,42 --predecessors --output s3://maps/paths --by-conditions";
+
+const VERIFY_SHARES_EXAMPLES: &str = "\
+Examples:
+  lockstep verify pagerank --input links/ --output ranks/ --share 0/2 > share-0.json
+  lockstep verify pagerank --input links/ --output ranks/ --share 1/2 > share-1.json
+  lockstep verify-shares share-0.json share-1.json";

@@ -1,11 +1,13 @@
-//! `generate` and `verify`. Each prints what it found as one line of JSON.
+//! `generate`, `verify` and `verify-shares`. Each prints what it found as one line of JSON.
 
-use anyhow::Result;
+use std::fs;
+
+use anyhow::{Context, Result};
 use lockstep_formats::{Files, Listing};
-use lockstep_reference::verify_by_conditions;
+use lockstep_reference::{ShareSummary, combine_shares, verify_by_conditions, verify_share};
 use serde_json::json;
 
-use crate::args::{GenerateArgs, UsageError, VerifyArgs};
+use crate::args::{GenerateArgs, UsageError, VerifyArgs, VerifySharesArgs};
 use crate::display;
 
 const VERTICES_PER_FILE: u64 = 1 << 18;
@@ -27,6 +29,11 @@ pub fn verify(args: VerifyArgs) -> Result<()> {
     }
     let reading = Listing::list(&input)?.reading();
     reading.sentences().iter().for_each(display::note);
+    if let Some(share) = args.share {
+        let summary = verify_share(&program, &input, &args.output, args.cache.as_deref(), share)?;
+        display::note("this share matches the reference; give all summaries to `lockstep verify-shares`");
+        return display::result(serde_json::to_value(summary)?);
+    }
     let (verified, verdict) = if args.by_conditions {
         (verify_by_conditions(&program, &input, &args.output)?, "meets the conditions of shortest paths")
     } else {
@@ -41,5 +48,24 @@ pub fn verify(args: VerifyArgs) -> Result<()> {
         "edges": verified.edges,
         "worst_relative_error": verified.worst_relative_error,
         "reading": reading,
+    }))
+}
+
+pub fn verify_shares(args: VerifySharesArgs) -> Result<()> {
+    let mut summaries = Vec::new();
+    for path in &args.summaries {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        for summary in serde_json::Deserializer::from_str(&text).into_iter::<ShareSummary>() {
+            let complaint = || format!("{} is not what `lockstep verify --share` prints", path.display());
+            summaries.push(summary.with_context(complaint)?);
+        }
+    }
+    let verified = combine_shares(&summaries)?;
+    display::note("the whole output matches the reference");
+    display::result(json!({
+        "vertices": verified.vertices,
+        "edges": verified.edges,
+        "worst_relative_error": verified.worst_relative_error,
+        "shares": summaries.len(),
     }))
 }

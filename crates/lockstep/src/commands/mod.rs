@@ -41,6 +41,7 @@ pub fn command() -> ExitCode {
         Command::Doctor(args) => doctor::doctor(args),
         Command::Generate(args) => graphs::generate(args),
         Command::Verify(args) => graphs::verify(args),
+        Command::VerifyShares(args) => graphs::verify_shares(args),
         Command::Completions(args) => completions::print(args),
         Command::Execute => return builtin::execute(),
         Command::Sweep => local::sweep(),

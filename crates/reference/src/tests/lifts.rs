@@ -11,7 +11,7 @@ use crate::answer::Answer;
 use crate::program::Program;
 use crate::{Error, Verified, verify};
 
-const LIFT: &str = "generated:web?scale=10&copies=5";
+pub(super) const LIFT: &str = "generated:web?scale=10&copies=5";
 const SPAN: u64 = 1 << 10;
 
 /// Ids, with the bits of their values.
@@ -19,7 +19,7 @@ type Rows = Vec<(u64, u64)>;
 
 impl Case {
     /// With the answer that the whole graph gives when it is read from files, as any other would be.
-    fn generated(program: &str, url: &str) -> (Case, Rows) {
+    pub(super) fn generated(program: &str, url: &str) -> (Case, Rows) {
         let mut case = Case::new(program, "");
         let written = InputSpec { edges: case.url("written"), ..InputSpec::default() };
         let files = Files { count: 2, format: OutputFormat::Tsv, share: None };
@@ -30,7 +30,7 @@ impl Case {
     }
 
     /// The rows are dealt to three parts in turn.
-    fn verify_parts(&self, rows: &[(u64, u64)]) -> Result<Verified, Error> {
+    pub(super) fn write_parts(&self, rows: &[(u64, u64)]) {
         let line = |&(id, bits): &(u64, u64)| match self.program.name.as_str() {
             "pagerank" => format!("{id}\t{:e}\n", f64::from_bits(bits)),
             _ => format!("{id}\t{bits}\n"),
@@ -39,11 +39,15 @@ impl Case {
             let text: String = rows.iter().skip(part).step_by(3).map(line).collect();
             self.write(&format!("out/part-{part}.tsv"), text);
         }
+    }
+
+    fn verify_parts(&self, rows: &[(u64, u64)]) -> Result<Verified, Error> {
+        self.write_parts(rows);
         self.verify()
     }
 }
 
-fn scaled(rank_bits: u64, factor: f64) -> u64 {
+pub(super) fn scaled(rank_bits: u64, factor: f64) -> u64 {
     (f64::from_bits(rank_bits) * factor).to_bits()
 }
 

@@ -2,6 +2,7 @@
 
 mod conditions;
 mod lifts;
+mod shares;
 
 use std::fs;
 

@@ -62,3 +62,23 @@ fn a_job_on_files_that_were_written_in_shares_is_verified_against_their_recipe()
         verify(&recipe.replace("copies=5", "copies=6")).exited_with(1, &["is missing"]);
     }
 }
+
+#[test]
+fn an_output_is_verified_in_shares() {
+    let site = Site::new();
+    let question = "pagerank --input generated:web?scale=10&copies=5 --output ranks";
+    site.lockstep(&format!("run {question} --workers 3 --output-format tsv")).succeeded();
+    let combine = |files: &str| {
+        for share in 0..2 {
+            let summary = site.lockstep(&format!("verify {question} --share {share}/2")).succeeded().stdout;
+            site.write(&format!("share-{share}"), summary);
+        }
+        site.lockstep(&format!("verify-shares {files}"))
+    };
+    let whole: Value = site.lockstep(&format!("verify {question}")).json();
+    assert_eq!(combine("share-1 share-0").json::<Value>()["vertices"], whole["vertices"]);
+    combine("share-1").exited_with(1, &["share 0/2 has no summary"]);
+
+    std::fs::remove_file(site.path("ranks").join(site.names_in("ranks").last().unwrap())).unwrap();
+    combine("share-0 share-1").exited_with(1, &["missing"]);
+}
