@@ -32,6 +32,7 @@ def option_parser(description):
     add = parser.add_argument_group("options of every script; @FILE reads them from a file, one a line").add_argument
     add("--gateways", type=names, required=True, metavar="HOST,...", help="the store's machines")
     add("--coordinators", type=names, required=True, metavar="HOST,...", help="the coordinators' machines")
+    add("--machines", type=names, default=[], metavar="HOST,...", help="the workers' machines, if they run `machine`")
     add("--store", default="s3://cluster/main", help="the cluster's store (%(default)s)")
     add("--binary", default="lockstep", help="the `lockstep` to run")
     add("--bind", default="0.0.0.0", metavar="ADDRESS", help="where servers listen (%(default)s)")
@@ -47,6 +48,22 @@ def parse(parser):
     options.scratch.mkdir(parents=True, exist_ok=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     return options
+
+
+def shared_words(options):
+    """Gives the options of every script, for one script to pass on to another."""
+    lists = {name: ",".join(vars(options)[name]) for name in ["gateways", "coordinators", "machines"]}
+    others = {name: vars(options)[name] for name in ["store", "binary", "bind", "keep_warm", "results", "scratch"]}
+    return [f"--{name.replace('_', '-')}={value}" for name, value in (lists | others).items() if value]
+
+
+def gateway_for(options, number):
+    """Gives the gateway on --host if there is one, and otherwise deals the gateways out by `number`."""
+    if options.host in options.gateways:
+        return options.host
+    # The first machine has the filer to run, and the driver's verifying to serve.
+    gateways = options.gateways[1:] or options.gateways
+    return gateways[number % len(gateways)]
 
 
 def record_machine(options, role):
@@ -91,11 +108,14 @@ def token(binary, store, gateway):
 
 def status(options, job=""):
     """The status of a job or of the cluster, or None if no coordinator gives it."""
+    return ask_coordinator(options, f"/api/jobs/{job}" if job else "/api/cluster")
+
+
+def ask_coordinator(options, path):
     try:
         headers = {"Authorization": f"Bearer {token(options.binary, options.store, options.gateways[0])}"}
     except subprocess.CalledProcessError:
         return None
-    path = f"/api/jobs/{job}" if job else "/api/cluster"
     for host in options.coordinators:
         code, body = request(host, STATUS_PORT, "GET", path, headers=headers, timeout_seconds=3)
         if code == 200:
@@ -131,6 +151,16 @@ def keep_warm(gateways, every_seconds):
         for gateway in gateways:
             s3(gateway, "HEAD", "healthz")
         time.sleep(every_seconds)
+
+
+def is_running(options, role):
+    """Says whether a script has this role and scratch folder."""
+    with open(options.scratch / f"{role}.pid", "a") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
 
 
 @contextlib.contextmanager

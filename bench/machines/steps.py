@@ -17,6 +17,7 @@ JOBS = {
     # On a graph of a few edges, so that a superstep is little but its barrier.
     "empty": Job("pagerank", 300),
     "plain": Job("pagerank", 50),
+    **{f"plain-{trial}": Job("pagerank", 50) for trial in [2, 3]},
     "direct": Job("pagerank", 50, exchange="direct"),
     "relayed": Job("pagerank", 50, exchange="relayed"),
     **{f"main-{trial}": Job("pagerank", 50, "main") for trial in [1, 2, 3]},
@@ -32,6 +33,7 @@ JOBS = {
 
 # `doctor` comes after `plain`, whose bytes it exchanges.
 PROGRAMMES = {
+    "three": ["plain", "plain-2", "plain-3"],
     "dense": ["plain", "doctor", "main-1", "main-2", "main-3"],
     "wide": ["barrier", "empty", "plain", "doctor", "main-1", "pause", "main-2", "main-3", "ten", "wcc"],
     "roads": ["sssp", "sssp-kill", "wcc"],
