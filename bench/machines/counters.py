@@ -3,6 +3,7 @@
 They include the store's traffic, the packets' headers and what was sent again, none of which the status counts.
 """
 
+import contextlib
 import http.server
 import json
 from concurrent.futures import ThreadPoolExecutor
@@ -36,8 +37,14 @@ class Handler(http.server.BaseHTTPRequestHandler):
         pass
 
 
-def serve(bind):
-    http.server.ThreadingHTTPServer((bind, PORT), Handler).serve_forever()
+@contextlib.contextmanager
+def serving(bind):
+    with http.server.ThreadingHTTPServer((bind, PORT), Handler) as server:
+        fleet.in_background(server.serve_forever)
+        try:
+            yield
+        finally:
+            server.shutdown()
 
 
 def read(hosts):

@@ -1,5 +1,7 @@
 //! `bench/main-job`, `bench/query` and `bench/machines`, run small. No time is asserted.
 
+use std::net::IpAddr;
+
 use serde_json::Value;
 
 use crate::support::{Process, Site, private_address};
@@ -48,21 +50,49 @@ fn the_schedule_of_faults_costs_the_job_workers() {
     assert!(trial["attempt"].as_u64() > Some(1) && trial["workers_left"].as_u64() < Some(4), "{trial}");
 }
 
-/// On a graph this small a kill may come too late to cost a worker, and the driver must then say just that.
-#[test]
-fn the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults() {
-    let (site, host) = (Site::new(), private_address().ip());
-    let start = |script: &str, options: String| {
-        let mut command =
-            site.program(format!("{}/../../bench/machines/{script}", env!("CARGO_MANIFEST_DIR")));
-        command.args(options.split(' '));
-        Process::spawn(command)
-    };
+/// Writes the file `fleet` for one machine, and returns a function that starts a script of `bench/machines`.
+fn describe_fleet(site: &Site, host: IpAddr) -> impl Fn(&str, String) -> Process {
     let binary = env!("CARGO_BIN_EXE_lockstep");
     let hosts = format!("--gateways={host}\n--coordinators={host}\n--bind={host}");
     site.write("fleet", format!("{hosts}\n--results=results\n--scratch=tmp\n--binary={binary}"));
     std::os::unix::fs::symlink(std::path::absolute(lockstep_testkit::weed()).unwrap(), site.path("weed"))
         .unwrap();
+    |script, options| {
+        let mut command =
+            site.program(format!("{}/../../bench/machines/{script}", env!("CARGO_MANIFEST_DIR")));
+        command.args(options.split(' '));
+        Process::spawn(command)
+    }
+}
+
+#[test]
+fn a_machine_with_several_workers_verifies_the_jobs_of_its_series() {
+    let (site, host) = (Site::new(), private_address().ip());
+    let start = describe_fleet(&site, host);
+    let (fleet, graph) = (format!("@fleet --machines {host}"), "generated:web?scale=10&copies=3");
+    let _store = start("store", format!("{fleet} --host {host} --weed ./weed"));
+    let copies = "web --scale 10 --copies 3 --output s3://graphs/web";
+    start("generate", format!("{fleet} --host {host} -- {copies}")).finish().succeeded();
+    let role = format!("--host {host} --workers-each 2 --series right,wrong --verify-input {graph}");
+    let _machine = start("machine", format!("{fleet} {role} -- --threads 1"));
+
+    let drive = |series: &str, input: &str| {
+        start("drive", format!("{fleet} --series {series} --workers 2 --input {input} plain")).finish();
+        start("collect", format!("{series} results")).finish().json::<Value>()["steps"][0].take()
+    };
+    let right = drive("right", "s3://graphs/web");
+    assert_eq!(right["verified"]["shares"], 1, "{right}");
+    assert_eq!(right["counters"]["job"]["machines_seen"], 1, "{right}");
+    assert!(right["supersteps"]["median_seconds"].as_f64() > Some(0.0), "{right}");
+    let wrong = drive("wrong", &format!("{graph}&seed=2"));
+    assert!(wrong["problems"][0].as_str().unwrap().contains("the output is wrong"), "{wrong}");
+}
+
+/// On a graph this small a kill may come too late to cost a worker, and the driver must then say just that.
+#[test]
+fn the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults() {
+    let (site, host) = (Site::new(), private_address().ip());
+    let start = describe_fleet(&site, host);
 
     let mut servers = vec![start("store", format!("@fleet --host {host} --weed ./weed"))];
     site.lockstep("generate web --scale 16 --output edges").succeeded();
@@ -85,6 +115,7 @@ fn the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults() {
     let (spared, others): (Vec<_>, Vec<_>) = problems.partition(|problem| sparing.contains(problem));
     assert!(others.iter().all(|problem| late.contains(problem)), "{main}");
     assert_eq!(main["report"]["workers"]["count"], 2 + spared.len(), "{main}");
+    assert_eq!(main["evictions"].as_array().unwrap().len(), 3 - spared.len(), "{main}");
     assert_eq!(main["verified"]["edges"], main["report"]["edges"], "{main}");
     assert_eq!(next["report"]["workers"]["count"], 5, "the victims are back: {next}");
     assert_eq!(next["problems"], Value::Array(Vec::new()));
