@@ -6,13 +6,15 @@
 
 mod clock;
 mod connection;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{LinkUse, Rank};
@@ -47,6 +49,8 @@ pub(crate) struct Transport {
     budgets: [Budget; 2],
     /// The thread that polls holds this. It is taken before any peer's lock.
     poller: Mutex<Poller>,
+    /// A tick begins after the peer that was last dialled, so that dead peers cannot take every chance to dial.
+    last_dialled: AtomicUsize,
 }
 
 pub(crate) struct Peer {
@@ -117,6 +121,7 @@ impl Transport {
                 Budget::between_machines(remote, machine_size, buffer_bytes),
             ],
             poller: Mutex::default(),
+            last_dialled: AtomicUsize::new(0),
             peers,
         })
     }
@@ -261,10 +266,18 @@ impl Transport {
     /// Sends the pings and acknowledgements that are due, and calls `redial` for each peer whose connection should be
     /// replaced. That returns false if it cannot dial now. This must be called once in each [`Timers::reply_delay`].
     pub fn tick(&self, mut redial: impl FnMut(usize) -> bool) {
-        for (index, peer) in self.peers.iter().enumerate() {
+        let (first, links) = (self.last_dialled.load(Relaxed) + 1, self.peers.len());
+        for index in (first..first + links).map(|turn| turn % links) {
+            let dial = || {
+                let has_dialled = redial(index);
+                if has_dialled {
+                    self.last_dialled.store(index, Relaxed);
+                }
+                has_dialled
+            };
             self.with_state(index, |state, now| {
                 self.write(index, state, now);
-                peer.dialler.lock().tick(now, self.timers, state.is_in_doubt(now), || redial(index));
+                self.peers[index].dialler.lock().tick(now, self.timers, state.is_in_doubt(now), dial);
             });
         }
     }
