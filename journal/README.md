@@ -76,6 +76,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [generate-and-verify](generate-and-verify.md): A generated vertex's edges depend only on the seed and its id, and the reference is plain code.
 - [generated-input](generated-input.md): Huge graphs are joined copies of a small one, so their ranks follow from the original's.
 - [simulator](simulator.md): The control code that ships runs among simulated clocks, links and stores, and replays from a seed.
+- [testing-links](testing-links.md): The simulator runs the shipped link, and it and the fault tests catch a planted replay and a planted gap.
 - [fault-campaign](fault-campaign.md): Real clusters are dealt random faults, and a program checks what their clients saw.
 - [storage-faults](storage-faults.md): Faults of storage come from a proxy or a preloaded library, so the product has no seam for tests.
 - [faults-on-machines](faults-on-machines.md): Clients are recorded first and judged later, and a fault that missed its job fails the check.
