@@ -17,10 +17,10 @@ TCP_NAMES = {"sent_segments": "OutSegs", "retransmitted_segments": "RetransSegs"
 
 
 def read_own():
-    """The bytes are those of all interfaces but loopback. TCP's counts include loopback."""
+    """The bytes are those of the busiest interface but loopback, since a tunnel counts the same bytes again. TCP's counts include loopback."""
     lines = (line.partition(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
     interfaces = [figures.split() for name, _, figures in lines if name.strip() != "lo"]
-    counts = {name: sum(int(figures[column]) for figures in interfaces) for name, column in INTERFACE_COLUMNS.items()}
+    counts = {name: max(int(figures[column]) for figures in interfaces) for name, column in INTERFACE_COLUMNS.items()}
     rows = [line.split() for file in ["snmp", "netstat"] for line in Path("/proc/net", file).read_text().splitlines()]
     rows = [row for row in rows if row[0] in ("Tcp:", "TcpExt:")]
     tcp = {name: figure for names, figures in zip(rows[::2], rows[1::2]) for name, figure in zip(names, figures)}

@@ -69,7 +69,10 @@ pub fn serve(
     pool.build_global().map_err(io::Error::other)?;
 
     if let Some(spec) = &job.spec.checkup {
-        line.run_attempts(|assignment| checkup::run(assignment, &job, spec, &resources.store_url))
+        line.run_attempts(|assignment| {
+            memory::lend_to_links(assignment, resources.memory_bytes);
+            checkup::run(assignment, &job, spec, &resources.store_url)
+        })
     } else if let Some(layout) = job.spec.prepare {
         let mut preparer = Preparer::new(job.clone(), resources, layout);
         line.run_attempts(|assignment| preparer.as_mut().map_err(|error| error.clone())?.run(assignment))

@@ -24,7 +24,7 @@ use crate::mesh::Shared;
 const FIRST_DIALLERS: usize = 4;
 const PATIENCE_ASKERS: usize = 8;
 /// When many connections stall together, replacing all of them at once would add to the congestion.
-const MOST_REDIALS: usize = 8;
+const MOST_REDIALS: usize = 16;
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const WELCOME: u8 = b'L';
 

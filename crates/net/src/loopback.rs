@@ -36,7 +36,6 @@ impl Mesh {
                 rank,
                 members,
                 machines: vec![0; members].into(),
-                buffer_bytes: Mesh::LEAST_BUFFER_BYTES,
                 addresses,
                 exchange: Some(exchange),
                 failure_timeout,

@@ -17,11 +17,12 @@ use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::transport::{Peer, Summary, Transport};
+use crate::transport::{LEAST_BUFFER_BYTES, Peer, Summary, Transport};
 use crate::{Error, Interrupt, Leg, Round, Routes, Timers, connect};
 
 /// The background thread polls this often while bulk data is moving.
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
+const MOST_BUFFER_BYTES: u64 = 32 << 20;
 
 pub struct MeshOptions {
     pub job: JobKey,
@@ -30,8 +31,6 @@ pub struct MeshOptions {
     pub members: usize,
     /// The number of each member's machine, by rank.
     pub machines: Arc<[u32]>,
-    /// The size of each of the mesh's [`Mesh::BUFFERS`], which must be at least [`Mesh::LEAST_BUFFER_BYTES`].
-    pub buffer_bytes: u64,
     /// Of each neighbour's worker.
     pub addresses: BTreeMap<Rank, String>,
     pub exchange: Option<Exchange>,
@@ -76,11 +75,6 @@ pub(crate) struct Neighbour {
 }
 
 impl Mesh {
-    /// A mesh keeps what it has sent on each of the two legs, and holds what it has received from its own machine and
-    /// from the others. Each of those may exceed its buffer by a frame for each link.
-    pub const BUFFERS: u64 = 4;
-    pub const LEAST_BUFFER_BYTES: u64 = 2 << 20;
-
     /// Starts to connect, in the background.
     pub fn start(options: MeshOptions) -> io::Result<Mesh> {
         let (routes, own) = (Routes::new(options.members, options.exchange), options.rank);
@@ -94,7 +88,6 @@ impl Mesh {
         let transport = Transport::new(
             routes.neighbours(own).map(peer).collect(),
             (0..options.members as u32).filter(|&rank| is_local(Rank(rank))).count(),
-            options.buffer_bytes,
             Timers { failure_timeout: options.failure_timeout },
             &interrupt,
         )?;
@@ -191,6 +184,16 @@ impl Mesh {
     /// Returns whether bulk data for or from another machine is waiting on the network right now.
     pub fn is_congested(&self) -> bool {
         self.0.transport.remote_peers().any(|peer| peer.summary.is_busy.load(Ordering::Relaxed))
+    }
+
+    /// Lets the mesh's buffers grow by up to `spare_bytes` in all, instead of what was lent before, and returns how
+    /// much of that they will take. With nothing lent they take 8 MiB, and up to a frame for each link.
+    pub fn lend_memory(&self, spare_bytes: u64) -> u64 {
+        // Two buffers keep what was sent on each leg. Two hold what came from this machine and from the others.
+        const BUFFERS: u64 = 4;
+        let more_bytes = (spare_bytes / BUFFERS).min(MOST_BUFFER_BYTES - LEAST_BUFFER_BYTES);
+        self.0.transport.resize_buffers(LEAST_BUFFER_BYTES + more_bytes);
+        more_bytes * BUFFERS
     }
 
     pub fn interrupt(&self) -> &Interrupt {

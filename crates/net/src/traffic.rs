@@ -160,7 +160,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     }
 
     fn is_full(&self, leg: Leg) -> bool {
-        self.total(leg, |link| &link.kept_bytes) > self.mesh.options.buffer_bytes
+        self.total(leg, |link| &link.kept_bytes) > self.mesh.transport.buffer_bytes()
     }
 
     /// Delivers the frames that have arrived. If there are none, waits a while for something to happen on the links.

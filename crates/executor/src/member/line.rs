@@ -57,7 +57,6 @@ pub struct State {
     /// Calls from peers that have heard of an attempt before this executor has.
     early_calls: Vec<(Call, TcpStream)>,
     identity: Option<Identity>,
-    link_buffer_bytes: u64,
     /// Whether this program has taken another executor's place.
     is_successor: bool,
 }
@@ -87,10 +86,7 @@ impl Line {
         let (job, resources) = match succession {
             Some(succession) => self.resume(succession),
             None => match channel::receive_with_socket(&worker)? {
-                (ToExecutor::Setup(job, resources), _) => {
-                    self.state.lock().link_buffer_bytes = memory::link_buffer_bytes(resources.memory_bytes);
-                    (job, resources)
-                }
+                (ToExecutor::Setup(job, resources), _) => (job, resources),
                 _ => return Err(io::Error::other("the worker did not begin with the job's setup")),
             },
         };
@@ -130,7 +126,6 @@ impl Line {
     fn resume(self: &Arc<Self>, succession: Succession) -> (Arc<JobSetup>, Resources) {
         let mut state = self.state.lock();
         state.orders = succession.orders;
-        state.link_buffer_bytes = memory::link_buffer_bytes(succession.resources.memory_bytes);
         (state.identity, state.is_successor) = (Some(Identity::new(succession.credentials)), true);
         self.begin(&mut state, &succession.job, succession.plan, succession.rank);
         (succession.job, succession.resources)
@@ -220,7 +215,6 @@ impl Line {
             rank,
             members: plan.members as usize,
             machines: plan.machines.clone(),
-            buffer_bytes: state.link_buffer_bytes,
             addresses: plan.addresses.clone(),
             exchange: job.spec.exchange,
             failure_timeout: job.failure_timeout,

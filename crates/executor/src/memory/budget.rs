@@ -5,7 +5,6 @@
 
 use lockstep_engine::{Error, InitialValues, Plan, Result, Traits};
 use lockstep_graph::{Cuts, Partition, Router};
-use lockstep_net::Mesh;
 use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
 use lockstep_store::BUCKET_WRITER_BYTES;
@@ -15,15 +14,16 @@ use crate::load::Survey;
 use crate::member::Assignment;
 
 const MIB: u64 = 1 << 20;
-/// The worker, the executor's code, the queues of the store, and about 2 MiB for TLS.
-const PROCESS_BYTES: u64 = 24 * MIB;
-const MOST_LINK_BUFFER_BYTES: u64 = 32 * MIB;
+/// The worker, the executor's code, the least buffers of the mesh, the queues of the store, and about 2 MiB for TLS.
+const BASE_BYTES: u64 = 32 * MIB;
 /// What a thread reads, routes, plans, merges or encodes with.
 const THREAD_BYTES: u64 = 8 * MIB;
 /// What a thread holds while it reads from a bucket: a request's worth of each column, and its pages.
 const BUCKET_READER_BYTES: u64 = 32 * MIB;
 /// With fewer, 100 ms to the first byte leave a core's 100 MB/s idle.
 const BUCKET_READERS_A_THREAD: u64 = 4;
+/// The mesh may take this share of the memory that a stage leaves over. Larger buffers let it overlap more.
+const LINK_SHARE_OF_SPARE: u64 = 16;
 const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
 const BUILDER_BYTES: u64 = 68;
@@ -40,11 +40,6 @@ const HUB_BYTES: u64 = 96;
 /// No more than leave most of the memory to the graph.
 pub fn threads(resources: &Resources) -> u64 {
     (resources.memory_bytes / (8 * THREAD_BYTES)).clamp(1, resources.threads.into())
-}
-
-/// Returns the size of each of the mesh's buffers, which together take about 3% of the memory.
-pub fn link_buffer_bytes(memory_bytes: u64) -> u64 {
-    (memory_bytes / 128).clamp(Mesh::LEAST_BUFFER_BYTES, MOST_LINK_BUFFER_BYTES)
 }
 
 #[derive(Clone, Copy, Default)]
@@ -128,17 +123,13 @@ impl Budget {
         }
     }
 
-    fn base_bytes(&self) -> u64 {
-        PROCESS_BYTES + Mesh::BUFFERS * link_buffer_bytes(self.limit_bytes)
-    }
-
     pub fn ignore_weights(&mut self) {
         self.weight_bytes = 0;
     }
 
     /// How many threads may read from a bucket at once, in half of the memory that is free just now.
     pub fn bucket_readers(&self) -> usize {
-        let free_bytes = self.limit_bytes.saturating_sub(self.base_bytes() + resident_bytes());
+        let free_bytes = self.limit_bytes.saturating_sub(BASE_BYTES + resident_bytes());
         (free_bytes / 2 / BUCKET_READER_BYTES).clamp(self.threads, self.threads * BUCKET_READERS_A_THREAD)
             as usize
     }
@@ -146,7 +137,7 @@ impl Budget {
     /// For work whose needs depend on the graph's shape, and so are asked for bit by bit: whether so many
     /// more bytes are free just now, and if not, what to ask the coordinator for.
     pub(super) fn room_for(&self, assignment: &Assignment, bytes: u64) -> Result<(), Footprint> {
-        let fixed_bytes = self.base_bytes() + self.threads * THREAD_BYTES;
+        let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
         let excess =
             || Some(private_resident_bytes() + bytes).filter(|all| fixed_bytes + all > self.limit_bytes);
         let Some(all_bytes) = excess().and_then(|_| {
@@ -210,20 +201,18 @@ impl Budget {
         let thread_bytes = THREAD_BYTES.max(2 * Router::heap_bytes(cuts.partitions()) as u64);
         // A tenth more, as the cuts come from a sample.
         let loading = Footprint {
-            fixed_bytes: self.base_bytes()
-                + self.threads * thread_bytes
-                + builder_bytes
-                + sizes.hubs * HUB_BYTES,
+            fixed_bytes: BASE_BYTES + self.threads * thread_bytes + builder_bytes + sizes.hubs * HUB_BYTES,
             partition_bytes: chunk_bytes.max(sizes.partition_bytes / owned) / 10 * 11,
         };
         self.admit(assignment, std::cmp::max_by_key(loading, computing, |&it| need_bytes(it, owned)))?;
-        Ok(1 + ((self.limit_bytes - need_bytes(loading, owned)) / builder_bytes) as usize)
+        let spare_bytes = lend_to_links(assignment, self.limit_bytes - need_bytes(loading, owned));
+        Ok(1 + (spare_bytes / builder_bytes) as usize)
     }
 
     /// For this member's edges as they travel: before a fine sample, which is large only if they are,
     /// and during the shuffle, in case they are far from what the sample promised.
     pub fn admit_chunks(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
-        let fixed_bytes = self.base_bytes() + self.threads * THREAD_BYTES;
+        let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
         if fixed_bytes + bytes <= self.limit_bytes {
             return Ok(());
         }
@@ -262,7 +251,7 @@ impl Budget {
         let indexed = self.computing(sizes, true);
         let (spare_bytes, for_index) =
             match self.limit_bytes.checked_sub(need_bytes(indexed, sizes.partitions)) {
-                Some(spare_bytes) => (spare_bytes, Ok(())),
+                Some(spare_bytes) => (lend_to_links(assignment, spare_bytes), Ok(())),
                 None => (spare_bytes, Err(indexed)),
             };
         // The quarter that is held back is for what the allocator cannot reuse.
@@ -316,7 +305,7 @@ impl Budget {
             + index_bytes * u64::from(indexed);
         let upload_bytes = bytes.min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
         Footprint {
-            fixed_bytes: self.base_bytes()
+            fixed_bytes: BASE_BYTES
                 + self.threads * THREAD_BYTES
                 + LEAST_MESSAGE_BYTES
                 + upload_bytes
@@ -330,8 +319,14 @@ impl Budget {
         assignment.report(|progress| progress.own.footprint = Some(footprint));
         let spare =
             self.limit_bytes.checked_sub(need_bytes(footprint, assignment.partitions().count() as u64));
-        spare.ok_or(Error::Trouble(Trouble::OutOfMemory(footprint)))
+        let spare = spare.ok_or(Error::Trouble(Trouble::OutOfMemory(footprint)))?;
+        Ok(lend_to_links(assignment, spare))
     }
+}
+
+/// Returns what is left of `spare_bytes` once the mesh has had its share.
+pub fn lend_to_links(assignment: &Assignment, spare_bytes: u64) -> u64 {
+    spare_bytes - assignment.mesh.lend_memory(spare_bytes / LINK_SHARE_OF_SPARE)
 }
 
 /// Of this member's partitions.

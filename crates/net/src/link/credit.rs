@@ -42,8 +42,11 @@ impl Budget {
 
     /// Returns the budget of the links to other machines, for one of this machine's `workers`.
     pub fn between_machines(links: usize, workers: usize, buffer_bytes: u64) -> Budget {
-        let machine = std::env::var("LOCKSTEP_TRY_MACHINE_KB")
-            .map_or(MACHINE_IN_FLIGHT_BYTES, |it| it.parse::<u64>().unwrap() << 10);
+        static TRY: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var("LOCKSTEP_TRY_MACHINE_KB")
+                .map_or(MACHINE_IN_FLIGHT_BYTES, |it| it.parse::<u64>().unwrap() << 10)
+        });
+        let machine = *TRY;
         let share = (machine / workers as u64).max(2 * LEAST_LINK_IN_FLIGHT_BYTES);
         Budget::new(links as u64, share.min(buffer_bytes), buffer_bytes)
     }

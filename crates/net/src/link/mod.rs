@@ -151,6 +151,11 @@ impl Link {
         Some(frame)
     }
 
+    /// Changes the standing credit, from the next frame that is taken.
+    pub fn set_standing_bytes(&mut self, bytes: u64) {
+        self.standing_bytes = bytes;
+    }
+
     pub fn grant(&mut self, now: Duration, bytes: u64) {
         self.measure(now);
         self.granted += bytes;

@@ -254,7 +254,6 @@ fn a_call_that_is_never_answered_leaves_time_for_a_slow_second_one() {
             rank: Rank(rank),
             members: 2,
             machines: [0, 0].into(),
-            buffer_bytes: Mesh::LEAST_BUFFER_BYTES,
             addresses: [(Rank(1 - rank), address.clone())].into(),
             exchange: None,
             failure_timeout: timeout,

@@ -106,7 +106,6 @@ fn meshes_behind(proxy: &Arc<Proxy>, tls: Tls, members: u32, exchange: Exchange)
             rank: Rank(rank),
             members: members as usize,
             machines: (0..members).collect(),
-            buffer_bytes: Mesh::LEAST_BUFFER_BYTES,
             addresses: (0..members).map(|peer| (Rank(peer), address.clone())).collect(),
             exchange: Some(exchange),
             failure_timeout: TIMEOUT,

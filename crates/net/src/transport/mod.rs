@@ -12,7 +12,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::{LinkUse, Rank};
@@ -35,6 +35,7 @@ const CIPHERTEXT_BYTES: usize = 2 << 20;
 /// so that a sender whose queue is full never waits for a delayed acknowledgement.
 const UNACKNOWLEDGED_BYTES: u64 = 1 << 20;
 const LINK_UNACKNOWLEDGED_BYTES: u64 = 64 << 10;
+pub(crate) const LEAST_BUFFER_BYTES: u64 = 2 << 20;
 const INTERRUPT: u64 = u64::MAX;
 
 pub(crate) struct Transport {
@@ -43,8 +44,11 @@ pub(crate) struct Transport {
     epoll: OwnedFd,
     /// These ascend by rank.
     pub peers: Vec<Peer>,
-    /// The links within this machine have the first, and the others the second.
-    budgets: [Budget; 2],
+    remote_links: usize,
+    machine_size: usize,
+    buffer_bytes: AtomicU64,
+    /// Each tick begins after the peer that was last dialled, so that silent peers cannot keep the others waiting.
+    last_dialled: AtomicUsize,
     /// The thread that polls holds this. It is taken before any peer's lock.
     poller: Mutex<Poller>,
 }
@@ -96,29 +100,45 @@ impl Peer {
 }
 
 impl Transport {
-    /// This member is one of `machine_size` on its machine. It buffers up to `buffer_bytes` from that machine, and as
-    /// much again from the others.
+    /// This member is one of `machine_size` on its machine.
     pub fn new(
         peers: Vec<Peer>,
         machine_size: usize,
-        buffer_bytes: u64,
         timers: Timers,
         interrupt: &Interrupt,
     ) -> io::Result<Transport> {
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
         epoll::add(&epoll, &interrupt.signal, EventData::new_u64(INTERRUPT), EventFlags::IN)?;
-        let remote = peers.iter().filter(|peer| peer.is_remote).count();
         Ok(Transport {
             timers,
             clock: Clock::new(timers.reply_delay() * 4),
             epoll,
-            budgets: [
-                Budget::within_machine(peers.len() - remote, buffer_bytes),
-                Budget::between_machines(remote, machine_size, buffer_bytes),
-            ],
+            remote_links: peers.iter().filter(|peer| peer.is_remote).count(),
+            machine_size,
+            buffer_bytes: AtomicU64::new(LEAST_BUFFER_BYTES),
+            last_dialled: AtomicUsize::new(0),
             poller: Mutex::default(),
             peers,
         })
+    }
+
+    pub fn buffer_bytes(&self) -> u64 {
+        self.buffer_bytes.load(Relaxed)
+    }
+
+    pub fn resize_buffers(&self, bytes: u64) {
+        self.buffer_bytes.store(bytes, Relaxed);
+        for (index, peer) in self.peers.iter().enumerate() {
+            let standing_bytes = self.budget(peer.is_remote).standing_bytes;
+            self.with_state(index, |state, _| state.link.set_standing_bytes(standing_bytes));
+        }
+    }
+
+    fn budget(&self, is_remote: bool) -> Budget {
+        match is_remote {
+            true => Budget::between_machines(self.remote_links, self.machine_size, self.buffer_bytes()),
+            false => Budget::within_machine(self.peers.len() - self.remote_links, self.buffer_bytes()),
+        }
     }
 
     /// Makes `stream` the connection to a peer, unless it has one with a higher number.
@@ -140,7 +160,7 @@ impl Transport {
                 state.link
             }
             None => {
-                let standing_bytes = self.budgets[usize::from(peer.is_remote)].standing_bytes;
+                let standing_bytes = self.budget(peer.is_remote).standing_bytes;
                 let acknowledge_bytes = (UNACKNOWLEDGED_BYTES / links as u64).min(LINK_UNACKNOWLEDGED_BYTES);
                 Link::new(self.timers, standing_bytes, acknowledge_bytes, now)
             }
@@ -246,8 +266,7 @@ impl Transport {
             });
             let wants_more = self.with_state(index, |state, now| {
                 let is_starved = is_read.load(Relaxed) && !state.link.has_frame();
-                let bytes =
-                    self.budgets[usize::from(*is_remote)].grant(group, state.link.demand(), is_starved);
+                let bytes = self.budget(*is_remote).grant(group, state.link.demand(), is_starved);
                 if bytes > 0 {
                     state.link.grant(now, bytes);
                     self.write(index, state, now);
@@ -261,10 +280,12 @@ impl Transport {
     /// Sends the pings and acknowledgements that are due, and calls `redial` for each peer whose connection should be
     /// replaced. That returns false if it cannot dial now. This must be called once in each [`Timers::reply_delay`].
     pub fn tick(&self, mut redial: impl FnMut(usize) -> bool) {
-        for (index, peer) in self.peers.iter().enumerate() {
+        let first = self.last_dialled.load(Relaxed) + 1;
+        for index in (first..first + self.peers.len()).map(|index| index % self.peers.len()) {
+            let dial = || redial(index).then(|| self.last_dialled.store(index, Relaxed)).is_some();
             self.with_state(index, |state, now| {
                 self.write(index, state, now);
-                peer.dialler.lock().tick(now, self.timers, state.is_in_doubt(now), || redial(index));
+                self.peers[index].dialler.lock().tick(now, self.timers, state.is_in_doubt(now), dial);
             });
         }
     }
