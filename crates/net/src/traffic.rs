@@ -171,7 +171,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             if self.is_full(Leg::Along) || self.is_full(Leg::Across) {
                 self.mesh.transport.flush();
             }
-            reader.waited += self.mesh.transport.poll(self.mesh.tick());
+            reader.waited += self.mesh.transport.poll(self.mesh.timers().reply_delay());
         }
         Ok(self.mesh.interrupt.check()?)
     }

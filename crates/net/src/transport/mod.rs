@@ -13,7 +13,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lockstep_protocol::{LinkUse, Rank};
 use lockstep_security::Stream;
@@ -167,7 +167,7 @@ impl Transport {
         };
         peer.dialler.lock().install(number);
         let new = State { link, connection: Some(connection), awaits_room: true };
-        peer.summary.copy(state.insert(new), now);
+        peer.summary.copy(state.insert(new), self.clock.polled_at());
         Ok(())
     }
 
@@ -237,10 +237,10 @@ impl Transport {
         if !timeout.is_zero() {
             self.grant(wanting);
         }
-        let began = Instant::now();
+        let began = self.clock.now();
         let timespec = Timespec::try_from(timeout).ok();
         let _only_interrupted = epoll::wait(&self.epoll, spare_capacity(&mut events), timespec.as_ref());
-        let (waited, was_ready) = (began.elapsed().min(2 * timeout), !events.is_empty());
+        let (elapsed, was_ready) = (self.clock.now() - began, !events.is_empty());
         for Event { flags, data, .. } in events.into_iter().filter(|event| event.data.u64() != INTERRUPT) {
             let index = data.u64() as usize;
             let wants_credit = self.with_state(index, |state, now| {
@@ -252,8 +252,9 @@ impl Transport {
                 wanting.push_back(index);
             }
         }
+        self.clock.set_polled_at(began + elapsed.min(timeout));
         self.grant(wanting);
-        (waited, was_ready)
+        (elapsed.min(2 * timeout), was_ready)
     }
 
     fn grant(&self, wanting: &mut VecDeque<usize>) {
@@ -285,14 +286,15 @@ impl Transport {
             let dial = || redial(index).then(|| self.last_dialled.store(index, Relaxed)).is_some();
             self.with_state(index, |state, now| {
                 self.write(index, state, now);
-                self.peers[index].dialler.lock().tick(now, self.timers, state.is_in_doubt(now), dial);
+                let is_in_doubt = state.is_in_doubt(self.clock.polled_at());
+                self.peers[index].dialler.lock().tick(now, self.timers, is_in_doubt, dial);
             });
         }
     }
 
     /// Returns whether a peer has no connection that is known to work.
     pub fn needs_connection(&self, index: usize) -> bool {
-        self.with_state(index, |state, now| state.is_in_doubt(now)).unwrap_or(true)
+        self.with_state(index, |state, _| state.is_in_doubt(self.clock.polled_at())).unwrap_or(true)
     }
 
     pub fn remote_peers(&self) -> impl Iterator<Item = &Peer> {
@@ -312,7 +314,7 @@ impl Transport {
         let peer = &self.peers[index];
         let (mut state, now) = (peer.state.lock(), self.clock.now());
         let result = change(state.as_mut()?, now);
-        peer.summary.copy(state.as_ref()?, now);
+        peer.summary.copy(state.as_ref()?, self.clock.polled_at());
         Some(result)
     }
 
@@ -356,12 +358,12 @@ impl State {
 }
 
 impl Summary {
-    fn copy(&self, State { link, connection, .. }: &State, now: Duration) {
+    fn copy(&self, State { link, connection, .. }: &State, polled_at: Duration) {
         self.is_linked.store(true, Relaxed);
         self.has_frame.store(link.has_frame(), Relaxed);
         self.is_busy.store(link.is_busy(), Relaxed);
         self.is_broken.store(connection.is_none(), Relaxed);
-        self.is_unreachable.store(link.is_unreachable(now), Relaxed);
+        self.is_unreachable.store(link.is_unreachable(polled_at), Relaxed);
         self.kept_bytes.store(link.kept_bytes(), Relaxed);
         self.unsent_bytes.store(link.unsent_bytes(), Relaxed);
     }
