@@ -35,6 +35,7 @@ spec:
             - worker
             - --store=$(STORE)
             - --name=$(POD_NAME)
+            - --machine=$(NODE_NAME)
             - --listen=0.0.0.0:7000
             - --advertise=$(POD_IP)
             - --http=0.0.0.0:7080

@@ -39,7 +39,7 @@ keep_running() {
 worker() {
     local mebibytes=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
     ((mebibytes == 0)) || set -- "$@" --memory $((mebibytes * 9 / 10))MiB
-    exec lockstep worker --name "$SLURMD_NODENAME" --threads "$SLURM_CPUS_ON_NODE" "$@"
+    exec lockstep worker --name "$SLURMD_NODENAME" --machine "$SLURMD_NODENAME" --threads "$SLURM_CPUS_ON_NODE" "$@"
 }
 
 # A job takes the workers that are there when it starts, so late ones are given a minute.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lockstep_engine::{AnyProgram, Computation, InitialValues, Plan, Result, Settings, Spill, erase};
 use lockstep_graph::{Alone, Chunk, Cuts, Partition};
-use lockstep_net::{Mesh, MeshOptions};
+use lockstep_net::{Mesh, MeshOptions, Routes};
 use lockstep_program::{Edges, Parameters, Program, Weights};
 use lockstep_programs::{Clustering, Components, PageRank, ShortestPaths};
 use lockstep_protocol::{Attempt, Credentials, Exchange, JobKey, PartitionId, Rank, Tls};
@@ -96,13 +96,14 @@ pub fn run_on(computation: &mut dyn Computation, mesh: &Mesh) -> Result<()> {
 
 /// It makes no call, sends no ping, and times nobody out.
 pub fn mesh(rank: Rank, members: usize, links: Vec<(Rank, TcpStream)>) -> Mesh {
+    let machines = vec![0; members];
     let options = MeshOptions {
         job: JobKey(1),
         attempt: Attempt(1),
         rank,
-        members,
+        rows: Routes::choose_rows(&machines, 0, Some(Exchange::Relayed)),
+        machines: machines.into(),
         addresses: Default::default(),
-        exchange: Some(Exchange::Relayed),
         failure_timeout: Duration::from_secs(1 << 20),
         identity: IDENTITY.clone(),
         is_ready: false,

@@ -9,7 +9,7 @@ use std::thread;
 use lockstep_engine::Result;
 use lockstep_graph::{Alone, Builder, Chunk, Cuts};
 use lockstep_net::{Mesh, Routes};
-use lockstep_protocol::{Exchange, Rank};
+use lockstep_protocol::Rank;
 
 use crate::Seeds;
 use crate::cluster::{self, JOBS, PARTITIONS, socket_pair};
@@ -24,7 +24,7 @@ const LENGTH_AT: usize = 21;
 type Member<'a> = &'a (dyn Fn(&Mesh) -> Result<()> + Sync);
 
 fn neighbours(rank: Rank) -> Vec<Rank> {
-    Routes::new(MEMBERS, Some(Exchange::Relayed)).neighbours(rank).collect()
+    Routes::new([0; MEMBERS].into(), 2).neighbours(rank).collect()
 }
 
 /// Runs all members, and gives the bytes that the tested one got from each neighbour.

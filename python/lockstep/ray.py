@@ -149,6 +149,9 @@ class Process:
     def __init__(self, words: list[str], env: dict[str, str]) -> None:
         host = ray.util.get_node_ip_address()
         self._what = f"the {words[0]} on {host}"
+        if words[0] == "worker":
+            # Ray chooses the node, and may choose another when it restarts the actor.
+            words = [*words, f"--machine={host}"]
         self._ending = Future[str]()
         prctl, actor_pid = ctypes.CDLL(None).prctl, os.getpid()
 

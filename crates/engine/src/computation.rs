@@ -135,6 +135,7 @@ pub struct Step {
     /// Sent by all members.
     pub messages: u64,
     pub network_bytes: u64,
+    pub network_bytes_between_machines: u64,
     pub spent: Spent,
     /// In units of about one edge.
     pub work: u64,

@@ -24,7 +24,7 @@ pub use barrier::{Arrival, Barrier};
 pub use frame::{Header, Kind};
 pub use interrupt::Interrupt;
 pub use mesh::{Mesh, MeshOptions};
-pub use round::{Cost, Crossing, Round};
+pub use round::{Cost, Crossing, Forward, Round};
 pub use routes::{Leg, Routes};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

@@ -2,15 +2,16 @@
 
 use std::io;
 use std::net::TcpListener;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{Attempt, Exchange, JobKey, Rank, Tls};
 use lockstep_security::{Handshake, Identity, Secret};
 
-use crate::{Mesh, MeshOptions};
+use crate::{Mesh, MeshOptions, Routes};
 
 impl Mesh {
-    /// The meshes of `members` members, by rank, linked by real sockets.
+    /// The meshes of `members` members that each count as a machine, by rank, linked by real sockets.
     pub fn on_loopback(
         members: usize,
         exchange: Exchange,
@@ -25,6 +26,8 @@ impl Mesh {
         exchange: Exchange,
         failure_timeout: Duration,
     ) -> io::Result<Vec<Mesh>> {
+        let machines: Arc<[u32]> = (0..members as u32).collect();
+        let rows = Routes::choose_rows(&machines, 0, Some(exchange));
         let identity = Identity::of(&Secret::random(), tls);
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let address = listener.local_addr()?.to_string();
@@ -34,9 +37,9 @@ impl Mesh {
                 job: JobKey(0),
                 attempt: Attempt(1),
                 rank,
-                members,
+                machines: machines.clone(),
                 addresses,
-                exchange: Some(exchange),
+                rows,
                 failure_timeout,
                 identity: identity.clone(),
                 is_ready: true,

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{Attempt, Call, Exchange, JobKey, Rank, Wait};
+use lockstep_protocol::{Attempt, Call, JobKey, Rank, Wait};
 use lockstep_security::{Identity, Stream};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
@@ -20,6 +20,7 @@ use socket2::SockRef;
 
 use crate::frame::Path;
 use crate::link::{Incoming, Outgoing};
+use crate::round::{Forward, Receive};
 use crate::{Error, Header, Interrupt, Kind, Leg, Round, Routes, connect};
 
 /// What the kernel may hold back for all links together. Left to itself, it allows megabytes for each.
@@ -33,10 +34,12 @@ pub struct MeshOptions {
     pub job: JobKey,
     pub attempt: Attempt,
     pub rank: Rank,
-    pub members: usize,
+    /// The number of each member's machine, by rank.
+    pub machines: Arc<[u32]>,
     /// Of each neighbour's worker.
     pub addresses: BTreeMap<Rank, String>,
-    pub exchange: Option<Exchange>,
+    /// See [`Routes::choose_rows`].
+    pub rows: u32,
     pub failure_timeout: Duration,
     pub identity: Identity,
     /// A mesh that is not ready makes no links, and keeps its neighbours waiting for one that is.
@@ -86,14 +89,14 @@ impl Neighbour {
 impl Mesh {
     /// Starts to connect, in the background.
     pub fn start(options: MeshOptions) -> io::Result<Mesh> {
-        let routes = Routes::new(options.members, options.exchange);
+        let routes = Routes::new(options.machines.clone(), options.rows);
         let neighbour = |rank| {
             let leg = routes.leg(options.rank, rank).expect("neighbours have a link");
             Neighbour { rank, leg, is_awaited: AtomicBool::new(false), link: OnceLock::new() }
         };
         let shared = Arc::new(Shared {
-            routes,
             neighbours: routes.neighbours(options.rank).map(neighbour).collect(),
+            routes,
             options,
             interrupt: Interrupt::new()?,
             changing: Mutex::new(()),
@@ -156,8 +159,8 @@ impl Mesh {
         self.0.routes.members()
     }
 
-    pub fn routes(&self) -> Routes {
-        self.0.routes
+    pub fn routes(&self) -> &Routes {
+        &self.0.routes
     }
 
     /// In all rounds so far, with what was passed on for others.
@@ -188,7 +191,15 @@ impl Mesh {
         &'a self,
         receive: &'a (dyn Fn(Rank, u64, Vec<u8>) -> Result<(), E> + Sync),
     ) -> Round<'a, E> {
-        Round::new(&self.0, receive)
+        Round::new(&self.0, Receive::Plain(receive))
+    }
+
+    /// As [`Self::round`], for a relay that sends frames across in answer to those that it receives from its row.
+    pub fn relaying_round<'a, E: From<Error>>(
+        &'a self,
+        receive: &'a (dyn Fn(Rank, u64, Vec<u8>, Forward) -> Result<(), E> + Sync),
+    ) -> Round<'a, E> {
+        Round::new(&self.0, Receive::Relaying(receive))
     }
 
     /// A round of notes alone: gives every member's, by rank.

@@ -12,8 +12,18 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::mesh::Shared;
-use crate::traffic::{Receive, Traffic};
+use crate::traffic::Traffic;
 use crate::{Error, Leg};
+
+/// Queues a payload that stands for so many messages, for a member in another row whose relay this one is. It never
+/// waits. The queue stays bounded because a relay stops reading its row while the queue is full.
+pub type Forward<'a> = &'a dyn Fn(Rank, u64, Vec<u8>) -> Result<(), Error>;
+
+/// What is called with each frame's first sender, message count and payload.
+pub(crate) enum Receive<'a, E> {
+    Plain(&'a (dyn Fn(Rank, u64, Vec<u8>) -> Result<(), E> + Sync)),
+    Relaying(&'a (dyn Fn(Rank, u64, Vec<u8>, Forward) -> Result<(), E> + Sync)),
+}
 
 pub struct Round<'a, E> {
     mesh: &'a Shared,
@@ -28,6 +38,8 @@ pub struct Crossing<'a, E>(Round<'a, E>);
 pub struct Cost {
     /// With what was passed on for others.
     pub sent_bytes: u64,
+    /// The part of those that went to other machines.
+    pub bytes_between_machines: u64,
     /// The time spent with nothing to do but wait for peers.
     pub waited: Duration,
     /// The time spent writing and reading while there was more to send, added up over the threads.
@@ -42,6 +54,7 @@ impl std::ops::Add for Cost {
     fn add(self, other: Cost) -> Cost {
         Cost {
             sent_bytes: self.sent_bytes + other.sent_bytes,
+            bytes_between_machines: self.bytes_between_machines + other.bytes_between_machines,
             waited: self.waited + other.waited,
             sending: self.sending + other.sending,
             ending: self.ending + other.ending,
@@ -68,7 +81,7 @@ impl<'a, E: From<Error>> Round<'a, E> {
     /// Ends the first leg with a note to the row. Returns when all that the row sent to this member is
     /// received, and gives the row's notes by rank.
     pub fn turn<T: Serialize + DeserializeOwned>(self, note: T) -> Result<(Crossing<'a, E>, Vec<T>), E> {
-        let (routes, own) = (self.mesh.routes, self.mesh.options.rank);
+        let (routes, own) = (&self.mesh.routes, self.mesh.options.rank);
         let notes = self.end(Leg::Along, note, routes.row(routes.row_of(own)))?;
         Ok((Crossing(self), notes))
     }
@@ -104,7 +117,7 @@ impl<E: From<Error>> Crossing<'_, E> {
     /// Ends the round with a note that speaks for this member's row, and so must be the same from all
     /// who are in it. Gives every row's.
     pub fn finish<T: Serialize + DeserializeOwned>(self, row_note: T) -> Result<(Vec<T>, Cost), E> {
-        let (routes, own) = (self.0.mesh.routes, self.0.mesh.options.rank);
+        let (routes, own) = (&self.0.mesh.routes, self.0.mesh.options.rank);
         let relays = (0..routes.rows()).map(|row| routes.relay_in(row, own));
         Ok((self.0.end(Leg::Across, row_note, relays)?, self.0.traffic.cost()))
     }

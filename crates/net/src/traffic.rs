@@ -17,6 +17,7 @@ use rustix::event::{PollFd, PollFlags};
 use crate::frame::{Frame, HEADER_BYTES, Path};
 use crate::interrupt::poll_for;
 use crate::mesh::{Neighbour, Shared};
+use crate::round::Receive;
 use crate::{Arrival, Barrier, Cost, Error, Header, Leg};
 
 const QUEUE_BYTES: usize = 4 << 20;
@@ -27,8 +28,6 @@ const READ_EVERY_BYTES: u64 = 512 << 10;
 /// Of one link at a time, so that a busy one does not starve the others.
 const TURN_BYTES: usize = 1 << 20;
 
-pub(crate) type Receive<'a, E> = &'a (dyn Fn(Rank, u64, Vec<u8>) -> Result<(), E> + Sync);
-
 pub(crate) struct Traffic<'a, E> {
     mesh: &'a Shared,
     receive: Receive<'a, E>,
@@ -37,6 +36,7 @@ pub(crate) struct Traffic<'a, E> {
     /// Held by the one thread that reads.
     reader: Mutex<Reader>,
     sent_bytes: AtomicU64,
+    bytes_between_machines: AtomicU64,
     /// See [`Cost::sending`].
     sending_nanos: AtomicU64,
 }
@@ -68,6 +68,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             barriers: [Leg::Along, Leg::Across].map(barrier),
             reader: Mutex::new(Reader { silence, ..Reader::default() }),
             sent_bytes: AtomicU64::new(0),
+            bytes_between_machines: AtomicU64::new(0),
             sending_nanos: AtomicU64::new(0),
         }
     }
@@ -75,11 +76,17 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     pub fn send(&self, to: Rank, messages: u64, payload: Vec<u8>) -> Result<(), E> {
         self.mesh.interrupt.check()?;
         let from = self.mesh.options.rank;
-        if to == from {
-            return (self.receive)(from, messages, payload);
+        let (mut began, sent_before) = (Instant::now(), self.sent_bytes.load(Ordering::Relaxed));
+        if to != from {
+            self.pass_on(Path { from, to }, messages, payload)?;
+        } else {
+            self.receive(from, messages, payload)?;
+            // A relay's own frame can make it forward others, and then it must wait for room like any sender.
+            if sent_before == self.sent_bytes.load(Ordering::Relaxed) {
+                return Ok(());
+            }
+            began = Instant::now();
         }
-        let (began, sent_before) = (Instant::now(), self.sent_bytes.load(Ordering::Relaxed));
-        self.pass_on(Path { from, to }, messages, payload)?;
         if sent_before / READ_EVERY_BYTES != self.sent_bytes.load(Ordering::Relaxed) / READ_EVERY_BYTES
             && let Some(mut reader) = self.reader.try_lock()
         {
@@ -116,7 +123,9 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     pub fn cost(&self) -> Cost {
         let Reader { waited, ending, .. } = *self.reader.lock();
         let sending = Duration::from_nanos(self.sending_nanos.load(Ordering::Relaxed));
-        Cost { sent_bytes: self.sent_bytes.load(Ordering::Relaxed), waited, sending, ending }
+        let [sent_bytes, bytes_between_machines] =
+            [&self.sent_bytes, &self.bytes_between_machines].map(|bytes| bytes.load(Ordering::Relaxed));
+        Cost { sent_bytes, bytes_between_machines, waited, sending, ending }
     }
 
     /// Gives how much of the time since `began` was work rather than waiting.
@@ -133,6 +142,15 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         }
         *self.mesh.waiting_since.lock() = None;
         result.map(|()| began.elapsed().saturating_sub(reader.waited - waited_before))
+    }
+
+    fn receive(&self, from: Rank, messages: u64, payload: Vec<u8>) -> Result<(), E> {
+        let own = self.mesh.options.rank;
+        let forward = |to, messages, payload| self.pass_on(Path { from: own, to }, messages, payload);
+        match self.receive {
+            Receive::Plain(receive) => receive(from, messages, payload),
+            Receive::Relaying(receive) => receive(from, messages, payload, &forward),
+        }
     }
 
     fn pass_on(&self, path: Path, messages: u64, payload: Vec<u8>) -> Result<(), Error> {
@@ -158,6 +176,9 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         let bytes = (HEADER_BYTES + payload.len()) as u64;
         self.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.mesh.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
+        if !self.mesh.routes.share_a_machine(self.mesh.options.rank, neighbour.rank) {
+            self.bytes_between_machines.fetch_add(bytes, Ordering::Relaxed);
+        }
         let flushed = self.mesh.with_outgoing(neighbour, |outgoing, stream| {
             outgoing.push(header(&mut self.barriers[neighbour.leg as usize].lock()), path, payload);
             if outgoing.queued_bytes >= flush_bytes { outgoing.flush(stream) } else { Ok(()) }
@@ -249,11 +270,11 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     }
 
     fn deliver(&self, neighbour: Rank, path: Path, messages: u64, payload: Vec<u8>) -> Result<(), E> {
-        let (routes, own, Path { from, to }) = (self.mesh.routes, self.mesh.options.rank, path);
+        let (routes, own, Path { from, to }) = (&self.mesh.routes, self.mesh.options.rank, path);
         if from.max(to).index() < routes.members() {
             let relay = routes.relay(from, to);
             if to == own && (neighbour == from || neighbour == relay) {
-                return (self.receive)(from, messages, payload);
+                return self.receive(from, messages, payload);
             }
             if own == relay && neighbour == from {
                 return Ok(self.pass_on(path, messages, payload)?);

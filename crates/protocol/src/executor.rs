@@ -78,10 +78,12 @@ pub struct Resources {
 pub struct AttemptPlan {
     pub attempt: Attempt,
     /// Sums are taken in the order of their ranks, so a replacement takes the rank and the partitions of
-    /// the worker it replaces, and results keep their bits.
+    /// the worker it replaces, and results keep their bits if it is in the same row.
     pub members: u32,
     /// The number of each member's machine, by rank. Machines are numbered from 0 in the order of their first members.
     pub machines: Arc<[u32]>,
+    /// How many rows the members stand in. With one row they exchange directly, and with more through relays.
+    pub rows: u32,
     /// Of the workers that this member has links to.
     pub addresses: BTreeMap<Rank, String>,
     /// Indexed by [`PartitionId`]. Every member owns at least one.

@@ -72,7 +72,7 @@ pub fn check_worker_counts(workers: Option<u32>, min_workers: Option<u32>) -> Re
 pub enum Exchange {
     /// Each has a link to every other.
     Direct,
-    /// By row and then column, with about twice the square root of their number in links.
+    /// Through a relay in the sender's row, which combines the row's messages. Workers on one machine share a row.
     Relayed,
 }
 

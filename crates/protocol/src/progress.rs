@@ -94,6 +94,7 @@ pub struct Totals {
     pub messages_sent: u64,
     pub messages_received: u64,
     pub network_bytes: u64,
+    pub network_bytes_between_machines: u64,
     pub spilled_bytes: u64,
 }
 
@@ -104,6 +105,7 @@ pub struct Share {
     pub edges: u64,
     /// Sent in this attempt's supersteps.
     pub network_bytes: u64,
+    pub network_bytes_between_machines: u64,
     /// Over this executor's life.
     pub input_bytes_read: u64,
     /// Resident, now and at most. The executor's own; the worker adds its part on the way.

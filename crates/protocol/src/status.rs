@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Build, CheckupStatus, JobId, OptionValue, Phases, Reading, WorkerBuild, describe_builds,
+    Attempt, Build, CheckupStatus, Exchange, JobId, OptionValue, Phases, Reading, WorkerBuild,
+    describe_builds,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -49,6 +50,7 @@ pub struct Usage {
 pub struct WorkerStatus {
     pub name: String,
     pub address: String,
+    pub machine: String,
     pub threads: u32,
     pub memory_bytes: u64,
     pub build: Build,
@@ -116,7 +118,15 @@ pub struct JobStatus {
     pub messages_sent: u64,
     pub messages_received: u64,
     pub network_bytes: u64,
+    #[serde(default)]
+    pub network_bytes_between_machines: u64,
     pub spilled_bytes: u64,
+    /// How the workers of the present or last attempt reach each other. It is `None` until the job starts.
+    #[serde(default)]
+    pub exchange: Option<Exchange>,
+    /// How many rows those workers stand in: one in a direct exchange.
+    #[serde(default)]
+    pub exchange_rows: u32,
     pub seconds: Seconds,
     pub phases: Phases,
     pub saving: Saving,
@@ -162,9 +172,13 @@ pub struct Saving {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MemberStatus {
     pub name: String,
+    #[serde(default)]
+    pub machine: String,
     pub vertices: u64,
     pub edges: u64,
     pub network_bytes: u64,
+    #[serde(default)]
+    pub network_bytes_between_machines: u64,
     /// Of the worker and its executor together.
     pub peak_memory_bytes: u64,
     pub links: u32,

@@ -99,6 +99,7 @@ impl Preparation {
                     input: listed.fingerprint,
                     prepared: listed.prepared,
                     reading: listed.reading,
+                    estimated_edges: listed.estimated_edges,
                     partitions,
                     workers,
                     min_workers,

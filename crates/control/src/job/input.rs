@@ -19,7 +19,7 @@ pub(super) struct Listed {
     pub fingerprint: Fingerprint,
     pub prepared: Option<PreparedGraph>,
     pub reading: Box<Reading>,
-    estimated_edges: u64,
+    pub estimated_edges: u64,
 }
 
 impl Listed {

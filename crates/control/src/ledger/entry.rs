@@ -75,6 +75,9 @@ pub struct Start {
     pub prepared: Option<PreparedGraph>,
     /// Which columns the listing took for what.
     pub reading: Box<Reading>,
+    /// The listing's estimate of the edges, by which each attempt's exchange is chosen.
+    #[serde(default)]
+    pub estimated_edges: u64,
     pub partitions: u32,
     pub workers: u32,
     pub min_workers: u32,

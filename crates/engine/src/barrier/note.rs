@@ -34,6 +34,7 @@ pub(crate) struct Note {
 pub(crate) struct Late {
     pub received: u64,
     pub network_bytes: u64,
+    pub network_bytes_between_machines: u64,
     /// `None` if there was no superstep, or it has been told.
     pub account: Option<Account>,
 }
@@ -43,6 +44,8 @@ impl Late {
         Late {
             received: self.received + other.received,
             network_bytes: self.network_bytes + other.network_bytes,
+            network_bytes_between_machines: self.network_bytes_between_machines
+                + other.network_bytes_between_machines,
             account: self.account.into_iter().chain(other.account).reduce(Account::add),
         }
     }

@@ -65,14 +65,27 @@ impl<P: Program> Tally<P> {
         let ends_job =
             Stint::Master { superstep: ended.number }.run(|_| ended.run_master(program, &mut aggregated))?;
         let (network_bytes, spent) = (cost.sent_bytes, Spent::of(self.began.elapsed(), cost));
-        self.untold = Late { received: 0, network_bytes, account: Some(Account::of(spent)) };
+        let network_bytes_between_machines = cost.bytes_between_machines;
+        self.untold = Late {
+            received: 0,
+            network_bytes,
+            network_bytes_between_machines,
+            account: Some(Account::of(spent)),
+        };
         self.aggregated = aggregated;
         self.position.totals.messages_sent += all.sent;
         self.position.totals.spilled_bytes += all.spilled_bytes;
         self.position.superstep += 1;
         self.position.finished = ends_job || (!all.any_awake && all.sent == 0);
-        let step =
-            Step { unanimous: !all.veto, calls: all.calls, messages: all.sent, network_bytes, spent, work };
+        let step = Step {
+            unanimous: !all.veto,
+            calls: all.calls,
+            messages: all.sent,
+            network_bytes,
+            network_bytes_between_machines,
+            spent,
+            work,
+        };
         Ok((all, step))
     }
 
@@ -87,6 +100,7 @@ impl<P: Program> Tally<P> {
         let Position { superstep, totals, .. } = &mut self.position;
         totals.messages_received += late.received;
         totals.network_bytes += late.network_bytes;
+        totals.network_bytes_between_machines += late.network_bytes_between_machines;
         if let Some(account) = late.account {
             let (first, network_bytes) = (*superstep - 1, late.network_bytes);
             self.latest_costs.push(Span { first, network_bytes, ..account.to_span() });

@@ -41,6 +41,11 @@ impl Inflows {
         Inflows(lists.iter().map(|(from, ids)| Inflow { from: *from, places: next(ids.len()) }).collect())
     }
 
+    /// Whether there are as many `parcels` as can come in one superstep: one from each member that has slots here.
+    pub fn are_all_in(&self, parcels: &Parcels) -> bool {
+        parcels.0.len() == self.0.len()
+    }
+
     pub fn slots(&self) -> u64 {
         self.0.iter().map(|inflow| inflow.places.len() as u64).sum()
     }

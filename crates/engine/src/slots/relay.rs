@@ -3,18 +3,24 @@
 //! For each of their partitions a relay has a *junction*, with a slot for every vertex that anyone in the
 //! row has one for. A page that the whole row links to thus gets one value from it. To the partition's
 //! owner, a relay's slots are like those of any sender.
+//!
+//! A junction is folded and forwarded as soon as it has a parcel from every member that has slots in it, so that the
+//! network works while the row still computes. One that lacks a parcel waits until the row has ended the first leg.
+//! Parcels are folded by rank in both cases, so the moment has no effect on the bits.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use lockstep_graph::Numbering;
-use lockstep_net::Crossing;
+use lockstep_net::{Crossing, Forward};
 use lockstep_program::{Combiner, Program};
 use lockstep_protocol::{PartitionId, Rank};
+use parking_lot::Mutex;
 
 use super::inflow::{Inflows, Parcels, SlotLists};
 use crate::bits::Set;
-use crate::frames::{self, BY_SLOT, put_parcel};
-use crate::{Error, Result, parallel_map, parallel_map_on};
+use crate::frames::{self, BY_SLOT, Parcel, put_parcel};
+use crate::{Caller, Error, Result, parallel_map, parallel_map_on};
 
 /// A frame leaves once it has this much, so that the network works while the rest is folded.
 const FRAME_BYTES: usize = 256 << 10;
@@ -57,45 +63,94 @@ impl Junctions {
         Ok(Junctions(junctions))
     }
 
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn index(&self, key: Key) -> Option<usize> {
-        self.0.binary_search_by_key(&key, |junction| junction.key).ok()
-    }
-
     pub fn inflow_slots(&self) -> u64 {
         self.0.iter().map(|junction| junction.inflows.slots()).sum()
     }
+}
 
-    /// `arrived` has what the row sent to each junction.
-    pub fn pass_on<P: Program>(
+/// One superstep's parcels that wait at a relay's junctions.
+pub(crate) struct Relay<'a, M> {
+    junctions: &'a [Junction],
+    /// By junction.
+    waiting: Mutex<Vec<Parcels>>,
+    trays: Mutex<Vec<Tray<M>>>,
+}
+
+/// A junction with the parcels to fold.
+type Ready<'a> = (&'a Junction, Parcels);
+
+impl<'a, M: Default + Send> Relay<'a, M> {
+    pub fn new(Junctions(junctions): &'a Junctions) -> Self {
+        let waiting = Mutex::new(junctions.iter().map(|_| Parcels::default()).collect());
+        Relay { junctions, waiting, trays: Mutex::default() }
+    }
+
+    /// Takes the parcels of one `frame`, and forwards the junctions that they complete.
+    pub fn receive<P: Program<Message = M>>(
         &self,
-        own: Rank,
-        arrived: Vec<Parcels>,
-        crossing: &Crossing<Error>,
+        from: Rank,
+        parcels: Vec<(Key, Parcel)>,
+        frame: &Arc<Vec<u8>>,
+        forward: Forward,
     ) -> Result<()> {
-        let mut busy: Vec<_> =
-            self.0.iter().zip(arrived).filter(|(_, parcels)| !parcels.is_empty()).collect();
-        let below = busy.partition_point(|(junction, _)| junction.key.0 < own);
-        busy.rotate_left(below);
-        let by_owner = busy.chunk_by_mut(|a, b| a.0.key.0 == b.0.key.0);
-        parallel_map(by_owner, |tray: &mut Tray<P::Message>, junctions| {
-            let (owner, mut frame, mut messages) = (junctions[0].0.key.0, vec![BY_SLOT], 0);
-            let mut junctions = junctions.iter_mut().peekable();
-            while let Some((junction, parcels)) = junctions.next() {
-                let folded = junction.fold::<P>(std::mem::take(parcels), tray, &mut frame);
-                messages += folded.ok_or_else(Error::malformed_frame)?;
-                if frame.len() >= FRAME_BYTES || junctions.peek().is_none() {
-                    let full = std::mem::replace(&mut frame, vec![BY_SLOT]);
-                    crossing.send(owner, std::mem::take(&mut messages), full)?;
-                }
+        let (mut waiting, mut complete) = (self.waiting.lock(), Vec::new());
+        for (key, parcel) in parcels {
+            let index = self.junctions.binary_search_by_key(&key, |junction| junction.key);
+            let index = index.map_err(|_| Error::malformed_frame())?;
+            waiting[index].push(from, parcel, frame.clone());
+            if self.junctions[index].inflows.are_all_in(&waiting[index]) {
+                complete.push((&self.junctions[index], std::mem::take(&mut waiting[index])));
             }
-            Ok(())
+        }
+        drop(waiting);
+        if complete.is_empty() {
+            return Ok(());
+        }
+        let mut tray = self.trays.lock().pop().unwrap_or_default();
+        let send = |owner, messages, frame| Ok(forward(owner, messages, frame)?);
+        Caller::chore(|| {
+            by_owner(&mut complete).try_for_each(|junctions| fold_and_send::<P>(junctions, &mut tray, &send))
+        })?;
+        self.trays.lock().push(tray);
+        Ok(())
+    }
+
+    /// Sends the junctions that still wait. The row must have sent all that it will.
+    pub fn finish<P: Program<Message = M>>(&self, own: Rank, crossing: &Crossing<Error>) -> Result<()> {
+        let waiting = Vec::from_iter(self.waiting.lock().iter_mut().map(std::mem::take));
+        let mut rest: Vec<_> =
+            self.junctions.iter().zip(waiting).filter(|(_, parcels)| !parcels.is_empty()).collect();
+        let below = rest.partition_point(|(junction, _)| junction.key.0 < own);
+        rest.rotate_left(below);
+        parallel_map(by_owner(&mut rest), |tray, junctions| {
+            fold_and_send::<P>(junctions, tray, &|owner, messages, frame| {
+                crossing.send(owner, messages, frame)
+            })
         })
         .map(drop)
     }
+}
+
+fn by_owner<'a, 'b>(junctions: &'a mut [Ready<'b>]) -> impl Iterator<Item = &'a mut [Ready<'b>]> + Send {
+    junctions.chunk_by_mut(|a, b| a.0.key.0 == b.0.key.0)
+}
+
+/// The `junctions` all have the same owner.
+fn fold_and_send<P: Program>(
+    junctions: &mut [Ready],
+    tray: &mut Tray<P::Message>,
+    send: &dyn Fn(Rank, u64, Vec<u8>) -> Result<()>,
+) -> Result<()> {
+    let (owner, mut frame, mut messages) = (junctions[0].0.key.0, vec![BY_SLOT], 0);
+    let mut junctions = junctions.iter_mut().peekable();
+    while let Some((junction, parcels)) = junctions.next() {
+        let folded = junction.fold::<P>(std::mem::take(parcels), tray, &mut frame);
+        messages += folded.ok_or_else(Error::malformed_frame)?;
+        if frame.len() >= FRAME_BYTES || junctions.peek().is_none() {
+            send(owner, std::mem::take(&mut messages), std::mem::replace(&mut frame, vec![BY_SLOT]))?;
+        }
+    }
+    Ok(())
 }
 
 /// Working memory.

@@ -38,9 +38,21 @@ pub(crate) struct Outflow {
     edges: u64,
 }
 
+/// When a partition's slots are sent. All members of a row agree on the turns of other rows' partitions, so each
+/// junction gets its parcels at about the same time, and can leave while the row still computes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    /// Rows are served from the next one on, so that they do not all send to the same machine. Within a row the
+    /// owners alternate, which keeps all relays and links at work.
+    OtherRow { row: usize, nth_of_owner: u32, owner: usize },
+    /// These come last, since they need no relay. See [`Placement::turn_of`] for their order.
+    OwnRow(u32),
+}
+
 /// A stripe that has no slots yet.
 pub(crate) struct Outline {
-    first_target: PartitionId,
+    /// The earliest of its targets' turns, so that no junction waits for it longer than for the rest of the row.
+    turn: Turn,
     pub rows: u64,
     edges: u64,
     pieces: Vec<Piece>,
@@ -52,7 +64,7 @@ pub(crate) struct Placement<'a> {
     pub cuts: &'a Cuts,
     pub owners: &'a [Rank],
     pub rank: Rank,
-    pub routes: Routes,
+    pub routes: &'a Routes,
 }
 
 impl Placement<'_> {
@@ -60,8 +72,32 @@ impl Placement<'_> {
         &self.own[piece.shard as usize].blocks[piece.block as usize]
     }
 
+    /// A member that is alone in its row has nothing to combine its slots with, and sends them to their owner.
     fn relay_of(&self, partition: PartitionId) -> Rank {
-        self.routes.relay(self.rank, self.owners[partition.index()])
+        let owner = self.owners[partition.index()];
+        if self.routes.combines_for_others(self.rank) { self.routes.relay(self.rank, owner) } else { owner }
+    }
+
+    /// Gives every partition with its turn, in the order of their ids.
+    fn turns(&self) -> Vec<(PartitionId, Turn)> {
+        let (rows, members, own_row) =
+            (self.routes.rows(), self.routes.members(), self.routes.row_of(self.rank));
+        let mut counts = vec![0; members];
+        let with_turn = |&partition: &PartitionId| {
+            let owner = self.owners[partition.index()];
+            counts[owner.index()] += 1;
+            let turn = match (self.routes.row_of(owner) + rows - own_row) % rows {
+                0 => Turn::OwnRow(self.turn_of(owner)),
+                // A stripe may reach into many rows, so each row also starts with a different owner.
+                row => Turn::OtherRow {
+                    row,
+                    nth_of_owner: counts[owner.index()],
+                    owner: (owner.index() + members - own_row * members / rows) % members,
+                },
+            };
+            (partition, turn)
+        };
+        self.cuts.in_id_order().iter().map(with_turn).collect()
     }
 
     /// Peers first, from the next rank on, so that the network works while this member does its own.
@@ -84,29 +120,32 @@ impl Placement<'_> {
         let threads = rayon::current_num_threads() as u64;
         let edges: u64 = self.own.iter().map(|partition| partition.block_edges()).sum();
         let most_edges = if threads == 1 { edges } else { edges / (threads * STRIPES_A_THREAD) };
-        let mut outlines = self.divide(pieces, self.cuts.in_id_order(), most_edges);
-        outlines.sort_by_key(|outline| self.turn_of(self.relay_of(outline.first_target)));
+        let mut outlines = self.divide(pieces, &self.turns(), most_edges);
+        outlines.sort_by_key(|outline| outline.turn);
         if threads > 1 {
-            outlines.sort_by_key(|outline| Reverse(outline.edges.ilog2()));
+            let for_other_rows =
+                outlines.partition_point(|outline| matches!(outline.turn, Turn::OtherRow { .. }));
+            outlines[for_other_rows..].sort_by_key(|outline| Reverse(outline.edges.ilog2()));
         }
         outlines
     }
 
-    fn divide(&self, pieces: Vec<Piece>, targets: &[PartitionId], most_edges: u64) -> Vec<Outline> {
+    fn divide(&self, pieces: Vec<Piece>, targets: &[(PartitionId, Turn)], most_edges: u64) -> Vec<Outline> {
         let rows: u64 = pieces.iter().map(|piece| piece.rows.range().len() as u64).sum();
         let edges: u64 = pieces.iter().map(|piece| self.block(piece).edges(piece.rows).len() as u64).sum();
         // Slots are not known yet. They are no more than the vertices, and seldom more than half the rows.
-        let slots = (rows / 2).min(targets.iter().map(|target| self.cuts.vertices()[target.index()]).sum());
+        let slots =
+            (rows / 2).min(targets.iter().map(|(target, _)| self.cuts.vertices()[target.index()]).sum());
         if targets.len() == 1 || (slots <= STRIPE_SLOTS && edges <= most_edges) {
             return Vec::from_iter((rows > 0).then_some(Outline {
-                first_target: targets[0],
+                turn: targets.iter().map(|&(_, turn)| turn).min().expect("a stripe has a target"),
                 rows,
                 edges,
                 pieces,
             }));
         }
         let (lower, upper) = targets.split_at(targets.len() / 2);
-        let id = self.cuts.start_of(upper[0]);
+        let id = self.cuts.start_of(upper[0].0);
         let (mut below, mut above) = (Vec::new(), Vec::new());
         for piece in pieces {
             let (low, high) = self.block(&piece).split(piece.rows, id);

@@ -8,6 +8,7 @@
 use std::ops::AddAssign;
 use std::sync::Arc;
 
+use lockstep_net::Forward;
 use lockstep_program::{Combiner, Datum, Program, combine_all, host};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
@@ -16,9 +17,10 @@ use super::UnknownIds;
 use super::hubs::FromHubs;
 use super::requests::Asked;
 use crate::bits::Set;
-use crate::frames::{self, BY_SLOT, REQUESTS};
+use crate::frames::{self, BY_SLOT, Parcel, REQUESTS};
 use crate::plan::shard::Shard;
 use crate::slots::inflow::Parcels;
+use crate::slots::relay::{Key, Relay};
 use crate::spill::sorter::{Merge, Run, Sorter};
 use crate::{Error, Plan, Result, Spill, bits, parallel_map};
 
@@ -96,7 +98,7 @@ pub(super) struct Arrivals<'a, M> {
     plan: &'a Plan,
     unknown_ids: UnknownIds,
     by_shard: Vec<Mutex<Arrived<M>>>,
-    by_junction: Mutex<Vec<Parcels>>,
+    pub relay: Relay<'a, M>,
     /// By shard.
     requests: Mutex<Vec<Asked>>,
 }
@@ -145,19 +147,26 @@ impl<'a, M: Datum> Arrivals<'a, M> {
                 addressed: 0,
             })
         };
-        let by_junction = Mutex::new((0..plan.junctions.len()).map(|_| Parcels::default()).collect());
         Arrivals {
             plan,
             unknown_ids,
             by_shard: plan.shards.iter().map(nothing).collect(),
-            by_junction,
+            relay: Relay::new(&plan.junctions),
             requests: Mutex::new(vec![Asked::new(); plan.shards.len()]),
         }
     }
 
-    pub fn receive(&self, from: Rank, messages: u64, frame: Vec<u8>) -> Result<()> {
+    pub fn receive<P: Program<Message = M>>(
+        &self,
+        from: Rank,
+        messages: u64,
+        frame: Vec<u8>,
+        forward: Forward,
+    ) -> Result<()> {
         if frame.first() == Some(&BY_SLOT) {
-            return self.sort_parcels(from, Arc::new(frame)).ok_or_else(Error::malformed_frame);
+            let frame = Arc::new(frame);
+            let for_others = self.keep_own_parcels(from, &frame).ok_or_else(Error::malformed_frame)?;
+            return self.relay.receive::<P>(from, for_others, &frame, forward);
         }
         if frame.first() == Some(&REQUESTS) {
             return self.sort_requests(&frame).ok_or_else(Error::malformed_frame);
@@ -185,29 +194,23 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         Ok(())
     }
 
-    fn sort_parcels(&self, from: Rank, frame: Arc<Vec<u8>>) -> Option<()> {
-        let mut by_junction = self.by_junction.lock();
-        for parcel in frames::parcels(&frame)? {
+    /// Gives the parcels that are for other members' partitions.
+    fn keep_own_parcels(&self, from: Rank, frame: &Arc<Vec<u8>>) -> Option<Vec<(Key, Parcel)>> {
+        let mut for_others = Vec::new();
+        for parcel in frames::parcels(frame)? {
             match self.plan.shard_index(parcel.partition) {
                 Some(shard) => self.by_shard[shard].lock().parcels.push(from, parcel, frame.clone()),
-                None => {
-                    let key = (*self.plan.owners.get(parcel.partition.index())?, parcel.partition);
-                    by_junction.get_mut(self.plan.junctions.index(key)?)?.push(from, parcel, frame.clone());
-                }
+                None => for_others
+                    .push(((*self.plan.owners.get(parcel.partition.index())?, parcel.partition), parcel)),
             }
         }
-        Some(())
+        Some(for_others)
     }
 
     fn sort_requests(&self, frame: &[u8]) -> Option<()> {
         let (partition, from, ids) = frames::open_requests(frame)?;
         self.requests.lock()[self.plan.shard_index(partition)?].push((from, ids));
         Some(())
-    }
-
-    /// For when the row has sent all that it will.
-    pub fn take_relayed(&self) -> Vec<Parcels> {
-        std::mem::take(&mut self.by_junction.lock())
     }
 
     /// For when the barrier has opened.

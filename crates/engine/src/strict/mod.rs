@@ -25,7 +25,7 @@ mod state;
 
 use std::sync::Arc;
 
-use lockstep_net::{Mesh, Round};
+use lockstep_net::{Forward, Mesh, Round};
 use lockstep_program::host::Superstep;
 use lockstep_program::{Datum, Fold, Program};
 
@@ -83,8 +83,9 @@ impl<P: Program> Engine<P> for Strict<P> {
             false => UnknownIds::Fail { superstep: tally.position.superstep },
         };
         let arrivals = Arrivals::new(&plan, &self.settings.spill, unknown_ids);
-        let receive = |from, messages, frame| arrivals.receive(from, messages, frame);
-        let round = mesh.round(&receive);
+        let receive =
+            |from, messages, frame, forward: Forward| arrivals.receive::<P>(from, messages, frame, forward);
+        let round = mesh.relaying_round(&receive);
 
         let mut shards = self.compute(mesh, &tally.superstep(), &round)?;
         self.settings.initial = InitialValues::default();
@@ -92,7 +93,7 @@ impl<P: Program> Engine<P> for Strict<P> {
         self.send_by_slot(&shards, &round)?;
         let work = self.work(&shards);
         let (crossing, row) = round.turn(self.note(shards, tally.note(vote())))?;
-        plan.junctions.pass_on::<P>(mesh.rank(), arrivals.take_relayed(), &crossing)?;
+        arrivals.relay.finish::<P>(mesh.rank(), &crossing)?;
         let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
         if rows.iter().any(|row| row.any_requests) {
             let more =

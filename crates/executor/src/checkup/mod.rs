@@ -10,7 +10,7 @@ mod watchdog;
 use std::thread;
 
 use lockstep_engine::Result;
-use lockstep_protocol::{CheckupSpec, Exchange, Findings, JobSetup, Measurements, Phase, Rank};
+use lockstep_protocol::{CheckupSpec, Findings, JobSetup, Measurements, Phase, Rank};
 
 use self::store::StoreTrial;
 use self::watchdog::Watchdog;
@@ -35,7 +35,7 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
         let routes = mesh.routes();
         let mut found = Measurements {
             workers: mesh.members() as u32,
-            exchange: if routes.rows() == 1 { Exchange::Direct } else { Exchange::Relayed },
+            exchange: routes.exchange(),
             most_links: mesh.all_reduce(routes.neighbours(mesh.rank()).count() as u32, u32::max)?,
             barrier: None,
             exchanges: Vec::new(),

@@ -37,6 +37,7 @@ impl<'a> Meter<'a> {
             progress.own.blocked += step.spent.blocked;
             progress.own.work += step.work;
             progress.own.network_bytes += step.network_bytes;
+            progress.own.network_bytes_between_machines += step.network_bytes_between_machines;
         });
         self.stopwatch.count_superstep();
         let is_lap = self.stopwatch.is_due() || step.unanimous || computation.position().finished;

@@ -228,7 +228,7 @@ impl Budget {
         let mut sizes = Sizes::of(&survey.cuts, partitions);
         sizes.vertices = own_sum(assignment, survey.cuts.vertices());
         sizes.inflow_slots = (sizes.rows * 2 / 3).min(sizes.vertices * assignment.mesh.members() as u64);
-        if assignment.mesh.routes().rows() > 1 {
+        if assignment.mesh.routes().combines_for_others(assignment.mesh.rank()) {
             // It takes as many in as a relay, and its own relays have combined some.
             sizes.inflow_slots += sizes.inflow_slots / 2;
         }

@@ -35,8 +35,8 @@ pub enum Need {
 
 impl Assignment {
     pub fn new(line: Rc<Line>, plan: Arc<AttemptPlan>, rank: Rank) -> Assignment {
-        let routes = Routes::new(plan.members as usize, line.job.spec.exchange);
-        let neighbours = routes.neighbours(rank).map(|peer| Neighbour::new(routes, rank, peer)).collect();
+        let routes = Routes::new(plan.machines.clone(), plan.rows);
+        let neighbours = routes.neighbours(rank).map(|peer| Neighbour::new(&routes, rank, peer)).collect();
         let owned = (0..).map(PartitionId).zip(&*plan.owners).filter(|(_, owner)| **owner == rank);
         Assignment {
             partitions: owned.map(|(id, _)| id).collect(),

@@ -32,7 +32,7 @@ pub struct Neighbour {
 }
 
 impl Neighbour {
-    pub fn new(routes: Routes, own: Rank, rank: Rank) -> Neighbour {
+    pub fn new(routes: &Routes, own: Rank, rank: Rank) -> Neighbour {
         Neighbour {
             rank,
             leg: routes.leg(own, rank).expect("neighbours have a link"),

@@ -240,6 +240,7 @@ impl View<'_> {
         let worker_status = |worker: &WorkerInfo| WorkerStatus {
             name: worker.name.clone(),
             address: worker.address.clone(),
+            machine: worker.machine.clone(),
             threads: worker.threads,
             memory_bytes: worker.memory_bytes,
             build: worker.build,

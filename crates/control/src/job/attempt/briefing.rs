@@ -18,12 +18,12 @@ pub(super) struct Briefing {
 }
 
 impl Briefing {
-    pub fn new(plan: Arc<Plan>, seats: &[Seat], exchange: Option<Exchange>) -> Briefing {
-        let members = seats.len();
+    pub fn new(plan: Arc<Plan>, seats: &[Seat], edges: u64, exchange: Option<Exchange>) -> Briefing {
+        let (members, machines) = (seats.len(), number_machines(seats));
         let checkpoint_files = plan.restore.as_ref().map_or(&[][..], |checkpoint| &checkpoint.files);
         Briefing {
-            routes: Routes::new(members, exchange),
-            machines: number_machines(seats),
+            routes: Routes::new(machines.clone(), Routes::choose_rows(&machines, edges, exchange)),
+            machines,
             graph: Readers::of(&plan.graph, &plan.owners, members),
             checkpoint: Readers::of(checkpoint_files, &plan.owners, members),
             plan,
@@ -40,6 +40,7 @@ impl Briefing {
             attempt: self.plan.attempt,
             members: seats.len() as u32,
             machines: self.machines.clone(),
+            rows: self.routes.rows() as u32,
             addresses: self.routes.neighbours(rank).map(with_address).collect(),
             owners: self.plan.owners.clone(),
             graph: self.graph.files_for(rank, &self.plan.graph),

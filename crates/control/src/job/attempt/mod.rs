@@ -80,7 +80,12 @@ impl LiveAttempt {
             io: io.clone(),
             setup: Arc::new(setup),
             plan: logged.plan.clone(),
-            briefing: Briefing::new(logged.plan.clone(), &logged.seats, record.spec.exchange),
+            briefing: Briefing::new(
+                logged.plan.clone(),
+                &logged.seats,
+                start.estimated_edges,
+                record.spec.exchange,
+            ),
             seats: logged.seats.clone(),
             ranks: logged.seats.iter().map(|seat| seat.worker.incarnation).zip((0..).map(Rank)).collect(),
             heard: logged.seats.iter().map(|_| None).collect(),
@@ -217,8 +222,8 @@ impl LiveAttempt {
         self.work(rank).map(|work| &work.progress)
     }
 
-    pub(super) fn routes(&self) -> Routes {
-        self.briefing.routes
+    pub(super) fn routes(&self) -> &Routes {
+        &self.briefing.routes
     }
 
     pub(super) fn heard_at(&self, rank: Rank) -> Option<Tick> {

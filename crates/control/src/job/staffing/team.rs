@@ -3,8 +3,8 @@
 //! Invariant: every member has the build that the job began with.
 //!
 //! Invariant: when there is a spare with the memory for each vacant rank, every rank has the same
-//! partitions as before. Sums are then taken in the same order, and results keep their bits. A rank
-//! that stays vacant goes to the last member, so that all others keep their ranks, and so their neighbours.
+//! partitions as before. If the same ranks also share machines as before, sums are taken in the same order,
+//! and results keep their bits. A rank that stays vacant goes to the last member, so that all others keep their ranks.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -72,17 +72,19 @@ pub(super) fn assemble<'a>(
     let keeper = |old: &OldRank<'a>| {
         (old.is_kept && is_eligible(old.worker)).then_some(old.worker).or(namesakes.remove(&*old.worker.name))
     };
-    let keepers: Vec<Option<&WorkerInfo>> = old_ranks.iter().map(keeper).collect();
+    let mut keepers: Vec<Option<&WorkerInfo>> = old_ranks.iter().map(keeper).collect();
     spares.retain(|spare| namesakes.contains_key(&*spare.name));
     spares.sort_by_key(|spare| Reverse(spare.memory_bytes));
     let mut spares = VecDeque::from(spares);
-
-    let staff = |(old, keeper): (_, Option<_>)| {
-        keeper.or_else(|| spares.pop_front()).map(|worker| (worker, holder(worker, Some(old))))
+    let has_room = |spare: &WorkerInfo, old: &OldRank| {
+        holder(spare, Some(old)).capacity as usize >= old.partitions.len()
     };
+    replace(old_ranks, &mut keepers, &mut spares, has_room, &is_eligible);
+
+    let staff = |(old, keeper): (_, Option<_>)| keeper.map(|worker| (worker, holder(worker, Some(old))));
     let mut team = close_ranks(old_ranks.iter().zip(keepers).map(staff));
-    let newcomers = spares.len().min(start.workers as usize - team.len());
-    team.extend(spares.drain(..newcomers).map(|worker| (worker, holder(worker, None))));
+    let newcomers = take_newcomers(&mut spares, start.workers as usize - team.len());
+    team.extend(newcomers.into_iter().map(|worker| (worker, holder(worker, None))));
     if team.len() < start.min_workers as usize {
         return Err(Shortage::Workers { have: team.len() });
     }
@@ -93,6 +95,60 @@ pub(super) fn assemble<'a>(
         placement::restore_first_layout(start.partitions, &mut team);
     }
     Ok(team)
+}
+
+/// Gives a spare to each old rank that has no keeper, while there are spares. They come largest first.
+///
+/// A spare on the lost worker's machine is preferred, since it keeps the rows as they were. For a worker that was
+/// evicted the machine may be at fault, so a spare elsewhere is preferred. The ranks that leave one machine
+/// stay together where they can.
+fn replace<'a>(
+    old_ranks: &[OldRank],
+    keepers: &mut [Option<&'a WorkerInfo>],
+    spares: &mut VecDeque<&'a WorkerInfo>,
+    has_room: impl Fn(&WorkerInfo, &OldRank) -> bool,
+    is_eligible: impl Fn(&WorkerInfo) -> bool,
+) {
+    let find = |spares: &VecDeque<&WorkerInfo>, old, is_wanted: &dyn Fn(&str) -> bool| {
+        spares.iter().position(|spare| is_wanted(&spare.machine) && has_room(spare, old))
+    };
+    for (old, keeper) in old_ranks.iter().zip(&mut *keepers) {
+        if keeper.is_none() && is_eligible(old.worker) {
+            *keeper =
+                find(spares, old, &|machine| machine == old.worker.machine).and_then(|at| spares.remove(at));
+        }
+    }
+    let mut moved_to: BTreeMap<&str, &str> = BTreeMap::new();
+    for (old, keeper) in old_ranks.iter().zip(keepers).filter(|(_, keeper)| keeper.is_none()) {
+        let left = &*old.worker.machine;
+        let beside_the_rest = find(spares, old, &|machine| moved_to.get(left) == Some(&machine));
+        let position = beside_the_rest.or_else(|| find(spares, old, &|machine| machine != left));
+        *keeper = spares.remove(position.unwrap_or(0));
+        moved_to.extend(keeper.map(|spare| (left, &*spare.machine)));
+    }
+}
+
+/// Takes up to `wanted` of the spares, which come largest first, and puts those of a machine next to each other so
+/// that the machine owns one range of ids.
+///
+/// Among spares of one size, a machine that has enough of them is preferred, since the job then needs no network.
+/// Otherwise all machines give about as many. Each link then carries the least, and each machine keeps spares.
+fn take_newcomers<'a>(spares: &mut VecDeque<&'a WorkerInfo>, wanted: usize) -> Vec<&'a WorkerInfo> {
+    // For each machine, this has the position of its first spare and the number of its spares.
+    let mut machines: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
+    let (mut candidates, mut large_enough) = (Vec::new(), None);
+    for (position, spare) in spares.drain(..).enumerate() {
+        let (machine, count) = machines.entry(&spare.machine).or_insert((position, 0));
+        *count += 1;
+        large_enough = large_enough.or((*count == wanted).then_some(*machine));
+        candidates.push((spare, *machine, *count));
+    }
+    candidates.sort_by_key(|&(spare, machine, nth)| {
+        (Reverse(spare.memory_bytes), Some(machine) != large_enough, nth)
+    });
+    spares.extend(candidates.drain(wanted.min(candidates.len())..).map(|(spare, ..)| spare));
+    candidates.sort_by_key(|&(_, machine, _)| machine);
+    candidates.into_iter().map(|(spare, ..)| spare).collect()
 }
 
 /// Swaps the smallest members for larger spares until the graph fits. The spares come largest first.

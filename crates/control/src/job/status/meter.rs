@@ -101,7 +101,10 @@ impl Meter {
             (status.messages_sent, status.messages_received) =
                 (totals.messages_sent, totals.messages_received);
             (status.network_bytes, status.spilled_bytes) = (totals.network_bytes, totals.spilled_bytes);
+            status.network_bytes_between_machines = totals.network_bytes_between_machines;
         }
+        (status.exchange, status.exchange_rows) =
+            (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);
         status.checkpoint_superstep = record.newest_checkpoint().map(|id| shown(id.superstep, status));
         status.saving.graph_bytes = record.graph.iter().map(|file| file.bytes).sum();
         let mut input_bytes = record.attempt.as_ref().map_or(0, |logged| logged.input_bytes_before);
@@ -308,9 +311,11 @@ fn members(attempt: &LiveAttempt, membership: &Membership) -> Vec<MemberStatus> 
         let own = attempt.progress(rank).map(|progress| progress.own).unwrap_or_default();
         MemberStatus {
             name: attempt.name(rank).to_owned(),
+            machine: attempt.worker(rank).machine.clone(),
             vertices: own.vertices,
             edges: own.edges,
             network_bytes: own.network_bytes,
+            network_bytes_between_machines: own.network_bytes_between_machines,
             peak_memory_bytes: own.peak_memory_bytes,
             links: own.links,
             supersteps: own.timing.supersteps,
