@@ -56,6 +56,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::Small => String::new(),
         Scale::Overlapping => " --overlapping".to_owned(),
         Scale::Wide(workers) => format!(" --workers {workers}"),
+        Scale::WideSharing(workers) => format!(" --workers {workers} --sharing"),
     }
 )]
 pub struct Failure {

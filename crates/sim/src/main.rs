@@ -18,6 +18,9 @@ struct Options {
     /// Run one job on this many workers in each seed, and bound the load on the coordinator and the store
     #[arg(long, value_parser = clap::value_parser!(u32).range(100..))]
     workers: Option<u32>,
+    /// Put those workers on machines of up to eight each
+    #[arg(long, requires = "workers")]
+    sharing: bool,
     /// Race two jobs for one output in each seed, through a link or for a folder inside it
     #[arg(long, conflicts_with = "workers")]
     overlapping: bool,
@@ -29,7 +32,8 @@ struct Options {
 fn main() -> ExitCode {
     let options = Options::parse();
     let small = if options.overlapping { Scale::Overlapping } else { Scale::Small };
-    let scale = options.workers.map_or(small, |workers| Scale::Wide(workers as usize));
+    let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };
+    let scale = options.workers.map_or(small, |workers| wide(workers as usize));
     let failures = match options.trace {
         Some(seed) => {
             // The machines' own log lines fall between the trace's.

@@ -29,6 +29,8 @@ pub enum Scale {
     Overlapping,
     /// One job on this many workers, through each of the faults that a large cluster expects.
     Wide(usize),
+    /// As wide, but most machines have eight workers, and some have fewer.
+    WideSharing(usize),
 }
 
 #[derive(Debug)]
@@ -74,6 +76,8 @@ pub struct ClusterPlan {
     pub store_url: &'static str,
     pub coordinators: usize,
     pub worker_memory_bytes: Vec<u64>,
+    /// The machine that each worker names. That decides ranks and routes, but each worker still fails on its own.
+    pub worker_machines: Vec<usize>,
 }
 
 #[derive(Debug)]
@@ -96,15 +100,24 @@ impl Scenario {
         match scale {
             Scale::Small => Scenario::small(dice),
             Scale::Overlapping => Scenario::overlapping(dice),
-            Scale::Wide(workers) => Scenario::wide(dice, workers),
+            Scale::Wide(workers) => Scenario::wide(dice, workers, &[1]),
+            Scale::WideSharing(workers) => Scenario::wide(dice, workers, &[8, 8, 7, 8, 1, 8, 5]),
         }
     }
 
     /// With the command's defaults. Time is coarse, or every frame would be a turn of its own.
-    fn wide(dice: &Dice, workers: usize) -> Scenario {
+    /// The machines take the `machine_sizes` in turn.
+    fn wide(dice: &Dice, workers: usize, machine_sizes: &[usize]) -> Scenario {
+        let machines = machine_sizes.iter().cycle().enumerate();
+        let worker_machines =
+            machines.flat_map(|(machine, &size)| std::iter::repeat_n(machine, size)).take(workers).collect();
         let worker_memory_bytes = vec![AMPLE_MEMORY_BYTES; workers];
-        let cluster =
-            ClusterPlan { store_url: STORES[0], coordinators: dice.among(1..=2), worker_memory_bytes };
+        let cluster = ClusterPlan {
+            store_url: STORES[0],
+            coordinators: dice.among(1..=2),
+            worker_memory_bytes,
+            worker_machines,
+        };
         let spares = dice.pick(&[0, 0, 3]);
         let job = JobPlan {
             id: JobId("job0".to_owned()),
@@ -161,6 +174,7 @@ impl Scenario {
             scenario.clusters.push(ClusterPlan {
                 store_url: STORES[1],
                 coordinators: 1,
+                worker_machines: (0..worker_memory_bytes.len()).collect(),
                 worker_memory_bytes,
             });
         }
@@ -286,6 +300,15 @@ impl ClusterPlan {
             false => AMPLE_MEMORY_BYTES,
         };
         let worker_memory_bytes = (0..workers).map(memory_bytes).collect();
-        ClusterPlan { store_url, coordinators: dice.pick(&[1, 2, 2, 3]), worker_memory_bytes }
+        let worker_machines = match dice.pick(&[None, None, Some(1), Some(2), Some(3)]) {
+            Some(machines) => (0..workers).map(|_| dice.among(1..=machines)).collect(),
+            None => (0..workers).collect(),
+        };
+        ClusterPlan {
+            store_url,
+            coordinators: dice.pick(&[1, 2, 2, 3]),
+            worker_memory_bytes,
+            worker_machines,
+        }
     }
 }

@@ -23,6 +23,15 @@ fn a_hundred_and_fifty_workers_come_through_their_faults() {
 }
 
 #[test]
+fn a_hundred_and_fifty_workers_on_uneven_machines_come_through_their_faults() {
+    let summary = run(0, Scale::WideSharing(150), None);
+    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+    for event in [Seen::RelayedOnUnevenMachines, Seen::Rollback, Seen::Done] {
+        assert!(summary.coverage.count(event) > 0, "the run had no {event:?}");
+    }
+}
+
+#[test]
 fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     let summary = run_all(0..10_000, Scale::Small);
     println!("{}", summary.coverage);

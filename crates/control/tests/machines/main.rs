@@ -10,5 +10,6 @@ mod output;
 mod recovery;
 mod resubmission;
 mod retention;
+mod staffing;
 mod storage;
 mod world;

@@ -185,3 +185,42 @@ impl Junction {
         Some(folded.messages)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use lockstep_graph::Packed;
+    use lockstep_programs::PageRank;
+
+    use super::*;
+
+    #[test]
+    fn a_junction_leaves_with_its_last_parcel_and_is_folded_by_rank() {
+        let key = (Rank(7), PartitionId(9));
+        let lists = Vec::from_iter((0..3).map(|rank| (Rank(rank), Packed::new(&[5]))));
+        let junctions = Junctions(vec![Junction { key, inflows: Inflows::new(&lists, &[0; 3]), slots: 1 }]);
+        let frame_of = |messages, value: f64| {
+            let mut frame = vec![BY_SLOT];
+            put_parcel(&mut frame, key.1, messages, &[], &[value]);
+            frame
+        };
+        // The sum is 1 only if the third value is added last.
+        let values = [1e20, -1e20, 1.0];
+        for order in [[0, 1, 2], [2, 0, 1], [1, 2, 0]] {
+            let (relay, sent) = (Relay::new(&junctions), RefCell::new(Vec::new()));
+            let forward = |to, messages, frame| {
+                sent.borrow_mut().push((to, messages, frame));
+                Ok(())
+            };
+            for rank in order {
+                assert!(sent.borrow().is_empty());
+                let frame = Arc::new(frame_of(2, values[rank as usize]));
+                let parcels =
+                    frames::parcels(&frame).unwrap().into_iter().map(|parcel| (key, parcel)).collect();
+                relay.receive::<PageRank>(Rank(rank), parcels, &frame, &forward).unwrap();
+            }
+            assert_eq!(sent.into_inner(), [(key.0, 6, frame_of(6, 1.0))]);
+        }
+    }
+}

@@ -15,7 +15,7 @@ pub struct DoctorArgs {
     /// Time an exchange in which each worker sends this much, spread evenly over all others
     #[arg(long, value_name = "SIZE", value_parser = values::size_bytes, num_args = 1.., default_value = "4MiB")]
     pub exchange_bytes: Vec<u64>,
-    /// Whether workers reach each other directly, or by row and column [default: as a job would]
+    /// Whether workers reach each other directly, or by row and column [default: as a small job would]
     #[arg(long, value_name = "WAY", value_parser = values::exchange())]
     pub exchange: Option<Exchange>,
     /// How many rounds of each kind to time [default: those that fit 2 s, from 3 to 200]

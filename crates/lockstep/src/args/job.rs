@@ -92,7 +92,7 @@ pub struct JobArgs<P: Choice> {
     /// Keep to strict supersteps, even if the program takes its messages in any order
     #[arg(long)]
     strict: bool,
-    /// PageLink every pair of workers, or relay by row and column [default: by the number of workers]
+    /// Link every pair of workers, or relay and combine by rows [default: by the machines and the input's size]
     #[arg(long, value_name = "WAY", value_parser = values::exchange())]
     exchange: Option<Exchange>,
     /// Fail the job if a program of your own computes or sleeps for longer than this in one call [default: 5m]

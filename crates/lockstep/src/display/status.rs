@@ -1,7 +1,7 @@
 //! A job's or a cluster's status, as text.
 
 use indicatif::{HumanBytes, HumanCount};
-use lockstep_protocol::{ClusterStatus, JobStatus, OptionValue, Seconds};
+use lockstep_protocol::{ClusterStatus, Exchange, JobStatus, OptionValue, Seconds};
 
 use super::{moment, state_and_reason, superstep, table, unsaved};
 
@@ -67,6 +67,19 @@ fn request(status: &JobStatus) -> [String; 4] {
     ]
 }
 
+/// Says how the workers reach each other, unless they simply do so directly within one machine.
+fn exchange(status: &JobStatus) -> Option<String> {
+    let between = HumanBytes(status.network_bytes_between_machines);
+    match status.exchange? {
+        Exchange::Direct if between.0 == 0 => None,
+        Exchange::Direct => Some(format!("exchange\tdirect\t{between} sent between machines")),
+        Exchange::Relayed => Some(format!(
+            "exchange\trelayed\t{between} sent between machines, in {} rows",
+            status.exchange_rows
+        )),
+    }
+}
+
 /// Each is a label and a text, with a tab between.
 fn facts(status: &JobStatus) -> Vec<String> {
     let Seconds { load, compute, recovery, write, .. } = status.seconds;
@@ -80,6 +93,7 @@ fn facts(status: &JobStatus) -> Vec<String> {
             "compute\t{compute:.2} s\t{messages} messages by superstep {superstep}, {sent} sent"
         ));
     }
+    facts.extend(exchange(status));
     if status.attempt.0 > 1 {
         let (attempts, redone) = (status.attempt, status.supersteps_redone);
         facts.push(format!("recovery\t{recovery:.2} s\t{attempts} attempts, {redone} supersteps redone"));

@@ -9,6 +9,7 @@ use lockstep_net::Routes;
 use lockstep_protocol::{AttemptPlan, Orders, PartitionId, Progress, Rank};
 
 use super::{Error, Line, Neighbour, REPORT_EVERY, Result};
+use crate::Seen;
 use crate::checks::Transfer;
 use crate::world::{millis, seconds, until};
 
@@ -36,6 +37,9 @@ pub enum Need {
 impl Assignment {
     pub fn new(line: Rc<Line>, plan: Arc<AttemptPlan>, rank: Rank) -> Assignment {
         let routes = Routes::new(plan.machines.clone(), plan.rows);
+        if routes.rows() > 1 && routes.machine_size(rank) != routes.machine_size(Rank(0)) {
+            line.process.world.see(Seen::RelayedOnUnevenMachines);
+        }
         let neighbours = routes.neighbours(rank).map(|peer| Neighbour::new(&routes, rank, peer)).collect();
         let owned = (0..).map(PartitionId).zip(&*plan.owners).filter(|(_, owner)| **owner == rank);
         Assignment {

@@ -35,12 +35,16 @@ pub struct Node {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
     Coordinator,
-    Worker { memory_bytes: u64 },
+    Worker { memory_bytes: u64, machine: usize },
 }
 
 /// The nodes of one cluster, none of them started.
 pub fn cluster(world: &Rc<World>, plan: &ClusterPlan, first_host: usize) -> Vec<Rc<Node>> {
-    let workers = plan.worker_memory_bytes.iter().map(|&memory_bytes| Role::Worker { memory_bytes });
+    let workers = plan
+        .worker_memory_bytes
+        .iter()
+        .zip(&plan.worker_machines)
+        .map(|(&memory_bytes, &machine)| Role::Worker { memory_bytes, machine });
     let roles = std::iter::repeat_n(Role::Coordinator, plan.coordinators).chain(workers);
     let node = |(host, role)| Node {
         world: world.clone(),
@@ -72,7 +76,9 @@ impl Node {
         self.notice.take();
         match self.role {
             Role::Coordinator => coordinator::start(self, &process, address),
-            Role::Worker { memory_bytes } => worker::start(self, &process, address, memory_bytes),
+            Role::Worker { memory_bytes, machine } => {
+                worker::start(self, &process, address, memory_bytes, machine)
+            }
         }
     }
 

@@ -32,12 +32,12 @@ struct Executor {
     channel: Socket<FromWorker, Progress>,
 }
 
-pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_bytes: u64) {
+pub fn start(node: &Rc<Node>, process: &Rc<Process>, address: String, memory_bytes: u64, machine: usize) {
     let (world, clock) = (&process.world, Clock::draw(process));
     let listener = world.network.workers.listen(process, &address);
     let (store_url, name) = (node.store_url.to_owned(), node.name.clone());
     let (scratch, build) = Default::default();
-    let machine = name.clone();
+    let machine = format!("machine{machine}");
     let config = Config { store_url, name, address, machine, threads: 1, memory_bytes, scratch, build };
     let mut driver = Driver {
         machine: Worker::new(config, world.dice.seed(), clock.now()),

@@ -4,6 +4,7 @@ mod coordinator_faults;
 mod crashes;
 mod handover;
 mod handshakes;
+mod machines;
 mod partitions;
 mod regions;
 mod relays;

@@ -1,0 +1,64 @@
+//! Which workers a job takes when several share a machine.
+
+use lockstep_protocol::JobState::Running;
+use lockstep_protocol::{Exchange, Trouble};
+
+use crate::world::*;
+
+/// A job of so many `workers` on a cluster that has a worker for each letter of `machines`.
+fn running_on(machines: &str, workers: u32) -> World {
+    let mut world = World::with_workers(0);
+    for machine in machines.chars() {
+        world.add_worker_with(|config| config.machine = machine.into());
+    }
+    world.submit("job", spec("out", workers));
+    world.run(SECOND);
+    world.assert_job(Running, 1, "");
+    world
+}
+
+fn machines_by_rank(world: &mut World) -> String {
+    world.status().workers.iter().map(|member| &*member.machine).collect()
+}
+
+#[test]
+fn a_machine_gets_consecutive_ranks_and_a_row() {
+    let mut world = running_on("abcabab", 7);
+    assert_eq!(machines_by_rank(&mut world), "aaabbbc");
+    let status = world.status();
+    assert_eq!((world.plan().rows, status.exchange, status.exchange_rows), (3, Some(Exchange::Relayed), 3));
+}
+
+#[test]
+fn a_job_takes_one_machine_if_that_is_enough_and_otherwise_as_many_workers_from_each() {
+    assert_eq!(machines_by_rank(&mut running_on("aabbbcc", 3)), "bbb");
+    assert_eq!(machines_by_rank(&mut running_on("aaaabbbbcccc", 6)), "aabbcc");
+}
+
+#[test]
+fn a_lost_worker_is_replaced_from_its_own_machine() {
+    let mut world = running_on("ababab", 4);
+    world.kill_worker(1);
+    world.run(MOMENT);
+    assert_eq!(world.member_names(), ["w0", "w2", "w5", "w3"]);
+}
+
+#[test]
+fn an_unfit_worker_is_replaced_from_another_machine() {
+    let mut world = running_on("ababab", 4);
+    world.complain(0, Trouble::Unfit("the scratch disk is full".into()));
+    world.run(MOMENT);
+    assert_eq!(world.member_names(), ["w5", "w2", "w1", "w3"]);
+}
+
+#[test]
+fn the_ranks_of_a_lost_machine_stay_together() {
+    let mut world = running_on("aabb", 4);
+    for machine in ["c", "d", "c", "d"] {
+        world.add_worker_with(|config| config.machine = machine.into());
+    }
+    world.run(MOMENT);
+    [0, 1].into_iter().for_each(|worker| world.kill_worker(worker));
+    world.run(MOMENT);
+    assert_eq!(machines_by_rank(&mut world), "ccbb");
+}
