@@ -101,7 +101,7 @@ pub fn mesh(rank: Rank, members: usize, links: Vec<(Rank, TcpStream)>) -> Mesh {
         job: JobKey(1),
         attempt: Attempt(1),
         rank,
-        rows: Routes::choose_rows(&machines, 0, Some(Exchange::Relayed)),
+        rows: Routes::choose(machines.clone().into(), 0, Some(Exchange::Relayed)).rows() as u32,
         machines: machines.into(),
         addresses: Default::default(),
         failure_timeout: Duration::from_secs(1 << 20),

@@ -27,7 +27,7 @@ impl Mesh {
         failure_timeout: Duration,
     ) -> io::Result<Vec<Mesh>> {
         let machines: Arc<[u32]> = (0..members as u32).collect();
-        let rows = Routes::choose_rows(&machines, 0, Some(exchange));
+        let rows = Routes::choose(machines.clone(), 0, Some(exchange)).rows() as u32;
         let identity = Identity::of(&Secret::random(), tls);
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let address = listener.local_addr()?.to_string();

@@ -38,7 +38,7 @@ pub struct MeshOptions {
     pub machines: Arc<[u32]>,
     /// Of each neighbour's worker.
     pub addresses: BTreeMap<Rank, String>,
-    /// See [`Routes::choose_rows`].
+    /// How many rows the members stand in. See [`Routes::choose`].
     pub rows: u32,
     pub failure_timeout: Duration,
     pub identity: Identity,

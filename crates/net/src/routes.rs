@@ -3,18 +3,19 @@
 //! Members stand in rows. A frame first goes along its sender's row to the *relay* for its destination, and
 //! then across to the destination. Direct exchange is the case of one row.
 //!
-//! Machines are dealt to the rows like cards: the workers of machine `m` are all in row `m % rows`. With a row
-//! for each machine, the first leg never crosses the network. If all members share one machine, they are dealt
-//! as if each had its own.
+//! Whole machines are dealt to the rows, each to the row that is shortest so far. With a row for each machine, the
+//! first leg never crosses the network. If all members share one machine, they are dealt as if each had its own.
 //!
 //! Invariant: each member has exactly one relay in every row, itself in its own. Rows may have any lengths.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use lockstep_protocol::{Exchange, Rank};
 
-/// So many links between machines cost a member little, however little they carry.
-const FEW_MACHINES: usize = 64;
+/// So many links cost a member little, however little they carry.
+const FEW_LINKS: usize = 64;
 
 /// Beyond that, a link is worth having if it carries about 100 KB in a superstep, which the values of this many
 /// edges of a web graph come to. `journal/relays.md` has the measurements.
@@ -30,8 +31,8 @@ struct Tables {
     machines: Arc<[u32]>,
     /// By machine.
     machine_sizes: Vec<u32>,
-    /// By rank, each member's index in `by_row`.
-    positions: Vec<u32>,
+    /// By rank, each member's row and its column there.
+    places: Vec<(u32, u32)>,
     /// All members, row after row, and ascending within a row.
     by_row: Vec<Rank>,
     /// Where each row starts in `by_row`, and where the last one ends.
@@ -45,47 +46,84 @@ pub enum Leg {
     Across,
 }
 
-fn count_machines(machines: &[u32]) -> usize {
-    machines.iter().max().map_or(0, |&last| last as usize + 1)
+fn sizes_of(machines: &[u32]) -> Vec<u32> {
+    let mut sizes = vec![0; machines.iter().max().map_or(0, |&last| last as usize + 1)];
+    machines.iter().for_each(|&machine| sizes[machine as usize] += 1);
+    sizes
+}
+
+/// Gives each member's row.
+fn deal(machines: &[u32], machine_sizes: &[u32], rows: u32) -> Vec<u32> {
+    if machine_sizes.len() == 1 {
+        return (0..machines.len() as u32).map(|rank| rank % rows).collect();
+    }
+    let mut by_length = BinaryHeap::from_iter((0..rows).map(|row| Reverse((0, row))));
+    let next_row = |size: &u32| {
+        let Reverse((length, row)) = &mut *by_length.peek_mut().expect("there is a row");
+        *length += size;
+        *row
+    };
+    let by_machine = Vec::from_iter(machine_sizes.iter().map(next_row));
+    machines.iter().map(|&machine| by_machine[machine as usize]).collect()
 }
 
 impl Routes {
-    /// Chooses the number of rows for members on these `machines` and a graph of about so many `edges`.
-    pub fn choose_rows(machines: &[u32], edges: u64, wanted: Option<Exchange>) -> u32 {
-        let (members, machine_count) = (machines.len(), count_machines(machines));
-        let are_links_cheap = |links_each: usize| {
-            links_each <= FEW_MACHINES || edges / (members * links_each) as u64 >= EDGES_WORTH_A_LINK
+    /// Chooses the routes for members on these `machines` and a graph of about so many `edges`.
+    pub fn choose(machines: Arc<[u32]>, edges: u64, wanted: Option<Exchange>) -> Routes {
+        let (members, machine_count) = (machines.len(), sizes_of(&machines).len());
+        let with_rows = |rows: usize| Routes::new(machines.clone(), rows as u32);
+        let can_afford = |links_each: usize| {
+            members <= FEW_LINKS || edges / (members * links_each) as u64 >= EDGES_WORTH_A_LINK
         };
         // This is the power of two nearest to the square root, which the loss of a few members seldom changes.
         let square = 1 << members.ilog2().div_ceil(2);
-        let can_combine_by_machine = 1 < machine_count && machine_count < members;
-        match (wanted, can_combine_by_machine) {
-            (Some(Exchange::Direct), _) => 1,
-            (_, true) if are_links_cheap(machine_count) => machine_count as u32,
-            (_, true) => square.min(machine_count as u32),
-            (None, false) if are_links_cheap(members) => 1,
-            (_, false) => square,
+        if wanted == Some(Exchange::Direct) {
+            return with_rows(1);
         }
+        if machine_count == 1 || machine_count == members {
+            return with_rows(if wanted.is_none() && can_afford(members) { 1 } else { square });
+        }
+        if can_afford(machine_count) {
+            return with_rows(machine_count);
+        }
+        // The links would carry little. A short row has the most of them, so machines are merged until no worker has
+        // more than 4√N connections, of which one is to the coordinator.
+        let most_rows = if machine_count <= FEW_LINKS { machine_count } else { square.min(machine_count) };
+        let has_few_links = |routes: &Routes| routes.most_links() < 4 * members.isqrt();
+        (2..=most_rows).rev().map(with_rows).find(has_few_links).unwrap_or_else(|| with_rows(most_rows))
     }
 
-    /// `machines` has each member's machine, numbered from 0 without gaps. `rows` comes from [`Self::choose_rows`].
+    /// `machines` has each member's machine, numbered from 0 without gaps. The number of `rows` is that of the
+    /// routes that [`Self::choose`] gave.
     pub fn new(machines: Arc<[u32]>, rows: u32) -> Routes {
-        let mut machine_sizes = vec![0; count_machines(&machines)];
-        machines.iter().for_each(|&machine| machine_sizes[machine as usize] += 1);
-        let row_of = |rank: usize| dealt_number(&machines, &machine_sizes, rank) % rows as usize;
-        let mut row_starts = vec![0; rows as usize + 1];
-        (0..machines.len()).for_each(|rank| row_starts[row_of(rank) + 1] += 1);
-        assert!(!row_starts[1..].contains(&0), "each of the {rows} rows needs a member");
-        (0..rows as usize).for_each(|row| row_starts[row + 1] += row_starts[row]);
-        let (mut by_row, mut next) = (vec![Rank(0); machines.len()], row_starts.clone());
-        let place = |rank| {
-            let position = next[row_of(rank)];
-            next[row_of(rank)] += 1;
-            by_row[position as usize] = Rank(rank as u32);
-            position
+        let (machine_sizes, mut lengths) = (sizes_of(&machines), vec![0; rows as usize]);
+        let place = |row: u32| {
+            lengths[row as usize] += 1;
+            (row, lengths[row as usize] - 1)
         };
-        let positions = (0..machines.len()).map(place).collect();
-        Routes(Arc::new(Tables { machines, machine_sizes, positions, by_row, row_starts }))
+        let places = Vec::from_iter(deal(&machines, &machine_sizes, rows).into_iter().map(place));
+        assert!(!lengths.contains(&0), "each of the {rows} rows needs a member");
+        let mut row_starts = vec![0];
+        lengths.iter().enumerate().for_each(|(row, length)| row_starts.push(row_starts[row] + length));
+        let mut by_row = vec![Rank(0); machines.len()];
+        for (rank, &(row, column)) in (0..).zip(&places) {
+            by_row[(row_starts[row as usize] + column) as usize] = Rank(rank);
+        }
+        Routes(Arc::new(Tables { machines, machine_sizes, places, by_row, row_starts }))
+    }
+
+    /// Counts the neighbours of the member that has the most, without looking at every pair of members.
+    fn most_links(&self) -> usize {
+        let mut links = vec![0; self.members()];
+        for &member in &self.0.by_row {
+            let own_row = self.row_of(member);
+            // It has a link to the rest of its row, and to its relay in each other row.
+            links[member.index()] += self.members_of(own_row).len() - 1 + self.rows() - 1;
+            for relay in (0..self.rows()).map(|row| self.relay_in(row, member)) {
+                links[relay.index()] += usize::from(self.relay_in(own_row, relay) != member);
+            }
+        }
+        links.into_iter().max().unwrap_or(0)
     }
 
     pub fn members(&self) -> usize {
@@ -110,7 +148,7 @@ impl Routes {
     }
 
     pub fn row_of(&self, member: Rank) -> usize {
-        dealt_number(&self.0.machines, &self.0.machine_sizes, member.index()) % self.rows()
+        self.0.places[member.index()].0 as usize
     }
 
     /// Its members, ascending.
@@ -135,11 +173,10 @@ impl Routes {
     /// Members in the same column relay for each other, so that one link serves both directions. The row's members
     /// take turns at the columns that it lacks, and at much shorter rows, which would all burden its first columns.
     pub fn relay_in(&self, row: usize, to: Rank) -> Rank {
-        let (relays, far_row) = (self.members_of(row), self.row_of(to));
-        let position = self.0.positions[to.index()] as usize;
-        match relays.get(position - self.0.row_starts[far_row] as usize) {
-            Some(&relay) if 2 * self.members_of(far_row).len() > relays.len() => relay,
-            _ => relays[position % relays.len()],
+        let (relays, (far_row, column)) = (self.members_of(row), self.0.places[to.index()]);
+        match relays.get(column as usize) {
+            Some(&relay) if 2 * self.members_of(far_row as usize).len() > relays.len() => relay,
+            _ => relays[(self.0.row_starts[far_row as usize] + column) as usize % relays.len()],
         }
     }
 
@@ -162,11 +199,6 @@ impl Routes {
     }
 }
 
-/// The number by which a member is dealt to a row.
-fn dealt_number(machines: &[u32], machine_sizes: &[u32], rank: usize) -> usize {
-    if machine_sizes.len() == 1 { rank } else { machines[rank] as usize }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -175,7 +207,7 @@ mod tests {
     fn chosen(sizes: &[usize], edges: u64, wanted: Option<Exchange>) -> Routes {
         let machines: Arc<[u32]> =
             (0..).zip(sizes).flat_map(|(machine, &size)| std::iter::repeat_n(machine, size)).collect();
-        Routes::new(machines.clone(), Routes::choose_rows(&machines, edges, wanted))
+        Routes::choose(machines, edges, wanted)
     }
 
     fn relayed(members: usize) -> Routes {
@@ -192,6 +224,10 @@ mod tests {
         let grids = (1..=70).chain([127, 128, 129, 257, 997]).map(relayed);
         for routes in grids.chain(uneven.map(|sizes| chosen(sizes, 0, None))) {
             let members = routes.members();
+            assert_eq!(
+                ranks(members).map(|own| routes.neighbours(own).count()).max(),
+                Some(routes.most_links())
+            );
             for (from, to) in ranks(members).flat_map(|from| ranks(members).map(move |to| (from, to))) {
                 let relay = routes.relay(from, to);
                 assert!(relay.index() < members);
@@ -221,11 +257,20 @@ mod tests {
         let rows = |size, machines, edges| chosen(&vec![size; machines], edges, None).rows();
         assert_eq!([rows(1, 64, 0), rows(64, 1, 0), rows(1, 65, 0), rows(65, 1, 0)], [1, 1, 8, 8]);
         assert_eq!([rows(1, 100, 1 << 30), rows(1, 100, 1 << 31)], [8, 1]);
-        assert_eq!([rows(2, 2, 0), rows(8, 8, 0), rows(8, 64, 0)], [2, 8, 64]);
+        assert_eq!([rows(2, 2, 0), rows(8, 8, 0), rows(8, 25, 0)], [2, 8, 25]);
         assert_eq!([rows(8, 100, 1 << 30), rows(8, 100, 1 << 36)], [32, 100]);
         assert_eq!(chosen(&[8; 8], 0, Some(Exchange::Direct)).rows(), 1);
         assert_eq!(chosen(&[8; 3], 0, Some(Exchange::Relayed)).rows(), 3);
         assert_eq!(chosen(&[1; 16], 1 << 40, Some(Exchange::Relayed)).rows(), 4);
+    }
+
+    #[test]
+    fn a_lone_worker_joins_another_machines_row_unless_its_links_would_be_busy() {
+        let mut sizes = [8; 25];
+        sizes[3] = 7;
+        assert_eq!(chosen(&sizes, 0, None).rows(), 25);
+        sizes[3] = 1;
+        assert_eq!([0, 1 << 34].map(|edges| chosen(&sizes, edges, None).rows()), [24, 25]);
     }
 
     #[test]

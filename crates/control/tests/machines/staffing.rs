@@ -17,6 +17,10 @@ fn running_on(machines: &str, workers: u32) -> World {
     world
 }
 
+fn names_by_rank(world: &mut World) -> Vec<String> {
+    world.status().workers.into_iter().map(|member| member.name).collect()
+}
+
 fn machines_by_rank(world: &mut World) -> String {
     world.status().workers.iter().map(|member| &*member.machine).collect()
 }
@@ -32,7 +36,7 @@ fn a_machine_gets_consecutive_ranks_and_a_row() {
 #[test]
 fn a_job_takes_one_machine_if_that_is_enough_and_otherwise_as_many_workers_from_each() {
     assert_eq!(machines_by_rank(&mut running_on("aabbbcc", 3)), "bbb");
-    assert_eq!(machines_by_rank(&mut running_on("aaaabbbbcccc", 6)), "aabbcc");
+    assert_eq!(machines_by_rank(&mut running_on("aaabbbccc", 6)), "aabbcc");
 }
 
 #[test]
@@ -40,7 +44,7 @@ fn a_lost_worker_is_replaced_from_its_own_machine() {
     let mut world = running_on("ababab", 4);
     world.kill_worker(1);
     world.run(MOMENT);
-    assert_eq!(world.member_names(), ["w0", "w2", "w5", "w3"]);
+    assert_eq!(names_by_rank(&mut world), ["w0", "w2", "w5", "w3"]);
 }
 
 #[test]
@@ -48,7 +52,7 @@ fn an_unfit_worker_is_replaced_from_another_machine() {
     let mut world = running_on("ababab", 4);
     world.complain(0, Trouble::Unfit("the scratch disk is full".into()));
     world.run(MOMENT);
-    assert_eq!(world.member_names(), ["w5", "w2", "w1", "w3"]);
+    assert_eq!(names_by_rank(&mut world), ["w5", "w2", "w1", "w3"]);
 }
 
 #[test]

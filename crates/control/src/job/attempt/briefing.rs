@@ -22,7 +22,7 @@ impl Briefing {
         let (members, machines) = (seats.len(), number_machines(seats));
         let checkpoint_files = plan.restore.as_ref().map_or(&[][..], |checkpoint| &checkpoint.files);
         Briefing {
-            routes: Routes::new(machines.clone(), Routes::choose_rows(&machines, edges, exchange)),
+            routes: Routes::choose(machines.clone(), edges, exchange),
             machines,
             graph: Readers::of(&plan.graph, &plan.owners, members),
             checkpoint: Readers::of(checkpoint_files, &plan.owners, members),
