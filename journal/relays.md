@@ -49,7 +49,7 @@ memory for each value relayed. It saves 0.2 to 0.8 bytes an edge there, which at
 So light supersteps want relays from somewhere below 64 workers, and heavy ones not until about 256. The engine
 switches above 64: there the heavy job still gains a fifth by going direct, and beyond it a light one loses
 three times (on 256; a bare barrier five to seven), while a heavy one would keep hundreds of links a worker for a gain that shrinks to nothing.
-A heavy job on 65 to 200 workers may do better with `--exchange direct`. Choosing by the input's size was not built.
+A heavy job on 65 to 200 workers may do better with `--exchange direct`. Choosing by the input's size [came later](machines.md).
 
 **What failed.**
 

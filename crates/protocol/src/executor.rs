@@ -81,6 +81,7 @@ pub struct AttemptPlan {
     /// the worker it replaces, and results keep their bits if it is in the same row.
     pub members: u32,
     /// The number of each member's machine, by rank. Machines are numbered from 0 in the order of their first members.
+    #[serde(with = "crate::machine_runs")]
     pub machines: Arc<[u32]>,
     /// How many rows the members stand in. With one row they exchange directly, and with more through relays.
     pub rows: u32,

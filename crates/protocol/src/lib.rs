@@ -13,6 +13,7 @@ mod history;
 mod ids;
 mod job;
 mod layout;
+mod machine_runs;
 mod option_value;
 mod peer;
 mod progress;
