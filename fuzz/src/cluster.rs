@@ -103,6 +103,7 @@ pub fn mesh(rank: Rank, members: usize, links: Vec<(Rank, TcpStream)>) -> Mesh {
         rank,
         rows: Routes::choose(machines.clone().into(), 0, Some(Exchange::Relayed)).rows() as u32,
         machines: machines.into(),
+        buffer_bytes: Mesh::LEAST_BUFFER_BYTES,
         addresses: Default::default(),
         failure_timeout: Duration::from_secs(1 << 20),
         identity: IDENTITY.clone(),

@@ -11,7 +11,7 @@ use lockstep_security::{Handshake, Identity, Secret};
 use crate::{Mesh, MeshOptions, Routes};
 
 impl Mesh {
-    /// The meshes of `members` members that each count as a machine, by rank, linked by real sockets.
+    /// The meshes of `members` members, by rank, linked by real sockets.
     pub fn on_loopback(
         members: usize,
         exchange: Exchange,
@@ -26,7 +26,7 @@ impl Mesh {
         exchange: Exchange,
         failure_timeout: Duration,
     ) -> io::Result<Vec<Mesh>> {
-        let machines: Arc<[u32]> = (0..members as u32).collect();
+        let machines: Arc<[u32]> = vec![0; members].into();
         let rows = Routes::choose(machines.clone(), 0, Some(exchange)).rows() as u32;
         let identity = Identity::of(&Secret::random(), tls);
         let listener = TcpListener::bind("127.0.0.1:0")?;
@@ -38,6 +38,7 @@ impl Mesh {
                 attempt: Attempt(1),
                 rank,
                 machines: machines.clone(),
+                buffer_bytes: Mesh::LEAST_BUFFER_BYTES,
                 addresses,
                 rows,
                 failure_timeout,

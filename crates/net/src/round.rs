@@ -17,7 +17,7 @@ use crate::{Error, Leg};
 
 /// Queues a payload that stands for so many messages, for a member in another row whose relay this one is. It never
 /// waits. The queue stays bounded because a relay stops reading its row while the queue is full.
-pub type Forward<'a> = &'a dyn Fn(Rank, u64, Vec<u8>) -> Result<(), Error>;
+pub type Forward<'a> = &'a dyn Fn(Rank, u64, Vec<u8>);
 
 /// What is called with each frame's first sender, message count and payload.
 pub(crate) enum Receive<'a, E> {

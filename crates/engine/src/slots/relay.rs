@@ -107,7 +107,10 @@ impl<'a, M: Default + Send> Relay<'a, M> {
             return Ok(());
         }
         let mut tray = self.trays.lock().pop().unwrap_or_default();
-        let send = |owner, messages, frame| Ok(forward(owner, messages, frame)?);
+        let send = |owner, messages, frame| {
+            forward(owner, messages, frame);
+            Ok(())
+        };
         Caller::chore(|| {
             by_owner(&mut complete).try_for_each(|junctions| fold_and_send::<P>(junctions, &mut tray, &send))
         })?;
@@ -209,10 +212,7 @@ mod tests {
         let values = [1e20, -1e20, 1.0];
         for order in [[0, 1, 2], [2, 0, 1], [1, 2, 0]] {
             let (relay, sent) = (Relay::new(&junctions), RefCell::new(Vec::new()));
-            let forward = |to, messages, frame| {
-                sent.borrow_mut().push((to, messages, frame));
-                Ok(())
-            };
+            let forward = |to, messages, frame| sent.borrow_mut().push((to, messages, frame));
             for rank in order {
                 assert!(sent.borrow().is_empty());
                 let frame = Arc::new(frame_of(2, values[rank as usize]));
