@@ -27,6 +27,9 @@ graph. The coordinator knows the input's estimated edges and not the program, so
 found a lone worker with 149 links, where the bound is 48: it is its own relay for everybody. Now a light job merges machines, each into the
 shortest row, until the bound holds. A job whose links are busy keeps a row for each machine.
 
+The list of machines in each member's plan also broke the simulator's bound on that message at 2,000 workers (11,276 bytes against 11,000), so it
+travels as runs.
+
 **Overlap.** A relay used to fold only after its whole row had ended the first leg, so nothing crossed the network while a machine computed. Now a
 junction leaves with its last parcel. That needs all workers of a row to serve the other rows in one order. Stripes were left as they were:
 each has about 160,000 slots at most, or one partition, so a row holds back about 1.3 MB for each worker however large the graph is.

@@ -17,7 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::round::{Forward, Receive};
+use crate::round::{Receive, RelayingReceive};
 use crate::transport::{Peer, Summary, Transport};
 use crate::{Error, Interrupt, Leg, Round, Routes, Timers, connect};
 
@@ -213,10 +213,7 @@ impl Mesh {
     }
 
     /// As [`Self::round`], for a relay that sends frames across in answer to those that it receives from its row.
-    pub fn relaying_round<'a, E: From<Error>>(
-        &'a self,
-        receive: &'a (dyn Fn(Rank, u64, Vec<u8>, Forward) -> Result<(), E> + Sync),
-    ) -> Round<'a, E> {
+    pub fn relaying_round<'a, E: From<Error>>(&'a self, receive: RelayingReceive<'a, E>) -> Round<'a, E> {
         Round::new(&self.0, Receive::Relaying(receive))
     }
 
