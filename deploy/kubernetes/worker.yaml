@@ -35,6 +35,7 @@ spec:
             - worker
             - --store=$(STORE)
             - --name=$(POD_NAME)
+            - --machine=$(NODE_NAME)
             - --listen=0.0.0.0:7000
             - --advertise=$(POD_IP)
             - --http=0.0.0.0:7080
@@ -47,6 +48,8 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: NODE_NAME
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             - name: CPU_LIMIT
