@@ -15,7 +15,7 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use lockstep_protocol::{LinkUse, Rank};
 use lockstep_security::Stream;
@@ -37,6 +37,7 @@ const CIPHERTEXT_BYTES: usize = 2 << 20;
 /// so that a sender whose queue is full never waits for a delayed acknowledgement.
 const UNACKNOWLEDGED_BYTES: u64 = 1 << 20;
 const LINK_UNACKNOWLEDGED_BYTES: u64 = 64 << 10;
+pub(crate) const LEAST_BUFFER_BYTES: u64 = 2 << 20;
 const INTERRUPT: u64 = u64::MAX;
 
 pub(crate) struct Transport {
@@ -45,12 +46,13 @@ pub(crate) struct Transport {
     epoll: OwnedFd,
     /// These ascend by rank.
     pub peers: Vec<Peer>,
-    /// The links within this machine have the first, and the others the second.
-    budgets: [Budget; 2],
+    remote_links: usize,
+    machine_size: usize,
+    buffer_bytes: AtomicU64,
+    /// Each tick begins after the peer that was last dialled, so that silent peers cannot keep the others waiting.
+    last_dialled: AtomicUsize,
     /// The thread that polls holds this. It is taken before any peer's lock.
     poller: Mutex<Poller>,
-    /// A tick begins after the peer that was last dialled, so that dead peers cannot take every chance to dial.
-    last_dialled: AtomicUsize,
 }
 
 pub(crate) struct Peer {
@@ -100,30 +102,45 @@ impl Peer {
 }
 
 impl Transport {
-    /// This member is one of `machine_size` on its machine. It buffers up to `buffer_bytes` from that machine, and as
-    /// much again from the others.
+    /// This member is one of `machine_size` on its machine.
     pub fn new(
         peers: Vec<Peer>,
         machine_size: usize,
-        buffer_bytes: u64,
         timers: Timers,
         interrupt: &Interrupt,
     ) -> io::Result<Transport> {
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
         epoll::add(&epoll, &interrupt.signal, EventData::new_u64(INTERRUPT), EventFlags::IN)?;
-        let remote = peers.iter().filter(|peer| peer.is_remote).count();
         Ok(Transport {
             timers,
             clock: Clock::new(timers.reply_delay() * 4),
             epoll,
-            budgets: [
-                Budget::within_machine(peers.len() - remote, buffer_bytes),
-                Budget::between_machines(remote, machine_size, buffer_bytes),
-            ],
-            poller: Mutex::default(),
+            remote_links: peers.iter().filter(|peer| peer.is_remote).count(),
+            machine_size,
+            buffer_bytes: AtomicU64::new(LEAST_BUFFER_BYTES),
             last_dialled: AtomicUsize::new(0),
+            poller: Mutex::default(),
             peers,
         })
+    }
+
+    pub fn buffer_bytes(&self) -> u64 {
+        self.buffer_bytes.load(Relaxed)
+    }
+
+    pub fn resize_buffers(&self, bytes: u64) {
+        self.buffer_bytes.store(bytes, Relaxed);
+        for (index, peer) in self.peers.iter().enumerate() {
+            let standing_bytes = self.budget(peer.is_remote).standing_bytes;
+            self.with_state(index, |state, _| state.link.set_standing_bytes(standing_bytes));
+        }
+    }
+
+    fn budget(&self, is_remote: bool) -> Budget {
+        match is_remote {
+            true => Budget::between_machines(self.remote_links, self.machine_size, self.buffer_bytes()),
+            false => Budget::within_machine(self.peers.len() - self.remote_links, self.buffer_bytes()),
+        }
     }
 
     /// Makes `stream` the connection to a peer, unless it has one with a higher number.
@@ -145,14 +162,14 @@ impl Transport {
                 state.link
             }
             None => {
-                let standing_bytes = self.budgets[usize::from(peer.is_remote)].standing_bytes;
+                let standing_bytes = self.budget(peer.is_remote).standing_bytes;
                 let acknowledge_bytes = (UNACKNOWLEDGED_BYTES / links as u64).min(LINK_UNACKNOWLEDGED_BYTES);
                 Link::new(self.timers, standing_bytes, acknowledge_bytes, now)
             }
         };
         peer.dialler.lock().install(number);
         let new = State { link, connection: Some(connection), awaits_room: true };
-        peer.summary.copy(state.insert(new), now);
+        peer.summary.copy(state.insert(new), self.clock.polled_at());
         Ok(())
     }
 
@@ -222,10 +239,10 @@ impl Transport {
         if !timeout.is_zero() {
             self.grant(wanting);
         }
-        let began = Instant::now();
+        let began = self.clock.now();
         let timespec = Timespec::try_from(timeout).ok();
         let _only_interrupted = epoll::wait(&self.epoll, spare_capacity(&mut events), timespec.as_ref());
-        let (waited, was_ready) = (began.elapsed().min(2 * timeout), !events.is_empty());
+        let (elapsed, was_ready) = (self.clock.now() - began, !events.is_empty());
         for Event { flags, data, .. } in events.into_iter().filter(|event| event.data.u64() != INTERRUPT) {
             let index = data.u64() as usize;
             let wants_credit = self.with_state(index, |state, now| {
@@ -237,8 +254,9 @@ impl Transport {
                 wanting.push_back(index);
             }
         }
+        self.clock.set_polled_at(began + elapsed.min(timeout));
         self.grant(wanting);
-        (waited, was_ready)
+        (elapsed.min(2 * timeout), was_ready)
     }
 
     fn grant(&self, wanting: &mut VecDeque<usize>) {
@@ -251,8 +269,7 @@ impl Transport {
             });
             let wants_more = self.with_state(index, |state, now| {
                 let is_starved = is_read.load(Relaxed) && !state.link.has_frame();
-                let bytes =
-                    self.budgets[usize::from(*is_remote)].grant(group, state.link.demand(), is_starved);
+                let bytes = self.budget(*is_remote).grant(group, state.link.demand(), is_starved);
                 if bytes > 0 {
                     state.link.grant(now, bytes);
                     self.write(index, state, now);
@@ -266,25 +283,20 @@ impl Transport {
     /// Sends the pings and acknowledgements that are due, and calls `redial` for each peer whose connection should be
     /// replaced. That returns false if it cannot dial now. This must be called once in each [`Timers::reply_delay`].
     pub fn tick(&self, mut redial: impl FnMut(usize) -> bool) {
-        let (first, links) = (self.last_dialled.load(Relaxed) + 1, self.peers.len());
-        for index in (first..first + links).map(|turn| turn % links) {
-            let dial = || {
-                let has_dialled = redial(index);
-                if has_dialled {
-                    self.last_dialled.store(index, Relaxed);
-                }
-                has_dialled
-            };
+        let first = self.last_dialled.load(Relaxed) + 1;
+        for index in (first..first + self.peers.len()).map(|index| index % self.peers.len()) {
+            let dial = || redial(index).then(|| self.last_dialled.store(index, Relaxed)).is_some();
             self.with_state(index, |state, now| {
                 self.write(index, state, now);
-                self.peers[index].dialler.lock().tick(now, self.timers, state.is_in_doubt(now), dial);
+                let is_in_doubt = state.is_in_doubt(self.clock.polled_at());
+                self.peers[index].dialler.lock().tick(now, self.timers, is_in_doubt, dial);
             });
         }
     }
 
     /// Returns whether a peer has no connection that is known to work.
     pub fn needs_connection(&self, index: usize) -> bool {
-        self.with_state(index, |state, now| state.is_in_doubt(now)).unwrap_or(true)
+        self.with_state(index, |state, _| state.is_in_doubt(self.clock.polled_at())).unwrap_or(true)
     }
 
     pub fn remote_peers(&self) -> impl Iterator<Item = &Peer> {
@@ -304,7 +316,7 @@ impl Transport {
         let peer = &self.peers[index];
         let (mut state, now) = (peer.state.lock(), self.clock.now());
         let result = change(state.as_mut()?, now);
-        peer.summary.copy(state.as_ref()?, now);
+        peer.summary.copy(state.as_ref()?, self.clock.polled_at());
         Some(result)
     }
 
@@ -348,12 +360,12 @@ impl State {
 }
 
 impl Summary {
-    fn copy(&self, State { link, connection, .. }: &State, now: Duration) {
+    fn copy(&self, State { link, connection, .. }: &State, polled_at: Duration) {
         self.is_linked.store(true, Relaxed);
         self.has_frame.store(link.has_frame(), Relaxed);
         self.is_busy.store(link.is_busy(), Relaxed);
         self.is_broken.store(connection.is_none(), Relaxed);
-        self.is_unreachable.store(link.is_unreachable(now), Relaxed);
+        self.is_unreachable.store(link.is_unreachable(polled_at), Relaxed);
         self.kept_bytes.store(link.kept_bytes(), Relaxed);
         self.unsent_bytes.store(link.unsent_bytes(), Relaxed);
     }

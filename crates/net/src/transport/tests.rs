@@ -10,7 +10,7 @@ fn every_peer_has_a_turn_when_there_is_seldom_room_to_dial() {
     let (timers, interrupt) =
         (Timers { failure_timeout: Duration::from_millis(80) }, Interrupt::new().unwrap());
     let peers = (1..=PEERS as u32).map(|rank| Peer::new(Rank(0), Rank(rank), true)).collect();
-    let transport = Transport::new(peers, 1, 2 << 20, timers, &interrupt).unwrap();
+    let transport = Transport::new(peers, 1, timers, &interrupt).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     for index in 0..PEERS {
         let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
@@ -21,6 +21,7 @@ fn every_peer_has_a_turn_when_there_is_seldom_room_to_dial() {
         // By the end of this, each of the silent peers is due to be dialled.
         let until = transport.clock.now() + timers.failure_timeout;
         while transport.clock.now() < until {
+            transport.poll_unless_polled();
             transport.tick(|_| false);
             thread::sleep(timers.reply_delay());
         }

@@ -56,7 +56,7 @@ pub struct End {
 }
 
 impl Neighbour {
-    pub fn new(routes: Routes, own: Rank, rank: Rank) -> Neighbour {
+    pub fn new(routes: &Routes, own: Rank, rank: Rank) -> Neighbour {
         Neighbour {
             rank,
             leg: routes.leg(own, rank).expect("neighbours have a link"),
