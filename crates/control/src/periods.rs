@@ -3,10 +3,24 @@
 
 use std::time::Duration;
 
+use crate::time::WAKE_INTERVAL;
+
 /// How often signs of life cross each connection to a coordinator: less often where it would otherwise
 /// get over a thousand a second, but always five times in a failure timeout.
 pub(crate) fn heartbeat_interval(failure_timeout: Duration, workers: u32) -> Duration {
     (Duration::from_millis(1) * workers).clamp(failure_timeout / 10, failure_timeout / 5)
+}
+
+/// A connection to a coordinator counts as stalled once it has been silent for this long in either direction.
+/// A heartbeat may leave up to one wake interval late.
+pub(crate) fn stall_time(failure_timeout: Duration, workers: u32) -> Duration {
+    heartbeat_interval(failure_timeout, workers) + WAKE_INTERVAL + failure_timeout / 10
+}
+
+/// How long a worker has to connect again after its connection has closed, unless its port shows that it is dead.
+/// With the default timeout, that leaves time for a lost SYN to be sent again.
+pub(crate) fn reconnect_grace(failure_timeout: Duration) -> Duration {
+    failure_timeout * 2 / 5
 }
 
 /// How far apart most members' routine reports are, so that the coordinator hears about 1,000 a second from a

@@ -17,8 +17,6 @@ use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
 use crate::{connection, host};
 
-const PROBE_PATIENCE: Duration = Duration::from_secs(1);
-
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Opened stores keep their connections. A lasting coordinator meets new output URLs without end.
@@ -96,10 +94,7 @@ impl Operations {
                 }
                 _ => Ok(Answer::Done),
             },
-            Operation::ProbeAddress(address) => {
-                let dialled = connection::dial(&address, PROBE_PATIENCE);
-                Ok(Answer::Gone(dialled.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)))
-            }
+            Operation::ProbeAddress(address) => Ok(Answer::Gone(connection::is_gone(&address))),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(host::has_ended(&process))),
         }
     }

@@ -141,6 +141,8 @@ pub struct Directive {
     pub workers: u32,
     /// The sender has not seen the log lately and may have been deposed: obey, but look for another.
     pub in_doubt: bool,
+    /// The worker's reports on this connection are overdue, so it should dial a replacement.
+    pub misses_reports: bool,
     /// Comes with the first duty of each attempt on each connection.
     pub assignment: Option<Assignment>,
     /// `None` for a worker that has no job.

@@ -55,6 +55,7 @@ const LONGEST_RUN: Duration = seconds(900);
     match scale {
         Scale::Small => String::new(),
         Scale::Overlapping => " --overlapping".to_owned(),
+        Scale::BadControlConnections => " --bad-control-connections".to_owned(),
         Scale::Wide(workers) => format!(" --workers {workers}"),
     }
 )]

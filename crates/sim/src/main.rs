@@ -21,6 +21,9 @@ struct Options {
     /// Race two jobs for one output in each seed, through a link or for a folder inside it
     #[arg(long, conflicts_with = "workers")]
     overlapping: bool,
+    /// Only stall and reset the connections between workers and coordinators, which must cost no attempt
+    #[arg(long, conflicts_with_all = ["workers", "overlapping"])]
+    bad_control_connections: bool,
     /// Run only this seed, and print all that happens
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds"])]
     trace: Option<u64>,
@@ -28,7 +31,11 @@ struct Options {
 
 fn main() -> ExitCode {
     let options = Options::parse();
-    let small = if options.overlapping { Scale::Overlapping } else { Scale::Small };
+    let small = match options {
+        Options { overlapping: true, .. } => Scale::Overlapping,
+        Options { bad_control_connections: true, .. } => Scale::BadControlConnections,
+        _ => Scale::Small,
+    };
     let scale = options.workers.map_or(small, |workers| Scale::Wide(workers as usize));
     let failures = match options.trace {
         Some(seed) => {

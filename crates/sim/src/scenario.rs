@@ -27,6 +27,8 @@ pub enum Scale {
     Small,
     /// As small, but two clusters always race for one output, through a link or for a folder inside it.
     Overlapping,
+    /// As small, but the only faults are that workers' connections to coordinators stall or are reset.
+    BadControlConnections,
     /// One job on this many workers, through each of the faults that a large cluster expects.
     Wide(usize),
 }
@@ -34,6 +36,7 @@ pub enum Scale {
 #[derive(Debug)]
 pub struct Scenario {
     pub theme: Theme,
+    pub has_bad_control_connections: bool,
     pub failure_timeout: Duration,
     /// The grain of time.
     pub tick: Duration,
@@ -96,6 +99,7 @@ impl Scenario {
         match scale {
             Scale::Small => Scenario::small(dice),
             Scale::Overlapping => Scenario::overlapping(dice),
+            Scale::BadControlConnections => Scenario::bad_control_connections(dice),
             Scale::Wide(workers) => Scenario::wide(dice, workers),
         }
     }
@@ -118,6 +122,7 @@ impl Scenario {
         };
         Scenario {
             theme: Theme::Wide,
+            has_bad_control_connections: false,
             failure_timeout: seconds(5),
             tick: millis(2),
             skew: millis(1),
@@ -139,6 +144,7 @@ impl Scenario {
         let is_storm = theme == Storm;
         let mut scenario = Scenario {
             theme,
+            has_bad_control_connections: false,
             failure_timeout: dice.pick(&[seconds(1), seconds(2), seconds(5)]),
             tick: Duration::from_nanos(1),
             skew: Duration::MAX,
@@ -178,6 +184,18 @@ impl Scenario {
             if scenario.has_rival(last) && scenario.jobs[last].follows.is_none() {
                 scenario.jobs[last].spec.output = dice.pick(&[LINK, LINK, INNER]).to_owned();
                 return scenario;
+            }
+        }
+    }
+
+    /// The theme is calm, because these faults must cost nothing.
+    fn bad_control_connections(dice: &Dice) -> Scenario {
+        loop {
+            let mut scenario = Scenario::small(dice);
+            if scenario.theme == Theme::Calm {
+                // A job must outlast the failure timeout for a stall to matter.
+                scenario.jobs.iter_mut().for_each(|job| job.superstep_time = scenario.failure_timeout / 2);
+                return Scenario { has_bad_control_connections: true, ..scenario };
             }
         }
     }

@@ -23,7 +23,7 @@ pub enum Operation {
     CheckInput(Bytes),
     /// Refuses an output URL that is local, and is a file, a link, a mount point, or holds a directory.
     CheckOutputFolder(String),
-    /// Gives [`Answer::Gone`]: whether this address refuses connections.
+    /// Gives [`Answer::Gone`]: whether this address refuses connections, or hangs up on them at once.
     ProbeAddress(String),
     /// Gives [`Answer::Gone`]: whether this process was on this host and has certainly ended.
     ProbeProcess(ProcessName),

@@ -1,8 +1,7 @@
 //! A worker's connections to coordinators.
 //!
 //! A worker that lacks a sure leader dials every coordinator that has a beacon, and stays connected to
-//! the standbys, so whichever takes over has it at once. It is slow to hang up on a silent leader,
-//! because a closed connection tells the leader that this worker is dead.
+//! the standbys, so whichever takes over has it at once. Each is a [`Contact`], which outlasts its connections.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +11,7 @@ use lockstep_protocol::{
 };
 use lockstep_store::Error;
 
+use super::contact::{Contact, Dialler};
 use super::{Action, Outbox};
 use crate::io::{Io, Task};
 use crate::periods::{beat_interval, heartbeat_interval, search_spread};
@@ -33,7 +33,7 @@ type Beacons = BTreeMap<String, Beacon>;
 pub(super) struct Coordinators {
     io: Io,
     store_url: String,
-    info: WorkerInfo,
+    dialler: Dialler,
     failure_timeout: Duration,
     /// How many the cluster had when a leader last said.
     workers: u32,
@@ -43,8 +43,7 @@ pub(super) struct Coordinators {
     lookup_began: Tick,
     /// `None` while there is a sure leader.
     next_search: Option<Tick>,
-    contacts: BTreeMap<ConnectionId, Contact>,
-    connections_dialled: u64,
+    contacts: BTreeMap<CoordinatorId, Contact>,
     highest_term: Term,
     leader: Option<Leader>,
     /// Whether the leader should have a report now.
@@ -53,19 +52,9 @@ pub(super) struct Coordinators {
     last_complaint: Option<String>,
 }
 
-/// One coordinator, on one connection.
-struct Contact {
-    coordinator: CoordinatorId,
-    /// Or when it was dialled, until it has answered.
-    heard_at: Tick,
-    has_answered: bool,
-    /// When the last report went out, and whom it claimed to follow.
-    reported: Option<(Tick, Option<Term>)>,
-}
-
 #[derive(Clone, Copy)]
 struct Leader {
-    connection: ConnectionId,
+    coordinator: CoordinatorId,
     in_doubt: bool,
 }
 
@@ -74,7 +63,7 @@ impl Coordinators {
         Coordinators {
             io: io.clone(),
             store_url: store_url.to_owned(),
-            info,
+            dialler: Dialler::new(info),
             failure_timeout: DEFAULT_FAILURE_TIMEOUT,
             workers: 0,
             beacons: Beacons::new(),
@@ -83,7 +72,6 @@ impl Coordinators {
             lookup_began: io.now(),
             next_search: None,
             contacts: BTreeMap::new(),
-            connections_dialled: 0,
             highest_term: Term(0),
             leader: None,
             has_news: false,
@@ -102,7 +90,7 @@ impl Coordinators {
 
     fn lately_heard_leader(&self) -> Option<Leader> {
         self.leader.filter(|leader| {
-            !self.io.has_reached(self.contacts[&leader.connection].heard_at + self.failure_timeout / 2)
+            !self.io.has_reached(self.contacts[&leader.coordinator].heard_at + self.failure_timeout / 2)
         })
     }
 
@@ -116,32 +104,41 @@ impl Coordinators {
     }
 
     /// Gives a directive only if it is to be obeyed.
-    pub fn receive(&mut self, connection: ConnectionId, message: FromCoordinator) -> Option<Directive> {
-        let contact = self.contacts.get_mut(&connection)?;
-        (contact.heard_at, contact.has_answered) = (self.io.now(), true);
+    pub fn receive(
+        &mut self,
+        connection: ConnectionId,
+        message: FromCoordinator,
+        outbox: &mut Outbox,
+    ) -> Option<Directive> {
+        let contact = self.contacts.values_mut().find(|contact| contact.has(connection))?;
+        contact.hear(self.io.now(), connection, &message, outbox);
+        let coordinator = contact.coordinator;
         match message {
             FromCoordinator::Directive(directive) if directive.term >= self.highest_term => {
-                let leader = Leader { connection, in_doubt: directive.in_doubt };
-                if self.leader.replace(leader).is_none_or(|before| before.connection != connection) {
+                let leader = Leader { coordinator, in_doubt: directive.in_doubt };
+                if self.leader.replace(leader).is_none_or(|before| before.coordinator != coordinator) {
                     tracing::debug!("following the leader of term {}", directive.term);
                     self.report_soon();
                 }
                 (self.highest_term, self.failure_timeout) = (directive.term, directive.failure_timeout);
                 self.workers = directive.workers;
-                if directive.build != self.info.build {
+                if directive.build != self.dialler.info.build {
                     self.complain(format!(
                         "this worker has build {}, and the coordinator {}, so it gets no new jobs; run one build \
                          everywhere",
-                        self.info.build, directive.build
+                        self.dialler.info.build, directive.build
                     ));
                 }
                 return Some(directive);
             }
             FromCoordinator::Standby => {
-                self.leader.take_if(|leader| leader.connection == connection);
+                self.leader.take_if(|leader| leader.coordinator == coordinator);
             }
             FromCoordinator::NameTaken => {
-                self.complain(format!("another worker is named {}; waiting for it to leave", self.info.name));
+                self.complain(format!(
+                    "another worker is named {}; waiting for it to leave",
+                    self.dialler.info.name
+                ));
             }
             FromCoordinator::Directive(_) | FromCoordinator::Reply(_) => {}
         }
@@ -149,17 +146,22 @@ impl Coordinators {
     }
 
     pub fn closed(&mut self, connection: ConnectionId) {
-        self.contacts.remove(&connection);
-        self.leader.take_if(|leader| leader.connection == connection);
+        self.contacts.retain(|_, contact| !contact.has(connection) || contact.survives_close(connection));
+        self.leader.take_if(|leader| !self.contacts.contains_key(&leader.coordinator));
     }
 
     pub fn step(&mut self, work: impl FnOnce() -> Option<Work>, outbox: &mut Outbox) {
-        let deadline = |contact: &Contact| contact.heard_at + 2 * self.failure_timeout;
-        let dead = self.contacts.iter().filter(|(_, contact)| self.io.has_reached(deadline(contact)));
-        for connection in dead.map(|(connection, _)| *connection).collect::<Vec<_>>() {
-            self.closed(connection);
-            outbox.push_back(Action::Close(connection));
-        }
+        self.contacts.retain(|_, contact| {
+            let is_dead = self.io.has_reached(contact.heard_at + 2 * self.failure_timeout);
+            match is_dead {
+                true => contact.hang_up(outbox),
+                false => {
+                    contact.mend(&self.io, self.failure_timeout, self.workers, &mut self.dialler, outbox)
+                }
+            }
+            !is_dead
+        });
+        self.leader.take_if(|leader| !self.contacts.contains_key(&leader.coordinator));
         let leader = self.lately_heard_leader();
         self.search(leader.is_none_or(|leader| leader.in_doubt), outbox);
         self.report(leader.map(|_| self.highest_term), work, outbox);
@@ -211,32 +213,21 @@ impl Coordinators {
     }
 
     fn dial(&mut self, is_wanted: impl Fn(&str) -> bool, outbox: &mut Outbox) {
-        for (path, Beacon { coordinator, address, .. }) in &self.beacons {
-            if !is_wanted(path) || self.contacts.values().any(|contact| contact.coordinator == *coordinator) {
-                continue;
+        for (path, beacon) in &self.beacons {
+            if is_wanted(path) && !self.contacts.contains_key(&beacon.coordinator) {
+                self.contacts
+                    .insert(beacon.coordinator, Contact::dial(&self.io, beacon, &mut self.dialler, outbox));
             }
-            self.connections_dialled += 1;
-            let connection = ConnectionId(self.connections_dialled);
-            self.contacts.insert(
-                connection,
-                Contact {
-                    coordinator: *coordinator,
-                    heard_at: self.io.now(),
-                    has_answered: false,
-                    reported: None,
-                },
-            );
-            outbox.push_back(Action::Dial(connection, address.clone()));
-            outbox.push_back(Action::Send(connection, ToCoordinator::Hello(*coordinator, self.info.clone())));
         }
     }
 
     fn report(&mut self, following: Option<Term>, work: impl FnOnce() -> Option<Work>, outbox: &mut Outbox) {
         let interval = heartbeat_interval(self.failure_timeout, self.workers);
-        let leader = following.and(self.leader).map(|leader| leader.connection);
+        let leader = following.and(self.leader).map(|leader| leader.coordinator);
         let (has_news, mut work) = (std::mem::take(&mut self.has_news), Some(work));
-        for (&connection, contact) in &mut self.contacts {
-            let leads = Some(connection) == leader;
+        for contact in self.contacts.values_mut() {
+            let Some(connection) = contact.connection else { continue };
+            let leads = Some(contact.coordinator) == leader;
             let is_recent = |(at, claimed)| claimed == following && !self.io.has_reached(at + interval);
             if (leads && has_news) || !contact.reported.is_some_and(is_recent) {
                 contact.reported = Some((self.io.now(), following));

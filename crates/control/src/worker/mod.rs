@@ -6,6 +6,7 @@
 //! A worker that is given notice begins no other attempt. It exits as soon as its job has let it go or can
 //! gain nothing from it, and within [`GRACE`] whatever happens.
 
+mod contact;
 mod coordinators;
 mod post;
 
@@ -194,7 +195,7 @@ impl Machine for Worker {
         self.io.step_soon();
         match (event, &mut self.post) {
             (Event::Received(connection, message), _) => {
-                if let Some(directive) = self.coordinators.receive(connection, message) {
+                if let Some(directive) = self.coordinators.receive(connection, message, &mut self.outbox) {
                     self.obey(directive);
                 }
             }

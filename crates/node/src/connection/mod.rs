@@ -7,8 +7,9 @@ mod keyring;
 mod lobby;
 mod outlets;
 pub(crate) mod port;
+pub(crate) mod priority;
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::{Shutdown, TcpStream, ToSocketAddrs};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -18,6 +19,7 @@ use lockstep_protocol::channel;
 use lockstep_security::{Error, Handshake, Identity, Introduction, Stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::{Domain, Socket, Type};
 
 pub(crate) use self::complaints::Complaints;
 pub(crate) use self::keyring::Keyring;
@@ -30,12 +32,39 @@ const STUCK_WRITE: Duration = Duration::from_secs(60);
 /// For all of a handshake, however its bytes are spread out.
 pub(crate) const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 
+const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long a probe that has connected waits to be hung up on.
+const PROBE_LINGER: Duration = Duration::from_millis(100);
+
+/// Makes a control connection, whose packets have [`priority`].
 pub(crate) fn dial(address: &str, patience: Duration) -> io::Result<TcpStream> {
+    let connect = |address| {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        priority::raise(&socket);
+        socket.connect_timeout(&address.into(), patience)?;
+        Ok(socket.into())
+    };
     let mut result = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
     for address in address.to_socket_addrs()? {
-        result = result.or_else(|_| TcpStream::connect_timeout(&address, patience));
+        result = result.or_else(|_| connect(address));
     }
     result
+}
+
+/// Whether the process that listened at this address has ended.
+///
+/// A live process waits for a caller to speak. A dying one's port may still accept a connection and then reset
+/// it, and a proxy in front of a dead one accepts it and hangs up.
+pub(crate) fn is_gone(address: &str) -> bool {
+    let heard = dial(address, PROBE_PATIENCE).and_then(|socket| {
+        socket.set_read_timeout(Some(PROBE_LINGER))?;
+        socket.peek(&mut [0])
+    });
+    match heard {
+        Ok(bytes) => bytes == 0,
+        Err(error) => matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset),
+    }
 }
 
 /// Makes sure that what was dialled is a process of this cluster.

@@ -33,6 +33,11 @@ impl Port {
         })
     }
 
+    /// Gives control traffic's priority to the connections that this port accepts, from their handshakes on.
+    pub fn raise_priority(&self) {
+        super::priority::raise(&self.listener);
+    }
+
     /// Calls `serve` for each connection that proves to be the cluster's, on a thread of that connection's own.
     /// Calls `on_refusal`, which must not block, for each worker that has the secret but another protocol.
     pub fn accept_all(

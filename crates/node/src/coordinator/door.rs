@@ -33,6 +33,8 @@ impl Door {
     }
 
     pub fn serve(&self, stream: Stream, idle: Duration) {
+        // Older kernels do not pass all of the listener's options on.
+        connection::priority::raise(stream.socket());
         stream.socket().set_read_timeout(Some(idle)).ok();
         let (id, (outlet, outgoing)) = (self.next_id(), mpsc::channel());
         self.inputs.send(Input::Opened(id, outlet)).ok();

@@ -65,6 +65,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let secret = await_store(|| Secret::read_or_create(&store))?;
     await_store(|| store.check_atomic_create())?;
     let port = Port::open(&options.listen, options.advertise)?;
+    port.raise_priority();
     let http_port = HttpPort::open(&options.http, &port.advertised)?;
     let config = Config {
         store_url: store.url().to_owned(),

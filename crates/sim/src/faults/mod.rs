@@ -1,5 +1,6 @@
 //! What goes wrong, and when. Each fault is a thread that strikes, waits, and undoes what it did.
 
+mod control_connections;
 mod lasting;
 mod notice;
 mod passing;
@@ -70,6 +71,9 @@ impl Saboteur {
                 }
                 saboteur.world().see(Seen::FaultsPassed);
             });
+        }
+        if world.scenario.has_bad_control_connections {
+            self.spoil_control_connections();
         }
         match world.scenario.theme {
             Theme::Sleeper => self.sleep_into_next_job().await,

@@ -2,6 +2,7 @@
 //!
 //! Each direction delivers in order. A cut holds back all that goes one way between two hosts, even the
 //! news of a close, until it heals. A reset loses what is on its way, and closes both ends.
+//! A stall is a cut of one connection, so a new connection between the same hosts works.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -42,6 +43,16 @@ impl Network {
         }
     }
 
+    /// Holds back what `from` sends on the connections that it now has with `to`, until the time `until`.
+    /// The receiver must be woken then.
+    pub fn stall(&self, from: Host, to: Host, until: Duration) {
+        for connection in self.connections.borrow().iter().filter_map(Weak::upgrade) {
+            if [[from, to], [to, from]].contains(&connection.hosts) {
+                connection.stalls.borrow_mut().push((from, until));
+            }
+        }
+    }
+
     fn is_cut(&self, from: Host, to: Host) -> bool {
         self.cuts.borrow().get(&(from, to)).is_some_and(|cuts| *cuts > 0)
     }
@@ -50,6 +61,14 @@ impl Network {
 struct Connection {
     hosts: [Host; 2],
     is_reset: Cell<bool>,
+    /// Each stall's sender, and when it ends.
+    stalls: RefCell<Vec<(Host, Duration)>>,
+}
+
+impl Connection {
+    fn is_stalled(&self, sender: Host, now: Duration) -> bool {
+        self.stalls.borrow().iter().any(|&(from, until)| from == sender && now < until)
+    }
 }
 
 /// One direction. `None` is the close.
@@ -78,7 +97,8 @@ pub fn socket_pair<A, B>(world: &Rc<World>, near: Host, far: Host) -> (Socket<A,
     fn pipe<T>() -> Rc<Pipe<T>> {
         Rc::new(Pipe { queue: RefCell::default(), reader: Cell::default() })
     }
-    let connection = Rc::new(Connection { hosts: [near, far], is_reset: Cell::new(false) });
+    let connection =
+        Rc::new(Connection { hosts: [near, far], is_reset: Cell::new(false), stalls: RefCell::default() });
     world.network.connections.borrow_mut().push(Rc::downgrade(&connection));
     let (outgoing, incoming) = (pipe(), pipe());
     let far_end = Socket {
@@ -126,6 +146,7 @@ impl<Out, In> Socket<Out, In> {
             None => self.incoming.reader.set(Some(reader.alarm.clone())),
             Some((arrival, _)) if *arrival > self.world.now() => reader.alarm.ring_by(*arrival),
             Some(_) if self.world.network.is_cut(self.peer, self.host) => {}
+            Some(_) if self.connection.is_stalled(self.peer, self.world.now()) => {}
             Some((_, None)) => return Some(Received::Closed),
             Some((_, Some(message))) if is_wanted(message) => {
                 return queue.pop_front()?.1.map(Received::Message);
@@ -200,7 +221,8 @@ impl<Call, Answer> Ports<Call, Answer> {
     }
 
     pub fn refuses(&self, caller: &Process, address: &str) -> bool {
-        let (port, network) = (&self.0.borrow()[address], &caller.world.network);
+        let (ports, network) = (self.0.borrow(), &caller.world.network);
+        let Some(port) = ports.get(address) else { return false };
         let is_cut = network.is_cut(caller.host, port.host) || network.is_cut(port.host, caller.host);
         port.listener.strong_count() == 0 && !is_cut
     }

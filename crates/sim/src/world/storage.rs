@@ -211,7 +211,10 @@ impl Request {
             }
             Operation::CheckOutputFolder(_) => Ok(Answer::Done),
             Operation::ProbeAddress(address) => {
-                Ok(Answer::Gone(world.network.coordinators.refuses(&self.caller, address)))
+                let (coordinators, workers) = (&world.network.coordinators, &world.network.workers);
+                Ok(Answer::Gone(
+                    coordinators.refuses(&self.caller, address) || workers.refuses(&self.caller, address),
+                ))
             }
             Operation::ProbeProcess(_) => unreachable!("no simulated cluster is ephemeral"),
         }

@@ -4,7 +4,7 @@ use lockstep_protocol::{Assignment, Attempt, Directive, Duty, FromCoordinator, I
 
 use super::{Contact, Membership};
 use crate::coordinator::{Action, Outbox};
-use crate::periods::heartbeat_interval;
+use crate::periods::{heartbeat_interval, stall_time};
 use crate::{ConnectionId, Tick};
 
 #[derive(Clone, Copy)]
@@ -60,10 +60,23 @@ impl Membership {
             if contact.told.is_some_and(|told| told.covers(duty, in_doubt) && now - told.at < interval) {
                 return;
             }
+            // The first directive on a connection says nothing about a silence on the one before it.
+            let misses_reports = contact.told.is_some()
+                && contact.following == Some(term)
+                && now - contact.heard_at >= stall_time(failure_timeout, workers);
             let before = contact.told.replace(Told { at: now, duty, in_doubt }).and_then(|told| told.duty);
             let is_new_attempt = attempt_of(before) != attempt_of(duty);
             let assignment = is_new_attempt.then(|| assignment_of(contact.worker.incarnation)).flatten();
-            let directive = Directive { term, build, failure_timeout, workers, in_doubt, assignment, duty };
+            let directive = Directive {
+                term,
+                build,
+                failure_timeout,
+                workers,
+                in_doubt,
+                misses_reports,
+                assignment,
+                duty,
+            };
             outbox.push_back(Action::Send(connection, FromCoordinator::Directive(directive)));
         };
         let Some(only) = only else {

@@ -2,6 +2,10 @@
 //!
 //! Invariant: at most one connection for each name. The first to hold a name keeps it until its
 //! connection closes or falls silent, so two live workers with one name never take turns.
+//!
+//! A connection is not a worker. A worker that greets this coordinator again keeps its standing, and nothing
+//! more is read from its older connection. When a connection closes, the worker is lost at once only if its
+//! own port refuses a probe; otherwise it is expected back for a short while.
 
 mod builds;
 mod directives;
@@ -16,9 +20,9 @@ use rustc_hash::FxHashMap;
 use self::directives::Told;
 use self::register::Register;
 use super::{Action, Outbox};
-use crate::io::Io;
+use crate::io::{Io, Operation, Task};
 use crate::ledger::Ledger;
-use crate::periods::{beat_interval, search_spread, step_gap};
+use crate::periods::{beat_interval, reconnect_grace, search_spread, step_gap};
 use crate::{ConnectionId, Tick};
 
 /// Arrivals no further apart than this are one wave.
@@ -35,7 +39,7 @@ pub(crate) enum Standing {
     Quiet,
     /// It has been given notice. It may see its attempt to a checkpoint, and is in no other.
     Leaving,
-    /// Not here, but that is more likely our doing than its own: we have just taken over, or woken.
+    /// It is not connected, but may well be alive: we have just taken over or woken, or its connection has closed.
     Expected,
     Lost,
 }
@@ -51,7 +55,7 @@ pub(crate) struct Membership {
     by_name: BTreeMap<String, ConnectionId>,
     by_incarnation: FxHashMap<Incarnation, ConnectionId>,
     /// By name, with the deadline. Another worker of that name ends the wait.
-    expected: BTreeMap<String, (Incarnation, Tick)>,
+    expected: BTreeMap<String, Absentee>,
     /// Until then, going by the last of them to arrive, those that are expected may still be coming in.
     returns_end: Tick,
     last_arrival: Tick,
@@ -60,6 +64,14 @@ pub(crate) struct Membership {
     /// The workers that speak another protocol, by name, with their build and the time of their last call.
     refused: BTreeMap<String, (Build, Tick)>,
     register: Register,
+}
+
+/// A worker that is [`Standing::Expected`].
+struct Absentee {
+    incarnation: Incarnation,
+    deadline: Tick,
+    /// If its connection has closed, this finds out whether its port has closed too.
+    probe: Option<Task<bool>>,
 }
 
 /// One worker, on one connection.
@@ -102,7 +114,7 @@ impl Membership {
         (self.last_arrival, self.wave_began) = (self.io.now(), self.io.now());
         self.most_workers = self.most_workers.max(ledger.most_workers);
         for seat in ledger.open_records().flat_map(|job| job.seats()) {
-            self.expect(&seat.worker);
+            self.expect(&seat.worker, self.search_deadline(), None);
         }
     }
 
@@ -118,6 +130,7 @@ impl Membership {
         if self.contacts.contains_key(&connection) {
             return;
         }
+        let mut replaced = None;
         if let Some(&older) = self.by_name.get(&worker.name) {
             if self.contacts[&older].worker.incarnation != worker.incarnation {
                 outbox.extend([
@@ -126,23 +139,27 @@ impl Membership {
                 ]);
                 return;
             }
-            if self.remove(older).is_some_and(|contact| contact.has_joined) {
-                self.expect(&worker);
-            }
+            replaced = self.contacts.remove(&older).filter(|contact| contact.has_joined);
             outbox.push_back(Action::Close(older));
         }
         self.by_name.insert(worker.name.clone(), connection);
         self.by_incarnation.insert(worker.incarnation, connection);
         let heard_at = self.io.now();
-        let contact = Contact {
-            worker,
-            has_joined: false,
-            heard_at,
-            following: None,
-            hears_us: false,
-            is_leaving: false,
-            working_on: None,
-            told: None,
+        let contact = match replaced {
+            Some(contact) => {
+                self.register.note(heard_at, &worker.name, format_args!("has replaced its connection"));
+                Contact { told: None, ..contact }
+            }
+            None => Contact {
+                worker,
+                has_joined: false,
+                heard_at,
+                following: None,
+                hears_us: false,
+                is_leaving: false,
+                working_on: None,
+                told: None,
+            },
         };
         self.contacts.insert(connection, contact);
         self.io.step_shortly();
@@ -190,11 +207,14 @@ impl Membership {
 
     pub fn closed(&mut self, connection: ConnectionId) {
         let Some(contact) = self.remove(connection).filter(|contact| contact.has_joined) else { return };
-        self.register.note(self.io.now(), &contact.worker.name, format_args!("left: its connection closed"));
-        // Workers give up on a connection that is silent for long, and dial again.
-        if self.io.clock().just_woke_from(self.failure_timeout) {
-            self.expect(&contact.worker);
-        }
+        // Workers give up on a connection that is silent for long, and then take longer to dial again.
+        let deadline = match self.io.clock().just_woke_from(self.failure_timeout) {
+            true => self.search_deadline(),
+            false => self.io.now() + reconnect_grace(self.failure_timeout),
+        };
+        let probe = Operation::ProbeAddress(contact.worker.address.clone());
+        let probe = Task::start(&self.io, |io| async move { io.is_gone(probe).await });
+        self.expect(&contact.worker, deadline, Some(probe));
     }
 
     /// Drops the silent, stops expecting the late, and counts the rest.
@@ -212,7 +232,20 @@ impl Membership {
         self.forget_old_refusals();
         // Of many workers, some always have a slow answer from the store.
         let extended = |deadline: Tick| self.returns_end.clamp(deadline, deadline + self.failure_timeout);
-        self.expected.retain(|_, (_, deadline)| !self.io.has_reached(extended(*deadline)));
+        self.expected.retain(|name, absentee| {
+            let has_disconnected = absentee.probe.is_some();
+            let why = if absentee.probe.as_mut().and_then(Task::poll) == Some(&true) {
+                "its connection and its port closed"
+            } else if self.io.has_reached(extended(absentee.deadline)) {
+                "its connection closed, and it did not connect again"
+            } else {
+                return true;
+            };
+            if has_disconnected {
+                self.register.note(self.io.now(), name, format_args!("left: {why}"));
+            }
+            false
+        });
         self.io.leave_gap(step_gap(self.contacts.len() as u32));
         let workers = self.contacts.values().filter(|contact| contact.has_joined).count() as u32;
         self.register.step(self.io.now(), workers);
@@ -229,7 +262,7 @@ impl Membership {
             None if self
                 .expected
                 .get(&worker.name)
-                .is_some_and(|(which, _)| *which == worker.incarnation) =>
+                .is_some_and(|it| it.incarnation == worker.incarnation) =>
             {
                 Standing::Expected
             }
@@ -253,7 +286,7 @@ impl Membership {
     /// Workers find a leader through the store, so the wait for them begins again while it seems to be down.
     pub fn expect_anew(&mut self) {
         let later = self.search_deadline();
-        self.expected.values_mut().for_each(|(_, deadline)| *deadline = later);
+        self.expected.values_mut().for_each(|absentee| absentee.deadline = later);
     }
 
     pub fn expects_anyone(&self) -> bool {
@@ -285,8 +318,9 @@ impl Membership {
         self.by_incarnation.get(&worker).and_then(|connection| self.contacts.get(connection))
     }
 
-    fn expect(&mut self, worker: &WorkerInfo) {
-        self.expected.insert(worker.name.clone(), (worker.incarnation, self.search_deadline()));
+    fn expect(&mut self, worker: &WorkerInfo, deadline: Tick, probe: Option<Task<bool>>) {
+        self.expected
+            .insert(worker.name.clone(), Absentee { incarnation: worker.incarnation, deadline, probe });
     }
 
     fn search_deadline(&self) -> Tick {

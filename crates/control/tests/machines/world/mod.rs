@@ -204,9 +204,10 @@ impl World {
             Operation::Store { path, .. } if self.hanging_prefix.is_some_and(|it| path.starts_with(it)) => {
                 return;
             }
-            Operation::ProbeAddress(address) => {
-                Ok(Answer::Gone(self.coordinators[index_at(&address)].is_dead))
-            }
+            Operation::ProbeAddress(address) => Ok(Answer::Gone(match address.strip_prefix("worker ") {
+                Some(worker) => self.workers[index_at(worker)].is_dead,
+                None => self.coordinators[index_at(&address)].is_dead,
+            })),
             _ if self.cut_from_stores.contains(&index) => {
                 Err(lockstep_store::Error::Unavailable("cut off".into()))
             }

@@ -49,6 +49,8 @@ pub struct Network {
 #[derive(Default)]
 struct State {
     blocked: Vec<Route>,
+    /// The control connections that have stalled, each with the name of the end that is no longer heard.
+    stalled: Vec<(String, Arc<[Stream; 2]>)>,
     /// By callee, with how many more handshakes it is to strike.
     stalls: BTreeMap<String, (Stall, usize)>,
     gate_is_open: bool,
@@ -117,6 +119,13 @@ impl Network {
         self.connections(one, other).iter().map(|ends| close(ends)).count()
     }
 
+    /// Stops, for good, what a worker or a coordinator sends on the connections that the two have now.
+    /// Not even a close gets through, but new connections work.
+    pub fn stall_control(&self, from: &str, to: &str) {
+        let senders = self.connections(from, to);
+        self.change(|state| state.stalled.extend(senders.into_iter().map(|ends| (from.to_owned(), ends))));
+    }
+
     pub fn are_linked(&self, one: &str, other: &str) -> bool {
         !self.connections(one, other).is_empty()
     }
@@ -157,6 +166,10 @@ impl Network {
         target: SocketAddr,
         to_coordinator: bool,
     ) -> io::Result<()> {
+        if !to_coordinator && is_silent(&caller)? {
+            // A coordinator's probe says nothing. As any proxy does, the front hangs up if nobody is behind it.
+            TcpStream::connect(target)?;
+        }
         if let Some(stall) = self.take_stall(&to) {
             return stall.detain(caller);
         }
@@ -170,7 +183,7 @@ impl Network {
         self.state.lock().connections.push((there.clone(), Arc::downgrade(&ends)));
         let [caller, callee] = &*ends;
         let end_with = |outcome: io::Result<()>, route, receiver: &Stream| {
-            self.await_route(route);
+            self.await_passage(route, receiver);
             if outcome.and_then(|()| receiver.socket().shutdown(Shutdown::Write)).is_err() {
                 close(&ends);
             }
@@ -230,7 +243,7 @@ impl Network {
             let mut waiting = &buffer[..bytes];
             while !waiting.is_empty() {
                 let allowed = if gated && !is_handshake { self.await_gate(&mut used_tick) } else { bytes };
-                self.await_route(route);
+                self.await_passage(route, to);
                 to.write_all(waiting.split_off(..allowed.min(waiting.len())).unwrap())?;
                 to.flush()?;
             }
@@ -245,13 +258,23 @@ impl Network {
                 let seat = (assignment.setup.key, assignment.plan.attempt, assignment.rank);
                 self.state.lock().members.insert(seat, route.1.clone());
             }
-            self.await_route(route);
+            self.await_passage(route, to);
             channel::send(to, &message)?;
         }
     }
 
     fn await_route(&self, route: &Route) {
         self.changed.wait_while(&mut self.state.lock(), |state| state.blocked.contains(route));
+    }
+
+    /// Waits while the route is blocked, or the connection to `receiver` is stalled in that direction.
+    fn await_passage(&self, route: &Route, receiver: &Stream) {
+        let is_stalled = |(from, ends): &(String, Arc<[Stream; 2]>)| {
+            *from == route.0 && ends.iter().any(|end| std::ptr::eq(end, receiver))
+        };
+        let is_held = |state: &mut State| !state.is_dismantled && state.stalled.iter().any(is_stalled);
+        self.changed.wait_while(&mut self.state.lock(), is_held);
+        self.await_route(route);
     }
 
     /// Gives how many bytes may pass.
@@ -281,6 +304,13 @@ impl Stall {
             }
         }
     }
+}
+
+fn is_silent(caller: &TcpStream) -> io::Result<bool> {
+    caller.set_read_timeout(Some(Duration::from_millis(2)))?;
+    let is_silent = caller.peek(&mut [0]).is_err();
+    caller.set_read_timeout(None)?;
+    Ok(is_silent)
 }
 
 /// A stream gives a record at a time, but a tick is to deliver all that has come.

@@ -1,0 +1,127 @@
+//! A worker's connection to one coordinator, which is replaced when it stalls or closes.
+//!
+//! Invariant: messages are never reordered by a replacement. A replacement carries only a greeting until the
+//! coordinator answers on it. By then the coordinator has stopped reading the older connection, and from then
+//! on the worker does not read it either.
+//!
+//! A worker cannot tell a stalled connection from a slow coordinator, which all workers notice together. So each
+//! waits for a random extra time, and has no more than one replacement under way, however long that takes.
+
+use std::time::Duration;
+
+use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Term, ToCoordinator, WorkerInfo};
+
+use super::{Action, Outbox};
+use crate::io::Io;
+use crate::periods::{heartbeat_interval, stall_time};
+use crate::{ConnectionId, Tick};
+
+/// Numbers a worker's connections, and greets the coordinator on each.
+pub(super) struct Dialler {
+    pub info: WorkerInfo,
+    connections_dialled: u64,
+}
+
+impl Dialler {
+    pub fn new(info: WorkerInfo) -> Dialler {
+        Dialler { info, connections_dialled: 0 }
+    }
+
+    fn dial(&mut self, coordinator: CoordinatorId, address: &str, outbox: &mut Outbox) -> ConnectionId {
+        self.connections_dialled += 1;
+        let connection = ConnectionId(self.connections_dialled);
+        outbox.push_back(Action::Dial(connection, address.to_owned()));
+        outbox.push_back(Action::Send(connection, ToCoordinator::Hello(coordinator, self.info.clone())));
+        connection
+    }
+}
+
+pub(super) struct Contact {
+    pub coordinator: CoordinatorId,
+    address: String,
+    /// The connection that carries reports. It is `None` from its close until the replacement is answered.
+    pub connection: Option<ConnectionId>,
+    replacement: Option<ConnectionId>,
+    dialled_at: Tick,
+    /// When the coordinator was last heard or, until it has answered, when it was first dialled.
+    pub heard_at: Tick,
+    /// Whether the coordinator has accepted this worker, as a leader or as a standby.
+    pub has_answered: bool,
+    misses_reports: bool,
+    /// The share of a heartbeat interval by which this worker puts a replacement off.
+    delay_share: f64,
+    /// When the last report went out, and whom it claimed to follow.
+    pub reported: Option<(Tick, Option<Term>)>,
+}
+
+impl Contact {
+    pub fn dial(io: &Io, beacon: &Beacon, dialler: &mut Dialler, outbox: &mut Outbox) -> Contact {
+        Contact {
+            coordinator: beacon.coordinator,
+            address: beacon.address.clone(),
+            connection: Some(dialler.dial(beacon.coordinator, &beacon.address, outbox)),
+            replacement: None,
+            dialled_at: io.now(),
+            heard_at: io.now(),
+            has_answered: false,
+            misses_reports: false,
+            delay_share: io.jitter(Duration::from_secs(1)).as_secs_f64(),
+            reported: None,
+        }
+    }
+
+    pub fn has(&self, connection: ConnectionId) -> bool {
+        [self.connection, self.replacement].contains(&Some(connection))
+    }
+
+    pub fn hear(
+        &mut self,
+        now: Tick,
+        connection: ConnectionId,
+        message: &FromCoordinator,
+        outbox: &mut Outbox,
+    ) {
+        if self.replacement.take_if(|replacement| *replacement == connection).is_some() {
+            outbox.extend(self.connection.replace(connection).map(Action::Close));
+            self.reported = None;
+        }
+        self.heard_at = now;
+        self.has_answered = !matches!(message, FromCoordinator::NameTaken);
+        self.misses_reports =
+            matches!(message, FromCoordinator::Directive(directive) if directive.misses_reports);
+    }
+
+    /// Returns false if the coordinator is now out of reach. One that had answered is dialled once more first.
+    pub fn survives_close(&mut self, connection: ConnectionId) -> bool {
+        if self.connection.take_if(|own| *own == connection).is_some() {
+            return self.has_answered;
+        }
+        self.replacement = None;
+        self.connection.is_some()
+    }
+
+    /// Dials a replacement if the connection has closed, or has stalled in either direction.
+    pub fn mend(
+        &mut self,
+        io: &Io,
+        failure_timeout: Duration,
+        workers: u32,
+        dialler: &mut Dialler,
+        outbox: &mut Outbox,
+    ) {
+        if !self.has_answered || self.replacement.is_some() {
+            return;
+        }
+        let delay = heartbeat_interval(failure_timeout, workers).mul_f64(self.delay_share);
+        let since = if self.misses_reports { self.dialled_at } else { self.dialled_at.max(self.heard_at) };
+        if self.connection.is_none() || io.has_reached(since + stall_time(failure_timeout, workers) + delay) {
+            tracing::debug!("replacing the connection to the coordinator at {}", self.address);
+            self.replacement = Some(dialler.dial(self.coordinator, &self.address, outbox));
+            self.dialled_at = io.now();
+        }
+    }
+
+    pub fn hang_up(&self, outbox: &mut Outbox) {
+        outbox.extend(self.connection.into_iter().chain(self.replacement).map(Action::Close));
+    }
+}
