@@ -31,6 +31,9 @@ pub(crate) const WAVE_GAP: Duration = Duration::from_secs(5);
 /// A wave that lasts this long without making the cluster larger is a worker that keeps restarting.
 const LONGEST_WAVE: Duration = Duration::from_secs(60);
 
+/// The pause before a second probe of a worker's port. Each further pause is twice as long.
+const FIRST_PROBE_PAUSE: Duration = Duration::from_millis(20);
+
 /// How things stand with one worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
@@ -70,8 +73,8 @@ pub(crate) struct Membership {
 struct Absentee {
     incarnation: Incarnation,
     deadline: Tick,
-    /// If its connection has closed, this finds out whether its port has closed too.
-    probe: Option<Task<bool>>,
+    /// If its connection has closed, this ends when its port is found closed too.
+    probe: Option<Task<()>>,
 }
 
 /// One worker, on one connection.
@@ -212,8 +215,7 @@ impl Membership {
             true => self.search_deadline(),
             false => self.io.now() + reconnect_grace(self.failure_timeout),
         };
-        let probe = Operation::ProbeAddress(contact.worker.address.clone());
-        let probe = Task::start(&self.io, |io| async move { io.is_gone(probe).await });
+        let probe = Task::start(&self.io, |io| await_closed_port(io, contact.worker.address.clone()));
         self.expect(&contact.worker, deadline, Some(probe));
     }
 
@@ -234,7 +236,7 @@ impl Membership {
         let extended = |deadline: Tick| self.returns_end.clamp(deadline, deadline + self.failure_timeout);
         self.expected.retain(|name, absentee| {
             let has_disconnected = absentee.probe.is_some();
-            let why = if absentee.probe.as_mut().and_then(Task::poll) == Some(&true) {
+            let why = if absentee.probe.as_mut().and_then(Task::poll).is_some() {
                 "its connection and its port closed"
             } else if self.io.has_reached(extended(absentee.deadline)) {
                 "its connection closed, and it did not connect again"
@@ -318,7 +320,7 @@ impl Membership {
         self.by_incarnation.get(&worker).and_then(|connection| self.contacts.get(connection))
     }
 
-    fn expect(&mut self, worker: &WorkerInfo, deadline: Tick, probe: Option<Task<bool>>) {
+    fn expect(&mut self, worker: &WorkerInfo, deadline: Tick, probe: Option<Task<()>>) {
         self.expected
             .insert(worker.name.clone(), Absentee { incarnation: worker.incarnation, deadline, probe });
     }
@@ -333,5 +335,14 @@ impl Membership {
         self.by_incarnation.remove(&contact.worker.incarnation);
         self.io.step_soon();
         Some(contact)
+    }
+}
+
+/// A dying process closes its sockets one after another, so a port that answers is probed again.
+async fn await_closed_port(io: Io, address: String) {
+    let mut pause = FIRST_PROBE_PAUSE;
+    while !io.is_gone(Operation::ProbeAddress(address.clone())).await {
+        io.sleep(pause).await;
+        pause *= 2;
     }
 }
