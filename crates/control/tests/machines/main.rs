@@ -2,6 +2,7 @@
 
 mod admission;
 mod checkpoints;
+mod connections;
 mod handover;
 mod history;
 mod leadership;

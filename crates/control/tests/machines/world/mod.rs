@@ -45,7 +45,8 @@ pub struct World {
     now: Tick,
     /// By the coordinator's name for the connection: the coordinator, the worker, and the worker's name for it.
     links: BTreeMap<ConnectionId, (usize, usize, ConnectionId)>,
-    connections: u64,
+    /// How many connections workers and clients have made.
+    pub connections: u64,
     replies: BTreeMap<ConnectionId, Reply>,
 }
 
