@@ -57,6 +57,8 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.
 - [state-machines](state-machines.md): The coordinator and the worker are pure state machines, and a leader's step recomputes everything.
 - [control-at-scale](control-at-scale.md): A member is told only its own part, and reports, searches and probes slow down as the cluster grows.
+- [control-connections](control-connections.md): A worker replaces a connection that stalls or closes, and a probe of its port shows whether it is dead.
+- [saving-and-supersteps](saving-and-supersteps.md): Uploads do not yield to supersteps, because that made no superstep quicker.
 
 ## Operations
 
