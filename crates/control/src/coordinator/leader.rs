@@ -159,8 +159,8 @@ impl Leader {
 
     fn grant_permits(&mut self, membership: &Membership) -> Vec<Incarnation> {
         let mut granted = Vec::new();
-        // A worker that is on its way back may hold a permit that we have not heard of.
-        if !membership.expects_anyone() {
+        // A member that has yet to report to this leader may hold a permit that we have not heard of.
+        if !membership.awaits_first_reports() {
             let attempts = self.jobs.iter().filter_map(Job::live_attempt);
             granted = self.permits.grant(attempts.map(|attempt| attempt.seats().len()).sum());
         }

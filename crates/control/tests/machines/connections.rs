@@ -23,3 +23,20 @@ fn a_slow_coordinator_is_dialled_once_by_each_worker_and_not_by_all_together() {
     assert_eq!(world.connections, before + WORKERS);
     world.assert_job(Running, 1, "");
 }
+
+#[test]
+fn a_disconnected_worker_keeps_its_permit_and_delays_no_other_until_it_is_lost() {
+    let mut world = World::running(3, spec("out", 3));
+    world.executor(0).progress.wants_permit = true;
+    world.run(SECOND);
+    world.workers[0].is_frozen = true;
+    world.disconnect_worker(0);
+    (1..3).for_each(|worker| world.executor(worker).progress.wants_permit = true);
+    world.run(SECOND);
+    assert_eq!([0, 1, 2].map(|worker| world.executor(worker).orders.permit.is_some()), [true, true, false]);
+    world.assert_job(Running, 1, "");
+
+    // Its port still accepts probes, as a proxy's might, but it is lost well before the failure timeout.
+    world.run(2 * SECOND);
+    assert_eq!(world.member_names(), ["w2", "w1"]);
+}

@@ -295,6 +295,11 @@ impl Membership {
         !self.expected.is_empty()
     }
 
+    /// Whether a worker is expected that has not reported in this term. One that has merely disconnected has.
+    pub fn awaits_first_reports(&self) -> bool {
+        self.expected.values().any(|absentee| absentee.probe.is_none())
+    }
+
     pub fn anyone_is_leaving(&self) -> bool {
         self.contacts.values().any(|contact| contact.is_leaving)
     }

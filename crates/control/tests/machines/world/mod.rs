@@ -93,6 +93,11 @@ impl World {
     pub fn kill_worker(&mut self, index: usize) {
         self.workers[index].is_dead = true;
         self.executors.remove(&index);
+        self.disconnect_worker(index);
+    }
+
+    /// Closes its connections, but not its port.
+    pub fn disconnect_worker(&mut self, index: usize) {
         self.close_links(|_, (_, worker, _)| worker == index);
     }
 
