@@ -99,6 +99,9 @@ fn connect(mesh: &Shared, to: Rank, timeout: Duration) -> io::Result<Connection>
 
 fn dial(mesh: &Shared, to: Rank, timeout: Duration) -> io::Result<()> {
     let stream = connect(mesh, to, timeout)?.call(&mesh.options.identity, hello(mesh, to), timeout)?;
+    if let Some(quic) = &mesh.quic {
+        return mesh.install_channel(to, quic.dial(&stream, hello(mesh, to), timeout)?);
+    }
     await_welcome(&stream)?;
     // The answer may have crossed with our giving up on an earlier call. This confirms which call stands.
     welcome(&stream)?;
@@ -118,6 +121,11 @@ pub(crate) fn answer(mesh: &Shared, call: Call, socket: TcpStream) -> io::Result
         mesh.interrupt.wait(options.failure_timeout);
     } else if dials(from, to) {
         let stream = Stream::answer(&options.identity, call, socket, options.failure_timeout)?;
+        if let Some(quic) = &mesh.quic {
+            let is_expected = |it: PeerHello| (it.job, it.attempt, it.to) == (job, attempt, to);
+            let (from, channel) = quic.answer(&stream, is_expected, options.failure_timeout)?;
+            return mesh.install_channel(from, channel);
+        }
         welcome(&stream)?;
         await_welcome(&stream)?;
         mesh.install(from, stream)?;

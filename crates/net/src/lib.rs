@@ -14,6 +14,7 @@ mod interrupt;
 mod link;
 mod loopback;
 mod mesh;
+mod quic;
 mod round;
 mod routes;
 mod traffic;

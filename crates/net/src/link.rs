@@ -1,13 +1,12 @@
 //! Frames over one non-blocking stream.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, IoSlice, Write};
+use std::io::{self, ErrorKind, IoSlice};
 use std::sync::Arc;
-
-use lockstep_security::Stream;
 
 use crate::Header;
 use crate::frame::{Frame, HEADER_BYTES, Path};
+use crate::quic::Channel;
 
 /// Small frames, of which a relay sees many, share a system call up to this size.
 const READ_AHEAD_BYTES: usize = 8 << 10;
@@ -35,7 +34,7 @@ impl Outgoing {
     }
 
     /// Writes as much as the socket takes now.
-    pub fn flush(&mut self, mut stream: &Stream) -> io::Result<()> {
+    pub fn flush(&mut self, stream: &Channel) -> io::Result<()> {
         while self.queued_bytes > 0 {
             match stream.flush() {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
@@ -75,12 +74,12 @@ pub(crate) struct Incoming {
 
 impl Incoming {
     /// Whether [`Self::read`] can get on even if the socket has nothing.
-    pub fn is_ahead(&self, stream: &Stream) -> bool {
+    pub fn is_ahead(&self, stream: &Channel) -> bool {
         self.ahead.len() - self.used_bytes >= HEADER_BYTES || stream.is_ahead()
     }
 
     /// Reads on, and gives the frame if that completes it.
-    pub fn read(&mut self, stream: &Stream) -> io::Result<Option<Frame>> {
+    pub fn read(&mut self, stream: &Channel) -> io::Result<Option<Frame>> {
         while self.begun.is_none() {
             if let Some((header, rest)) = self.ahead[self.used_bytes..].split_first_chunk() {
                 let (header, path, length) = Header::decode(header).ok_or(ErrorKind::InvalidData)?;
@@ -107,7 +106,7 @@ impl Incoming {
 }
 
 /// Adds to `buffer` until it has `length` bytes at most. Tells whether there was anything to add.
-fn fill(stream: &Stream, buffer: &mut Vec<u8>, length: usize) -> io::Result<bool> {
+fn fill(stream: &Channel, buffer: &mut Vec<u8>, length: usize) -> io::Result<bool> {
     Ok(unless_blocked(stream.read_onto(buffer, length - buffer.len()))?.is_some())
 }
 
@@ -123,9 +122,11 @@ fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
     use std::net::{TcpListener, TcpStream};
 
     use lockstep_protocol::{Attempt, Rank};
+    use lockstep_security::Stream;
 
     use super::*;
     use crate::Kind;
@@ -134,7 +135,8 @@ mod tests {
     fn a_frame_takes_memory_as_its_bytes_arrive_whatever_length_it_announces() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (near, mut incoming) = (Stream::clear(listener.accept().unwrap().0), Incoming::default());
+        let (near, mut incoming) =
+            (Channel::Tcp(Stream::clear(listener.accept().unwrap().0)), Incoming::default());
         std::thread::spawn(move || {
             let header = Header { kind: Kind::Data, attempt: Attempt(1), round: 0, sequence: 0, messages: 0 };
             far.write_all(&header.encode(Path { from: Rank(0), to: Rank(1) }, u32::MAX as usize))?;

@@ -20,6 +20,7 @@ use socket2::SockRef;
 
 use crate::frame::Path;
 use crate::link::{Incoming, Outgoing};
+use crate::quic::{Channel, Endpoints};
 use crate::{Error, Header, Interrupt, Kind, Leg, Round, Routes, connect};
 
 /// What the kernel may hold back for all links together. Left to itself, it allows megabytes for each.
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub options: MeshOptions,
     pub interrupt: Interrupt,
     pub routes: Routes,
+    pub quic: Option<Endpoints>,
     /// Ascending.
     pub neighbours: Vec<Neighbour>,
     /// Held to wait for, or announce, a new link, a neighbour that is not ready, or the interrupt.
@@ -72,7 +74,7 @@ pub(crate) struct Neighbour {
 }
 
 pub(crate) struct Link {
-    pub stream: Stream,
+    pub stream: Channel,
     pub outgoing: Mutex<Outgoing>,
     pub incoming: Mutex<Incoming>,
 }
@@ -93,6 +95,7 @@ impl Mesh {
         };
         let shared = Arc::new(Shared {
             routes,
+            quic: Endpoints::if_chosen(&options.identity)?,
             neighbours: routes.neighbours(options.rank).map(neighbour).collect(),
             options,
             interrupt: Interrupt::new()?,
@@ -273,6 +276,10 @@ impl Shared {
         stream.socket().set_nonblocking(true)?;
         SockRef::from(stream.socket()).set_tcp_notsent_lowat(UNSENT_BYTES / links as u32)?;
         let stream = stream.with_buffers((CIPHERTEXT_BYTES / links).min(LINK_CIPHERTEXT_BYTES));
+        self.install_channel(peer, Channel::Tcp(stream))
+    }
+
+    pub fn install_channel(&self, peer: Rank, stream: Channel) -> io::Result<()> {
         let link = Link { stream, outgoing: Mutex::default(), incoming: Mutex::default() };
         let neighbour = self.neighbour(peer).ok_or(io::ErrorKind::InvalidData)?;
         neighbour.link.set(link).map_err(|_| io::ErrorKind::AlreadyExists)?;
@@ -286,7 +293,7 @@ impl Shared {
     }
 
     /// Changes a link's queue, keeping the total true.
-    pub fn with_outgoing<T>(&self, to: &Neighbour, change: impl FnOnce(&mut Outgoing, &Stream) -> T) -> T {
+    pub fn with_outgoing<T>(&self, to: &Neighbour, change: impl FnOnce(&mut Outgoing, &Channel) -> T) -> T {
         let mut outgoing = to.link().outgoing.lock();
         let before = outgoing.queued_bytes;
         let result = change(&mut outgoing, &to.link().stream);

@@ -179,9 +179,9 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
                 let link = neighbour.link();
                 let is_buffered =
                     wanted.contains(PollFlags::IN) && link.incoming.lock().is_ahead(&link.stream);
-                has_work |= is_buffered;
+                has_work |= is_buffered || link.stream.is_ready_for(wanted);
                 interests.push((index, wanted, is_buffered));
-                sockets.push(PollFd::new(link.stream.socket(), wanted));
+                sockets.push(link.stream.poll_for(wanted));
             }
         }
         sockets.push(PollFd::new(&self.mesh.interrupt.signal, PollFlags::IN));
@@ -193,15 +193,16 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
 
         for (&(index, wanted, is_buffered), socket) in interests.iter().zip(&sockets) {
             let neighbour = &self.mesh.neighbours[index];
+            let events = neighbour.link().stream.events(socket);
             // Errors and hang-ups count as both.
-            if wanted.contains(PollFlags::OUT) && socket.revents().intersects(!PollFlags::IN) {
+            if wanted.contains(PollFlags::OUT) && events.intersects(!PollFlags::IN) {
                 let flushed = self.mesh.with_outgoing(neighbour, |outgoing, stream| outgoing.flush(stream));
                 flushed.map_err(|_| Error::Unreachable(neighbour.rank))?;
             }
             if !wanted.contains(PollFlags::IN) {
                 continue;
             }
-            if is_buffered || socket.revents().intersects(!PollFlags::OUT) {
+            if is_buffered || events.intersects(!PollFlags::OUT) {
                 reader.silence[index] = Duration::ZERO;
                 self.read_from(reader, neighbour)?;
             } else {

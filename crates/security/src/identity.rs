@@ -65,6 +65,11 @@ impl Identity {
         Identity { credentials, client: client.into(), server: server.into() }
     }
 
+    /// The settings of both ends, for a protocol that conducts the TLS handshake itself.
+    pub fn tls_configs(&self) -> (Arc<ClientConfig>, Arc<ServerConfig>) {
+        (self.client.clone(), self.server.clone())
+    }
+
     /// From which another process can make the same identity.
     pub fn credentials(&self) -> &Credentials {
         &self.credentials
