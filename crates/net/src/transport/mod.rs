@@ -145,6 +145,10 @@ impl Transport {
     pub fn install(&self, index: usize, number: u64, stream: Stream) -> io::Result<()> {
         let (peer, links) = (&self.peers[index], self.peers.len());
         let connection = Connection::new(stream, (CIPHERTEXT_BYTES / links).min(MOST_RECORD_BYTES))?;
+        if peer.is_remote {
+            // Cubic takes every lost packet for congestion, and nearly stops on a lossy link. BBR does not.
+            let _may_be_unavailable = SockRef::from(connection.socket()).set_tcp_congestion(b"bbr");
+        }
         let (mut state, now) = (peer.state.lock(), self.clock.now());
         if !peer.dialler.lock().would_accept(number) {
             return Err(io::ErrorKind::AlreadyExists.into());
