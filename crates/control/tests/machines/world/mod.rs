@@ -45,7 +45,8 @@ pub struct World {
     now: Tick,
     /// By the coordinator's name for the connection: the coordinator, the worker, and the worker's name for it.
     links: BTreeMap<ConnectionId, (usize, usize, ConnectionId)>,
-    connections: u64,
+    /// How many connections workers and clients have made.
+    pub connections: u64,
     replies: BTreeMap<ConnectionId, Reply>,
 }
 
@@ -92,6 +93,11 @@ impl World {
     pub fn kill_worker(&mut self, index: usize) {
         self.workers[index].is_dead = true;
         self.executors.remove(&index);
+        self.disconnect_worker(index);
+    }
+
+    /// Closes its connections, but not its port.
+    pub fn disconnect_worker(&mut self, index: usize) {
         self.close_links(|_, (_, worker, _)| worker == index);
     }
 
@@ -204,9 +210,10 @@ impl World {
             Operation::Store { path, .. } if self.hanging_prefix.is_some_and(|it| path.starts_with(it)) => {
                 return;
             }
-            Operation::ProbeAddress(address) => {
-                Ok(Answer::Gone(self.coordinators[index_at(&address)].is_dead))
-            }
+            Operation::ProbeAddress(address) => Ok(Answer::Gone(match address.strip_prefix("worker ") {
+                Some(worker) => self.workers[index_at(worker)].is_dead,
+                None => self.coordinators[index_at(&address)].is_dead,
+            })),
             _ if self.cut_from_stores.contains(&index) => {
                 Err(lockstep_store::Error::Unavailable("cut off".into()))
             }
