@@ -1,5 +1,7 @@
 //! `submit`, `status`, `wait`, `cancel` and `token`: the clients of a running cluster.
 
+use std::fs::File;
+use std::io::{BufReader, Read};
 use std::ops::ControlFlow;
 use std::path::Path;
 
@@ -110,6 +112,7 @@ pub fn conclude(status: &JobStatus, report: Option<&Path>) -> Result<()> {
     if let Some(path) = report {
         let text = mask_credentials(&serde_json::to_string(status)?) + "\n";
         let checked = check_outside("the report", &path.to_string_lossy()).map_err(anyhow::Error::from);
+        let checked = checked.and_then(|()| check_replaceable(path));
         checked.and_then(|()| Ok(std::fs::write(path, text)?)).with_context(|| {
             format!(
                 "the job is {}, but {} cannot be written",
@@ -119,6 +122,19 @@ pub fn conclude(status: &JobStatus, report: Option<&Path>) -> Result<()> {
         })?;
     }
     verdict
+}
+
+/// A report may replace an empty file or a JSON object, such as an earlier report. Anything else may be the user's
+/// only copy of something, such as the input.
+pub fn check_replaceable(report: &Path) -> Result<()> {
+    if !report.is_file() || report.starts_with("/dev") || report.starts_with("/proc") {
+        return Ok(());
+    }
+    let first_byte = BufReader::new(File::open(report)?).bytes().next().transpose()?;
+    if first_byte.is_some_and(|byte| byte != b'{') {
+        bail!("--report {} exists and is not a report; remove it, or choose another file", report.display());
+    }
+    Ok(())
 }
 
 /// The status is as [`Client::wait`] gives it, so a job that is done has a reason only if its output is at fault.

@@ -31,6 +31,7 @@ pub fn run(args: RunArgs<impl Choice>) -> Result<()> {
 
 /// Refuses to let the command write its own files into the job's output.
 pub fn check_apart(output_url: &str, report: Option<&Path>, resources: &ResourceArgs) -> Result<()> {
+    report.map(job::check_replaceable).transpose().map_err(|error| UsageError(error.to_string()))?;
     let output = real_url(output_url)?;
     for (option, path) in [("--report", report), ("--scratch", resources.scratch.as_deref())] {
         if let Some(path) = path

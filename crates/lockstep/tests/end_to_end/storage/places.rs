@@ -91,6 +91,21 @@ fn nothing_is_written_inside_a_finished_or_a_claimed_output() {
 }
 
 #[test]
+fn a_report_replaces_an_earlier_report_but_not_the_input() {
+    let site = Site::new();
+    site.write("edges.tsv", EDGES);
+    let job = "wcc --input edges.tsv --output out --workers 1";
+    site.lockstep(&format!("run {job} --report edges.tsv")).exited_with(2, &["is not a report"]);
+    let cluster = Cluster::start(&site, 1);
+    let job = cluster.submit(job);
+    cluster.lockstep(&format!("wait {job} --report edges.tsv")).exited_with(1, &["is not a report"]);
+    assert_eq!(std::fs::read_to_string(site.path("edges.tsv")).unwrap(), EDGES);
+    for _ in 0..2 {
+        cluster.lockstep(&format!("wait {job} --report report.json")).succeeded();
+    }
+}
+
+#[test]
 fn neither_a_report_nor_scratch_files_go_into_an_output() {
     let site = Site::new();
     site.write("edges.tsv", EDGES);
