@@ -44,13 +44,16 @@ function view({ status, history, charts }, { measure, cancelError }) {
   // The reason is often the first error, and is then said once: as an error only if the job has failed.
   const isRepeated = status.reason === first_error?.message;
   const hasFailed = status.state === "failed";
+  const isAdvancing = status.state === "running" || status.state === "loading";
   const reason = !(isRepeated && hasFailed) && status.reason;
   const error = !(isRepeated && !hasFailed) && first_error;
   return [
     header(status),
     cancelError && alert("cancel-error", "failed", "The job was not cancelled", cancelError),
     reason &&
-      alert("reason", status.state, hasFailed ? "Why it failed" : `Why it is ${status.state}`, reason),
+      (isAdvancing
+        ? alert("reason", "paused", "What holds it up", reason)
+        : alert("reason", status.state, hasFailed ? "Why it failed" : `Why it is ${status.state}`, reason)),
     status.saving.obstacle &&
       alert("obstacle", "paused", "Checkpoints are not being saved", status.saving.obstacle),
     error && firstError(error, status),

@@ -9,6 +9,7 @@
 //! | `admission`, `input` | When the job starts, on how many workers, and on which files |
 //! | `attempt` | What the members report, and what they are told |
 //! | `checkpoints` | When state is saved, when it is complete, and when it is deleted |
+//! | `pace` | How long its supersteps take |
 //! | `health` | Whether the attempt can go on, and who is to blame |
 //! | `staffing` | The members of the next attempt, and their partitions |
 //! | `ending` | The commit, or the way out after a failure |
@@ -21,6 +22,7 @@ mod ending;
 mod health;
 pub(crate) mod history;
 mod input;
+mod pace;
 mod staffing;
 pub(crate) mod status;
 
@@ -38,8 +40,9 @@ use self::checkpoints::{Pacer, Sweeper};
 use self::ending::{Ending, Precommit};
 use self::health::{Health, Monitor};
 use self::history::Historian;
+use self::pace::Pace;
 use self::staffing::{Prospects, Staffing, Vacancies};
-use self::status::{Meter, Narrator, Unsaved};
+use self::status::{Holdup, Meter, Narrator, Unsaved};
 use crate::coordinator::Config;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
@@ -83,7 +86,9 @@ pub(crate) struct Job {
     preparation: Option<Preparation>,
     attempt: Option<LiveAttempt>,
     keeps_workers: bool,
+    pace: Pace,
     monitor: Monitor,
+    holdup: Holdup,
     unsaved: Unsaved,
     vacancies: Vacancies,
     pacer: Pacer,
@@ -107,7 +112,9 @@ impl Job {
             preparation: None,
             attempt: None,
             keeps_workers: false,
+            pace: Pace::default(),
             monitor: Monitor::new(io, record),
+            holdup: Holdup::default(),
             unsaved: Unsaved::default(),
             vacancies: Vacancies::default(),
             pacer: Pacer::default(),
@@ -220,7 +227,9 @@ impl Job {
         self.retire_attempt(context.membership);
         self.attempt = Some(LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited));
         self.meter.begin_attempt(&logged.plan);
+        self.pace.begin_attempt();
         self.monitor.begin_attempt(&logged.seats);
+        self.holdup = Holdup::default();
         self.pacer.begin_attempt();
         self.vacancies = Vacancies::default();
         self.precommit = None;
@@ -254,6 +263,9 @@ impl Job {
     fn step_attempt(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         self.meter.observe(record, attempt);
+        if let Some(progress) = attempt.furthest() {
+            self.pace.observe(self.io.now(), progress.superstep);
+        }
         let (timeout, log_obstacle) = (context.config.failure_timeout, context.log_obstacle.as_ref());
         self.unsaved.observe(&self.io, &self.id, attempt, timeout, log_obstacle);
         self.sweeper.step(&self.io, &context.config.store_url, record);
@@ -289,7 +301,18 @@ impl Job {
             Health::Over(reason) => events.extend(self.replace_attempt(record, reason, context)),
             _ => {
                 self.meter.show_progress(record, attempt);
-                self.monitor.shed_members(record, attempt, self.meter.footprint(), &self.output, context);
+                // A checkup is to name a fault, not to get round it.
+                if record.spec.checkup.is_none() {
+                    let footprint = self.meter.footprint();
+                    self.monitor.shed_members(record, attempt, footprint, &self.pace, &self.output, context);
+                    let congestion = || self.monitor.congestion(attempt);
+                    self.meter.show_holdup(self.holdup.explain(
+                        self.io.now(),
+                        attempt,
+                        &self.pace,
+                        congestion,
+                    ));
+                }
             }
         }
         events

@@ -10,5 +10,6 @@ mod output;
 mod recovery;
 mod resubmission;
 mod retention;
+mod slowness;
 mod storage;
 mod world;

@@ -12,7 +12,7 @@ use crate::ledger::{Plan, Seat};
 pub(super) struct Briefing {
     plan: Arc<Plan>,
     pub routes: Routes,
-    machines: Arc<[u32]>,
+    pub machines: Arc<[u32]>,
     graph: Readers,
     checkpoint: Readers,
 }

@@ -221,6 +221,11 @@ impl LiveAttempt {
         self.briefing.routes
     }
 
+    /// The number of each rank's machine. The numbers begin at 0 and have no gaps.
+    pub(super) fn machines(&self) -> &[u32] {
+        &self.briefing.machines
+    }
+
     pub(super) fn heard_at(&self, rank: Rank) -> Option<Tick> {
         self.heard[rank.index()].as_ref().map(|heard| heard.at)
     }

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use lockstep_protocol::Trouble;
 
-use super::Health;
+use super::backoff::Backoff;
 use super::evidence::Evidence;
 use super::handover::Handover;
 use super::links::BrokenLinks;
 use super::store_silence::StoreSilence;
+use super::{Health, Verdict};
 use crate::Tick;
 use crate::io::Io;
 use crate::job::staffing::Bars;
@@ -56,7 +57,7 @@ impl Diagnosis {
         record: &JobRecord,
         attempt: &LiveAttempt,
         handover: Handover,
-        bars: &mut Bars,
+        (bars, backoff): (&mut Bars, &mut Backoff),
         context: &Context,
     ) -> Health {
         self.note_progress(record, attempt);
@@ -78,18 +79,19 @@ impl Diagnosis {
             return Health::Sound;
         };
         let timeout = context.config.failure_timeout;
-        let links_persist = evidence.only_links && self.links.persist(&evidence.links, attempt, timeout);
+        let links_persist =
+            evidence.only_links && self.links.persist(&evidence.links, attempt, timeout, backoff.caution());
         if !io.has_reached(self.verdict_due(io.now(), &evidence, links_persist, attempt, timeout)) {
             return Health::Failing(reason);
         }
-        let mut evicted = evidence.unfit.clone();
+        let mut verdicts = vec![Verdict { evictions: evidence.unfit.clone(), ..Verdict::default() }];
         if links_persist {
-            let cut_off = |rank| (rank, "cannot reach all of its peers".to_owned());
-            evicted.extend(self.links.blame(&evidence.links, attempt, bars).into_iter().map(cut_off));
+            verdicts.extend(self.links.blame(&evidence.links, attempt, bars));
+            backoff.count_eviction(io.now(), None);
+        } else if evidence.only_links {
+            backoff.count_relapse();
         }
-        for (rank, why) in evicted {
-            bars.impose(attempt.worker(rank), &why, io.now(), timeout);
-        }
+        verdicts.iter().for_each(|verdict| verdict.impose(bars, attempt, io.now(), timeout));
         let verdict = self.count_setback(&evidence, attempt, reason);
         self.verdict.insert(verdict).clone()
     }

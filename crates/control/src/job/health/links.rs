@@ -1,10 +1,14 @@
 //! Whether broken links are worth another try, and if not, which of their ends to evict.
+//!
+//! The workers of a machine share its network link. So they count as one witness, and they go together when the
+//! fault is not that of a single one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lockstep_protocol::{Incarnation, Rank};
 
+use super::Verdict;
 use super::vertex_cover::vertex_cover;
 use crate::job::LiveAttempt;
 use crate::job::staffing::Bars;
@@ -19,8 +23,14 @@ pub(super) type Complaint = (Rank, Rank);
 pub(super) struct BrokenLinks {
     retries: u32,
     broken: BTreeSet<[Incarnation; 2]>,
-    /// Those that have cost an eviction, from the worker that complained to the one that it named.
-    lasting: BTreeSet<(Incarnation, Incarnation)>,
+    /// Those that have cost an eviction, each with the end that is more likely at fault second.
+    lasting: BTreeSet<(End, End)>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct End {
+    worker: Incarnation,
+    machine: String,
 }
 
 impl BrokenLinks {
@@ -31,31 +41,100 @@ impl BrokenLinks {
     }
 
     /// A link that was reset may well work at the next try. One that was silent has had its chance.
-    pub fn persist(&self, complaints: &[Complaint], attempt: &LiveAttempt, timeout: Duration) -> bool {
-        self.retries >= MOST_RETRIES
-            || complaints.iter().any(|&link| {
-                attempt.stalled_for(link.0) > timeout * 3 / 4 || self.broken.contains(&ends(attempt, link))
-            })
+    ///
+    /// After evictions that did not help, it takes `caution` attempts without progress to evict again. That does not
+    /// protect a worker that most of its peers name, or one that the last eviction left under suspicion.
+    pub fn persist(
+        &self,
+        complaints: &[Complaint],
+        attempt: &LiveAttempt,
+        timeout: Duration,
+        caution: u32,
+    ) -> bool {
+        let has_had_its_chance = |&link: &Complaint| {
+            attempt.stalled_for(link.0) > timeout * 3 / 4 || self.broken.contains(&ends(attempt, link))
+        };
+        let is_suspected = |&link: &Complaint| {
+            let ends = ends(attempt, link);
+            self.lasting.iter().any(|(a, b)| ends.contains(&a.worker) || ends.contains(&b.worker))
+        };
+        let is_named_by_most = |&link: &Complaint| {
+            let (witnesses, peers) = witnesses(link, complaints, attempt);
+            witnesses >= 2 && 2 * witnesses > peers
+        };
+        (self.retries >= MOST_RETRIES || complaints.iter().any(has_had_its_chance))
+            && (self.retries + 1 >= caution
+                || complaints.iter().any(|it| is_suspected(it) || is_named_by_most(it)))
     }
 
     /// One broken link does not say which end is at fault. So the earlier ones are judged again with the
     /// new, and a worker that was evicted for another's fault is let off.
-    pub fn blame(&mut self, complaints: &[Complaint], attempt: &LiveAttempt, bars: &mut Bars) -> Vec<Rank> {
-        let worker = |rank| attempt.worker(rank).incarnation;
-        // A member names only the first peer that it misses, so one that hears nobody accuses a sound one.
-        // A complaint that no other member bears out, though one could, is turned on the one that made it.
-        let stands_alone = |named| {
-            attempt.seats().len() > 2 && complaints.iter().filter(|link| link.1 == named).count() == 1
+    pub fn blame(
+        &mut self,
+        complaints: &[Complaint],
+        attempt: &LiveAttempt,
+        bars: &mut Bars,
+    ) -> [Verdict; 2] {
+        let end = |rank| {
+            let worker = attempt.worker(rank);
+            End { worker: worker.incarnation, machine: worker.machine.clone() }
         };
-        self.lasting.extend(complaints.iter().map(|&(reporter, named)| match stands_alone(named) {
-            true => (worker(named), worker(reporter)),
-            false => (worker(reporter), worker(named)),
+        // A member names only the first peer that it misses, so one that hears nobody accuses a sound one.
+        // A complaint that no other witness bears out, though one could, is turned on the one that made it.
+        self.lasting.extend(complaints.iter().map(|&(reporter, named)| {
+            match witnesses((reporter, named), complaints, attempt) {
+                (1, 2..) => (end(named), end(reporter)),
+                _ => (end(reporter), end(named)),
+            }
         }));
-        let culprits = vertex_cover(self.lasting.iter().copied().collect());
-        let suspects = self.lasting.iter().flat_map(|&(reporter, named)| [reporter, named]);
-        suspects.filter(|suspect| !culprits.contains(suspect)).for_each(|cleared| bars.lift(cleared));
-        culprits.into_iter().filter_map(|culprit| attempt.rank_of(culprit)).collect()
+        let machines = faulty_machines(&self.lasting);
+        let is_on_those = |end: &End| machines.contains(&&*end.machine);
+        let unexplained = self.lasting.iter().filter(|(a, b)| !is_on_those(a) && !is_on_those(b));
+        let workers = vertex_cover(unexplained.map(|(a, b)| (a.worker, b.worker)).collect());
+        for end in self.lasting.iter().flat_map(|(a, b)| [a, b]) {
+            if !is_on_those(end) && !workers.contains(&end.worker) {
+                bars.lift(end.worker, &end.machine);
+            }
+        }
+        [true, false].map(|bars_machines| {
+            let eviction = |rank| match (end(rank), bars_machines) {
+                (end, true) => is_on_those(&end).then(|| {
+                    (rank, format!("is on machine {}, which cannot reach all of its peers", end.machine))
+                }),
+                (end, false) => {
+                    workers.contains(&end.worker).then(|| (rank, "cannot reach all of its peers".to_owned()))
+                }
+            };
+            Verdict { evictions: attempt.ranks().filter_map(eviction).collect(), bars_machines, pace: None }
+        })
     }
+}
+
+/// How many witnesses make this complaint, and how many could. They are machines, and the complaint is of a machine,
+/// if the link crosses the network and a third machine can bear it out. Otherwise they are workers.
+fn witnesses(
+    (reporter, named): Complaint,
+    complaints: &[Complaint],
+    attempt: &LiveAttempt,
+) -> (usize, usize) {
+    let machine = |rank: Rank| attempt.machines()[rank.index()];
+    let machines = attempt.machines().iter().max().map_or(0, |&last| last as usize + 1);
+    if machines <= 2 || machine(reporter) == machine(named) {
+        return (complaints.iter().filter(|link| link.1 == named).count(), attempt.seats().len() - 1);
+    }
+    let alike = complaints.iter().filter(|link| machine(link.1) == machine(named));
+    (BTreeSet::from_iter(alike.map(|link| machine(link.0))).len(), machines - 1)
+}
+
+/// The machines that explain the links which cross the network, and that have several workers at fault.
+fn faulty_machines(links: &BTreeSet<(End, End)>) -> Vec<&str> {
+    let crossing = || links.iter().filter(|(a, b)| a.machine != b.machine);
+    let mut machines = vertex_cover(crossing().map(|(a, b)| (&*a.machine, &*b.machine)).collect());
+    machines.retain(|machine| {
+        let at_fault = crossing().filter(|(_, end)| end.machine == *machine);
+        BTreeSet::from_iter(at_fault.map(|(_, end)| end.worker)).len() > 1
+    });
+    machines
 }
 
 fn ends(attempt: &LiveAttempt, (reporter, named): Complaint) -> [Incarnation; 2] {

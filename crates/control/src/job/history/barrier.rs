@@ -26,7 +26,21 @@ struct Block {
     heard_at: Tick,
 }
 
+/// The members that hold the others up.
+pub struct Awaited {
+    pub ranks: Vec<Rank>,
+    pub lasted: Duration,
+    /// Whether they also wait for those that wait for them, so that the cause lies in the links.
+    pub is_mutual: bool,
+}
+
 pub fn status(attempt: &LiveAttempt, now: Tick) -> Option<BarrierStatus> {
+    let Awaited { ranks, lasted, .. } = awaited(attempt, now)?;
+    let waiting_for = ranks.into_iter().map(|rank| attempt.name(rank).to_owned()).collect();
+    Some(BarrierStatus { waiting_for, seconds: lasted.as_secs_f64() })
+}
+
+pub fn awaited(attempt: &LiveAttempt, now: Tick) -> Option<Awaited> {
     let trust = report_gap(attempt.seats().len() as u32) + REPORT_SLACK;
     let superstep = |rank| attempt.progress(rank).map_or(0, |progress| progress.superstep);
     let furthest = attempt.furthest().map_or(0, |progress| progress.superstep);
@@ -50,15 +64,15 @@ pub fn status(attempt: &LiveAttempt, now: Tick) -> Option<BarrierStatus> {
     };
     let mut causes =
         Vec::from_iter(blocks.iter().filter(|it| wait(it.peer).is_none() && has_had_its_say(it)));
-    if causes.is_empty() {
+    let is_mutual = causes.is_empty();
+    if is_mutual {
         // Two that have long waited for each other have a link that does not deliver.
         let has_long_waited = |member, peer| {
             wait(member).is_some_and(|(wait, _)| wait.lasted > trust && wait.peers.contains(&peer))
         };
         causes.extend(blocks.iter().filter(|it| it.lasted > trust && has_long_waited(it.peer, it.member)));
     }
-    let longest = causes.iter().map(|block| block.lasted).max()?;
+    let lasted = causes.iter().map(|block| block.lasted).max()?;
     let ranks = BTreeSet::from_iter(causes.iter().map(|block| block.peer));
-    let waiting_for = ranks.into_iter().map(|rank| attempt.name(rank).to_owned()).collect();
-    Some(BarrierStatus { waiting_for, seconds: longest.as_secs_f64() })
+    Some(Awaited { ranks: ranks.into_iter().collect(), lasted, is_mutual })
 }

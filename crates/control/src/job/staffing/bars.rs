@@ -1,6 +1,7 @@
 //! Keeps evicted workers out of a job, unless it cannot go on without them and they have served their time.
 //!
-//! That time doubles with each eviction of the same worker.
+//! That time doubles with each eviction of the same worker. Where the fault lies in a machine, its other
+//! workers are kept out too, and so are those that join there later.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +20,7 @@ pub(super) struct Bar {
 #[derive(Default)]
 pub(crate) struct Bars {
     standing: BTreeMap<Incarnation, Bar>,
+    machines: BTreeMap<String, Bar>,
     evictions: BTreeMap<Incarnation, u32>,
 }
 
@@ -33,11 +35,18 @@ impl Bars {
         self.standing.insert(worker.incarnation, Bar { until, reason });
     }
 
-    pub fn lift(&mut self, worker: Incarnation) {
+    /// Moves the bar that was just imposed on a worker to its whole machine.
+    pub fn widen_to_machine(&mut self, worker: &WorkerInfo) {
+        self.machines
+            .extend(self.standing.remove(&worker.incarnation).map(|bar| (worker.machine.clone(), bar)));
+    }
+
+    pub fn lift(&mut self, worker: Incarnation, machine: &str) {
         self.standing.remove(&worker);
+        self.machines.remove(machine);
     }
 
     pub(super) fn on(&self, worker: &WorkerInfo) -> Option<&Bar> {
-        self.standing.get(&worker.incarnation)
+        self.standing.get(&worker.incarnation).or_else(|| self.machines.get(&worker.machine))
     }
 }

@@ -57,7 +57,12 @@ impl<'a> Prospects<'a> {
     /// Whether a next attempt could begin now without the members at `ranks`.
     pub fn can_spare(&self, ranks: &[Rank]) -> bool {
         let unwanted: Vec<_> = ranks.iter().map(|&rank| self.attempt.worker(rank).incarnation).collect();
-        self.team(|worker| !unwanted.contains(&worker.incarnation) && self.bars.on(worker).is_none()).is_ok()
+        self.can_do_without(|worker| unwanted.contains(&worker.incarnation))
+    }
+
+    /// Whether a next attempt could begin now without these workers, be they members or spares.
+    pub fn can_do_without(&self, is_unwanted: impl Fn(&WorkerInfo) -> bool) -> bool {
+        self.team(|worker| !is_unwanted(worker) && self.bars.on(worker).is_none()).is_ok()
     }
 
     fn team(&self, is_eligible: impl Fn(&WorkerInfo) -> bool) -> Result<Team<'a>, Shortage> {

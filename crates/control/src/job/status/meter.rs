@@ -178,7 +178,13 @@ impl Meter {
         }));
     }
 
-    /// For an attempt that is not.
+    /// Adds what a sound attempt waits for to the reason that [`Meter::show_progress`] has given.
+    pub fn show_holdup(&mut self, holdup: Option<String>) {
+        let reason = &mut self.tally.status.reason;
+        *reason = reason.take().into_iter().chain(holdup).reduce(|why, holdup| format!("{why}; {holdup}"));
+    }
+
+    /// For an attempt that is not sound.
     pub fn show_recovery(&mut self, record: &JobRecord, attempt: &LiveAttempt, reason: String) {
         self.tally.loaded |= attempt.furthest().is_some();
         self.show_waiting(attempt, reason);

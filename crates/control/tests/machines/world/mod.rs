@@ -1,5 +1,6 @@
 //! Machines joined by a network without delay. Processes are known by their indices.
 
+mod network;
 mod process;
 mod script;
 
@@ -12,6 +13,7 @@ use lockstep_control::worker::{self, Worker};
 use lockstep_control::{ConnectionId, Tick};
 use lockstep_protocol::{Build, FromCoordinator, Reply, Request, ToCoordinator};
 
+pub use self::network::{HOST, Host, NetworkJob};
 pub use self::process::Executor;
 use self::process::Process;
 pub use self::script::*;

@@ -13,9 +13,11 @@ use std::time::Duration;
 
 use lockstep_protocol::{Phase, Progress, Rank};
 
-use super::Eviction;
+use super::Verdict;
+use super::cost::{Loss, Rollback, are_few};
 use crate::Tick;
 use crate::job::LiveAttempt;
+use crate::job::pace::Pace;
 use crate::job::staffing::Prospects;
 
 const WINDOW: Duration = Duration::from_secs(1);
@@ -29,8 +31,6 @@ const BUSY_SHARE: f64 = 0.4;
 
 /// Of the window, for which the busiest of the others waits for the stragglers.
 const DELAY_SHARE: f64 = 0.2;
-/// The least that it takes to begin an attempt, for each member.
-const RESTART_PER_MEMBER: Duration = Duration::from_millis(2);
 
 /// One member's counters for this attempt.
 #[derive(Clone, Copy)]
@@ -46,37 +46,12 @@ struct Suspicion {
     ranks: Vec<Rank>,
     /// Of the least slow of them.
     slowdown: f64,
-    /// Seconds that a superstep takes, and how many of them are the stragglers' doing.
-    pace: f64,
-    delay: f64,
-    /// In all windows together.
-    lost_seconds: f64,
+    loss: Loss,
     windows: u32,
-}
-
-/// What an eviction would set off.
-struct Rollback {
-    members: u32,
-    /// From the last one's start until all members computed.
-    last_took: Option<Duration>,
-    supersteps_to_redo: u64,
-    /// If the program knows.
-    supersteps_left: Option<u64>,
-}
-
-impl Suspicion {
-    /// Once the stragglers have cost as much as the rollback would, and there is time to win that back.
-    fn is_worth(&self, rollback: &Rollback) -> bool {
-        let restart = (RESTART_PER_MEMBER * rollback.members).max(rollback.last_took.unwrap_or_default());
-        let cost = restart.as_secs_f64() + rollback.supersteps_to_redo as f64 * (self.pace - self.delay);
-        self.lost_seconds >= cost
-            && rollback.supersteps_left.is_none_or(|left| left as f64 * self.delay > cost)
-    }
 }
 
 #[derive(Default)]
 pub(super) struct Stragglers {
-    computing_since: Option<Tick>,
     window: Option<(Tick, Vec<Effort>)>,
     suspicion: Option<Suspicion>,
     /// In all attempts. The other fields are of one.
@@ -88,26 +63,24 @@ impl Stragglers {
         *self = Stragglers { evicted: self.evicted, ..Stragglers::default() };
     }
 
-    pub fn examine(&mut self, now: Tick, prospects: &Prospects) -> Option<Vec<Eviction>> {
-        let Prospects { record, attempt, .. } = *prospects;
-        let suspicion = self.observe(now, || efforts(attempt))?.clone();
-        let furthest = attempt.furthest()?;
-        let saved = record.newest_checkpoint().map_or(0, |id| id.superstep);
-        // Only an attempt that began with a rollback shows what the next would take.
-        let is_rollback = attempt.plan().restore.is_some() && !attempt.is_inherited();
-        let rollback = Rollback {
-            members: attempt.seats().len() as u32,
-            last_took: self.computing_since.filter(|_| is_rollback).map(|it| it - attempt.known_since()),
-            supersteps_to_redo: furthest.superstep.saturating_sub(saved),
-            supersteps_left: furthest.last_superstep.map(|last| last.saturating_sub(furthest.superstep)),
-        };
-        // If ever more members turn out slow, the cause is more likely in their partitions.
-        let evicted = self.evicted + suspicion.ranks.len();
-        let are_few = evicted <= attempt.seats().len().div_ceil(4);
-        (are_few && suspicion.is_worth(&rollback) && prospects.can_spare(&suspicion.ranks)).then(|| {
-            self.evicted = evicted;
-            let why = format!("is {:.1} times as slow as the others", suspicion.slowdown);
-            suspicion.ranks.into_iter().map(|rank| (rank, why.clone())).collect()
+    pub fn examine(
+        &mut self,
+        now: Tick,
+        prospects: &Prospects,
+        pace: &Pace,
+        caution: u32,
+    ) -> Option<Verdict> {
+        let attempt = prospects.attempt;
+        let Suspicion { ranks, slowdown, loss, windows } = self.observe(now, || efforts(attempt))?.clone();
+        let pays = windows >= WINDOWS_IN_A_ROW * caution
+            && are_few(self.evicted + ranks.len(), attempt.seats().len())
+            && loss.is_worth(&Rollback::of(prospects, pace), caution)
+            && prospects.can_spare(&ranks);
+        pays.then(|| {
+            self.evicted += ranks.len();
+            let why = format!("is {slowdown:.1} times as slow as the others");
+            let evictions = ranks.into_iter().map(|rank| (rank, why.clone())).collect();
+            Verdict { evictions, bars_machines: false, pace: Some(loss.pace) }
         })
     }
 
@@ -115,7 +88,6 @@ impl Stragglers {
     fn observe(&mut self, now: Tick, efforts: impl FnOnce() -> Option<Vec<Effort>>) -> Option<&Suspicion> {
         if self.window.as_ref().is_none_or(|(began, _)| now - *began >= WINDOW) {
             let efforts = efforts()?;
-            self.computing_since.get_or_insert(now);
             if let Some((began, before)) = &self.window {
                 let window = Window::between(before, &efforts, now - *began)?;
                 let lasting = self.suspicion.take().and_then(|old| window.judge(Some(&old)));
@@ -187,9 +159,11 @@ impl Window {
         (busy >= self.pace * BUSY_SHARE && delay >= self.pace * DELAY_SHARE).then(|| Suspicion {
             ranks: slow,
             slowdown,
-            pace: self.pace,
-            delay,
-            lost_seconds: before.map_or(0.0, |before| before.lost_seconds) + delay * self.supersteps,
+            loss: Loss {
+                pace: self.pace,
+                delay,
+                total: before.map_or(0.0, |before| before.loss.total) + delay * self.supersteps,
+            },
             windows: before.map_or(0, |before| before.windows) + 1,
         })
     }

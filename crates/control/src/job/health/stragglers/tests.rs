@@ -50,10 +50,10 @@ fn several_that_are_far_slower_than_the_rest_are_found_together_but_not_passing_
 fn an_eviction_must_have_been_paid_for_and_have_time_to_pay_back() {
     let (_, suspicion) = first_suspicion(|_| thousand(|rank| (rank == 7).then_some(1000))).unwrap();
     let cheap = Rollback { members: 1000, last_took: None, supersteps_to_redo: 1, supersteps_left: None };
-    assert!(suspicion.is_worth(&cheap));
-    assert!(!suspicion.is_worth(&Rollback { supersteps_to_redo: 10, ..cheap }));
-    assert!(!suspicion.is_worth(&Rollback { last_took: Some(Duration::from_secs(3)), ..cheap }));
-    assert!(!suspicion.is_worth(&Rollback { supersteps_left: Some(10), ..cheap }));
+    assert!(suspicion.loss.is_worth(&cheap, 1));
+    assert!(!suspicion.loss.is_worth(&Rollback { supersteps_to_redo: 10, ..cheap }, 1));
+    assert!(!suspicion.loss.is_worth(&Rollback { last_took: Some(Duration::from_secs(3)), ..cheap }, 1));
+    assert!(!suspicion.loss.is_worth(&Rollback { supersteps_left: Some(10), ..cheap }, 1));
 }
 
 #[test]

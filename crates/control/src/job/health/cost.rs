@@ -1,0 +1,63 @@
+//! Whether it pays to evict members that slow a job down, whatever makes them slow.
+//!
+//! This is the rule of ski rental: the job puts up with them until they have cost as much as the rollback will.
+
+use std::time::Duration;
+
+use crate::job::pace::Pace;
+use crate::job::staffing::Prospects;
+
+/// The least that it takes to begin an attempt, for each member.
+const RESTART_PER_MEMBER: Duration = Duration::from_millis(2);
+
+/// What some slow members cost the job. All times are in seconds.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Loss {
+    /// The time that a superstep takes, and how much of it is their doing.
+    pub pace: f64,
+    pub delay: f64,
+    /// The time that they have cost since they were first suspected.
+    pub total: f64,
+}
+
+/// What an eviction would set off.
+#[derive(Clone, Copy)]
+pub(super) struct Rollback {
+    pub members: u32,
+    /// The time from the start of an attempt until its members compute, if that is known.
+    pub last_took: Option<Duration>,
+    pub supersteps_to_redo: u64,
+    /// This is known if the program has a last superstep.
+    pub supersteps_left: Option<u64>,
+}
+
+impl Rollback {
+    pub fn of(prospects: &Prospects, pace: &Pace) -> Rollback {
+        let Prospects { record, attempt, .. } = *prospects;
+        let furthest = attempt.furthest();
+        let saved = record.newest_checkpoint().map_or(0, |id| id.superstep);
+        // Only an attempt that began with a rollback shows what the next would take.
+        let is_rollback = attempt.plan().restore.is_some() && !attempt.is_inherited();
+        Rollback {
+            members: attempt.seats().len() as u32,
+            last_took: pace.computing_since().filter(|_| is_rollback).map(|it| it - attempt.known_since()),
+            supersteps_to_redo: furthest.map_or(0, |it| it.superstep.saturating_sub(saved)),
+            supersteps_left: furthest.and_then(|it| Some(it.last_superstep?.saturating_sub(it.superstep))),
+        }
+    }
+}
+
+impl Loss {
+    /// Whether the loss is `caution` times the cost of the rollback, and the job has time to win that cost back.
+    pub fn is_worth(&self, rollback: &Rollback, caution: u32) -> bool {
+        let restart = (RESTART_PER_MEMBER * rollback.members).max(rollback.last_took.unwrap_or_default());
+        let cost = restart.as_secs_f64() + rollback.supersteps_to_redo as f64 * (self.pace - self.delay);
+        self.total >= cost * f64::from(caution)
+            && rollback.supersteps_left.is_none_or(|left| left as f64 * self.delay > cost)
+    }
+}
+
+/// If ever more of `all` workers or machines turn out slow, the cause more likely lies in the graph or the network.
+pub(super) fn are_few(evicted: usize, all: usize) -> bool {
+    evicted <= all.div_ceil(4)
+}

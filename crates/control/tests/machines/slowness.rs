@@ -1,0 +1,204 @@
+//! Machines whose links are slow, lossy or broken, and what a job says while it is held up.
+
+use std::time::Duration;
+
+use lockstep_protocol::JobState::{Recovering, Running};
+use lockstep_protocol::{JobSpec, Phase, Rank, Trouble, Wait};
+
+use crate::world::*;
+
+const SLOW: Host = Host { bytes_per_second: 7.5e6, ..HOST };
+const LOSSY: Host = Host { stall_chance: 0.7, ..HOST };
+
+/// Eight machines that have run without a fault for two seconds.
+fn eight(workers: usize) -> NetworkJob {
+    let mut job = NetworkJob::new(vec![HOST; 8], workers);
+    assert_eq!(job.run(2), None);
+    job
+}
+
+#[test]
+fn a_machine_with_a_slow_link_goes_with_all_its_workers_and_its_spare_is_not_taken() {
+    let mut job = NetworkJob::of(World::on_machines(8, 17, spec("out", 16)), vec![HOST; 8]);
+    job.run(2);
+    job.hosts[0] = SLOW;
+    assert!(job.run(4).is_some());
+    assert_eq!(job.run(20), None);
+    assert_eq!((job.machines(), job.world.plan().members), (vec![1, 2, 3, 4, 5, 6, 7], 14));
+}
+
+#[test]
+fn two_lossy_machines_go_together_though_a_superstep_takes_seconds() {
+    let mut job = eight(8);
+    (job.hosts[2], job.hosts[5]) = (LOSSY, LOSSY);
+    assert!(job.run(10).is_some());
+    assert_eq!(job.run(20), None);
+    assert_eq!(job.machines(), [0, 1, 3, 4, 6, 7]);
+}
+
+#[test]
+fn a_slow_link_is_found_while_loading_and_without_the_machines_own_reports() {
+    let mut job = NetworkJob::new(vec![HOST; 8], 8);
+    (job.hosts[3], job.is_loading) = (SLOW, true);
+    job.world.executor(3).progress.phase = Phase::Loading;
+    job.world.run(MOMENT);
+    job.world.executor(3).is_frozen = true;
+    assert!(job.run(4).is_some());
+    job.run(1);
+    assert_eq!(job.machines(), [0, 1, 2, 4, 5, 6, 7]);
+}
+
+#[test]
+fn a_machine_with_more_bytes_to_move_is_not_slow() {
+    let mut job = NetworkJob::new(vec![Host { bytes: 50e3, ..HOST }; 8], 8);
+    job.hosts[3].bytes = 2e6;
+    assert_eq!(job.run(30), None);
+}
+
+#[test]
+fn machines_that_differ_by_a_factor_of_two_and_lose_a_few_packets_all_stay() {
+    let host = |index: usize| Host {
+        bytes_per_second: if index == 7 { 120e6 } else { 200e6 + 80e6 * index as f64 / 24.0 },
+        stall_chance: if index.is_multiple_of(7) { 0.1 } else { 0.001 },
+        bytes: 10e6,
+    };
+    let mut job = NetworkJob::new((0..25).map(host).collect(), 25);
+    job.computing = 700 * SECOND / 1000;
+    for _ in 0..10 {
+        assert_eq!(job.run(10), None);
+        let superstep = job.world.status().superstep;
+        job.world.checkpoint(superstep);
+    }
+}
+
+#[test]
+fn nobody_is_evicted_from_an_evenly_lossy_network() {
+    for (machines, bytes, stall_chance) in [(8, 500e3, 0.2), (8, 1e3, 0.02), (4, 1e3, 0.02), (3, 1e3, 0.02)] {
+        let mut job = NetworkJob::new(vec![Host { stall_chance, bytes, ..HOST }; machines], machines);
+        assert_eq!(job.run(120), None, "on {machines} machines");
+    }
+}
+
+#[test]
+fn a_machine_whose_link_is_silent_for_a_moment_stays() {
+    let mut job = eight(8);
+    job.hosts[3].bytes_per_second = 1e-3;
+    assert_eq!(job.run(4), None);
+    job.hosts[3] = HOST;
+    assert_eq!(job.run(20), None);
+}
+
+#[test]
+fn a_slow_machine_stays_if_the_job_needs_it_or_is_nearly_done_and_the_status_names_it() {
+    for (min_workers, last_superstep) in [(8, None), (4, Some(45))] {
+        let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", 8) };
+        let mut job = NetworkJob::of(World::on_machines(8, 8, spec), vec![HOST; 8]);
+        job.world.executors.values_mut().for_each(|it| it.progress.last_superstep = last_superstep);
+        job.run(3);
+        job.hosts[3] = SLOW;
+        assert_eq!(job.run(6), None);
+        job.world.assert_job(
+            Running,
+            1,
+            "waits for the slow or lossy network link of machine m3 (worker w03)",
+        );
+        job.hosts[3] = HOST;
+        job.run(4);
+        assert_eq!(job.world.status().reason, None);
+    }
+}
+
+#[test]
+fn an_eviction_that_does_not_help_makes_the_next_wait_longer_and_one_that_helps_does_not() {
+    let second_eviction = |seconds_of_relief| {
+        let mut job = eight(8);
+        job.hosts[3] = SLOW;
+        job.run(10).expect("the first is evicted");
+        assert_eq!(job.run(seconds_of_relief), None);
+        let superstep = job.world.status().superstep;
+        job.world.checkpoint(superstep);
+        job.hosts[4] = SLOW;
+        job.run(20).expect("the second is evicted")
+    };
+    let (helped, did_not) = (second_eviction(3), second_eviction(0));
+    assert!(did_not >= helped + SECOND, "{helped:?} and {did_not:?}");
+}
+
+/// Each complaint is of one worker about a rank, after the job has stood still for the failure timeout.
+fn break_links(world: &mut World, complaints: impl IntoIterator<Item = (usize, u32)>) {
+    world.run(TIMEOUT);
+    for (worker, peer) in complaints {
+        world.complain(worker, Trouble::Unreachable(Rank(peer)));
+    }
+    world.run(SECOND + MOMENT);
+}
+
+#[test]
+fn a_machine_that_is_cut_off_goes_whole_and_the_worker_that_it_accuses_stays() {
+    let mut world = World::on_machines(4, 12, spec("out", 12));
+    break_links(&mut world, (0..12).map(|worker| (worker, if worker % 4 == 3 { 0 } else { 3 })));
+    assert_eq!(Vec::from_iter(world.executors.keys().copied()), [0, 1, 2, 4, 5, 6, 8, 9, 10]);
+}
+
+#[test]
+fn one_worker_that_is_cut_off_does_not_take_its_machine_with_it() {
+    let mut world = World::on_machines(4, 12, spec("out", 12));
+    break_links(&mut world, (0..12).map(|worker| (worker, if worker == 3 { 0 } else { 3 })));
+    assert_eq!((world.plan().members, world.executors.contains_key(&3)), (11, false));
+}
+
+#[test]
+fn links_that_break_everywhere_cost_one_worker_while_the_job_advances_but_a_partition_still_ends() {
+    let mut world = World::running(16, spec("out", 16));
+    for round in 0..12 {
+        world.advance_to(round as u64 + 1);
+        break_links(&mut world, [(round, 14)]);
+    }
+    assert_eq!((world.plan().members, world.plan().attempt.0), (15, 13));
+    world.advance_to(20);
+    for members in [15, 14] {
+        break_links(&mut world, [(1, 2)]);
+        assert_eq!(world.plan().members, members);
+    }
+}
+
+/// All members but `busy` wait for it for `seconds`.
+fn wait_for(world: &mut World, busy: usize, seconds: u32) {
+    for tenth in 1..=10 * seconds {
+        for (_, executor) in world.executors.iter_mut().filter(|(worker, _)| **worker != busy) {
+            executor.progress.wait =
+                Some(Wait { peers: vec![Rank(busy as u32)], lasted: tenth * SECOND / 10 });
+        }
+        world.run(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_long_superstep_says_whose_computing_it_waits_for_but_a_usual_one_says_nothing() {
+    let mut world = World::running(3, spec("out", 3));
+    for superstep in 1..=4 {
+        wait_for(&mut world, 1, 3);
+        assert_eq!(world.status().reason, None);
+        world.advance_to(superstep);
+    }
+    wait_for(&mut world, 1, 12);
+    let reason = "superstep 4 takes far longer than the usual 3.4s, and waits for the computing of worker w1";
+    world.assert_job(Running, 1, reason);
+}
+
+#[test]
+fn a_superstep_that_the_whole_network_holds_up_says_so() {
+    let mut job = eight(8);
+    job.hosts.fill(Host { bytes_per_second: 1e5, ..HOST });
+    assert_eq!(job.run(4), None);
+    job.world.assert_job(Running, 1, "waits for the network, above all the link between machines");
+}
+
+#[test]
+fn loading_that_stands_still_says_who_waits_for_the_store() {
+    let mut world = World::running(3, spec("out", 3));
+    world.executors.values_mut().for_each(|executor| executor.progress.phase = Phase::Loading);
+    world.executor(2).progress.wants_permit = true;
+    wait_for(&mut world, 2, 7);
+    world.assert_job(Recovering, 1, "loading waits for the store, from which worker w2 must read");
+}

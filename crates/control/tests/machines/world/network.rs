@@ -1,0 +1,167 @@
+//! A job whose supersteps are an exchange between all machines, played by a fluid model of their network.
+
+use std::time::Duration;
+
+use lockstep_protocol::{Attempt, JobSpec, LinkUse, Phase, Rank, Reply, Transit, Wait};
+
+use super::{SECOND, STEP, World, spec};
+
+const TICK: Duration = Duration::from_millis(5);
+/// A lost packet stalls its connection for this long, and for twice as long each time that it is lost again.
+const RETRANSMISSION: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+pub struct Host {
+    pub bytes_per_second: f64,
+    /// The chance that a transfer to this machine stalls as it begins, and again as it resumes.
+    pub stall_chance: f64,
+    /// What each other machine sends it in a superstep.
+    pub bytes: f64,
+}
+
+/// Eight of these take about 90 ms for a superstep.
+pub const HOST: Host = Host { bytes_per_second: 50e6, stall_chance: 0.0, bytes: 500e3 };
+
+#[derive(Clone, Copy, Default)]
+struct Transfer {
+    bytes_left: f64,
+    stall_left: Duration,
+    transit: Transit,
+}
+
+pub struct NetworkJob {
+    pub world: World,
+    /// Machine `i` is called `mi`. Worker `i` is on machine `i` modulo their number.
+    pub hosts: Vec<Host>,
+    pub computing: Duration,
+    /// While this is set, exchanges end no superstep.
+    pub is_loading: bool,
+    attempt: Attempt,
+    /// By the sending and the receiving machine.
+    transfers: Vec<Vec<Transfer>>,
+    computing_left: Duration,
+    random: u64,
+}
+
+impl World {
+    /// Worker `i` has rank `i`, and is on machine `i % machines`.
+    pub fn on_machines(machines: usize, workers: usize, spec: JobSpec) -> World {
+        let mut world = World::with_workers(0);
+        for worker in 0..workers {
+            world.add_worker_with(|config| {
+                (config.name, config.machine) = (format!("w{worker:02}"), format!("m{}", worker % machines));
+            });
+        }
+        world.run(SECOND);
+        assert_eq!(world.submit("job", spec), Reply::Submitted);
+        world
+    }
+}
+
+impl NetworkJob {
+    pub fn new(hosts: Vec<Host>, workers: usize) -> NetworkJob {
+        NetworkJob::of(World::on_machines(hosts.len(), workers, spec("out", workers as u32)), hosts)
+    }
+
+    pub fn of(world: World, hosts: Vec<Host>) -> NetworkJob {
+        NetworkJob {
+            world,
+            hosts,
+            computing: Duration::from_millis(20),
+            is_loading: false,
+            attempt: Attempt(0),
+            transfers: Vec::new(),
+            computing_left: TICK,
+            random: 1,
+        }
+    }
+
+    /// Runs until a new attempt begins, and gives the time that this took, if it was within `seconds`.
+    pub fn run(&mut self, seconds: u64) -> Option<Duration> {
+        let (began, attempt) = (self.world.now, self.world.plan().attempt);
+        if std::mem::replace(&mut self.attempt, attempt) != attempt {
+            self.transfers = vec![vec![Transfer::default(); self.hosts.len()]; self.hosts.len()];
+            self.computing_left = TICK;
+        }
+        while self.world.plan().attempt == attempt {
+            if self.world.now - began >= Duration::from_secs(seconds) {
+                return None;
+            }
+            (0..STEP.as_millis() / TICK.as_millis()).for_each(|_| self.tick());
+            self.report();
+            self.world.run(STEP);
+        }
+        Some(self.world.now - began)
+    }
+
+    /// The machines that have a member.
+    pub fn machines(&self) -> Vec<usize> {
+        let has_member =
+            |&machine: &usize| self.world.executors.keys().any(|it| it % self.hosts.len() == machine);
+        (0..self.hosts.len()).filter(has_member).collect()
+    }
+
+    fn tick(&mut self) {
+        let machines = self.machines();
+        let pairs = machines.iter().flat_map(|&from| machines.iter().map(move |&to| (from, to)));
+        let mut pairs = Vec::from_iter(pairs.filter(|(from, to)| from != to));
+        if !self.computing_left.is_zero() {
+            self.computing_left = self.computing_left.saturating_sub(TICK);
+            for (from, to) in pairs.into_iter().filter(|_| self.computing_left.is_zero()).collect::<Vec<_>>()
+            {
+                let stalls = (0..4).take_while(|_| self.draw(to)).count();
+                let transfer = &mut self.transfers[from][to];
+                transfer.bytes_left = self.hosts[to].bytes;
+                transfer.stall_left = RETRANSMISSION * ((1 << stalls) - 1);
+            }
+            return;
+        }
+        pairs.retain(|&(from, to)| self.transfers[from][to].bytes_left > 0.0);
+        if pairs.is_empty() {
+            self.computing_left = self.computing;
+            let executors = self.world.executors.values_mut().filter(|_| !self.is_loading);
+            return executors.for_each(|executor| executor.progress.superstep += 1);
+        }
+        let mut flowing = vec![[0.0; 2]; self.hosts.len()];
+        for &(from, to) in pairs.iter().filter(|&&(from, to)| self.transfers[from][to].stall_left.is_zero()) {
+            flowing[from][0] += 1.0;
+            flowing[to][1] += 1.0;
+        }
+        for (from, to) in pairs {
+            let transfer = &mut self.transfers[from][to];
+            transfer.transit.micros += TICK.as_micros() as u64;
+            if transfer.stall_left.is_zero() {
+                let share = |host: usize, way: usize| self.hosts[host].bytes_per_second / flowing[host][way];
+                let bytes = transfer.bytes_left.min(share(from, 0).min(share(to, 1)) * TICK.as_secs_f64());
+                transfer.bytes_left -= bytes;
+                transfer.transit.bytes += bytes as u64;
+            }
+            transfer.stall_left = transfer.stall_left.saturating_sub(TICK);
+        }
+    }
+
+    fn draw(&mut self, host: usize) -> bool {
+        self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        ((self.random >> 40) as f64) < self.hosts[host].stall_chance * f64::from(1 << 24)
+    }
+
+    fn report(&mut self) {
+        let count = self.hosts.len();
+        let members: Vec<(usize, Rank)> =
+            self.world.executors.iter().map(|(worker, executor)| (worker % count, executor.rank)).collect();
+        for (worker, executor) in &mut self.world.executors {
+            let (own, progress) = (worker % count, &mut executor.progress);
+            let peers = members.iter().filter(|(machine, _)| *machine != own);
+            let link = |&(machine, peer): &(usize, Rank)| LinkUse {
+                peer,
+                to_peer: self.transfers[own][machine].transit,
+                from_peer: self.transfers[machine][own].transit,
+            };
+            progress.links = peers.clone().map(link).collect();
+            let lasted = progress.wait.as_ref().map_or(Duration::ZERO, |wait| wait.lasted) + STEP;
+            let wait = || Wait { peers: peers.map(|&(_, rank)| rank).collect(), lasted };
+            progress.wait = self.computing_left.is_zero().then(wait);
+            progress.phase = if self.is_loading { Phase::Loading } else { Phase::Running };
+        }
+    }
+}
