@@ -15,5 +15,5 @@ a quarter of the members at most, since a cause that lies in the partitions woul
 
 Among many machines the delay is measured against the next slowest; see `control-at-scale.md`.
 
-**What is left.** A slow link is not noticed, nor a worker that is slow only while loading. With
+**What is left.** A worker that computes slowly only while loading is not noticed; for slow links see `slow-links.md`. With
 `--min-workers` equal to `--workers` and no spare, a straggler stays. Figures are in `docs/performance.md`.

@@ -9,3 +9,4 @@ mod regions;
 mod relays;
 mod settling;
 mod sleepers;
+mod slow_links;

@@ -49,6 +49,8 @@ pub struct Network {
 #[derive(Default)]
 struct State {
     blocked: Vec<Route>,
+    /// The bytes a second that each connection on a route may carry.
+    throttles: BTreeMap<Route, usize>,
     /// By callee, with how many more handshakes it is to strike.
     stalls: BTreeMap<String, (Stall, usize)>,
     gate_is_open: bool,
@@ -94,6 +96,11 @@ impl Network {
             let index = state.blocked.iter().position(|route| *route == (from.into(), to.into()));
             state.blocked.swap_remove(index.expect("the route is blocked"));
         });
+    }
+
+    /// Slows each connection down in one direction.
+    pub fn throttle(&self, from: &str, to: &str, bytes_per_second: usize) {
+        self.state.lock().throttles.insert((from.into(), to.into()), bytes_per_second);
     }
 
     /// Strikes the next `count` calls to a process. Before a handshake nobody knows who calls.
@@ -230,6 +237,7 @@ impl Network {
             let mut waiting = &buffer[..bytes];
             while !waiting.is_empty() {
                 let allowed = if gated && !is_handshake { self.await_gate(&mut used_tick) } else { bytes };
+                let allowed = allowed.min(self.await_throttle(route));
                 self.await_route(route);
                 to.write_all(waiting.split_off(..allowed.min(waiting.len())).unwrap())?;
                 to.flush()?;
@@ -252,6 +260,14 @@ impl Network {
 
     fn await_route(&self, route: &Route) {
         self.changed.wait_while(&mut self.state.lock(), |state| state.blocked.contains(route));
+    }
+
+    /// Gives how many bytes may pass.
+    fn await_throttle(&self, route: &Route) -> usize {
+        const TURNS_PER_SECOND: u32 = 20;
+        let Some(&bytes_per_second) = self.state.lock().throttles.get(route) else { return usize::MAX };
+        thread::sleep(Duration::from_secs(1) / TURNS_PER_SECOND);
+        bytes_per_second / TURNS_PER_SECOND as usize
     }
 
     /// Gives how many bytes may pass.

@@ -1,0 +1,27 @@
+//! A machine whose link delivers everything, but far more slowly than those of the others.
+
+use std::time::Duration;
+
+use crate::support::Storage::Folder;
+use crate::support::network_rig::{CHECKSUM, NetworkRig, OFTEN};
+
+#[test]
+fn a_machine_whose_link_is_slow_is_named_and_left_behind() {
+    let mut rig = NetworkRig::with_timeout(Folder, 0, Duration::from_secs(5)).with_graph();
+    for (worker, machine) in ["a", "b", "c", "d", "e", "f", "f"].iter().enumerate() {
+        rig.launch_with(&format!("w{worker}"), &format!("--machine {machine}"));
+    }
+    rig.await_workers(7);
+    let mut job = rig.submit("job", CHECKSUM, [2, 7], OFTEN);
+    job.advance_past_checkpoint(10);
+    for sound in ["w0", "w1", "w2", "w3", "w4"] {
+        ["w5", "w6"].iter().for_each(|slow| rig.network().throttle(sound, slow, 1000));
+    }
+    rig.network().set_gate_open(true);
+    job.until(|status| {
+        status.reason.as_ref().is_some_and(|it| it.contains("link of machine f (workers w5, w6)"))
+    });
+    let report = job.finish();
+    let names = Vec::from_iter(report.workers.iter().map(|worker| &*worker.name));
+    assert_eq!((report.attempt.0, names), (2, vec!["w0", "w1", "w2", "w3", "w4"]));
+}
