@@ -226,6 +226,10 @@ impl LiveAttempt {
         &self.briefing.machines
     }
 
+    pub(super) fn machine_count(&self) -> usize {
+        self.machines().iter().max().map_or(0, |&last| last as usize + 1)
+    }
+
     pub(super) fn heard_at(&self, rank: Rank) -> Option<Tick> {
         self.heard[rank.index()].as_ref().map(|heard| heard.at)
     }

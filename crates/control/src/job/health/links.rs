@@ -118,7 +118,7 @@ fn witnesses(
     attempt: &LiveAttempt,
 ) -> (usize, usize) {
     let machine = |rank: Rank| attempt.machines()[rank.index()];
-    let machines = attempt.machines().iter().max().map_or(0, |&last| last as usize + 1);
+    let machines = attempt.machine_count();
     if machines <= 2 || machine(reporter) == machine(named) {
         return (complaints.iter().filter(|link| link.1 == named).count(), attempt.seats().len() - 1);
     }

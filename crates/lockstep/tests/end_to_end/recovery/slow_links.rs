@@ -12,16 +12,18 @@ fn a_machine_whose_link_is_slow_is_named_and_left_behind() {
         rig.launch_with(&format!("w{worker}"), &format!("--machine {machine}"));
     }
     rig.await_workers(7);
-    let mut job = rig.submit("job", CHECKSUM, [2, 7], OFTEN);
-    job.advance_past_checkpoint(10);
     for sound in ["w0", "w1", "w2", "w3", "w4"] {
         ["w5", "w6"].iter().for_each(|slow| rig.network().throttle(sound, slow, 1000));
     }
+    let mut job = rig.submit("job", CHECKSUM, [6, 7], OFTEN);
     rig.network().set_gate_open(true);
     job.until(|status| {
         status.reason.as_ref().is_some_and(|it| it.contains("link of machine f (workers w5, w6)"))
     });
+    // Until now the job could not do without that machine.
+    rig.launch_with("w7", "--machine g");
     let report = job.finish();
-    let names = Vec::from_iter(report.workers.iter().map(|worker| &*worker.name));
-    assert_eq!((report.attempt.0, names), (2, vec!["w0", "w1", "w2", "w3", "w4"]));
+    let mut names = Vec::from_iter(report.workers.iter().map(|worker| &*worker.name));
+    names.sort_unstable();
+    assert_eq!((report.attempt.0, names), (2, vec!["w0", "w1", "w2", "w3", "w4", "w7"]));
 }

@@ -1,15 +1,9 @@
-//! What machines say of their traffic with each other, and which machines that shows to be slow.
-//!
-//! Invariant: nothing that a machine reports counts for or against that machine.
+//! What machines say of their traffic with each other, and how much of its time was more than it should have needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// A witness accuses a machine whose traffic takes this many times as long as its other traffic. Sound machines
-/// differ by a factor of two.
-const SLOWDOWN: f64 = 3.0;
-
-/// It does so only if that traffic was in transit for this share of the time.
-const NOTABLE_SHARE: f64 = 0.05;
+/// Sound machines differ in speed by this factor.
+const TOLERANCE: f64 = 2.0;
 
 /// Machines are numbered as in [`lockstep_protocol::AttemptPlan::machines`].
 pub(super) type Machine = u32;
@@ -35,11 +29,14 @@ pub(super) struct Testimony {
     pub flows: BTreeMap<Path, Flow>,
 }
 
+/// For how much longer than it should a witness had traffic with a subject in transit, in the worse direction.
 #[derive(Clone, Copy)]
-pub(super) struct Accusation {
-    pub witnesses: usize,
-    /// The median over the witnesses.
-    pub slowdown: f64,
+pub(super) struct Excess {
+    pub witness: Machine,
+    pub subject: Machine,
+    pub seconds: f64,
+    /// Whether the witness saw any traffic with the subject arrive.
+    pub has_moved: bool,
 }
 
 impl Testimony {
@@ -51,52 +48,40 @@ impl Testimony {
         }
     }
 
-    /// The machines that over two thirds of their peers, and at least two, find slow in the same direction.
+    /// Gives the largest first.
     ///
     /// Each witness compares a machine with its other peers, so a witness that is slow itself accuses nobody. Those
     /// peers may have nothing to send while they wait, so `background` gives their speed over a longer time.
-    pub fn accusations(&self, background: &Testimony) -> BTreeMap<Machine, Accusation> {
+    pub fn excesses(&self, background: &Testimony) -> Vec<Excess> {
         let seconds_per_byte = |flow: &Flow| (flow.bytes > 0.0).then(|| flow.seconds / flow.bytes);
         let [cost, background_cost] = [self, background].map(|it| it.medians_by_witness(seconds_per_byte));
         let time = self.medians_by_witness(|flow| Some(flow.seconds));
         let loads = background.loads();
-        let mut slowdowns: BTreeMap<(Machine, bool), Vec<f64>> = BTreeMap::new();
-        for (path, flow) in &self.flows {
-            let own = |medians: &BTreeMap<_, f64>| {
-                medians.get(&(path.witness, path.is_outbound)).copied().unwrap_or_default()
-            };
+        let mut excesses = BTreeMap::new();
+        for (&Path { witness, is_outbound, subject }, flow) in &self.flows {
+            let own = |medians: &BTreeMap<_, f64>| medians[&(witness, is_outbound)];
             // A machine with twice the bytes to move also has them share its link with twice as many others.
-            let crowding = loads.get(&(path.subject, path.is_outbound)).map_or(1.0, |load| load.max(1.0));
-            let expected = (flow.bytes * own(&cost).max(own(&background_cost)) * crowding)
-                .max(own(&time))
-                .max(self.seconds * NOTABLE_SHARE / SLOWDOWN);
-            slowdowns.entry((path.subject, path.is_outbound)).or_default().push(flow.seconds / expected);
+            let crowding = loads[&(subject, is_outbound)].max(1.0);
+            let expected = (flow.bytes * own(&cost).max(own(&background_cost)) * crowding).max(own(&time));
+            let none = Excess { witness, subject, seconds: 0.0, has_moved: false };
+            let excess = excesses.entry((witness, subject)).or_insert(none);
+            excess.seconds = excess.seconds.max(flow.seconds - expected * TOLERANCE);
+            excess.has_moved |= flow.bytes > 0.0;
         }
-        let accuse = |((machine, _), slowdowns): (_, Vec<f64>)| {
-            let witnesses = slowdowns.iter().filter(|&&slowdown| slowdown >= SLOWDOWN).count();
-            (witnesses >= 2 && 3 * witnesses > 2 * slowdowns.len())
-                .then(|| (machine, Accusation { witnesses, slowdown: quantile(slowdowns, 0.5) }))
-        };
-        slowdowns.into_iter().filter_map(accuse).collect()
+        let mut excesses = Vec::from_iter(excesses.into_values().filter(|excess| excess.seconds > 0.0));
+        excesses.sort_by(|a, b| b.seconds.total_cmp(&a.seconds));
+        excesses
     }
 
-    /// For how much longer traffic with the suspects was in transit than that of the slowest other machine.
-    pub fn delay(&self, is_suspect: impl Fn(Machine) -> bool) -> f64 {
-        let (mut longest, mut others) = (0.0_f64, BTreeMap::<_, Vec<f64>>::new());
-        for (path, flow) in self.flows.iter().filter(|(path, _)| !is_suspect(path.witness)) {
-            match is_suspect(path.subject) {
-                true => longest = longest.max(flow.seconds),
-                false => others.entry((path.subject, path.is_outbound)).or_default().push(flow.seconds),
-            }
-        }
-        // Among thousands of connections a few are always stalled, and they say nothing of their machines.
-        let slowest_other = others.into_values().map(|times| quantile(times, 0.9)).fold(0.0, f64::max);
-        (longest.min(self.seconds) - slowest_other).max(0.0)
-    }
-
-    /// Whether any traffic with this machine arrived.
-    pub fn has_moved(&self, machine: Machine) -> bool {
-        self.flows.iter().any(|(path, flow)| path.subject == machine && flow.bytes > 0.0)
+    /// How many other machines each has links to.
+    pub fn peers(&self) -> BTreeMap<Machine, usize> {
+        let pairs =
+            self.flows.keys().flat_map(|path| [(path.witness, path.subject), (path.subject, path.witness)]);
+        let mut peers = BTreeMap::new();
+        BTreeSet::from_iter(pairs)
+            .into_iter()
+            .for_each(|(machine, _)| *peers.entry(machine).or_default() += 1);
+        peers
     }
 
     /// The path that had traffic in transit for longest, and for what share of the time.
@@ -110,7 +95,7 @@ impl Testimony {
         for (path, flow) in &self.flows {
             measures.entry((path.witness, path.is_outbound)).or_default().extend(measure(flow));
         }
-        measures.into_iter().map(|(witness, measures)| (witness, quantile(measures, 0.5))).collect()
+        measures.into_iter().map(|(witness, measures)| (witness, median(measures))).collect()
     }
 
     /// Each machine's bytes in each direction, as a multiple of the median machine's.
@@ -119,14 +104,14 @@ impl Testimony {
         for (path, flow) in &self.flows {
             *loads.entry((path.subject, path.is_outbound)).or_default() += flow.bytes;
         }
-        let typical = quantile(loads.values().copied().collect(), 0.5).max(1.0);
+        let typical = median(loads.values().copied().collect()).max(1.0);
         loads.values_mut().for_each(|bytes| *bytes /= typical);
         loads
     }
 }
 
 /// Of two candidates this gives the lower, and of no values 0.
-fn quantile(mut values: Vec<f64>, share: f64) -> f64 {
-    let Some(index) = ((values.len() as f64 * share).ceil() as usize).checked_sub(1) else { return 0.0 };
+pub(super) fn median(mut values: Vec<f64>) -> f64 {
+    let Some(index) = values.len().div_ceil(2).checked_sub(1) else { return 0.0 };
     *values.select_nth_unstable_by(index, f64::total_cmp).1
 }
