@@ -22,7 +22,7 @@ const CONTRAST: f64 = 3.0;
 const NOTABLE_SHARE: f64 = 0.25;
 
 /// The accused hold the job up if the others wait for them for this share of the time.
-const DELAY_SHARE: f64 = 0.35;
+const DELAY_SHARE: f64 = 0.4;
 
 /// Among many connections a few are always stalled, so one excess is overlooked for this many machines.
 const MACHINES_FOR_EACH_OUTLIER: usize = 10;
@@ -178,7 +178,7 @@ impl Window {
         let others = heard.filter(|it| !is_accused(it.subject) && !is_accused(it.witness)).nth(outliers);
         // Traffic that is in transit while the members compute costs nothing.
         let cost = |excess: Option<&Excess>| {
-            excess.map_or(0.0, |it| it.seconds.min(self.seconds)) * self.circumstances.blocked_share
+            excess.map_or(0.0, |it| it.delay.min(self.seconds)) * self.circumstances.blocked_share
         };
         ((cost(theirs) - cost(others)).max(0.0), cost(others))
     }

@@ -34,7 +34,10 @@ pub(super) struct Testimony {
 pub(super) struct Excess {
     pub witness: Machine,
     pub subject: Machine,
+    /// The time beyond what any sound machine might need, which is the evidence against the subject.
     pub seconds: f64,
+    /// The time beyond what a typical machine needs, which is what the subject costs.
+    pub delay: f64,
     /// Whether the witness saw any traffic with the subject arrive.
     pub has_moved: bool,
 }
@@ -63,9 +66,10 @@ impl Testimony {
             // A machine with twice the bytes to move also has them share its link with twice as many others.
             let crowding = loads[&(subject, is_outbound)].max(1.0);
             let expected = (flow.bytes * own(&cost).max(own(&background_cost)) * crowding).max(own(&time));
-            let none = Excess { witness, subject, seconds: 0.0, has_moved: false };
+            let none = Excess { witness, subject, seconds: 0.0, delay: 0.0, has_moved: false };
             let excess = excesses.entry((witness, subject)).or_insert(none);
             excess.seconds = excess.seconds.max(flow.seconds - expected * TOLERANCE);
+            excess.delay = excess.delay.max(flow.seconds - expected);
             excess.has_moved |= flow.bytes > 0.0;
         }
         let mut excesses = Vec::from_iter(excesses.into_values().filter(|excess| excess.seconds > 0.0));
