@@ -72,6 +72,13 @@ fn machines_that_differ_by_a_factor_of_two_and_lose_a_few_packets_all_stay() {
 }
 
 #[test]
+fn a_link_of_half_the_speed_is_tolerated_even_in_a_job_that_only_exchanges() {
+    let mut job = eight(8);
+    job.hosts[3].bytes_per_second = HOST.bytes_per_second / 2.4;
+    assert_eq!(job.run(60), None);
+}
+
+#[test]
 fn nobody_is_evicted_from_an_evenly_lossy_network() {
     for (machines, bytes, stall_chance) in [(8, 500e3, 0.2), (8, 1e3, 0.02), (4, 1e3, 0.02), (3, 1e3, 0.02)] {
         let mut job = NetworkJob::new(vec![Host { stall_chance, bytes, ..HOST }; machines], machines);
@@ -109,18 +116,21 @@ fn a_slow_machine_stays_if_the_job_needs_it_or_is_nearly_done_and_the_status_nam
 }
 
 #[test]
-fn an_eviction_that_does_not_help_makes_the_next_wait_longer_and_one_that_helps_does_not() {
-    let second_eviction = |seconds_of_relief| {
-        let mut job = eight(8);
-        job.hosts[3] = SLOW;
-        job.run(10).expect("the first is evicted");
-        assert_eq!(job.run(seconds_of_relief), None);
-        let superstep = job.world.status().superstep;
-        job.world.checkpoint(superstep);
-        job.hosts[4] = SLOW;
-        job.run(20).expect("the second is evicted")
+fn evictions_that_do_not_help_make_the_next_wait_longer_and_those_that_help_do_not() {
+    let third_eviction = |seconds_of_relief| {
+        let mut job = NetworkJob::new(vec![Host { bytes: 250e3, ..HOST }; 16], 16);
+        job.run(2);
+        let mut evict = |machine: usize| {
+            let superstep = job.world.status().superstep;
+            job.world.checkpoint(superstep);
+            job.hosts[machine].bytes_per_second = SLOW.bytes_per_second;
+            let took = job.run(20).expect("the machine is evicted");
+            assert_eq!(job.run(seconds_of_relief), None);
+            took
+        };
+        [3, 4, 5].map(&mut evict)[2]
     };
-    let (helped, did_not) = (second_eviction(3), second_eviction(0));
+    let (helped, did_not) = (third_eviction(3), third_eviction(0));
     assert!(did_not >= helped + SECOND, "{helped:?} and {did_not:?}");
 }
 

@@ -32,9 +32,14 @@ struct Trial {
 }
 
 impl Backoff {
-    /// How many times the usual evidence an eviction needs now.
+    /// How many times the usual evidence an eviction for broken links needs now.
     pub fn caution(&self) -> u32 {
         1 << self.doublings.min(MOST_DOUBLINGS)
+    }
+
+    /// The same for slowness. The worst machine often hides a second, so the doubling begins one eviction later.
+    pub fn caution_for_slowness(&self) -> u32 {
+        self.caution().div_ceil(2)
     }
 
     pub fn count_eviction(&mut self, now: Tick, pace: Option<f64>) {

@@ -165,7 +165,7 @@ impl Monitor {
         self.backoff.review(now, pace, timeout);
         self.slow_links.observe(now, attempt, pace);
         let prospects = Prospects { record, attempt, bars: &self.bars, footprint, context };
-        let caution = self.backoff.caution();
+        let caution = self.backoff.caution_for_slowness();
         let slow = self.stragglers.examine(now, &prospects, pace, caution);
         let slow = slow.or_else(|| self.slow_links.examine(now, &prospects, pace, caution));
         if let Some(verdict) = &slow {

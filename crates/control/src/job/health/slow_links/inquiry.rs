@@ -21,8 +21,11 @@ const CONTRAST: f64 = 3.0;
 /// The excess must also be the witness's part of this share of the time, divided among the machine's peers.
 const NOTABLE_SHARE: f64 = 0.25;
 
-/// The accused hold the job up if the others wait for them for this share of the time.
-const DELAY_SHARE: f64 = 0.4;
+/// Sound machines differ in speed by this factor.
+const TOLERANCE: f64 = 2.0;
+
+/// The accused hold the job up if the others wait for them for this share of the time, beyond that tolerance.
+const DELAY_SHARE: f64 = 0.3;
 
 /// Among many connections a few are always stalled, so one excess is overlooked for this many machines.
 const MACHINES_FOR_EACH_OUTLIER: usize = 10;
@@ -97,7 +100,7 @@ impl Inquiry {
         let (mut totals, mut added) = (BTreeMap::new(), 0);
         let judge = |length| {
             for excess in windows[added..length].iter().flat_map(|window| &window.excesses) {
-                *totals.entry((excess.witness, excess.subject)).or_default() += excess.seconds;
+                *totals.entry((excess.witness, excess.subject)).or_default() += excess.notable_seconds();
             }
             added = length;
             judge(&windows[..length], &totals, &peers)
@@ -116,17 +119,19 @@ fn judge(
     let accused = accusations(totals, peers, seconds);
     let witnesses = *accused.values().max()?;
     let (is_accused, outliers) = (|it| accused.contains_key(&it), peers.len() / MACHINES_FOR_EACH_OUTLIER);
-    let delays = span.iter().map(|window| window.delays(is_accused, outliers));
-    let (lost, unexplained) = delays.fold((0.0, 0.0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-    // Silence is left to the failure timeout, so that a machine which pauses for a moment stays.
+    let delays = span.iter().map(|window| window.delays(is_accused, outliers, TOLERANCE));
+    let (intolerable, unexplained) = delays.fold((0.0, 0.0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    // A machine that is silent to most of its peers is left to the failure timeout, so one that pauses for a moment stays.
     let is_slow_in = |window: &Window, machine: Machine| {
-        window.excesses.iter().any(|excess| excess.subject == machine && excess.has_moved)
+        let against = window.excesses.iter().filter(|excess| excess.subject == machine);
+        against.clone().next().is_some()
+            && 2 * against.filter(|excess| !excess.has_moved).count() <= peers[&machine]
     };
     let held_up = Vec::from_iter(span.iter().filter(|window| window.is_held_up_by(is_accused, outliers)));
     let windows_of = |&machine: &Machine| held_up.iter().filter(|window| is_slow_in(window, machine)).count();
     let windows = Vec::from_iter(accused.keys().map(windows_of));
     // If others stall the job as much, the network is bad everywhere, or their own evidence is still coming in.
-    let holds_job_up = lost >= (seconds * DELAY_SHARE).max(unexplained)
+    let holds_job_up = intolerable >= (seconds * DELAY_SHARE).max(unexplained)
         && *windows.iter().min()? >= LEAST_WINDOWS / 2
         && span.iter().take(2).any(|window| window.is_held_up_by(is_accused, outliers));
     if !holds_job_up {
@@ -137,6 +142,7 @@ fn judge(
     let proof = LEAST_WINDOWS.max(LEAST_ACCUSATIONS.div_ceil(witnesses));
     let strength = if is_long_enough { windows.iter().max()? / proof } else { 0 };
 
+    let lost: f64 = span.iter().map(|window| window.delays(is_accused, outliers, 1.0).0).sum();
     let supersteps: u64 = span.iter().map(|window| window.supersteps).sum();
     let [pace, delay] = [seconds, lost].map(|time| time / supersteps.max(1) as f64);
     // The rest of the time is what a superstep would take without the accused, if whole ones were seen.
@@ -172,18 +178,19 @@ fn accusations(
 
 impl Window {
     /// The seconds that the job would have saved without the accused, and those that other links would still have cost.
-    fn delays(&self, is_accused: impl Fn(Machine) -> bool, outliers: usize) -> (f64, f64) {
+    /// Traffic counts as far as it took more than `tolerance` times as long as it should have.
+    fn delays(&self, is_accused: impl Fn(Machine) -> bool, outliers: usize, tolerance: f64) -> (f64, f64) {
         let heard = self.excesses.iter();
         let theirs = heard.clone().find(|it| is_accused(it.subject));
         let others = heard.filter(|it| !is_accused(it.subject) && !is_accused(it.witness)).nth(outliers);
         // Traffic that is in transit while the members compute costs nothing.
         let cost = |excess: Option<&Excess>| {
-            excess.map_or(0.0, |it| it.delay.min(self.seconds)) * self.circumstances.blocked_share
+            excess.map_or(0.0, |it| it.beyond(tolerance).min(self.seconds)) * self.circumstances.blocked_share
         };
         ((cost(theirs) - cost(others)).max(0.0), cost(others))
     }
 
     fn is_held_up_by(&self, is_accused: impl Fn(Machine) -> bool, outliers: usize) -> bool {
-        self.delays(is_accused, outliers).0 >= self.seconds * DELAY_SHARE
+        self.delays(is_accused, outliers, TOLERANCE).0 >= self.seconds * DELAY_SHARE
     }
 }

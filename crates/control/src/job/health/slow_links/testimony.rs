@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Sound machines differ in speed by this factor.
-const TOLERANCE: f64 = 2.0;
+/// A witness notes traffic that takes this many times as long as it should.
+const NOTABLE_SLOWDOWN: f64 = 1.5;
 
 /// Machines are numbered as in [`lockstep_protocol::AttemptPlan::machines`].
 pub(super) type Machine = u32;
@@ -34,12 +34,22 @@ pub(super) struct Testimony {
 pub(super) struct Excess {
     pub witness: Machine,
     pub subject: Machine,
-    /// The time beyond what any sound machine might need, which is the evidence against the subject.
-    pub seconds: f64,
-    /// The time beyond what a typical machine needs, which is what the subject costs.
-    pub delay: f64,
+    seconds: f64,
+    /// The time that the traffic would have taken with a typical machine.
+    expected_seconds: f64,
     /// Whether the witness saw any traffic with the subject arrive.
     pub has_moved: bool,
+}
+
+impl Excess {
+    /// The seconds by which the traffic took longer than with a machine that is `slowdown` times as slow as is typical.
+    pub fn beyond(&self, slowdown: f64) -> f64 {
+        (self.seconds - self.expected_seconds * slowdown).max(0.0)
+    }
+
+    pub fn notable_seconds(&self) -> f64 {
+        self.beyond(NOTABLE_SLOWDOWN)
+    }
 }
 
 impl Testimony {
@@ -66,14 +76,20 @@ impl Testimony {
             // A machine with twice the bytes to move also has them share its link with twice as many others.
             let crowding = loads[&(subject, is_outbound)].max(1.0);
             let expected = (flow.bytes * own(&cost).max(own(&background_cost)) * crowding).max(own(&time));
-            let none = Excess { witness, subject, seconds: 0.0, delay: 0.0, has_moved: false };
-            let excess = excesses.entry((witness, subject)).or_insert(none);
-            excess.seconds = excess.seconds.max(flow.seconds - expected * TOLERANCE);
-            excess.delay = excess.delay.max(flow.seconds - expected);
-            excess.has_moved |= flow.bytes > 0.0;
+            let new = Excess {
+                witness,
+                subject,
+                seconds: flow.seconds,
+                expected_seconds: expected,
+                has_moved: false,
+            };
+            let excess = excesses.entry((witness, subject)).or_insert(new);
+            let worse = if new.notable_seconds() > excess.notable_seconds() { new } else { *excess };
+            *excess = Excess { has_moved: excess.has_moved || flow.bytes > 0.0, ..worse };
         }
-        let mut excesses = Vec::from_iter(excesses.into_values().filter(|excess| excess.seconds > 0.0));
-        excesses.sort_by(|a, b| b.seconds.total_cmp(&a.seconds));
+        let mut excesses =
+            Vec::from_iter(excesses.into_values().filter(|excess| excess.notable_seconds() > 0.0));
+        excesses.sort_by(|a, b| b.notable_seconds().total_cmp(&a.notable_seconds()));
         excesses
     }
 
