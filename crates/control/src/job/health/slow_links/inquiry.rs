@@ -125,7 +125,7 @@ fn judge(
     let is_slow_in = |window: &Window, machine: Machine| {
         let against = window.excesses.iter().filter(|excess| excess.subject == machine);
         against.clone().next().is_some()
-            && 2 * against.filter(|excess| !excess.has_moved).count() <= peers[&machine]
+            && 2 * against.filter(|excess| !excess.has_moved).count() <= peers_of(peers, machine)
     };
     let held_up = Vec::from_iter(span.iter().filter(|window| window.is_held_up_by(is_accused, outliers)));
     let windows_of = |&machine: &Machine| held_up.iter().filter(|window| is_slow_in(window, machine)).count();
@@ -160,7 +160,6 @@ fn accusations(
     peers: &BTreeMap<Machine, usize>,
     seconds: f64,
 ) -> BTreeMap<Machine, usize> {
-    let peers_of = |machine| peers.get(&machine).copied().unwrap_or(1);
     let mut witnesses = BTreeMap::new();
     for (&witness, &count) in peers {
         let own = totals.range((witness, 0)..(witness + 1, 0));
@@ -168,12 +167,16 @@ fn accusations(
         let typical = median(all.collect());
         for (&(_, subject), &excess) in own {
             let is_notable =
-                excess >= (seconds * NOTABLE_SHARE / peers_of(subject) as f64).max(typical * CONTRAST);
+                excess >= (seconds * NOTABLE_SHARE / peers_of(peers, subject) as f64).max(typical * CONTRAST);
             *witnesses.entry(subject).or_default() += usize::from(is_notable);
         }
     }
-    witnesses.retain(|&machine, &mut count| count >= 2 && 2 * count > peers_of(machine));
+    witnesses.retain(|&machine, &mut count| count >= 2 && 2 * count > peers_of(peers, machine));
     witnesses
+}
+
+fn peers_of(peers: &BTreeMap<Machine, usize>, machine: Machine) -> usize {
+    peers.get(&machine).copied().unwrap_or(1)
 }
 
 impl Window {
