@@ -145,7 +145,30 @@ fn a_group_of_links_is_granted_no_more_than_its_budget() {
 
     let full = Demand { held_bytes: 32 << 20, ..Demand::default() };
     assert_eq!(budget.grant(&mut full.clone(), wanting, false), 0);
-    assert!(budget.grant(&mut full.clone(), wanting, true) > 0);
+    assert!(budget.grant(&mut full.clone(), Demand { next_frame_bytes: 1, ..wanting }, true) > 0);
+}
+
+#[test]
+fn a_member_that_takes_no_frames_holds_its_buffer_and_a_frame_for_each_link_at_most() {
+    const LINKS: usize = 32;
+    const FRAME_BYTES: u64 = 20_000;
+    const BUFFER_BYTES: u64 = 2 << 20;
+    let (budget, now) = (Budget::within_machine(LINKS, BUFFER_BYTES), Duration::ZERO);
+    let mut pairs: Vec<_> = (0..LINKS).map(|_| ([link(), link()], connection())).collect();
+    let payload = Arc::new(vec![1; FRAME_BYTES as usize]);
+    for (links, _) in &mut pairs {
+        (0..20).for_each(|_| links[0].push(now, HEADER, PATH, payload.clone()));
+    }
+    let mut group = Demand::default();
+    for _ in 0..20 {
+        pairs.iter_mut().for_each(|(links, ends)| exchange(links, ends, now));
+        group = pairs.iter().map(|([_, link], _)| link.demand()).sum();
+        for ([_, link], _) in &mut pairs {
+            link.grant(now, budget.grant(&mut group, link.demand(), !link.has_frame()));
+        }
+    }
+    assert!(pairs.iter().all(|([_, link], _)| link.has_frame()));
+    assert!(group.held_bytes <= BUFFER_BYTES + LINKS as u64 * 2 * FRAME_BYTES, "{group:?}");
 }
 
 #[test]
@@ -216,4 +239,27 @@ fn a_frame_takes_memory_as_its_bytes_arrive_whatever_length_it_announces() {
     }
     assert_eq!(link.demand().held_bytes, u64::from(length));
     assert!(link.incoming.reserved_bytes() <= 32 << 20);
+}
+
+#[test]
+fn both_ends_keep_the_same_connection_in_whichever_order_their_calls_complete() {
+    let mut ends = [Dialler::new(Rank(0), Rank(1)), Dialler::new(Rank(1), Rank(0))];
+    let mut rng = Rng::with_seed(0);
+    for _ in 0..200 {
+        let mut calls: Vec<u64> = (0..rng.usize(1..5)).map(|_| ends[rng.usize(..2)].next_number()).collect();
+        let kept = ends.each_mut().map(|end| {
+            rng.shuffle(&mut calls);
+            let mut kept = None;
+            for &number in &calls {
+                if end.would_accept(number) {
+                    end.install(number);
+                    kept = Some(number);
+                }
+            }
+            kept
+        });
+        assert!(kept[0].is_some() && kept[0] == kept[1]);
+        assert_eq!(calls.iter().filter(|&&number| Some(number) == kept[0]).count(), 1);
+    }
+    assert!(ends[0].would_accept(u64::MAX) && ends[0].next_number() == u64::MAX);
 }
