@@ -93,8 +93,9 @@ pub struct Link {
     is_pinging: bool,
     /// Since when this end has expected bytes from the peer, and none has come.
     unanswered_since: Option<Duration>,
-    /// Since when this end has had bytes on their way, and none of them has been acknowledged.
-    unacknowledged_since: Option<Duration>,
+    /// A moment, and how many bytes had been sent by then, for as long as not all of those are acknowledged. A part of
+    /// them does not count, or a link that delivers a trickle would never be overdue.
+    unacknowledged_since: Option<(Duration, u64)>,
     /// How many connections have been made since bytes were last carried or none were due, and when the first was.
     useless_connections: Option<(u32, Duration)>,
     measured_at: Duration,
@@ -191,9 +192,7 @@ impl Link {
 
     /// Returns whether the segment needs a reply.
     fn heed(&mut self, segment: Segment) -> bool {
-        if segment.received > self.outgoing.acknowledged {
-            self.unacknowledged_since = None;
-        }
+        self.unacknowledged_since.take_if(|&mut (_, sent)| segment.received >= sent);
         self.outgoing.acknowledge(segment.received, segment.granted);
         self.wanted = self.wanted.max(segment.queued);
         segment.is_ping || segment.length > 0
@@ -252,7 +251,8 @@ impl Link {
         let keep_if = |is_running: bool, since: Option<Duration>| is_running.then(|| since.unwrap_or(now));
         let is_unacknowledged = self.outgoing.sent > self.outgoing.acknowledged;
         let is_arriving = self.demand().in_flight_bytes > 0;
-        self.unacknowledged_since = keep_if(is_unacknowledged, self.unacknowledged_since);
+        self.unacknowledged_since =
+            is_unacknowledged.then(|| self.unacknowledged_since.unwrap_or((now, self.outgoing.sent)));
         self.unanswered_since =
             keep_if(is_unacknowledged || is_arriving || self.is_pinging, self.unanswered_since);
         if !is_arriving && self.outgoing.in_flight_bytes() == 0 {
@@ -270,7 +270,7 @@ impl Link {
         // A peer delays the acknowledgement of a few bytes on purpose, so those count only once it is overdue.
         if self.outgoing.in_flight_bytes() > 2 * self.acknowledge_bytes {
             self.to_peer += elapsed;
-        } else if let Some(since) = self.unacknowledged_since {
+        } else if let Some((since, _)) = self.unacknowledged_since {
             self.to_peer += now.saturating_sub(since + self.timers.reply_delay() * 5 / 2).min(elapsed);
         }
     }
