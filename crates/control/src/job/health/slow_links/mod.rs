@@ -95,6 +95,10 @@ impl SlowLinks {
                 // The next attempt would have to do again all that this one has done.
                 let lost = Duration::from_secs_f64(finding.loss.total);
                 rollback.last_took = Some((now - attempt.known_since()).saturating_sub(lost));
+            } else {
+                // The last restart went over the same bad link, and the next will not.
+                let share = 1.0 - finding.loss.delay / finding.loss.pace;
+                rollback.last_took = rollback.last_took.map(|took| took.mul_f64(share.max(0.0)));
             }
             finding.loss.is_worth(&rollback, caution)
         };

@@ -1,0 +1,32 @@
+# Machines whose link is slow or lossy
+
+**Problem.** With 8 workers at 400 Mbit/s, one link at 60 Mbit/s made a job take 5 times as long and was never noticed, and two
+workers that lost 20% of their packets made it take 8.8 times as long. The rule for stragglers sees only computing, and counts in
+supersteps, of which one can take many seconds on a lossy link.
+
+**The evidence.** Each member reports the bytes and the time in transit on each link. The coordinator adds them up by pairs of machines
+in windows of half a second. A machine is judged only by what the others report, and each of them compares it with its other peers, so a
+slow machine accuses nobody. A machine with k times the bytes is allowed k² times as long, since its bytes also queue behind each other.
+
+**What failed.**
+
+- *Over two thirds of the peers must find the machine three times as slow, from the first window of an episode on.* This passed a fluid model
+  of the network, and found the real link at 60 Mbit/s. On real TCP with 20% loss it evicted nobody in 50 s. I had guessed that loss slows
+  every connection. In fact most got through a superstep in one to three times the usual time, while one or two stalled for seconds, and
+  they were different ones each time. So excess time is now summed for each witness over spans of several lengths.
+- *A witness notes only traffic that takes over twice as long.* That hid most of the evidence: 2.5 s after the fault the two lossy machines had
+  from one to five of seven witnesses. A witness now notes 1.5 times. The factor of two by which sound machines differ is applied to the time
+  that the job waits instead.
+- *Windows in which nothing arrives do not count*, so that a paused machine stays. One stalled connection then delayed a verdict by 4.5 s.
+  A window is now left out only if the machine is silent to most of its peers.
+- *Whether the members are blocked is looked at once a window.* Supersteps of exactly one window's length then hid a slow link for good.
+- *The next restart costs as much as the last.* With one lossy machine left the restart took 4.8 s, and without it 0.14 s. The second eviction came
+  8 s late, and the job took 37 s against 18.4 s without faults. The estimate is now scaled down by the machine's slowdown.
+
+**Backing off.** An eviction for slowness has helped if supersteps then take at most 80% of the time, and one for broken links if the job runs
+undisturbed for 12 failure timeouts. Until then it doubles the evidence that the next needs. For slowness the first doubling is skipped, because the worse of
+two lossy machines often hides the other. For broken links the evidence is attempts without progress, so a job that advances between
+breaks keeps its workers; a machine that most peers cannot reach still goes at once.
+
+**What is left.** Of two machines, neither can be blamed. Evidence is not carried from one attempt to the next, and the time that it takes to
+make connections is not measured, so two lossy machines often cost two rollbacks.
