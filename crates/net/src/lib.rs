@@ -26,7 +26,7 @@ pub use frame::{Frame, Header, Kind, Path};
 pub use interrupt::Interrupt;
 pub use link::{Budget, Demand, Dialler, Link, Timers, Wire};
 pub use mesh::{Mesh, MeshOptions};
-pub use round::{Cost, Crossing, Round};
+pub use round::{Cost, Crossing, Forward, Round};
 pub use routes::{Leg, Routes};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

@@ -11,12 +11,13 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{Attempt, Call, Exchange, JobKey, LinkUse, Rank, Wait};
+use lockstep_protocol::{Attempt, Call, JobKey, LinkUse, Rank, Wait};
 use lockstep_security::{Identity, Stream};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::round::{Receive, RelayingReceive};
 use crate::transport::{LEAST_BUFFER_BYTES, Peer, Summary, Transport};
 use crate::{Error, Interrupt, Leg, Round, Routes, Timers, connect};
 
@@ -28,12 +29,12 @@ pub struct MeshOptions {
     pub job: JobKey,
     pub attempt: Attempt,
     pub rank: Rank,
-    pub members: usize,
     /// The number of each member's machine, by rank.
     pub machines: Arc<[u32]>,
     /// Of each neighbour's worker.
     pub addresses: BTreeMap<Rank, String>,
-    pub exchange: Option<Exchange>,
+    /// How many rows the members stand in. See [`Routes::choose`].
+    pub rows: u32,
     pub failure_timeout: Duration,
     pub identity: Identity,
     /// A mesh that is not ready makes no links, and keeps its neighbours waiting for one that is.
@@ -77,23 +78,22 @@ pub(crate) struct Neighbour {
 impl Mesh {
     /// Starts to connect, in the background.
     pub fn start(options: MeshOptions) -> io::Result<Mesh> {
-        let (routes, own) = (Routes::new(options.members, options.exchange), options.rank);
+        let (routes, own) = (Routes::new(options.machines.clone(), options.rows), options.rank);
         let neighbour = |rank| {
             let leg = routes.leg(own, rank).expect("neighbours have a link");
             Neighbour { rank, leg, is_awaited: AtomicBool::new(false) }
         };
-        let is_local = |rank: Rank| options.machines[rank.index()] == options.machines[own.index()];
-        let peer = |rank| Peer::new(own, rank, !is_local(rank));
+        let peer = |rank| Peer::new(own, rank, !routes.share_a_machine(own, rank));
         let interrupt = Interrupt::new()?;
         let transport = Transport::new(
             routes.neighbours(own).map(peer).collect(),
-            (0..options.members as u32).filter(|&rank| is_local(Rank(rank))).count(),
+            routes.machine_size(own),
             Timers { failure_timeout: options.failure_timeout },
             &interrupt,
         )?;
         let mesh = Mesh(Arc::new(Shared {
-            routes,
             neighbours: routes.neighbours(own).map(neighbour).collect(),
+            routes,
             transport,
             redials: AtomicUsize::new(0),
             background: OnceLock::new(),
@@ -160,8 +160,8 @@ impl Mesh {
         self.0.routes.members()
     }
 
-    pub fn routes(&self) -> Routes {
-        self.0.routes
+    pub fn routes(&self) -> &Routes {
+        &self.0.routes
     }
 
     /// In all rounds so far, with what was passed on for others.
@@ -213,7 +213,12 @@ impl Mesh {
         &'a self,
         receive: &'a (dyn Fn(Rank, u64, Vec<u8>) -> Result<(), E> + Sync),
     ) -> Round<'a, E> {
-        Round::new(&self.0, receive)
+        Round::new(&self.0, Receive::Plain(receive))
+    }
+
+    /// As [`Self::round`], for a relay that sends frames across in answer to those that it receives from its row.
+    pub fn relaying_round<'a, E: From<Error>>(&'a self, receive: RelayingReceive<'a, E>) -> Round<'a, E> {
+        Round::new(&self.0, Receive::Relaying(receive))
     }
 
     /// A round of notes alone: gives every member's, by rank.

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use crate::frame::{Frame, HEADER_BYTES, Path};
 use crate::mesh::{Neighbour, Shared};
+use crate::round::Receive;
 use crate::transport::Summary;
 use crate::{Arrival, Barrier, Cost, Error, Header, Leg};
 
@@ -21,8 +22,6 @@ use crate::{Arrival, Barrier, Cost, Error, Header, Leg};
 const FLUSH_BYTES: u64 = 32 << 10;
 /// After sending this much, a thread also reads, so that its peers' data keeps moving.
 const READ_EVERY_BYTES: u64 = 512 << 10;
-
-pub(crate) type Receive<'a, E> = &'a (dyn Fn(Rank, u64, Vec<u8>) -> Result<(), E> + Sync);
 
 pub(crate) struct Traffic<'a, E> {
     mesh: &'a Shared,
@@ -32,6 +31,7 @@ pub(crate) struct Traffic<'a, E> {
     /// Held by the one thread that reads.
     reader: Mutex<Reader>,
     sent_bytes: AtomicU64,
+    bytes_between_machines: AtomicU64,
     /// See [`Cost::sending`].
     sending_nanos: AtomicU64,
 }
@@ -60,6 +60,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             barriers: [Leg::Along, Leg::Across].map(barrier),
             reader: Mutex::default(),
             sent_bytes: AtomicU64::new(0),
+            bytes_between_machines: AtomicU64::new(0),
             sending_nanos: AtomicU64::new(0),
         }
     }
@@ -67,11 +68,17 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     pub fn send(&self, to: Rank, messages: u64, payload: Vec<u8>) -> Result<(), E> {
         self.mesh.interrupt.check()?;
         let from = self.mesh.options.rank;
-        if to == from {
-            return (self.receive)(from, messages, payload);
+        let (mut began, sent_before) = (Instant::now(), self.sent_bytes.load(Ordering::Relaxed));
+        if to != from {
+            self.pass_on(Path { from, to }, messages, payload);
+        } else {
+            self.receive(from, messages, payload)?;
+            // A relay's own frame can make it forward others, and then it must wait for room like any sender.
+            if sent_before == self.sent_bytes.load(Ordering::Relaxed) {
+                return Ok(());
+            }
+            began = Instant::now();
         }
-        let (began, sent_before) = (Instant::now(), self.sent_bytes.load(Ordering::Relaxed));
-        self.pass_on(Path { from, to }, messages, payload);
         if sent_before / READ_EVERY_BYTES != self.sent_bytes.load(Ordering::Relaxed) / READ_EVERY_BYTES
             && let Some(mut reader) = self.reader.try_lock()
         {
@@ -110,7 +117,9 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     pub fn cost(&self) -> Cost {
         let Reader { waited, ending, .. } = *self.reader.lock();
         let sending = Duration::from_nanos(self.sending_nanos.load(Ordering::Relaxed));
-        Cost { sent_bytes: self.sent_bytes.load(Ordering::Relaxed), waited, sending, ending }
+        let [sent_bytes, bytes_between_machines] =
+            [&self.sent_bytes, &self.bytes_between_machines].map(|bytes| bytes.load(Ordering::Relaxed));
+        Cost { sent_bytes, bytes_between_machines, waited, sending, ending }
     }
 
     /// Gives how much of the time since `began` was work rather than waiting.
@@ -127,6 +136,15 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         }
         *self.mesh.waiting_since.lock() = None;
         result.map(|()| began.elapsed().saturating_sub(reader.waited - waited_before))
+    }
+
+    fn receive(&self, from: Rank, messages: u64, payload: Vec<u8>) -> Result<(), E> {
+        let own = self.mesh.options.rank;
+        let forward = |to, messages, payload| self.pass_on(Path { from: own, to }, messages, payload);
+        match self.receive {
+            Receive::Plain(receive) => receive(from, messages, payload),
+            Receive::Relaying(receive) => receive(from, messages, payload, &forward),
+        }
     }
 
     fn pass_on(&self, path: Path, messages: u64, payload: Vec<u8>) {
@@ -146,6 +164,9 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         let bytes = (HEADER_BYTES + payload.len()) as u64;
         self.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.mesh.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
+        if !self.mesh.routes.share_a_machine(self.mesh.options.rank, self.mesh.neighbours[index].rank) {
+            self.bytes_between_machines.fetch_add(bytes, Ordering::Relaxed);
+        }
         let header = || header(&mut self.barriers[self.mesh.neighbours[index].leg as usize].lock());
         self.mesh.transport.send(index, header, path, payload, flush_bytes);
         if self.mesh.summary(index).is_busy.load(Ordering::Relaxed) {
@@ -171,7 +192,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             if self.is_full(Leg::Along) || self.is_full(Leg::Across) {
                 self.mesh.transport.flush();
             }
-            reader.waited += self.mesh.transport.poll(self.mesh.tick());
+            reader.waited += self.mesh.transport.poll(self.mesh.timers().reply_delay());
         }
         Ok(self.mesh.interrupt.check()?)
     }
@@ -228,11 +249,11 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     }
 
     fn deliver(&self, neighbour: Rank, path: Path, messages: u64, payload: Vec<u8>) -> Result<(), E> {
-        let (routes, own, Path { from, to }) = (self.mesh.routes, self.mesh.options.rank, path);
+        let (routes, own, Path { from, to }) = (&self.mesh.routes, self.mesh.options.rank, path);
         if from.max(to).index() < routes.members() {
             let relay = routes.relay(from, to);
             if to == own && (neighbour == from || neighbour == relay) {
-                return (self.receive)(from, messages, payload);
+                return self.receive(from, messages, payload);
             }
             if own == relay && neighbour == from {
                 self.pass_on(path, messages, payload);

@@ -11,5 +11,6 @@ mod recovery;
 mod resubmission;
 mod retention;
 mod slowness;
+mod staffing;
 mod storage;
 mod world;
