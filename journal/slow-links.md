@@ -20,8 +20,18 @@ slow machine accuses nobody. A machine with k times the bytes is allowed k² tim
 - *Windows in which nothing arrives do not count*, so that a paused machine stays. One stalled connection then delayed a verdict by 4.5 s.
   A window is now left out only if the machine is silent to most of its peers.
 - *Whether the members are blocked is looked at once a window.* Supersteps of exactly one window's length then hid a slow link for good.
+- *Small frames are overdue if no byte is acknowledged for a while.* A link that trickled at 1,000 bytes a second was then never measured. All of
+  the bytes must now be acknowledged.
 - *The next restart costs as much as the last.* With one lossy machine left the restart took 4.8 s, and without it 0.14 s. The second eviction came
   8 s late, and the job took 37 s against 18.4 s without faults. The estimate is now scaled down by the machine's slowdown.
+
+**Result.** `bench/bad-network` ran on a host with a load of 60 to 130 on 32 cores, where the job took 18.0 to 20.0 s without faults, so the target was 32 s or more.
+
+| Fault | Seconds | Evicted |
+|---|---|---|
+| Two workers lose 20% | 25.3, 26.6, 26.8, 30.1; 28.7 if from the start of loading | Those two, together |
+| One link at 60 Mbit/s | 22.8, 27.6; 25.4 if from the start of loading | That one |
+| All links lose 2% | 22.0, 24.5 | Nobody |
 
 **Backing off.** An eviction for slowness has helped if supersteps then take at most 80% of the time, and one for broken links if the job runs
 undisturbed for 12 failure timeouts. Until then it doubles the evidence that the next needs. For slowness the first doubling is skipped, because the worse of
@@ -29,4 +39,4 @@ two lossy machines often hides the other. For broken links the evidence is attem
 breaks keeps its workers; a machine that most peers cannot reach still goes at once.
 
 **What is left.** Of two machines, neither can be blamed. Evidence is not carried from one attempt to the next, and the time that it takes to
-make connections is not measured, so two lossy machines often cost two rollbacks.
+make connections is not measured, so two lossy machines sometimes cost two rollbacks.
