@@ -24,6 +24,8 @@ slow machine accuses nobody. A machine with k times the bytes is allowed k² tim
   the bytes must now be acknowledged.
 - *The next restart costs as much as the last.* With one lossy machine left the restart took 4.8 s, and without it 0.14 s. The second eviction came
   8 s late, and the job took 37 s against 18.4 s without faults. The estimate is now scaled down by the machine's slowdown.
+- *A machine with several workers at fault for broken links always goes whole.* In 5 of the simulator's 10,000 runs the job then never ended, and in the two that
+  I traced too few workers were left each time. Once a job has had to take such a machine back, it evicts single workers until it advances.
 
 **Result.** `bench/bad-network` ran on a host with a load of 60 to 130 on 32 cores, where the job took 18.0 to 20.0 s without faults, so the target was 32 s or more.
 

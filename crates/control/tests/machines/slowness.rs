@@ -134,11 +134,12 @@ fn evictions_that_do_not_help_make_the_next_wait_longer_and_those_that_help_do_n
     assert!(did_not >= helped + SECOND, "{helped:?} and {did_not:?}");
 }
 
-/// Each complaint is of one worker about a rank, after the job has stood still for the failure timeout.
-fn break_links(world: &mut World, complaints: impl IntoIterator<Item = (usize, u32)>) {
+/// Each complaint is of one worker about another, after the job has stood still for the failure timeout.
+fn break_links(world: &mut World, complaints: impl IntoIterator<Item = (usize, usize)>) {
     world.run(TIMEOUT);
     for (worker, peer) in complaints {
-        world.complain(worker, Trouble::Unreachable(Rank(peer)));
+        let rank = world.executor(peer).rank;
+        world.complain(worker, Trouble::Unreachable(rank));
     }
     world.run(SECOND + MOMENT);
 }

@@ -25,6 +25,10 @@ pub(super) struct BrokenLinks {
     broken: BTreeSet<[Incarnation; 2]>,
     /// Those that have cost an eviction, each with the end that is more likely at fault second.
     lasting: BTreeSet<(End, End)>,
+    /// The machines that have been evicted whole.
+    evicted_machines: BTreeSet<String>,
+    /// Whether the job has had to take one of those back. From then on only workers are evicted, which leaves it more.
+    needs_every_machine: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,7 +91,10 @@ impl BrokenLinks {
                 _ => (end(reporter), end(named)),
             }
         }));
-        let machines = faulty_machines(&self.lasting);
+        self.needs_every_machine |=
+            attempt.seats().iter().any(|seat| self.evicted_machines.contains(&seat.worker.machine));
+        let machines = if self.needs_every_machine { Vec::new() } else { faulty_machines(&self.lasting) };
+        self.evicted_machines.extend(machines.iter().map(|&machine| machine.to_owned()));
         let is_on_those = |end: &End| machines.contains(&&*end.machine);
         let unexplained = self.lasting.iter().filter(|(a, b)| !is_on_those(a) && !is_on_those(b));
         let workers = vertex_cover(unexplained.map(|(a, b)| (a.worker, b.worker)).collect());

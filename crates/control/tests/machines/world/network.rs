@@ -44,7 +44,7 @@ pub struct NetworkJob {
 }
 
 impl World {
-    /// Worker `i` has rank `i`, and is on machine `i % machines`.
+    /// Worker `i` is on machine `i % machines`.
     pub fn on_machines(machines: usize, workers: usize, spec: JobSpec) -> World {
         let mut world = World::with_workers(0);
         for worker in 0..workers {
