@@ -6,6 +6,8 @@
 
 mod clock;
 mod connection;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::io;

@@ -10,9 +10,10 @@
 //! Links between executors also pass a *gate*. While it is shut they trickle, a byte at a time, so that a
 //! job stands still with every link alive, and moves on only as the test [ticks](Network::tick).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -26,6 +27,8 @@ pub const CLIENT: &str = "client";
 
 const TRICKLE_INTERVAL: Duration = Duration::from_millis(150);
 const BUFFER_BYTES: usize = 256 << 10;
+/// Only data frames make a read this long, so its middle is within one.
+const BULK_BYTES: usize = 1000;
 /// It is for the processes to give up on each other, not for the network.
 const PATIENCE: Duration = Duration::MAX;
 
@@ -38,6 +41,16 @@ pub enum Stall {
     Silent,
     /// A record that would take ten minutes, so that only a limit on the whole handshake ends it.
     Dripping,
+}
+
+/// What befalls a connection between executors after it has delivered part of a frame. Nothing more comes back on it,
+/// so the sender never learns how much of the frame arrived.
+#[derive(Clone, Copy, Debug)]
+pub enum Mishap {
+    Close,
+    Stall,
+    /// The rest of the frame arrives when either end has dialled again.
+    DeliverLate,
 }
 
 pub struct Network {
@@ -55,6 +68,11 @@ struct State {
     stalled: Vec<(String, Arc<[Stream; 2]>)>,
     /// By callee, with how many more handshakes it is to strike.
     stalls: BTreeMap<String, (Stall, usize)>,
+    /// Each strikes the next connection that carries a data frame on its route, in this order.
+    mishaps: VecDeque<(Route, Mishap)>,
+    /// The route that was last struck, until its sender has repeated the frame. Nothing comes back meanwhile, or else
+    /// the sender could learn in time what has arrived, and have nothing to repeat.
+    awaits_repetition: Option<Route>,
     gate_is_open: bool,
     ticks: u64,
     tick_bytes: usize,
@@ -119,6 +137,14 @@ impl Network {
         let (stall, left) = state.stalls.get_mut(to)?;
         *left = left.checked_sub(1)?;
         Some(*stall)
+    }
+
+    pub fn strike_in_mid_frame(&self, from: &str, to: &str, mishaps: &[Mishap]) {
+        self.state.lock().mishaps.extend(mishaps.iter().map(|&mishap| ((from.into(), to.into()), mishap)));
+    }
+
+    pub fn mishaps_left(&self) -> usize {
+        self.state.lock().mishaps.len()
     }
 
     /// Closes the connections that two processes have now, and says how many there were.
@@ -187,8 +213,8 @@ impl Network {
         };
         let (there, back) = ((from.clone(), to.clone()), (to, from));
         let ends = Arc::new(ends);
-        self.state.lock().connections.push((there.clone(), Arc::downgrade(&ends)));
-        let [caller, callee] = &*ends;
+        self.change(|state| state.connections.push((there.clone(), Arc::downgrade(&ends))));
+        let ([caller, callee], is_struck) = (&*ends, &AtomicBool::new(false));
         let end_with = |outcome: io::Result<()>, route, receiver: &Stream| {
             self.await_passage(route, receiver);
             if outcome.and_then(|()| receiver.socket().shutdown(Shutdown::Write)).is_err() {
@@ -196,10 +222,12 @@ impl Network {
             }
         };
         thread::scope(|scope| {
-            scope.spawn(|| end_with(self.carry(caller, callee, &there, !to_coordinator), &there, callee));
+            scope.spawn(|| {
+                end_with(self.carry(caller, callee, &there, !to_coordinator, is_struck), &there, callee)
+            });
             let outcome = match to_coordinator {
                 true => self.carry_from_coordinator(callee, caller, &back),
-                false => self.carry(callee, caller, &back, true),
+                false => self.carry(callee, caller, &back, true, is_struck),
             };
             end_with(outcome, &back, caller);
         });
@@ -239,13 +267,34 @@ impl Network {
         Ok(Handshake::as_client(&self.identity, TcpStream::connect(target)?)?.complete(PATIENCE)?)
     }
 
-    fn carry(&self, from: &Stream, mut to: &Stream, route: &Route, gated: bool) -> io::Result<()> {
+    fn carry(
+        &self,
+        from: &Stream,
+        mut to: &Stream,
+        route: &Route,
+        gated: bool,
+        is_struck: &AtomicBool,
+    ) -> io::Result<()> {
         let (mut buffer, mut used_tick, mut is_handshake) = (vec![0; BUFFER_BYTES], 0, true);
         loop {
             // The one byte that completes a call passes the gate, so that calls do not time out there.
             let bytes = read_what_waits(from, &mut buffer[..if is_handshake { 1 } else { BUFFER_BYTES }])?;
             if bytes == 0 {
                 return Ok(());
+            }
+            if is_struck.load(Ordering::Relaxed) {
+                continue;
+            }
+            if gated && !is_handshake {
+                self.await_repetition(route, bytes);
+            }
+            let is_due = |(doomed, _): &mut (Route, Mishap)| doomed == route && bytes >= BULK_BYTES;
+            let mishap = self.state.lock().mishaps.pop_front_if(is_due);
+            if let Some((_, mishap)) = mishap {
+                is_struck.store(true, Ordering::Relaxed);
+                self.change(|state| state.awaits_repetition = Some(route.clone()));
+                self.strike(mishap, &buffer[..bytes], to, route)?;
+                continue;
             }
             let mut waiting = &buffer[..bytes];
             while !waiting.is_empty() {
@@ -256,6 +305,35 @@ impl Network {
                 to.flush()?;
             }
             is_handshake = false;
+        }
+    }
+
+    fn await_repetition(&self, route: &Route, bytes: usize) {
+        let mut state = self.state.lock();
+        if state.awaits_repetition.take_if(|struck| struck == route && bytes >= BULK_BYTES).is_some() {
+            self.changed.notify_all();
+        }
+        let is_back = |(from, to): &Route| (to, from) == (&route.0, &route.1);
+        let is_held = |state: &mut State| state.awaits_repetition.as_ref().is_some_and(is_back);
+        self.changed.wait_while_for(&mut state, is_held, TRICKLE_INTERVAL);
+    }
+
+    /// An error closes both ends.
+    fn strike(&self, mishap: Mishap, bytes: &[u8], mut to: &Stream, route: &Route) -> io::Result<()> {
+        let ends = BTreeSet::from([&route.0, &route.1]);
+        let calls = |state: &State| {
+            state.connections.iter().filter(|((from, to), _)| BTreeSet::from([from, to]) == ends).count()
+        };
+        let ((early, late), calls_before) = (bytes.split_at(bytes.len() / 2), calls(&self.state.lock()));
+        to.write_all(early).and_then(|()| to.flush())?;
+        match mishap {
+            Mishap::Close => Err(io::ErrorKind::ConnectionReset.into()),
+            Mishap::Stall => Ok(()),
+            Mishap::DeliverLate => {
+                let is_held = |state: &mut State| calls(state) == calls_before && !state.is_dismantled;
+                self.changed.wait_while(&mut self.state.lock(), is_held);
+                to.write_all(late).and_then(|()| to.flush())
+            }
         }
     }
 
