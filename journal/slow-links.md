@@ -26,6 +26,11 @@ slow machine accuses nobody. A machine with k times the bytes is allowed k² tim
   8 s late, and the job took 37 s against 18.4 s without faults. The estimate is now scaled down by the machine's slowdown.
 - *A machine with several workers at fault for broken links always goes whole.* In 5 of the simulator's 10,000 runs the job then never ended, and in the two that
   I traced too few workers were left each time. Once a job has had to take such a machine back, it evicts single workers until it advances.
+- *The same proof is enough on any network.* The test of an evenly lossy network took no checkpoints, so it was the cost of a rollback that kept its
+  machines. With a checkpoint every 2 s, a run of bad luck evicted a machine in 86 of 160 runs of two minutes on the fluid model. The proof now grows
+  with the time for which the other links stall the job. That left 23 runs, all with a fifth of the transfers stalling, and 21 of them on three or four machines.
+- *A restart takes 2 ms a member until one has been timed.* Before the first checkpoint it loads the input again. A link that was slow for 2 s then cost
+  20 s of loading in the model.
 
 **Result.** `bench/bad-network` ran on a host with a load of 60 to 130 on 32 cores, where the job took 18.0 to 20.0 s without faults, so the target was 32 s or more.
 

@@ -17,6 +17,15 @@ fn eight(workers: usize) -> NetworkJob {
     job
 }
 
+/// Frequent checkpoints make a rollback cheap, so that only the evidence decides whether a machine stays.
+fn keeps_all_despite_checkpoints(job: &mut NetworkJob, seconds: u32) -> bool {
+    (0..seconds / 2).all(|_| {
+        let superstep = job.world.status().superstep;
+        job.world.checkpoint(superstep);
+        job.run(2).is_none() && job.world.plan().attempt.0 == 1
+    })
+}
+
 #[test]
 fn a_machine_with_a_slow_link_goes_with_all_its_workers_and_its_spare_is_not_taken() {
     let mut job = NetworkJob::of(World::on_machines(8, 17, spec("out", 16)), vec![HOST; 8]);
@@ -53,6 +62,32 @@ fn a_machine_with_more_bytes_to_move_is_not_slow() {
     let mut job = NetworkJob::new(vec![Host { bytes: 50e3, ..HOST }; 8], 8);
     job.hosts[3].bytes = 2e6;
     assert_eq!(job.run(30), None);
+    assert!(keeps_all_despite_checkpoints(&mut job, 30));
+}
+
+/// Short bursts pass faster than a link can sustain, which the model shows by giving the others faster links.
+#[test]
+fn a_machine_whose_bytes_crowd_its_link_stays_but_one_as_slow_without_that_reason_goes() {
+    for (bytes, stays) in [(4.0 * HOST.bytes, true), (HOST.bytes, false)] {
+        let mut job = eight(8);
+        job.hosts[3] = Host { bytes, bytes_per_second: HOST.bytes_per_second / 4.0, ..HOST };
+        assert_eq!(keeps_all_despite_checkpoints(&mut job, 30), stays);
+    }
+}
+
+/// A store server on a machine takes much of its link while the graph is first saved.
+#[test]
+fn before_the_first_checkpoint_a_slow_machine_stays_until_it_has_cost_as_much_as_loading() {
+    let mut world = World::with_workers(0);
+    world.begins_by_loading = true;
+    let mut job = NetworkJob::of(world.run_on_machines(8, 8, spec("out", 8)), vec![HOST; 8]);
+    job.is_loading = true;
+    assert_eq!(job.run(20), None);
+    job.is_loading = false;
+    assert_eq!(job.run(1), None);
+    job.hosts[3] = SLOW;
+    assert_eq!(job.run(15), None);
+    assert!(job.run(30).is_some());
 }
 
 #[test]
@@ -76,6 +111,7 @@ fn a_link_of_half_the_speed_is_tolerated_even_in_a_job_that_only_exchanges() {
     let mut job = eight(8);
     job.hosts[3].bytes_per_second = HOST.bytes_per_second / 2.4;
     assert_eq!(job.run(60), None);
+    assert!(keeps_all_despite_checkpoints(&mut job, 30));
 }
 
 #[test]
@@ -83,6 +119,7 @@ fn nobody_is_evicted_from_an_evenly_lossy_network() {
     for (machines, bytes, stall_chance) in [(8, 500e3, 0.2), (8, 1e3, 0.02), (4, 1e3, 0.02), (3, 1e3, 0.02)] {
         let mut job = NetworkJob::new(vec![Host { stall_chance, bytes, ..HOST }; machines], machines);
         assert_eq!(job.run(120), None, "on {machines} machines");
+        assert!(keeps_all_despite_checkpoints(&mut job, 120), "on {machines} machines");
     }
 }
 

@@ -11,7 +11,7 @@ use lockstep_control::coordinator::{self, Coordinator};
 use lockstep_control::io::{Answer, Operation, OperationId};
 use lockstep_control::worker::{self, Worker};
 use lockstep_control::{ConnectionId, Tick};
-use lockstep_protocol::{Build, FromCoordinator, Reply, Request, ToCoordinator};
+use lockstep_protocol::{Build, FromCoordinator, Phase, Reply, Request, ToCoordinator};
 
 pub use self::network::{HOST, Host, NetworkJob};
 pub use self::process::Executor;
@@ -31,6 +31,8 @@ pub struct World {
     pub coordinators: Vec<Process<Coordinator>>,
     pub workers: Vec<Process<Worker>>,
     pub executors: BTreeMap<usize, Executor>,
+    /// Unless this is set, members compute as soon as their attempt begins.
+    pub begins_by_loading: bool,
     /// The reason of each coordinator that has given up.
     pub exits: BTreeMap<usize, String>,
     /// Coordinators that workers cannot reach, and ones that cannot reach any store.
@@ -254,7 +256,10 @@ impl World {
             worker::Action::StartExecutor(id) => {
                 assert!(self.executors.insert(index, Executor::new(id)).is_none(), "one executor at a time");
             }
-            worker::Action::Instruct(_, message) => self.executor(index).hear(message),
+            worker::Action::Instruct(_, message) => {
+                let first_phase = if self.begins_by_loading { Phase::Loading } else { Phase::Running };
+                self.executor(index).hear(message, first_phase);
+            }
             worker::Action::KillExecutor(_) => drop(self.executors.remove(&index)),
             worker::Action::Leave => self.kill_worker(index),
         }

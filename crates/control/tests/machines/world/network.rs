@@ -46,7 +46,11 @@ pub struct NetworkJob {
 impl World {
     /// Worker `i` is on machine `i % machines`.
     pub fn on_machines(machines: usize, workers: usize, spec: JobSpec) -> World {
-        let mut world = World::with_workers(0);
+        World::with_workers(0).run_on_machines(machines, workers, spec)
+    }
+
+    pub fn run_on_machines(self, machines: usize, workers: usize, spec: JobSpec) -> World {
+        let mut world = self;
         for worker in 0..workers {
             world.add_worker_with(|config| {
                 (config.name, config.machine) = (format!("w{worker:02}"), format!("m{}", worker % machines));

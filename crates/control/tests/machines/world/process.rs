@@ -45,18 +45,14 @@ impl Executor {
     }
 
     /// It loads in no time, and then stays in the superstep that it restored.
-    pub fn hear(&mut self, message: ToExecutor) {
+    pub fn hear(&mut self, message: ToExecutor, first_phase: Phase) {
         match message {
             ToExecutor::Setup(setup, _) => self.setup = Some(setup),
             ToExecutor::Begin(plan, rank) => {
                 assert!(plan.attempt > self.progress.attempt, "an attempt is begun once");
                 let superstep = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
-                self.progress = Progress {
-                    attempt: plan.attempt,
-                    phase: Phase::Running,
-                    superstep,
-                    ..Progress::default()
-                };
+                self.progress =
+                    Progress { attempt: plan.attempt, phase: first_phase, superstep, ..Progress::default() };
                 (self.plan, self.rank) = (Some(plan), rank);
             }
             ToExecutor::Orders(orders) => self.orders = orders,

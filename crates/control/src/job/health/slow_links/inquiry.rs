@@ -35,6 +35,10 @@ const MACHINES_FOR_EACH_OUTLIER: usize = 10;
 const LEAST_WINDOWS: usize = 4;
 const LEAST_ACCUSATIONS: usize = 16;
 
+/// Where the other links stall the job too, some machine has a run of bad luck sooner or later. So the proof must be
+/// longer by the factor by which they have stalled it for more than this share of the time.
+const HARMLESS_SHARE: f64 = 0.04;
+
 /// The span must also have lasted for this many of the job's usual supersteps.
 const LEAST_SUPERSTEPS: u32 = 4;
 
@@ -103,18 +107,20 @@ impl Inquiry {
                 *totals.entry((excess.witness, excess.subject)).or_default() += excess.notable_seconds();
             }
             added = length;
-            judge(&windows[..length], &totals, &peers)
+            judge(windows, length, &totals, &peers)
         };
         std::iter::successors(Some(1), longer).filter_map(judge).collect()
     }
 }
 
-/// `totals` has the span's excess seconds by witness and subject.
+/// Judges the span of the first `length` windows. `totals` has its excess seconds by witness and subject.
 fn judge(
-    span: &[Window],
+    history: &[Window],
+    length: usize,
     totals: &BTreeMap<(Machine, Machine), f64>,
     peers: &BTreeMap<Machine, usize>,
 ) -> Option<Finding> {
+    let span = &history[..length];
     let seconds: f64 = span.iter().map(|window| window.seconds).sum();
     let accused = accusations(totals, peers, seconds);
     let witnesses = *accused.values().max()?;
@@ -140,7 +146,10 @@ fn judge(
     let usual = span.last()?.circumstances.usual;
     let is_long_enough = seconds >= (usual.unwrap_or_default() * LEAST_SUPERSTEPS).as_secs_f64();
     let proof = LEAST_WINDOWS.max(LEAST_ACCUSATIONS.div_ceil(witnesses));
-    let strength = if is_long_enough { windows.iter().max()? / proof } else { 0 };
+    let stalled: f64 = history.iter().map(|window| window.delays(is_accused, outliers, TOLERANCE).1).sum();
+    let stalled_share = stalled / history.iter().map(|window| window.seconds).sum::<f64>();
+    let proof = proof as f64 * (stalled_share / HARMLESS_SHARE).max(1.0);
+    let strength = if is_long_enough { *windows.iter().max()? as f64 / proof } else { 0.0 };
 
     let lost: f64 = span.iter().map(|window| window.delays(is_accused, outliers, 1.0).0).sum();
     let supersteps: u64 = span.iter().map(|window| window.supersteps).sum();

@@ -40,6 +40,8 @@ pub(super) struct SlowLinks {
     inquiry: Inquiry,
     /// These are as of the latest window, with the shortest span first.
     findings: Vec<Finding>,
+    /// The seconds that slow machines have added to this attempt's loading.
+    lost_while_loading: f64,
     /// This counts machines, and is the only field that outlasts an attempt.
     evicted: usize,
 }
@@ -71,6 +73,10 @@ impl SlowLinks {
             usual: pace.usual(),
         };
         self.findings = self.inquiry.hear(&testimony, circumstances);
+        if circumstances.superstep.is_none() {
+            let losses = self.findings.iter().map(|finding| finding.loss.total);
+            self.lost_while_loading = losses.fold(self.lost_while_loading, f64::max);
+        }
     }
 
     pub fn congestion(&self, attempt: &LiveAttempt) -> Option<Congestion> {
@@ -95,6 +101,11 @@ impl SlowLinks {
                 // The next attempt would have to do again all that this one has done.
                 let lost = Duration::from_secs_f64(finding.loss.total);
                 rollback.last_took = Some((now - attempt.known_since()).saturating_sub(lost));
+            } else if prospects.record.newest_checkpoint().is_none() {
+                // It would have to load the input again. Saving the graph may be what makes the link slow for now.
+                let loading = pace.computing_since().map(|since| since - attempt.known_since());
+                let lost = Duration::from_secs_f64(self.lost_while_loading);
+                rollback.last_took = loading.map(|took| took.saturating_sub(lost));
             } else {
                 // The last restart went over the same bad link, and the next will not.
                 let share = 1.0 - finding.loss.delay / finding.loss.pace;
