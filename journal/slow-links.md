@@ -31,6 +31,8 @@ slow machine accuses nobody. A machine with k times the bytes is allowed k² tim
   with the time for which the other links stall the job. That left 23 runs, all with a fifth of the transfers stalling, and 21 of them on three or four machines.
 - *A restart takes 2 ms a member until one has been timed.* Before the first checkpoint it loads the input again. A link that was slow for 2 s then cost
   20 s of loading in the model.
+- *A window's typical speed is that of the paths which carried bytes in it.* When supersteps were much longer than a window, only the slow machine's paths
+  did, and it was compared with itself. Idle paths now count as fast, so that their speed over the whole attempt is used.
 
 **Result.** `bench/bad-network` ran on a host with a load of 60 to 130 on 32 cores, where the job took 18.0 to 20.0 s without faults, so the target was 32 s or more.
 

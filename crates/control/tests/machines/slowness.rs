@@ -37,6 +37,16 @@ fn a_machine_with_a_slow_link_goes_with_all_its_workers_and_its_spare_is_not_tak
 }
 
 #[test]
+fn a_slow_link_is_found_when_its_peers_stand_idle_for_most_of_each_superstep() {
+    let mut job = NetworkJob::new(vec![Host { bytes: 5e6, ..HOST }; 8], 8);
+    assert_eq!(job.run(4), None);
+    job.hosts[3].bytes_per_second = SLOW.bytes_per_second;
+    assert!(job.run(20).is_some());
+    job.run(1);
+    assert_eq!(job.machines(), [0, 1, 2, 4, 5, 6, 7]);
+}
+
+#[test]
 fn two_lossy_machines_go_together_though_a_superstep_takes_seconds() {
     let mut job = eight(8);
     (job.hosts[2], job.hosts[5]) = (LOSSY, LOSSY);

@@ -67,7 +67,9 @@ impl Testimony {
     /// peers may have nothing to send while they wait, so `background` gives their speed over a longer time.
     pub fn excesses(&self, background: &Testimony) -> Vec<Excess> {
         let seconds_per_byte = |flow: &Flow| (flow.bytes > 0.0).then(|| flow.seconds / flow.bytes);
-        let [cost, background_cost] = [self, background].map(|it| it.medians_by_witness(seconds_per_byte));
+        // Idle peers count as fast, or a slow machine that alone still has traffic would be compared with itself.
+        let cost = self.medians_by_witness(|flow| seconds_per_byte(flow).or(Some(0.0)));
+        let background_cost = background.medians_by_witness(seconds_per_byte);
         let time = self.medians_by_witness(|flow| Some(flow.seconds));
         let loads = background.loads();
         let mut excesses = BTreeMap::new();
