@@ -32,7 +32,9 @@ slow machine accuses nobody. A machine with k times the bytes is allowed k² tim
 - *A restart takes 2 ms a member until one has been timed.* Before the first checkpoint it loads the input again. A link that was slow for 2 s then cost
   20 s of loading in the model.
 - *A window's typical speed is that of the paths which carried bytes in it.* When supersteps were much longer than a window, only the slow machine's paths
-  did, and it was compared with itself. Idle paths now count as fast, so that their speed over the whole attempt is used.
+  did, and it was compared with itself. Idle paths now count as fast, so that their speed in earlier windows is used.
+- *A machine's share of the bytes is taken over the whole attempt.* One whose share rose fourfold was then evicted for it. Older traffic now counts half as
+  much with each superstep.
 
 **Result.** `bench/bad-network` ran on a host with a load of 60 to 130 on 32 cores, where the job took 18.0 to 20.0 s without faults, so the target was 32 s or more.
 

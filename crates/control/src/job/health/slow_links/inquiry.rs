@@ -15,6 +15,9 @@ use crate::job::health::cost::Loss;
 const MOST_WINDOWS: usize = 512;
 const MOST_EXCESSES_IN_A_WINDOW: usize = 512;
 
+/// However many supersteps end in a window, the background keeps some of it.
+const MOST_HALVINGS: u64 = 4;
+
 /// A witness accuses a machine whose excess is this many times that of its median peer.
 const CONTRAST: f64 = 3.0;
 
@@ -72,7 +75,8 @@ pub(super) struct Finding {
 
 #[derive(Default)]
 pub(super) struct Inquiry {
-    /// All testimony since the attempt began to load, or to compute.
+    /// All testimony since the attempt began to load, or to compute. Its weight halves with each superstep, since
+    /// the machine with the most bytes to move may change from one to the next.
     background: Testimony,
     /// The newest comes first.
     windows: VecDeque<Window>,
@@ -85,11 +89,12 @@ impl Inquiry {
         if before.is_none() && circumstances.superstep.is_some() {
             self.background = Testimony::default();
         }
-        self.background.extend(testimony);
-        let mut excesses = testimony.excesses(&self.background);
-        excesses.truncate(MOST_EXCESSES_IN_A_WINDOW);
         let supersteps =
             circumstances.superstep.zip(before).map_or(0, |(now, then)| now.saturating_sub(then));
+        self.background.extend(testimony);
+        let mut excesses = testimony.excesses(&self.background);
+        self.background.scale(0.5f64.powi(supersteps.min(MOST_HALVINGS) as i32));
+        excesses.truncate(MOST_EXCESSES_IN_A_WINDOW);
         self.windows.truncate(MOST_WINDOWS - 1);
         self.windows.push_front(Window { seconds: testimony.seconds, supersteps, circumstances, excesses });
 

@@ -61,6 +61,13 @@ impl Testimony {
         }
     }
 
+    pub fn scale(&mut self, factor: f64) {
+        self.seconds *= factor;
+        for flow in self.flows.values_mut() {
+            (flow.bytes, flow.seconds) = (flow.bytes * factor, flow.seconds * factor);
+        }
+    }
+
     /// Gives the largest first.
     ///
     /// Each witness compares a machine with its other peers, so a witness that is slow itself accuses nobody. Those
