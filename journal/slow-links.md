@@ -28,7 +28,7 @@ slow machine accuses nobody. A machine with k times the bytes is allowed k² tim
   I traced too few workers were left each time. Once a job has had to take such a machine back, it evicts single workers until it advances.
 - *The same proof is enough on any network.* The test of an evenly lossy network took no checkpoints, so it was the cost of a rollback that kept its
   machines. With a checkpoint every 2 s, a run of bad luck evicted a machine in 86 of 160 runs of two minutes on the fluid model. The proof now grows
-  with the time for which the other links stall the job. That left 23 runs, all with a fifth of the transfers stalling, and 21 of them on three or four machines.
+  with the time for which the other links stall the job. With the two changes below that left 17 runs, all with a fifth of the transfers stalling, and 16 of them on three or four machines.
 - *A restart takes 2 ms a member until one has been timed.* Before the first checkpoint it loads the input again. A link that was slow for 2 s then cost
   20 s of loading in the model.
 - *A window's typical speed is that of the paths which carried bytes in it.* When supersteps were much longer than a window, only the slow machine's paths
