@@ -12,3 +12,4 @@ mod regions;
 mod relays;
 mod settling;
 mod sleepers;
+mod slow_links;

@@ -62,6 +62,8 @@ pub struct Network {
 #[derive(Default)]
 struct State {
     blocked: Vec<Route>,
+    /// The bytes a second that each connection on a route may carry.
+    throttles: BTreeMap<Route, usize>,
     /// The control connections that have stalled, each with the name of the end that is no longer heard.
     stalled: Vec<(String, Arc<[Stream; 2]>)>,
     /// By callee, with how many more handshakes it is to strike.
@@ -114,6 +116,11 @@ impl Network {
             let index = state.blocked.iter().position(|route| *route == (from.into(), to.into()));
             state.blocked.swap_remove(index.expect("the route is blocked"));
         });
+    }
+
+    /// Slows each connection down in one direction.
+    pub fn throttle(&self, from: &str, to: &str, bytes_per_second: usize) {
+        self.state.lock().throttles.insert((from.into(), to.into()), bytes_per_second);
     }
 
     /// Strikes the next `count` calls to a process. Before a handshake nobody knows who calls.
@@ -292,6 +299,7 @@ impl Network {
             let mut waiting = &buffer[..bytes];
             while !waiting.is_empty() {
                 let allowed = if gated && !is_handshake { self.await_gate(&mut used_tick) } else { bytes };
+                let allowed = allowed.min(self.await_throttle(route));
                 self.await_passage(route, to);
                 to.write_all(waiting.split_off(..allowed.min(waiting.len())).unwrap())?;
                 to.flush()?;
@@ -353,6 +361,14 @@ impl Network {
         let is_held = |state: &mut State| !state.is_dismantled && state.stalled.iter().any(is_stalled);
         self.changed.wait_while(&mut self.state.lock(), is_held);
         self.await_route(route);
+    }
+
+    /// Gives how many bytes may pass.
+    fn await_throttle(&self, route: &Route) -> usize {
+        const TURNS_PER_SECOND: u32 = 20;
+        let Some(&bytes_per_second) = self.state.lock().throttles.get(route) else { return usize::MAX };
+        thread::sleep(Duration::from_secs(1) / TURNS_PER_SECOND);
+        bytes_per_second / TURNS_PER_SECOND as usize
     }
 
     /// Gives how many bytes may pass.

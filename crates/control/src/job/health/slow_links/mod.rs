@@ -1,0 +1,163 @@
+//! Finds machines whose network link is so slow or lossy that the job is better off without their workers.
+//!
+//! Members report the bytes and the time in transit on each of their links. The coordinator cuts these counters into
+//! windows of time rather than of supersteps, since a lossy link can make one superstep take minutes, and loading has
+//! none. The `testimony` of a window shows which traffic took longer than it should have, and the `inquiry` finds the
+//! machines that explain this.
+
+mod inquiry;
+mod testimony;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{LinkUse, Rank, Transit};
+
+use self::inquiry::{Circumstances, Finding, Inquiry};
+use self::testimony::{Machine, Path, Testimony};
+use super::Verdict;
+use super::cost::{Rollback, are_few};
+use crate::Tick;
+use crate::job::LiveAttempt;
+use crate::job::pace::Pace;
+use crate::job::staffing::Prospects;
+use crate::job::status::Congestion;
+use crate::periods::report_gap;
+
+const WINDOW: Duration = Duration::from_millis(500);
+
+/// Users are told of a path that has traffic in transit for this share of a window.
+const BUSY_SHARE: f64 = 0.5;
+
+#[derive(Default)]
+pub(super) struct SlowLinks {
+    window_began: Option<Tick>,
+    /// When the members were last looked at, and for how many seconds of the window the mean one has been blocked.
+    blocked: (Tick, f64),
+    /// The counters of each link when the window began, by the member that reports them and its peer.
+    counters: BTreeMap<(Rank, Rank), LinkUse>,
+    busiest: Option<Path>,
+    inquiry: Inquiry,
+    /// These are as of the latest window, with the shortest span first.
+    findings: Vec<Finding>,
+    /// The seconds that slow machines have added to this attempt's loading.
+    lost_while_loading: f64,
+    /// This counts machines, and is the only field that outlasts an attempt.
+    evicted: usize,
+}
+
+impl SlowLinks {
+    pub fn begin_attempt(&mut self) {
+        *self = SlowLinks { evicted: self.evicted, ..SlowLinks::default() };
+    }
+
+    pub fn observe(&mut self, now: Tick, attempt: &LiveAttempt, pace: &Pace) {
+        let blocked = attempt.ranks().filter(|&rank| attempt.wait(rank).is_some()).count();
+        let (looked_at, blocked_seconds) = self.blocked;
+        let share = blocked as f64 / attempt.seats().len() as f64;
+        self.blocked = (now, blocked_seconds + (now - looked_at).as_secs_f64() * share);
+        let length = self.window_began.map(|began| now - began);
+        if length.is_some_and(|length| length < WINDOW.max(2 * report_gap(attempt.seats().len() as u32))) {
+            return;
+        }
+        self.window_began = Some(now);
+        let blocked_seconds = std::mem::take(&mut self.blocked.1);
+        let testimony = self.take_testimony(attempt, length.unwrap_or_default());
+        if length.is_none() {
+            return;
+        }
+        self.busiest = testimony.busiest().filter(|&(_, share)| share >= BUSY_SHARE).map(|(path, _)| path);
+        let circumstances = Circumstances {
+            blocked_share: blocked_seconds / testimony.seconds,
+            superstep: attempt.furthest().map(|progress| progress.superstep),
+            usual: pace.usual(),
+        };
+        self.findings = self.inquiry.hear(&testimony, circumstances);
+        if circumstances.superstep.is_none() {
+            let losses = self.findings.iter().map(|finding| finding.loss.total);
+            self.lost_while_loading = losses.fold(self.lost_while_loading, f64::max);
+        }
+    }
+
+    pub fn congestion(&self, attempt: &LiveAttempt) -> Option<Congestion> {
+        let name = |machine| machine_name(attempt, machine).to_owned();
+        match self.findings.last() {
+            Some(finding) => Some(Congestion::At(finding.machines.iter().copied().map(name).collect())),
+            None => self.busiest.map(|path| Congestion::Between([path.witness, path.subject].map(name))),
+        }
+    }
+
+    pub fn examine(
+        &mut self,
+        now: Tick,
+        prospects: &Prospects,
+        pace: &Pace,
+        caution: u32,
+    ) -> Option<Verdict> {
+        let (attempt, machines) = (prospects.attempt, prospects.attempt.machines());
+        let is_worth = |finding: &Finding| {
+            let mut rollback = Rollback::of(prospects, pace);
+            if pace.usual().is_none() || attempt.furthest().is_none() {
+                // The next attempt would have to do again all that this one has done.
+                let lost = Duration::from_secs_f64(finding.loss.total);
+                rollback.last_took = Some((now - attempt.known_since()).saturating_sub(lost));
+            } else if prospects.record.newest_checkpoint().is_none() {
+                // It would have to load the input again. Saving the graph may be what makes the link slow for now.
+                let loading = pace.computing_since().map(|since| since - attempt.known_since());
+                let lost = Duration::from_secs_f64(self.lost_while_loading);
+                rollback.last_took = loading.map(|took| took.saturating_sub(lost));
+            } else {
+                // The last restart went over the same bad link, and the next will not.
+                let share = 1.0 - finding.loss.delay / finding.loss.pace;
+                rollback.last_took = rollback.last_took.map(|took| took.mul_f64(share.max(0.0)));
+            }
+            finding.loss.is_worth(&rollback, caution)
+        };
+        let is_few =
+            |finding: &Finding| are_few(self.evicted + finding.machines.len(), attempt.machine_count());
+        let proven = self.findings.iter().filter(|it| it.strength >= caution && is_few(it) && is_worth(it));
+        // The one with the most machines may save a second rollback.
+        let finding = proven.rev().max_by_key(|finding| finding.machines.len())?;
+        let names = Vec::from_iter(finding.machines.iter().map(|&machine| machine_name(attempt, machine)));
+        if !prospects.can_do_without(|worker| names.contains(&&*worker.machine)) {
+            return None;
+        }
+        self.evicted += names.len();
+        let eviction = |rank| {
+            let machine = &attempt.worker(rank).machine;
+            (rank, format!("is on machine {machine}, whose network link is slow or lossy"))
+        };
+        let ranks = attempt.ranks().filter(|rank| finding.machines.contains(&machines[rank.index()]));
+        let pace = attempt.furthest().map(|_| finding.pace);
+        Some(Verdict { evictions: ranks.map(eviction).collect(), bars_machines: true, pace })
+    }
+
+    /// Gives the traffic that members have reported since the last call.
+    fn take_testimony(&mut self, attempt: &LiveAttempt, length: Duration) -> Testimony {
+        let mut testimony = Testimony { seconds: length.as_secs_f64(), ..Testimony::default() };
+        let machines = attempt.machines();
+        for (rank, work) in attempt.reports() {
+            let witness = machines[rank.index()];
+            for link in &work.progress.links {
+                let Some(&subject) = machines.get(link.peer.index()).filter(|&&it| it != witness) else {
+                    continue;
+                };
+                let before = self.counters.insert((rank, link.peer), *link);
+                let before = before.map_or([Transit::default(); 2], |it| [it.to_peer, it.from_peer]);
+                for (is_outbound, now, before) in
+                    [(true, link.to_peer, before[0]), (false, link.from_peer, before[1])]
+                {
+                    let flow = testimony.flows.entry(Path { witness, is_outbound, subject }).or_default();
+                    flow.bytes += now.bytes.saturating_sub(before.bytes) as f64;
+                    flow.seconds = flow.seconds.max(now.micros.saturating_sub(before.micros) as f64 / 1e6);
+                }
+            }
+        }
+        testimony
+    }
+}
+
+fn machine_name(attempt: &LiveAttempt, machine: Machine) -> &str {
+    let rank = attempt.machines().iter().position(|&it| it == machine).expect("every machine has a member");
+    &attempt.seats()[rank].worker.machine
+}

@@ -1,0 +1,146 @@
+//! What machines say of their traffic with each other, and how much of its time was more than it should have needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A witness notes traffic that takes this many times as long as it should.
+const NOTABLE_SLOWDOWN: f64 = 1.5;
+
+/// Machines are numbered as in [`lockstep_protocol::AttemptPlan::machines`].
+pub(super) type Machine = u32;
+
+/// The links between two machines in one direction, as one of the two sees them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Path {
+    pub witness: Machine,
+    pub is_outbound: bool,
+    pub subject: Machine,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Flow {
+    pub bytes: f64,
+    /// The time in transit. A path's links run side by side, so this is the time of the one that took longest.
+    pub seconds: f64,
+}
+
+#[derive(Default)]
+pub(super) struct Testimony {
+    pub seconds: f64,
+    pub flows: BTreeMap<Path, Flow>,
+}
+
+/// For how much longer than it should a witness had traffic with a subject in transit, in the worse direction.
+#[derive(Clone, Copy)]
+pub(super) struct Excess {
+    pub witness: Machine,
+    pub subject: Machine,
+    seconds: f64,
+    /// The time that the traffic would have taken with a typical machine.
+    expected_seconds: f64,
+    /// Whether the witness saw any traffic with the subject arrive.
+    pub has_moved: bool,
+}
+
+impl Excess {
+    /// The seconds by which the traffic took longer than with a machine that is `slowdown` times as slow as is typical.
+    pub fn beyond(&self, slowdown: f64) -> f64 {
+        (self.seconds - self.expected_seconds * slowdown).max(0.0)
+    }
+
+    pub fn notable_seconds(&self) -> f64 {
+        self.beyond(NOTABLE_SLOWDOWN)
+    }
+}
+
+impl Testimony {
+    pub fn extend(&mut self, later: &Testimony) {
+        self.seconds += later.seconds;
+        for (&path, flow) in &later.flows {
+            let sum = self.flows.entry(path).or_default();
+            (sum.bytes, sum.seconds) = (sum.bytes + flow.bytes, sum.seconds + flow.seconds);
+        }
+    }
+
+    pub fn scale(&mut self, factor: f64) {
+        self.seconds *= factor;
+        for flow in self.flows.values_mut() {
+            (flow.bytes, flow.seconds) = (flow.bytes * factor, flow.seconds * factor);
+        }
+    }
+
+    /// Gives the largest first.
+    ///
+    /// Each witness compares a machine with its other peers, so a witness that is slow itself accuses nobody. Those
+    /// peers may have nothing to send while they wait, so `background` gives their speed over a longer time.
+    pub fn excesses(&self, background: &Testimony) -> Vec<Excess> {
+        let seconds_per_byte = |flow: &Flow| (flow.bytes > 0.0).then(|| flow.seconds / flow.bytes);
+        // Idle peers count as fast, or a slow machine that alone still has traffic would be compared with itself.
+        let cost = self.medians_by_witness(|flow| seconds_per_byte(flow).or(Some(0.0)));
+        let background_cost = background.medians_by_witness(seconds_per_byte);
+        let time = self.medians_by_witness(|flow| Some(flow.seconds));
+        let loads = background.loads();
+        let mut excesses = BTreeMap::new();
+        for (&Path { witness, is_outbound, subject }, flow) in &self.flows {
+            let own = |medians: &BTreeMap<_, f64>| medians[&(witness, is_outbound)];
+            // A machine with twice the bytes to move also has them share its link with twice as many others.
+            let crowding = loads[&(subject, is_outbound)].max(1.0);
+            let expected = (flow.bytes * own(&cost).max(own(&background_cost)) * crowding).max(own(&time));
+            let new = Excess {
+                witness,
+                subject,
+                seconds: flow.seconds,
+                expected_seconds: expected,
+                has_moved: false,
+            };
+            let excess = excesses.entry((witness, subject)).or_insert(new);
+            let worse = if new.notable_seconds() > excess.notable_seconds() { new } else { *excess };
+            *excess = Excess { has_moved: excess.has_moved || flow.bytes > 0.0, ..worse };
+        }
+        let mut excesses =
+            Vec::from_iter(excesses.into_values().filter(|excess| excess.notable_seconds() > 0.0));
+        excesses.sort_by(|a, b| b.notable_seconds().total_cmp(&a.notable_seconds()));
+        excesses
+    }
+
+    /// How many other machines each has links to.
+    pub fn peers(&self) -> BTreeMap<Machine, usize> {
+        let pairs =
+            self.flows.keys().flat_map(|path| [(path.witness, path.subject), (path.subject, path.witness)]);
+        let mut peers = BTreeMap::new();
+        BTreeSet::from_iter(pairs)
+            .into_iter()
+            .for_each(|(machine, _)| *peers.entry(machine).or_default() += 1);
+        peers
+    }
+
+    /// The path that had traffic in transit for longest, and for what share of the time.
+    pub fn busiest(&self) -> Option<(Path, f64)> {
+        let (path, flow) = self.flows.iter().max_by(|a, b| a.1.seconds.total_cmp(&b.1.seconds))?;
+        Some((*path, flow.seconds / self.seconds))
+    }
+
+    fn medians_by_witness(&self, measure: impl Fn(&Flow) -> Option<f64>) -> BTreeMap<(Machine, bool), f64> {
+        let mut measures: BTreeMap<_, Vec<f64>> = BTreeMap::new();
+        for (path, flow) in &self.flows {
+            measures.entry((path.witness, path.is_outbound)).or_default().extend(measure(flow));
+        }
+        measures.into_iter().map(|(witness, measures)| (witness, median(measures))).collect()
+    }
+
+    /// Each machine's bytes in each direction, as a multiple of the median machine's.
+    fn loads(&self) -> BTreeMap<(Machine, bool), f64> {
+        let mut loads: BTreeMap<_, f64> = BTreeMap::new();
+        for (path, flow) in &self.flows {
+            *loads.entry((path.subject, path.is_outbound)).or_default() += flow.bytes;
+        }
+        let typical = median(loads.values().copied().collect()).max(1.0);
+        loads.values_mut().for_each(|bytes| *bytes /= typical);
+        loads
+    }
+}
+
+/// Of two candidates this gives the lower, and of no values 0.
+pub(super) fn median(mut values: Vec<f64>) -> f64 {
+    let Some(index) = values.len().div_ceil(2).checked_sub(1) else { return 0.0 };
+    *values.select_nth_unstable_by(index, f64::total_cmp).1
+}

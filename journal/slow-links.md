@@ -1,0 +1,53 @@
+# Machines whose link is slow or lossy
+
+**Problem.** With 8 workers at 400 Mbit/s, one link at 60 Mbit/s made a job take 5 times as long and was never noticed, and two
+workers that lost 20% of their packets made it take 8.8 times as long. The rule for stragglers sees only computing, and counts in
+supersteps, of which one can take many seconds on a lossy link.
+
+**The evidence.** Each member reports the bytes and the time in transit on each link. The coordinator adds them up by pairs of machines
+in windows of half a second. A machine is judged only by what the others report, and each of them compares it with its other peers, so a
+slow machine accuses nobody. A machine with k times the bytes is allowed k² times as long, since its bytes also queue behind each other.
+
+**What failed.**
+
+- *Over two thirds of the peers must find the machine three times as slow, from the first window of an episode on.* This passed a fluid model
+  of the network, and found the real link at 60 Mbit/s. On real TCP with 20% loss it evicted nobody in 50 s. I had guessed that loss slows
+  every connection. In fact most got through a superstep in one to three times the usual time, while one or two stalled for seconds, and
+  they were different ones each time. So excess time is now summed for each witness over spans of several lengths.
+- *A witness notes only traffic that takes over twice as long.* That hid most of the evidence: 2.5 s after the fault the two lossy machines had
+  from one to five of seven witnesses. A witness now notes 1.5 times. The factor of two by which sound machines differ is applied to the time
+  that the job waits instead.
+- *Windows in which nothing arrives do not count*, so that a paused machine stays. One stalled connection then delayed a verdict by 4.5 s.
+  A window is now left out only if the machine is silent to most of its peers.
+- *Whether the members are blocked is looked at once a window.* Supersteps of exactly one window's length then hid a slow link for good.
+- *Small frames are overdue if no byte is acknowledged for a while.* A link that trickled at 1,000 bytes a second was then never measured. All of
+  the bytes must now be acknowledged.
+- *The next restart costs as much as the last.* With one lossy machine left the restart took 4.8 s, and without it 0.14 s. The second eviction came
+  8 s late, and the job took 37 s against 18.4 s without faults. The estimate is now scaled down by the machine's slowdown.
+- *A machine with several workers at fault for broken links always goes whole.* In 5 of the simulator's 10,000 runs the job then never ended, and in the two that
+  I traced too few workers were left each time. Once a job has had to take such a machine back, it evicts single workers until it advances.
+- *The same proof is enough on any network.* The test of an evenly lossy network took no checkpoints, so it was the cost of a rollback that kept its
+  machines. With a checkpoint every 2 s, a run of bad luck evicted a machine in 86 of 160 runs of two minutes on the fluid model. The proof now grows
+  with the time for which the other links stall the job. With the two changes below that left 17 runs, all with a fifth of the transfers stalling, and 16 of them on three or four machines.
+- *A restart takes 2 ms a member until one has been timed.* Before the first checkpoint it loads the input again. A link that was slow for 2 s then cost
+  20 s of loading in the model.
+- *A window's typical speed is that of the paths which carried bytes in it.* When supersteps were much longer than a window, only the slow machine's paths
+  did, and it was compared with itself. Idle paths now count as fast, so that their speed in earlier windows is used.
+- *A machine's share of the bytes is taken over the whole attempt.* One whose share rose fourfold was then evicted for it. Older traffic now counts half as
+  much with each superstep.
+
+**Result.** `bench/bad-network` ran on a host with a load of 60 to 130 on 32 cores, where the job took 18.0 to 20.0 s without faults, so the target was 32 s or more.
+
+| Fault | Seconds | Evicted |
+|---|---|---|
+| Two workers lose 20% | 25.3, 26.6, 26.8, 30.1; 28.7 if from the start of loading | Those two, together |
+| One link at 60 Mbit/s | 22.8, 27.6; 25.4 if from the start of loading | That one |
+| All links lose 2% | 22.0, 24.5 | Nobody |
+
+**Backing off.** An eviction for slowness has helped if supersteps then take at most 80% of the time, and one for broken links if the job runs
+undisturbed for 12 failure timeouts. Until then it doubles the evidence that the next needs. For slowness the first doubling is skipped, because the worse of
+two lossy machines often hides the other. For broken links the evidence is attempts without progress, so a job that advances between
+breaks keeps its workers; a machine that most peers cannot reach still goes at once.
+
+**What is left.** Of two machines, neither can be blamed. Evidence is not carried from one attempt to the next, and the time that it takes to
+make connections is not measured, so two lossy machines sometimes cost two rollbacks.
