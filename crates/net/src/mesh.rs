@@ -21,7 +21,7 @@ use crate::round::{Receive, RelayingReceive};
 use crate::transport::{LEAST_BUFFER_BYTES, Peer, Summary, Transport};
 use crate::{Error, Interrupt, Leg, Round, Routes, Timers, connect};
 
-/// The background thread polls this often while bulk data is moving.
+/// The background thread polls this often while bulk data is moving between machines.
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
 const MOST_BUFFER_BYTES: u64 = 32 << 20;
 
@@ -183,7 +183,7 @@ impl Mesh {
 
     /// Returns whether bulk data for or from another machine is waiting on the network right now.
     pub fn is_congested(&self) -> bool {
-        self.0.transport.remote_peers().any(|peer| peer.summary.is_busy.load(Ordering::Relaxed))
+        self.0.transport.is_congested()
     }
 
     /// Lets the mesh's buffers grow by up to `spare_bytes` in all, instead of what was lent before, and returns how
@@ -310,7 +310,7 @@ impl Shared {
         self.changed.notify_all();
     }
 
-    /// A thread calls this after it has queued bulk data, which it may leave behind in order to compute.
+    /// A thread calls this after it has queued bulk data for another machine, and may then go on to compute.
     pub fn hurry_background(&self) {
         if self.is_background_idle.swap(false, Ordering::Relaxed) {
             self.wake_background();
@@ -322,24 +322,29 @@ impl Shared {
     }
 
     /// This thread polls by the clock instead of waiting on the sockets, because otherwise every small frame would wake
-    /// it as well as the thread that wants the frame. Its pause is an eighth of the time since bulk data last moved.
+    /// it as well as the thread that wants the frame. Its pause is an eighth of the time since bulk data last
+    /// moved between machines. Data within a machine does not shorten the pause: copying it takes the same cores as
+    /// computing, so nothing is gained by doing both at once, and the frames would leave the cache before their use.
     fn run_in_background(self: &Arc<Self>) {
         let longest_pause = self.timers().reply_delay();
+        let pause_after = |busy_at: Option<Instant>| {
+            busy_at.map_or(longest_pause, |at| (at.elapsed() / 8).max(BUSY_PAUSE).min(longest_pause))
+        };
         let (mut busy_at, mut ticked_at) = (None, Instant::now());
         while self.is_wanted() {
-            let is_busy = || self.transport.peers.iter().any(|it| it.summary.is_busy.load(Ordering::Relaxed));
-            let was_busy = is_busy();
-            self.transport.poll_unless_polled();
-            if was_busy || is_busy() {
+            let was_busy = self.transport.is_congested();
+            let since_poll = self.transport.poll_if_overdue(pause_after(busy_at));
+            if was_busy || self.transport.is_congested() {
                 busy_at = Some(Instant::now());
             }
             if ticked_at.elapsed() >= longest_pause {
                 ticked_at = Instant::now();
                 self.transport.tick(|index| connect::redial(self, index));
             }
-            let pause = busy_at.map_or(longest_pause, |at| (at.elapsed() / 8).max(BUSY_PAUSE));
+            let pause = pause_after(busy_at);
             self.is_background_idle.store(pause > 2 * BUSY_PAUSE, Ordering::Relaxed);
-            thread::park_timeout(pause.min(longest_pause.saturating_sub(ticked_at.elapsed())));
+            let until_tick = longest_pause.saturating_sub(ticked_at.elapsed());
+            thread::park_timeout(pause.saturating_sub(since_poll).min(until_tick));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Runs a member's links over sockets, and decides when a connection should be replaced.
 //!
 //! A thread that waits for frames does the reading itself, in [`Transport::poll`], so a barrier costs no hand-over
-//! between threads. While every thread computes, the mesh's background thread calls [`Transport::poll_unless_polled`].
+//! between threads. While every thread computes, the mesh's background thread calls [`Transport::poll_if_overdue`].
 //! Neither calls back into the engine, so a program or a disk that is slow never makes this member look silent.
 
 mod clock;
@@ -57,7 +57,7 @@ pub(crate) struct Transport {
 
 pub(crate) struct Peer {
     pub rank: Rank,
-    is_remote: bool,
+    pub is_remote: bool,
     /// The member sets this while it would take a frame from this peer.
     pub is_read: AtomicBool,
     /// A copy of what others need to know of the state, which they can read without the lock.
@@ -236,6 +236,17 @@ impl Transport {
         }
     }
 
+    /// Polls only if no thread has done so for a whole `period`, because frames are best read by the thread that will
+    /// use them, into its cache and its allocator's arena. Returns how much of the period has passed since the last poll.
+    pub fn poll_if_overdue(&self, period: Duration) -> Duration {
+        let since_poll = self.clock.now().saturating_sub(self.clock.polled_at());
+        if since_poll < period {
+            return since_poll;
+        }
+        self.poll_unless_polled();
+        Duration::ZERO
+    }
+
     /// Also returns whether any connection was ready.
     fn poll_with(&self, poller: &mut Poller, timeout: Duration) -> (Duration, bool) {
         let (wanting, mut events) = (&mut poller.wanting, Vec::<Event>::with_capacity(self.peers.len() + 1));
@@ -303,7 +314,11 @@ impl Transport {
         self.with_state(index, |state, _| state.is_in_doubt(self.clock.polled_at())).unwrap_or(true)
     }
 
-    pub fn remote_peers(&self) -> impl Iterator<Item = &Peer> {
+    pub fn is_congested(&self) -> bool {
+        self.remote_peers().any(|peer| peer.summary.is_busy.load(Relaxed))
+    }
+
+    fn remote_peers(&self) -> impl Iterator<Item = &Peer> {
         self.peers.iter().filter(|peer| peer.is_remote)
     }
 
