@@ -13,6 +13,39 @@ pub struct CheckupSpec {
     pub exchange_bytes: Vec<u64>,
     /// Of the barrier and of each exchange. `None` is as many as fit a few seconds.
     pub rounds: Option<u32>,
+    /// The coordinator ends the checkup this long after its submission, whether it is queued or running.
+    pub time_limit: Duration,
+}
+
+/// One of the things that the members of a checkup do together.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum CheckupStep {
+    Links,
+    Barrier,
+    Exchange { bytes: u64 },
+    Store,
+}
+
+impl CheckupStep {
+    /// Gives the steps in the order in which they are taken. The store is timed last, since it may stay busy
+    /// with what was written for a good while.
+    pub fn all(exchange_bytes: &[u64]) -> Vec<CheckupStep> {
+        let exchanges = exchange_bytes.iter().map(|&bytes| CheckupStep::Exchange { bytes });
+        [CheckupStep::Links, CheckupStep::Barrier]
+            .into_iter()
+            .chain(exchanges)
+            .chain([CheckupStep::Store])
+            .collect()
+    }
+}
+
+/// How far a checkup has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CheckupPosition {
+    /// How many of [`CheckupStep::all`] are finished.
+    pub steps_done: u32,
+    /// The timed round of the next step that is under way, counted from 1. It is 0 during the warm-up.
+    pub round: u32,
 }
 
 /// What one member has found so far.
@@ -24,6 +57,8 @@ pub struct Findings {
     pub unlinked: Vec<Rank>,
     /// The neighbours whose test frame it is waiting for.
     pub unheard: Vec<Rank>,
+    /// Only the first member reports its position.
+    pub position: CheckupPosition,
     /// All members agree on these, so only the first reports them.
     pub measurements: Option<Measurements>,
 }
@@ -31,6 +66,11 @@ pub struct Findings {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CheckupStatus {
     pub problems: Vec<Problem>,
+    pub position: CheckupPosition,
+    /// The names of the workers that hold the others up at the moment.
+    pub waiting_for: Vec<String>,
+    /// Whether the checkup was ended by its time limit.
+    pub is_out_of_time: bool,
     /// `None` unless every link has carried data.
     pub measurements: Option<Measurements>,
 }
@@ -43,7 +83,8 @@ pub struct Problem {
     pub text: String,
 }
 
-/// A checkup that is cut short leaves the later ones out.
+/// A checkup that is cut short leaves the later steps out. Of the step that it was in, it has the timed rounds
+/// that were finished, or the warm-up's if none was.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Measurements {
     pub workers: u32,

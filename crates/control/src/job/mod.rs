@@ -233,6 +233,9 @@ impl Job {
     }
 
     fn step_queued(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
+        if let Some(reason) = health::enforce_time_limit(&self.io, record, &mut self.meter) {
+            return vec![failure(reason)];
+        }
         let start = || Preparation::start(&self.io, context.config, record, &self.output);
         match self.preparation.get_or_insert_with(start).admit(record, context) {
             Admission::Start(start, roster) => {

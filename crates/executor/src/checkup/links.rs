@@ -3,22 +3,18 @@
 //! Rounds follow each other without a gap, as supersteps do. A round's time is the mean of what it took on
 //! each member: the greatest would count one member's lateness in this round, and its peers' in the next.
 
-use std::ops::Add;
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, Result, parallel_map};
-use lockstep_net::Mesh;
-use lockstep_protocol::{ExchangeTimes, Rank, Times};
+use lockstep_protocol::{Rank, Times};
 
 use super::watchdog::Watchdog;
-use super::{noise, note};
+use super::{noise, note, note_if_first};
 use crate::member::Assignment;
 
 /// More than a packet on any network, to find a path that loses only large ones.
 const TEST_FRAME_BYTES: usize = 64 << 10;
 const FRAME_BYTES: u64 = 256 << 10;
-/// An exchange that is slower than this, for each worker, is given up.
-const LEAST_BYTES_PER_SECOND: f64 = 2e6;
 
 /// How many rounds to run: at least so many, and then more until the time is spent.
 #[derive(Clone, Copy)]
@@ -57,31 +53,59 @@ pub fn try_each(assignment: &Assignment, watchdog: &Watchdog) -> Result<()> {
     Ok(round.finish()?)
 }
 
-pub fn time_barrier(mesh: &Mesh, watchdog: &Watchdog, rounds: Option<u32>) -> Result<Times> {
-    let expect = || watchdog.expect("a barrier", USUAL.time);
-    time_rounds(mesh, rounds, expect, || Ok(mesh.barrier()?))
+/// Times rounds. After every batch of them it calls `record` with the times so far, and with the bytes that a
+/// member sent in the last round, so that a step that is cut short leaves its finished rounds behind.
+pub struct Stopwatch<'a> {
+    pub assignment: &'a Assignment,
+    pub rounds: Option<u32>,
 }
 
-pub fn time_exchange(
-    mesh: &Mesh,
-    watchdog: &Watchdog,
-    rounds: Option<u32>,
-    bytes: u64,
-) -> Result<ExchangeTimes> {
-    let allowance = USUAL.time + Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_PER_SECOND);
-    let (noise, mut sent_bytes) = (noise(FRAME_BYTES as usize), 0);
-    let exchange = || {
-        let before = mesh.sent_bytes();
-        let round = mesh.round(&|_, _, _| Ok::<_, Error>(()));
-        let frames = frames(mesh.rank(), mesh.members() as u32, bytes);
-        parallel_map(frames, |(), (to, bytes)| round.send(to, 1, noise[..bytes].to_vec()))?;
-        round.finish()?;
-        sent_bytes = mesh.sent_bytes() - before;
+impl Stopwatch<'_> {
+    pub fn time_barrier(&self, record: impl Fn(Times, u64)) -> Result<()> {
+        self.time(|| Ok(self.assignment.mesh.barrier()?), record)
+    }
+
+    pub fn time_exchange(&self, bytes: u64, record: impl Fn(Times, u64)) -> Result<()> {
+        let (mesh, noise) = (&self.assignment.mesh, noise(FRAME_BYTES as usize));
+        let exchange = || {
+            let round = mesh.round(&|_, _, _| Ok::<_, Error>(()));
+            let frames = frames(mesh.rank(), mesh.members() as u32, bytes);
+            parallel_map(frames, |(), (to, bytes)| round.send(to, 1, noise[..bytes].to_vec()))?;
+            round.finish()
+        };
+        self.time(exchange, record)
+    }
+
+    /// Runs batches of rounds, each followed by a sum of their times. All members thus see the same times, and
+    /// come to the same decision about the next batch.
+    fn time(&self, round: impl Fn() -> Result<()>, record: impl Fn(Times, u64)) -> Result<()> {
+        let (mesh, members) = (&self.assignment.mesh, self.assignment.mesh.members() as u32);
+        let exactly = |rounds: u32| Quota { least: rounds as usize, most: rounds as usize, ..USUAL };
+        for (quota, is_timed) in [(WARM_UP, false), (self.rounds.map_or(USUAL, exactly), true)] {
+            let mut times = Vec::new();
+            while let batch @ 1.. = quota.next_batch(&times) {
+                let (mut own, mut sent_bytes) = (Vec::new(), 0);
+                for _ in 0..batch {
+                    if is_timed {
+                        note_if_first(self.assignment, |findings| findings.position.round += 1);
+                    }
+                    let (sent_before, began) = (mesh.sent_bytes(), Instant::now());
+                    round()?;
+                    own.push(began.elapsed());
+                    sent_bytes = mesh.sent_bytes() - sent_before;
+                }
+                let (sums, sent_bytes) = mesh.all_reduce((own, sent_bytes), |a, b| {
+                    (a.0.into_iter().zip(b.0).map(|(a, b)| a + b).collect(), a.1 + b.1)
+                })?;
+                times.extend(sums.into_iter().map(|sum| sum / members));
+                record(
+                    Times::of(times.clone()).expect("a batch has a round"),
+                    sent_bytes / u64::from(members),
+                );
+            }
+        }
         Ok(())
-    };
-    let times = time_rounds(mesh, rounds, || watchdog.expect("an exchange", allowance), exchange)?;
-    let sent_bytes = mesh.all_reduce(sent_bytes, u64::add)? / mesh.members() as u64;
-    Ok(ExchangeTimes { bytes, sent_bytes, times })
+    }
 }
 
 /// The destination and size of each. Every peer gets one before any gets another.
@@ -92,33 +116,6 @@ fn frames(own: Rank, members: u32, bytes: u64) -> impl Iterator<Item = (Rank, us
         let to = Rank((own.0 + 1 + (nth % peers) as u32) % members);
         (to, (bytes / count + u64::from(nth < bytes % count)) as usize)
     })
-}
-
-/// Runs batches of rounds, each followed by a sum of their times. All members thus see the same times, and
-/// come to the same decision about the next batch.
-fn time_rounds(
-    mesh: &Mesh,
-    rounds: Option<u32>,
-    expect_a_batch: impl Fn(),
-    mut round: impl FnMut() -> Result<()>,
-) -> Result<Times> {
-    let mut run = |quota: Quota| -> Result<Vec<Duration>> {
-        let mut times = Vec::new();
-        while let batch @ 1.. = quota.next_batch(&times) {
-            expect_a_batch();
-            let timed = |_| {
-                let began = Instant::now();
-                round().map(|()| began.elapsed())
-            };
-            let own: Vec<Duration> = (0..batch).map(timed).collect::<Result<_>>()?;
-            let sums = mesh.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a + b).collect())?;
-            times.extend(sums.into_iter().map(|sum| sum / mesh.members() as u32));
-        }
-        Ok(times)
-    };
-    run(WARM_UP)?;
-    let exactly = |rounds: u32| Quota { least: rounds as usize, most: rounds as usize, ..USUAL };
-    Ok(Times::of(run(rounds.map_or(USUAL, exactly))?).expect("at least one round is run"))
 }
 
 impl Quota {

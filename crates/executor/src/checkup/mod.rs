@@ -1,7 +1,7 @@
 //! One member's part in a checkup: try the store and every link, and then time them.
 //!
 //! A member only tells what it finds; the coordinator puts that together and names who is at fault.
-//! Invariant: a member finishes or reports trouble in bounded time, whatever its links and its store do.
+//! Invariant: a member finishes, reports trouble or stops at the time limit, whatever its links and its store do.
 
 mod links;
 mod store;
@@ -10,8 +10,12 @@ mod watchdog;
 use std::thread;
 
 use lockstep_engine::Result;
-use lockstep_protocol::{CheckupSpec, Exchange, Findings, JobSetup, Measurements, Phase, Rank};
+use lockstep_protocol::{
+    CheckupPosition, CheckupSpec, CheckupStep, Exchange, ExchangeTimes, Findings, JobSetup, Measurements,
+    Phase, Rank,
+};
 
+use self::links::Stopwatch;
 use self::store::StoreTrial;
 use self::watchdog::Watchdog;
 use crate::member::Assignment;
@@ -22,9 +26,9 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
     assignment.turn_to(None);
     memory::keep_freed_memory();
     assignment.announce(|progress| progress.phase = Phase::Running);
-    Watchdog::over(assignment, job.failure_timeout, |watchdog| -> Result<()> {
+    Watchdog::over(assignment, job.failure_timeout, spec.time_limit, |watchdog| -> Result<()> {
         // Side by side, so that neither kind of fault hides the other.
-        let (store, linked) = thread::scope(|scope| {
+        let (mut store, linked) = thread::scope(|scope| {
             let store = scope.spawn(|| StoreTrial::reach(assignment, job, store_url));
             let linked = links::try_each(assignment, watchdog);
             watchdog.expect("waiting for all workers to try the store", StoreTrial::patience(job));
@@ -33,7 +37,7 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
         linked?;
 
         let routes = mesh.routes();
-        let mut found = Measurements {
+        let found = Measurements {
             workers: mesh.members() as u32,
             exchange: if routes.rows() == 1 { Exchange::Direct } else { Exchange::Relayed },
             most_links: mesh.all_reduce(routes.neighbours(mesh.rank()).count() as u32, u32::max)?,
@@ -41,21 +45,37 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
             exchanges: Vec::new(),
             store: None,
         };
-        let tell = |found: &Measurements| {
-            if mesh.rank() == Rank(0) {
-                note(assignment, |findings| findings.measurements = Some(found.clone()));
-            }
+        note_if_first(assignment, |findings| findings.measurements = Some(found));
+        let record = |change: &dyn Fn(&mut Measurements)| {
+            note_if_first(assignment, |findings| findings.measurements.iter_mut().for_each(change))
         };
-        tell(&found);
-        found.barrier = Some(links::time_barrier(mesh, watchdog, spec.rounds)?);
-        tell(&found);
-        for &bytes in &spec.exchange_bytes {
-            found.exchanges.push(links::time_exchange(mesh, watchdog, spec.rounds, bytes)?);
-            tell(&found);
+        let (stopwatch, mut exchanges_done) = (Stopwatch { assignment, rounds: spec.rounds }, 0);
+        for (steps_done, step) in (1..).zip(CheckupStep::all(&spec.exchange_bytes)) {
+            // A round that is merely slow is a measurement, so only the time limit ends it.
+            watchdog.expect_nothing();
+            match step {
+                CheckupStep::Links => {}
+                CheckupStep::Barrier => {
+                    stopwatch.time_barrier(|times, _| record(&|found| found.barrier = Some(times)))?
+                }
+                CheckupStep::Exchange { bytes } => {
+                    stopwatch.time_exchange(bytes, |times, sent_bytes| {
+                        record(&|found| {
+                            found.exchanges.truncate(exchanges_done);
+                            found.exchanges.push(ExchangeTimes { bytes, sent_bytes, times });
+                        })
+                    })?;
+                    exchanges_done += 1;
+                }
+                CheckupStep::Store => {
+                    let times = store.time(watchdog)?;
+                    record(&|found| found.store = times);
+                }
+            }
+            note_if_first(assignment, |findings| {
+                findings.position = CheckupPosition { steps_done, round: 0 }
+            });
         }
-        // Last, since a store may be busy with what was written for a good while after.
-        found.store = store.time(watchdog)?;
-        tell(&found);
         Ok(())
     })?;
     assignment.announce(|progress| progress.phase = Phase::Finished);
@@ -64,6 +84,13 @@ pub fn run(assignment: &Assignment, job: &JobSetup, spec: &CheckupSpec, store_ur
 
 fn note(assignment: &Assignment, change: impl FnOnce(&mut Findings)) {
     assignment.report(|progress| change(progress.findings.get_or_insert_default()));
+}
+
+/// For findings that all members share, which the coordinator needs only once.
+fn note_if_first(assignment: &Assignment, change: impl FnOnce(&mut Findings)) {
+    if assignment.mesh.rank() == Rank(0) {
+        note(assignment, change);
+    }
 }
 
 /// Bytes that nothing on the way can compress.

@@ -57,7 +57,7 @@ impl<'a> StoreTrial<'a> {
     }
 
     /// All members call this together.
-    pub fn time(mut self, watchdog: &Watchdog) -> Result<Option<StoreTimes>> {
+    pub fn time(&mut self, watchdog: &Watchdog) -> Result<Option<StoreTimes>> {
         let mesh = &self.assignment.mesh;
         watchdog.expect("timing small requests to the store", self.patience);
         let requests = if mesh.rank().index() < LATENCY_MEMBERS { LATENCY_REQUESTS } else { 0 };

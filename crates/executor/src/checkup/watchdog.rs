@@ -2,10 +2,13 @@
 //!
 //! The mesh notices only a link that is silent, and would wait for ever on one that trickles. The step is
 //! left to go on, so that this member's links stay alive and its neighbours do not accuse it.
+//!
+//! At the checkup's time limit the watchdog abandons the mesh. The coordinator has normally ended the job by then,
+//! but if it hangs, the members must not go on loading the network.
 
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_protocol::Trouble;
 
@@ -14,26 +17,37 @@ use crate::member::Assignment;
 /// What any step may take beyond its allowance.
 const SLACK_TIMEOUTS: u32 = 3;
 
-pub struct Watchdog(Sender<(&'static str, Duration)>);
+/// A step, and how long it may take before the slack is added.
+type Expectation = Option<(&'static str, Duration)>;
+
+pub struct Watchdog(Sender<Expectation>);
 
 impl Watchdog {
     pub fn over<T>(
         assignment: &Assignment,
         failure_timeout: Duration,
+        time_limit: Duration,
         work: impl FnOnce(&Watchdog) -> T,
     ) -> T {
-        let (sender, steps) = mpsc::channel::<(&str, Duration)>();
+        let (sender, expectations) = mpsc::channel::<Expectation>();
         let watch = move || {
-            let mut next = steps.recv().ok();
-            while let Some((step, allowance)) = next {
-                let patience = allowance + SLACK_TIMEOUTS * failure_timeout;
-                let news = steps.recv_timeout(patience);
-                if news == Err(RecvTimeoutError::Timeout) {
-                    let overdue = Trouble::Fatal(format!("{step} took more than {patience:.0?}"));
-                    assignment.announce(|progress| progress.trouble = Some(overdue));
+            let (began, mut expected): (_, Expectation) = (Instant::now(), None);
+            while let Some(left) = time_limit.checked_sub(began.elapsed()) {
+                let due = expected
+                    .map(|(step, allowance)| (step, allowance + SLACK_TIMEOUTS * failure_timeout))
+                    .filter(|&(_, patience)| patience < left);
+                match (expectations.recv_timeout(due.map_or(left, |(_, patience)| patience)), due) {
+                    (Ok(next), _) => expected = next,
+                    (Err(RecvTimeoutError::Disconnected), _) => return,
+                    (Err(RecvTimeoutError::Timeout), None) => break,
+                    (Err(RecvTimeoutError::Timeout), Some((step, patience))) => {
+                        let overdue = Trouble::Fatal(format!("{step} took more than {patience:.0?}"));
+                        assignment.announce(|progress| _ = progress.trouble.get_or_insert(overdue));
+                        expected = None;
+                    }
                 }
-                next = news.ok();
             }
+            assignment.mesh.abandon();
         };
         thread::scope(|scope| {
             scope.spawn(watch);
@@ -43,6 +57,11 @@ impl Watchdog {
 
     /// Ends the step before.
     pub fn expect(&self, step: &'static str, allowance: Duration) {
-        let _has_reported_already = self.0.send((step, allowance));
+        let _is_past_the_time_limit = self.0.send(Some((step, allowance)));
+    }
+
+    /// Ends the step before, and leaves what follows to the time limit alone.
+    pub fn expect_nothing(&self) {
+        let _is_past_the_time_limit = self.0.send(None);
     }
 }

@@ -1,5 +1,7 @@
 //! Options of `doctor`.
 
+use std::time::Duration;
+
 use clap::Args;
 use lockstep_protocol::Exchange;
 
@@ -21,6 +23,9 @@ pub struct DoctorArgs {
     /// How many rounds of each kind to time [default: those that fit 2 s, from 3 to 200]
     #[arg(long, value_name = "R", value_parser = values::count)]
     pub rounds: Option<u32>,
+    /// End within this time, and report what was measured until then
+    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "60s")]
+    pub time_limit: Duration,
     /// Print one JSON object
     #[arg(long)]
     pub json: bool,

@@ -26,6 +26,7 @@ mod vertex_cover;
 use lockstep_protocol::{Footprint, Rank};
 
 use self::checkup::Checkup;
+pub(super) use self::checkup::enforce_time_limit;
 use self::diagnosis::Diagnosis;
 use self::handover::Handover;
 use self::stragglers::Stragglers;
@@ -101,7 +102,7 @@ impl Monitor {
     ) -> Health {
         self.handover.step(&self.io, record, attempt, &meter.counters().saving, context.membership);
         match &mut self.checkup {
-            Some(checkup) => checkup.examine(&self.io, attempt, context, meter),
+            Some(checkup) => checkup.examine(&self.io, record, attempt, context, meter),
             None => self.diagnosis.examine(&self.io, record, attempt, self.handover, &mut self.bars, context),
         }
     }

@@ -4,7 +4,7 @@
 //! to end, alongside whatever else the leader does. A new leader goes on from what its predecessors saved.
 
 mod archive;
-mod barrier;
+pub(super) mod barrier;
 mod events;
 mod members;
 

@@ -1,7 +1,5 @@
-//! Sees a checkup through on a running cluster, and cancels one that it stops waiting for.
+//! Sees a checkup through on a running cluster.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,54 +9,79 @@ use lockstep_protocol::{
     CheckupSpec, ClusterStatus, InputSpec, JobId, JobSpec, JobState, JobStatus, Problem, ProgramSpec,
 };
 use lockstep_store::{Owned, Store};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use parking_lot::Mutex;
 
-use super::{Report, within};
+use super::progress::Activity;
+use super::{Examination, TIDYING_PATIENCE, within};
 use crate::args::DoctorArgs;
 use crate::display;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// For a cluster that has only just been started.
 const WORKER_PATIENCE: Duration = Duration::from_secs(3);
-/// For a checkup that is queued, or held up by the store. While it runs, its members keep it in bounds.
-const WAITING_PATIENCE: Duration = Duration::from_secs(60);
-/// For cancelling, and for deleting. The coordinator sees either through without us.
-const TIDYING_PATIENCE: Duration = Duration::from_secs(10);
 
-/// An error is one more problem.
-pub(super) fn check(args: &DoctorArgs, id: JobId, report: &mut Report) -> Result<()> {
+/// Notes in `shared` all that it learns. Its lock is never held during a request.
+pub(super) fn check(
+    args: &DoctorArgs,
+    id: JobId,
+    time_left: impl Fn() -> Duration,
+    shared: &Mutex<Examination>,
+) -> Result<()> {
+    shared.lock().activity = Activity::Finding;
     let url = &args.store.url;
     let store = Store::open(url)?;
     let mut client = Client::of(store.clone());
     let cluster = await_workers(&mut client, url)?;
     let others = cluster.of_other_builds().map(|(name, _)| name.to_owned()).collect();
-    report.problems.extend(cluster.build_warning().map(|text| Problem { workers: others, text }));
+    shared
+        .lock()
+        .report
+        .problems
+        .extend(cluster.build_warning().map(|text| Problem { workers: others, text }));
     let usable = cluster.workers.into_iter().filter(|worker| worker.build == cluster.build);
     let present: Vec<String> = usable.map(|worker| worker.name).collect();
     if present.is_empty() {
         // No worker could run the checkup, and the report says why.
         return Ok(());
     }
-    let interrupted = catch_signals()?;
-    let submission = Submission { id: Some(id.clone()), spec: spec(args, &id), code: None };
-    let job = report.job.insert(client.submit(submission)?.id);
-    let status = follow(&mut client, job, &interrupted).inspect_err(|_| {
-        within(TIDYING_PATIENCE, move || client.cancel(&id));
+    shared.lock().report.job = Some(id.clone());
+    let submission = Submission { id: Some(id.clone()), spec: spec(args, &id, time_left()), code: None };
+    client.submit(submission).inspect_err(|error| {
+        if matches!(error, lockstep_node::Error::Refused(_)) {
+            shared.lock().report.job = None;
+        }
     })?;
+    let status = loop {
+        let status = client.status(&id)?;
+        let mut examination = shared.lock();
+        examination.activity.follow(&status);
+        examination.status = Some(status.clone());
+        if status.state.has_ended() {
+            examination.report.problems.extend(verdict(args, present, &status));
+            break status;
+        }
+        drop(examination);
+        thread::sleep(POLL_INTERVAL);
+    };
     // The coordinator deletes this too, but the cluster may be stopped as soon as we have ended.
-    let folder = job.folder();
-    within(TIDYING_PATIENCE, move || store.delete_own(&folder, Owned::Job { attempts: 1 }));
-
-    let checkup = status.checkup.clone().unwrap_or_default();
-    let is_explained = !checkup.problems.is_empty();
-    report.problems.extend(checkup.problems);
-    report.cluster = checkup.measurements;
-    if status.state == JobState::Done {
-        report.problems.extend(absentees(args.workers, present, &status));
-    } else if !is_explained {
-        bail!("the checkup is {}", display::state_and_reason(&status));
-    }
+    within(TIDYING_PATIENCE, move || store.delete_own(&status.job.folder(), Owned::Job { attempts: 1 }));
     Ok(())
+}
+
+/// Gives what is wrong with a checkup that has ended, beyond what the checkup itself says.
+fn verdict(args: &DoctorArgs, present: Vec<String>, status: &JobStatus) -> Option<Problem> {
+    if status.state == JobState::Done {
+        return absentees(args.workers, present, status);
+    }
+    let is_explained = status.checkup.as_ref().is_some_and(|it| it.is_out_of_time || !it.problems.is_empty());
+    let text = format!("the checkup is {}", display::state_and_reason(status));
+    (!is_explained).then_some(Problem { workers: Vec::new(), text })
+}
+
+/// If the coordinator does not answer, it ends the checkup by itself once the time limit has passed.
+pub(super) fn cancel(url: &str, job: JobId, patience: Duration) {
+    let url = url.to_owned();
+    within(patience, move || Client::connect(&url)?.cancel(&job));
 }
 
 /// Gives the first status that shows a worker of any build.
@@ -74,17 +97,7 @@ fn await_workers(client: &mut Client, url: &str) -> Result<ClusterStatus> {
     Ok(cluster)
 }
 
-/// A second signal ends the process at once.
-fn catch_signals() -> Result<Arc<AtomicBool>> {
-    let interrupted = Arc::default();
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register_conditional_shutdown(signal, 1, Arc::clone(&interrupted))?;
-        signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
-    }
-    Ok(interrupted)
-}
-
-fn spec(args: &DoctorArgs, id: &JobId) -> JobSpec {
+fn spec(args: &DoctorArgs, id: &JobId, time_limit: Duration) -> JobSpec {
     let input = InputSpec::default();
     // Publishing an empty output tries the store's create-only copy. It goes with the job's folder.
     let output = format!("{}/{}/trials/output", args.store.url.trim_end_matches('/'), id.folder());
@@ -98,30 +111,9 @@ fn spec(args: &DoctorArgs, id: &JobId) -> JobSpec {
         checkup: Some(Box::new(CheckupSpec {
             exchange_bytes: args.exchange_bytes.clone(),
             rounds: args.rounds,
+            time_limit,
         })),
         ..JobSpec::new(ProgramSpec::named("doctor"), input, output)
-    }
-}
-
-fn follow(client: &mut Client, job: &JobId, interrupted: &AtomicBool) -> Result<JobStatus> {
-    let (mut waiting_since, mut has_told) = (Instant::now(), false);
-    loop {
-        let status = client.status(job)?;
-        if status.state.has_ended() {
-            return Ok(status);
-        } else if interrupted.load(Ordering::Relaxed) {
-            bail!("the checkup was interrupted");
-        } else if status.state == JobState::Running {
-            waiting_since = Instant::now();
-        } else if waiting_since.elapsed() > WAITING_PATIENCE {
-            bail!(
-                "after {WAITING_PATIENCE:?} the checkup is still {}; try again later, or check idle workers with --workers",
-                display::state_and_reason(&status)
-            );
-        } else if waiting_since.elapsed() > WORKER_PATIENCE && !std::mem::replace(&mut has_told, true) {
-            display::note(format_args!("job {job} is {}", display::state_and_reason(&status)));
-        }
-        thread::sleep(POLL_INTERVAL);
     }
 }
 

@@ -1,26 +1,38 @@
 //! `doctor`: tries the store from here, and then has the cluster run a checkup.
 //!
-//! It always ends, and with a report of all that it got to; whatever kept it from the rest is a problem
-//! in that report.
+//! It ends within its time limit, with a report of all that it got to; whatever kept it from the rest is a
+//! problem in that report. Any request to the store or the coordinator may hang, so a thread of its own makes
+//! them all and keeps the report up to date. The main thread only shows progress and watches the clock.
 
 mod cluster;
+mod progress;
 mod text;
 
 use std::hash::{BuildHasher, RandomState};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use lockstep_protocol::{JobId, Measurements, Problem, Times};
+use lockstep_protocol::{CheckupStep, JobId, JobStatus, Measurements, Problem, Times};
 use lockstep_store::Store;
+use parking_lot::Mutex;
 use serde::Serialize;
+use signal_hook::consts::{SIGINT, SIGTERM};
 
+use self::progress::{Activity, Progress};
 use crate::args::DoctorArgs;
 use crate::display;
 
 const STORE_PATIENCE: Duration = Duration::from_secs(30);
 const LATENCY_REQUESTS: usize = 9;
+const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// The checkup must end a fifth of the time limit early, but by no more than this. The first half of that reserve
+/// is for hearing of its end, and the second for cancelling it if we do not.
+const LONGEST_RESERVE: Duration = Duration::from_secs(5);
+/// For cancelling after an interrupt, and for deleting. The coordinator sees either through without us.
+const TIDYING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What `--json` shows. The field names are a public interface.
 #[derive(Default, Serialize)]
@@ -33,6 +45,8 @@ struct Report {
     job: Option<JobId>,
     /// `None` unless every link carried data.
     cluster: Option<Measurements>,
+    /// The steps of the checkup that were not finished, in their order.
+    unfinished: Vec<String>,
 }
 
 /// Of a store whose create is atomic, as seen from here.
@@ -42,23 +56,107 @@ struct StoreReport {
     small_reads: Option<Times>,
 }
 
+/// All that is known so far.
+#[derive(Default)]
+struct Examination {
+    /// It lacks what `status` has, until [`Examination::into_report`].
+    report: Report,
+    /// The newest status of the checkup.
+    status: Option<JobStatus>,
+    activity: Activity,
+}
+
+/// Why the doctor stopped before the examination was over.
+enum Stop {
+    TimeLimit,
+    Interrupt,
+}
+
 pub fn doctor(args: DoctorArgs) -> Result<()> {
-    let id = JobId(format!("doctor-{:012x}", RandomState::new().hash_one(()) >> 16));
-    let mut report = Report::default();
-    let outcome = try_store(&args.store.url, &id).and_then(|store| {
-        report.store = Some(store);
-        cluster::check(&args, id, &mut report)
+    let (began, interrupted) = (Instant::now(), catch_signals()?);
+    let args = Arc::new(args);
+    let reserve = LONGEST_RESERVE.min(args.time_limit / 5);
+    let shared = Arc::new(Mutex::new(Examination::default()));
+    let (sender, outcome) = mpsc::channel();
+    thread::spawn({
+        let (args, shared) = (args.clone(), shared.clone());
+        let checkup_limit = args.time_limit - reserve;
+        let time_left = move || checkup_limit.saturating_sub(began.elapsed());
+        move || sender.send(examine(&args, time_left, &shared))
     });
-    report
-        .problems
-        .extend(outcome.err().map(|error| Problem { workers: Vec::new(), text: format!("{error:#}") }));
-    report.healthy = report.problems.is_empty();
+
+    let mut progress = Progress::default();
+    let (outcome, stop) = loop {
+        progress.show(began.elapsed(), &args, &shared.lock().activity);
+        match outcome.recv_timeout(WATCH_INTERVAL) {
+            Ok(outcome) => break (outcome, None),
+            Err(mpsc::RecvTimeoutError::Disconnected) => break (Err(anyhow!("the doctor crashed")), None),
+            _ if interrupted.load(Ordering::Relaxed) => break (Ok(()), Some(Stop::Interrupt)),
+            _ if began.elapsed() >= args.time_limit - reserve / 2 => break (Ok(()), Some(Stop::TimeLimit)),
+            _ => {}
+        }
+    };
+    // The lock is never released, so that the other thread cannot submit a checkup after we have looked for one to cancel.
+    let mut examination = shared.lock();
+    if let Some(job) = examination.report.job.clone().filter(|_| !examination.has_checkup_ended()) {
+        let patience = args.time_limit.saturating_sub(began.elapsed() + WATCH_INTERVAL);
+        cluster::cancel(&args.store.url, job, patience.min(TIDYING_PATIENCE));
+    }
+    let report = std::mem::take(&mut *examination).into_report(&args, stop, outcome.err());
+    std::mem::forget(examination);
     display::result(if args.json { serde_json::to_string(&report)? } else { text::of(&report) })?;
     match report.problems.len() {
         0 => Ok(()),
         1 => bail!("found a problem"),
         count => bail!("found {count} problems"),
     }
+}
+
+/// An error is one more problem.
+fn examine(args: &DoctorArgs, time_left: impl Fn() -> Duration, shared: &Mutex<Examination>) -> Result<()> {
+    let id = JobId(format!("doctor-{:012x}", RandomState::new().hash_one(()) >> 16));
+    let store = try_store(&args.store.url, &id)?;
+    shared.lock().report.store = Some(store);
+    cluster::check(args, id, time_left, shared)
+}
+
+impl Examination {
+    fn has_checkup_ended(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.state.has_ended())
+    }
+
+    fn into_report(self, args: &DoctorArgs, stop: Option<Stop>, error: Option<anyhow::Error>) -> Report {
+        // Only the tidying was cut short if the checkup had ended.
+        let stop = stop.filter(|_| !self.has_checkup_ended());
+        let Examination { mut report, status, activity } = self;
+        let checkup = status.and_then(|status| status.checkup).unwrap_or_default();
+        let steps = CheckupStep::all(&args.exchange_bytes).into_iter();
+        report.unfinished = steps.skip(checkup.position.steps_done as usize).map(text::step).collect();
+        report.cluster = checkup.measurements;
+        report.problems.extend(checkup.problems);
+        let doing = activity.describe(args);
+        let why_stopped = stop.or(checkup.is_out_of_time.then_some(Stop::TimeLimit)).map(|stop| match stop {
+            Stop::Interrupt => format!("the doctor was interrupted while {doing}"),
+            Stop::TimeLimit => {
+                let limit = humantime::format_duration(args.time_limit);
+                format!("the time limit of {limit} ran out while {doing}; {}", activity.advice())
+            }
+        });
+        let texts = why_stopped.into_iter().chain(error.map(|error| format!("{error:#}")));
+        report.problems.extend(texts.map(|text| Problem { workers: Vec::new(), text }));
+        report.healthy = report.problems.is_empty();
+        report
+    }
+}
+
+/// A second signal ends the process at once.
+fn catch_signals() -> Result<Arc<AtomicBool>> {
+    let interrupted = Arc::default();
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_shutdown(signal, 1, Arc::clone(&interrupted))?;
+        signal_hook::flag::register(signal, Arc::clone(&interrupted))?;
+    }
+    Ok(interrupted)
 }
 
 fn try_store(url: &str, id: &JobId) -> Result<StoreReport> {

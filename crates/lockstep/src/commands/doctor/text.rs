@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use indicatif::HumanBytes;
-use lockstep_protocol::{Bandwidth, Exchange, Measurements, Times};
+use lockstep_protocol::{Bandwidth, CheckupStep, Exchange, Measurements, Times};
 
 use super::Report;
 use crate::display::table;
@@ -18,12 +18,24 @@ pub(super) fn of(report: &Report) -> String {
     if let Some(cluster) = &report.cluster {
         describe(cluster, &mut facts, &mut rows);
     }
+    if !report.unfinished.is_empty() {
+        facts.push(format!("not finished: {}", report.unfinished.join(", ")));
+    }
     let times = if rows.is_empty() { String::new() } else { table("\tMEAN\tMEDIAN\tWORST\tTIMES", rows) };
     let problems: Vec<String> =
         report.problems.iter().map(|problem| format!("PROBLEM: {}", problem.text)).collect();
     let verdict = if report.healthy { "All is well.".to_owned() } else { problems.join("\n") };
     let parts = [facts.join("\n"), times, verdict];
     parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
+}
+
+pub(super) fn step(step: CheckupStep) -> String {
+    match step {
+        CheckupStep::Links => "trying each worker's links and store".to_owned(),
+        CheckupStep::Barrier => "timing a barrier".to_owned(),
+        CheckupStep::Exchange { bytes } => format!("timing an exchange of {}", HumanBytes(bytes)),
+        CheckupStep::Store => "timing the store".to_owned(),
+    }
 }
 
 fn describe(cluster: &Measurements, facts: &mut Vec<String>, rows: &mut Vec<String>) {

@@ -1,5 +1,7 @@
 //! `lockstep doctor`, on clusters that are sound and on ones that are not.
 
+use std::time::Duration;
+
 use lockstep_protocol::{Exchange, JobState, Measurements, Problem};
 use lockstep_testkit::{Direction, Proxy, S3Server};
 use serde::Deserialize;
@@ -20,12 +22,14 @@ struct Report {
     problems: Vec<Problem>,
     store: Option<serde_json::Value>,
     cluster: Option<Measurements>,
+    unfinished: Vec<String>,
 }
 
 #[track_caller]
 fn healthy(doctor: Process) -> Measurements {
     let report: Report = doctor.finish().json();
     assert!(report.healthy && report.problems.is_empty() && report.store.is_some(), "{report:?}");
+    assert!(report.unfinished.is_empty(), "{report:?}");
     report.cluster.unwrap()
 }
 
@@ -195,6 +199,88 @@ fn a_checkup_outlives_its_coordinator() {
     rig.kill("c0", Target::Parent);
     rig.store_proxy("w2").heal();
     assert_eq!(healthy(doctor).workers, 3);
+}
+
+/// Waits until the exchange is past its first timed rounds, and the doctor has said so.
+fn await_exchanging(doctor: &Process) {
+    doctor.await_log("timing an exchange of 1.00 MiB (step 3 of 5, round ");
+}
+
+/// Two workers whose link is so slow that [`SLOW_EXCHANGES`] cannot be finished within its time limit.
+fn start_slow_pair(cluster: &mut Cluster) -> [Proxy; 2] {
+    cluster.add_coordinator("--failure-timeout 60s");
+    let fronts = ["w0", "w1"].map(|name| {
+        let address = private_address();
+        let front = Proxy::to(address);
+        front.throttle(4_000_000);
+        cluster.add_worker(name, &format!("--threads 1 --listen {address} --advertise {}", front.address()));
+        front
+    });
+    cluster.await_workers(2);
+    fronts
+}
+
+const SLOW_EXCHANGES: &str = "doctor --json --rounds 200 --exchange-bytes 1MiB 2MiB --time-limit 10s";
+
+fn await_no_job(site: &Site) {
+    site.await_cluster("store", |status| {
+        let is_idle = status.workers.iter().all(|worker| worker.job.is_none());
+        (is_idle && status.jobs.iter().all(|job| job.state.has_ended())).then_some(())
+    });
+}
+
+#[test]
+fn at_its_time_limit_the_doctor_reports_the_finished_rounds_and_leaves_no_job_whatever_hangs() {
+    side_by_side(["nothing", "worker", "coordinator", "doctor"], |hanging| {
+        let site = Site::new();
+        let mut cluster = Cluster::new(&site, "store");
+        let fronts = start_slow_pair(&mut cluster);
+        let doctor = cluster.spawn(SLOW_EXCHANGES);
+        await_exchanging(&doctor);
+        let (frozen, phrase) = match hanging {
+            "nothing" => (None, "ran out while timing an exchange of 1.00 MiB (step 3 of 5, round "),
+            "worker" => (Some(&cluster.workers["w1"]), "waiting for w1;"),
+            "coordinator" => (Some(&cluster.coordinators[0]), "no answer from the coordinator"),
+            _ => {
+                signal(doctor.pid(), Signal::STOP);
+                return await_no_job(&site);
+            }
+        };
+        frozen.inspect(|process| process.signal_group(Signal::STOP));
+        let report = ailing(doctor, &[(&[], phrase)]);
+        assert_eq!(
+            report.unfinished,
+            ["timing an exchange of 1.00 MiB", "timing an exchange of 2.00 MiB", "timing the store"]
+        );
+        let found = report.cluster.unwrap();
+        assert_eq!((found.barrier.unwrap().count, found.exchanges.len()), (200, 1));
+        assert!((1..200).contains(&found.exchanges[0].times.count), "{found:?}");
+        if hanging == "coordinator" {
+            // The members stop by themselves, long before they have sent the 200 MiB that were asked for.
+            let carried = || fronts.iter().map(|front| front.bytes_carried(Direction::ToTarget)).sum::<u64>();
+            eventually(|| {
+                let before = carried();
+                std::thread::sleep(Duration::from_secs(1));
+                (carried() < before + 10_000).then_some(()).ok_or("the members are still sending".to_owned())
+            });
+            assert!(carried() < 100 << 20);
+        }
+        frozen.inspect(|process| process.signal_group(Signal::CONT));
+        await_no_job(&site);
+    });
+}
+
+#[test]
+fn a_checkup_that_is_still_queued_at_its_time_limit_ends_even_without_its_doctor() {
+    let rig = start(Storage::Folder, 1);
+    let _busy = rig.place.spawn(&format!("{UNENDING} --time-limit 1h"));
+    await_measuring(&rig);
+    let [doctor, killed] = [(); 2].map(|()| rig.place.spawn(&format!("{BRIEF} --time-limit 5s")));
+    rig.place.await_cluster(|status| status.jobs.len() == 3);
+    signal(killed.pid(), Signal::KILL);
+    let report = ailing(doctor, &[(&[], "time limit of 5s ran out while waiting in the queue")]);
+    assert_eq!((report.cluster, report.unfinished.len()), (None, 4));
+    rig.place.await_cluster(|status| status.jobs.iter().filter(|job| job.state.has_ended()).count() == 2);
 }
 
 #[test]

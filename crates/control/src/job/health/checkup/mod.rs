@@ -2,7 +2,8 @@
 //!
 //! It stands in for the diagnosis of an ordinary job, which gets round a fault by another attempt on other
 //! workers. Invariant: a checkup has one attempt, and is sound only if every member finishes it with
-//! nothing to complain of. Any symptom leads to a verdict within a few failure timeouts.
+//! nothing to complain of. Any symptom leads to a verdict within a few failure timeouts, and the
+//! time limit ends the checkup with what is known by then.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,17 +13,30 @@ use super::Health;
 use super::vertex_cover::vertex_cover;
 use crate::Tick;
 use crate::io::Io;
+use crate::job::history::barrier;
 use crate::job::status::Meter;
 use crate::job::{Context, LiveAttempt};
+use crate::ledger::JobRecord;
 
 /// How long a verdict waits for members that are still trying the store.
 const LONGEST_INQUIRY_TIMEOUTS: u32 = 4;
+/// Shorter waits are part of every round.
+const NOTABLE_WAIT_SECONDS: f64 = 0.25;
 /// Keep a log entry and a screen small when a whole cluster is broken.
 const MOST_PROBLEMS_OF_A_KIND: usize = 10;
 const MOST_NAMES_IN_A_TEXT: usize = 4;
 
 const LINK_ADVICE: &str =
     "check --listen and --advertise, any firewall on the way, and that large packets get through";
+
+/// Gives the reason to end a job if it is a checkup that has reached its time limit, and notes that in its status.
+pub(in crate::job) fn enforce_time_limit(io: &Io, record: &JobRecord, meter: &mut Meter) -> Option<String> {
+    let left = record.spec.checkup.as_ref()?.time_limit.saturating_sub(meter.age());
+    io.has_reached(io.now() + left).then(|| {
+        meter.checkup().is_out_of_time = true;
+        "the checkup reached its time limit".to_owned()
+    })
+}
 
 #[derive(Default)]
 pub(super) struct Checkup {
@@ -35,24 +49,36 @@ impl Checkup {
     pub fn examine(
         &mut self,
         io: &Io,
+        record: &JobRecord,
         attempt: &LiveAttempt,
         context: &Context,
         meter: &mut Meter,
     ) -> Health {
         self.lost.extend(attempt.ranks().filter(|&rank| attempt.is_lost(rank, context.membership)));
-        let measurements = findings(attempt, Rank(0)).and_then(|findings| findings.measurements.clone());
+        let is_unfinished = attempt.common_phase() < Phase::Finished;
+        let overdue = if is_unfinished { enforce_time_limit(io, record, meter) } else { None };
         let status = meter.checkup();
-        status.measurements = measurements;
-        if attempt.common_phase() < Phase::Finished {
+        if let Some(first) = findings(attempt, Rank(0)) {
+            (status.position, status.measurements) = (first.position, first.measurements.clone());
+        }
+        status.waiting_for = awaited(attempt, io.now());
+        if let Some(reason) = overdue {
+            // Members stop at the limit by themselves, so a symptom that shows only now may be of their stopping.
+            status.problems = match self.failing_since {
+                Some(_) => self.problems(attempt),
+                None => store_refusals(attempt),
+            };
+            return Health::Hopeless(reason);
+        }
+        if is_unfinished {
             if self.lost.is_empty() && attempt.troubles().next().is_none() {
                 return Health::Sound;
             }
             // The far end of a link, or the loss of a frozen worker, takes up to a timeout longer to show.
             let (since, timeout) =
                 (*self.failing_since.get_or_insert(io.now()), context.config.failure_timeout);
-            let has_tried_store = |rank| findings(attempt, rank).is_some_and(|it| it.store.is_some());
             let all_have_spoken =
-                attempt.ranks().all(|rank| self.is_down(attempt, rank) || has_tried_store(rank));
+                attempt.ranks().all(|rank| self.is_down(attempt, rank) || has_tried_store(attempt, rank));
             if !io.has_reached(since + timeout * if all_have_spoken { 1 } else { LONGEST_INQUIRY_TIMEOUTS }) {
                 return Health::Failing("finding out what is wrong".to_owned());
             }
@@ -75,10 +101,7 @@ impl Checkup {
                 format!("on {who}, {what}; look for an overloaded machine or network, or ask for fewer bytes")
             });
         }
-        let refusals = all_findings(attempt).filter_map(|(rank, it)| Some((rank, it.store.clone()?.err()?)));
-        problems.extend(grouped(attempt, refusals, |who, why| {
-            format!("{who} cannot use the store: {why}; check the way there, the credentials, or the mount")
-        }));
+        problems.extend(store_refusals(attempt));
         problems
     }
 
@@ -107,6 +130,27 @@ impl Checkup {
         let is_unexplained = |&(a, b): &(Rank, Rank)| !self.is_down(attempt, a) && !self.is_down(attempt, b);
         blame(attempt, unlinked.chain(broken).filter(is_unexplained), "broken")
     }
+}
+
+/// Gives the names of the members that hold the others up.
+fn awaited(attempt: &LiveAttempt, now: Tick) -> Vec<String> {
+    let late: Vec<Rank> = attempt.ranks().filter(|&rank| !has_tried_store(attempt, rank)).collect();
+    if !late.is_empty() {
+        return names(attempt, &late);
+    }
+    let barrier = barrier::status(attempt, now).filter(|it| it.seconds >= NOTABLE_WAIT_SECONDS);
+    barrier.map(|it| it.waiting_for).unwrap_or_default()
+}
+
+fn has_tried_store(attempt: &LiveAttempt, rank: Rank) -> bool {
+    findings(attempt, rank).is_some_and(|it| it.store.is_some())
+}
+
+fn store_refusals(attempt: &LiveAttempt) -> Vec<Problem> {
+    let refusals = all_findings(attempt).filter_map(|(rank, it)| Some((rank, it.store.clone()?.err()?)));
+    grouped(attempt, refusals, |who, why| {
+        format!("{who} cannot use the store: {why}; check the way there, the credentials, or the mount")
+    })
 }
 
 /// Names a worker that has several bad links, and both ends of a link that is the only bad one of either.
