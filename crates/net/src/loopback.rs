@@ -35,11 +35,14 @@ impl Mesh {
                 attempt: Attempt(1),
                 rank,
                 members,
+                machines: vec![0; members].into(),
+                buffer_bytes: Mesh::LEAST_BUFFER_BYTES,
                 addresses,
                 exchange: Some(exchange),
                 failure_timeout,
                 identity: identity.clone(),
                 is_ready: true,
+                replaces_connections: true,
             })
         };
         let meshes = (0..members as u32).map(Rank).map(start).collect::<io::Result<Vec<Mesh>>>()?;
