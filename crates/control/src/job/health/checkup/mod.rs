@@ -139,7 +139,17 @@ fn awaited(attempt: &LiveAttempt, now: Tick) -> Vec<String> {
         return names(attempt, &late);
     }
     let barrier = barrier::status(attempt, now).filter(|it| it.seconds >= NOTABLE_WAIT_SECONDS);
-    barrier.map(|it| it.waiting_for).unwrap_or_default()
+    let mut awaited = barrier.map(|it| it.waiting_for).unwrap_or_default();
+    // A member behind a slow link waits for all its peers as they wait for it, but it has by far the most waiters.
+    let mut waiters: BTreeMap<&str, usize> = BTreeMap::new();
+    let peers = attempt.ranks().filter_map(|rank| attempt.wait(rank)).flat_map(|(wait, _)| &wait.peers);
+    for &peer in peers.filter(|peer| peer.index() < attempt.seats().len()) {
+        *waiters.entry(attempt.name(peer)).or_default() += 1;
+    }
+    let count = |name: &String| waiters.get(name.as_str()).copied().unwrap_or_default();
+    let most = awaited.iter().map(count).max().unwrap_or_default();
+    awaited.retain(|name| 2 * count(name) > most);
+    awaited
 }
 
 fn has_tried_store(attempt: &LiveAttempt, rank: Rank) -> bool {
