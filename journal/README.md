@@ -68,6 +68,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [logs](logs.md): A small layer of our own writes flat lines with the job, attempt and superstep, and counts crowds.
 - [retention](retention.md): An expired job keeps its id and last status, and ages go by the store's clock.
 - [doctor](doctor.md): A checkup is a job with one attempt, and only user-mode time counts as computing.
+- [doctor-limits](doctor-limits.md): Three processes keep the doctor's time limit, and a machine is named on its peers' evidence.
 - [local-cluster](local-cluster.md): The kernel ends a local cluster with its parent, and a sweeper process removes its files.
 - [launchers](launchers.md): Slurm, Ray or Kubernetes places and restarts the processes, each through a thin wrapper.
 
