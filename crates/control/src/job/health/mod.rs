@@ -35,6 +35,7 @@ use lockstep_protocol::{Footprint, Rank};
 
 use self::backoff::Backoff;
 use self::checkup::Checkup;
+pub(super) use self::checkup::enforce_time_limit;
 use self::diagnosis::Diagnosis;
 use self::handover::Handover;
 use self::slow_links::SlowLinks;
@@ -143,7 +144,7 @@ impl Monitor {
     ) -> Health {
         self.handover.step(&self.io, record, attempt, &meter.counters().saving, context.membership);
         match &mut self.checkup {
-            Some(checkup) => checkup.examine(&self.io, attempt, context, meter),
+            Some(checkup) => checkup.examine(&self.io, record, attempt, context, meter),
             None => {
                 let sanctions = (&mut self.bars, &mut self.backoff);
                 self.diagnosis.examine(&self.io, record, attempt, self.handover, sanctions, context)
