@@ -71,6 +71,10 @@ pub struct CheckupStatus {
     pub waiting_for: Vec<String>,
     /// Whether the checkup was ended by its time limit.
     pub is_out_of_time: bool,
+    /// These do not end the checkup, and are not among its `problems`.
+    pub machines: Vec<MachineFault>,
+    /// The share of all packets between machines that had to be sent again, if there were any.
+    pub retransmitted_share: Option<f64>,
     /// `None` unless every link has carried data.
     pub measurements: Option<Measurements>,
 }
@@ -81,6 +85,26 @@ pub struct Problem {
     pub workers: Vec<String>,
     /// What is wrong, and what to try.
     pub text: String,
+}
+
+/// A machine whose network link is far worse than the others'. At least one of the comparisons is there.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MachineFault {
+    pub machine: String,
+    pub workers: Vec<String>,
+    /// In bytes a second, towards the machine and away from it.
+    pub slow_in: Option<Comparison>,
+    pub slow_out: Option<Comparison>,
+    /// As the share of packets that were retransmitted, from 0 to 1.
+    pub lossy_in: Option<Comparison>,
+    pub lossy_out: Option<Comparison>,
+}
+
+/// One machine's figure, beside the median of the other machines'.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Comparison {
+    pub measured: f64,
+    pub typical: f64,
 }
 
 /// A checkup that is cut short leaves the later steps out. Of the step that it was in, it has the timed rounds

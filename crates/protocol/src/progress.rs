@@ -54,6 +54,25 @@ pub struct LinkUse {
     pub peer: Rank,
     pub to_peer: Transit,
     pub from_peer: Transit,
+    /// The packets that this member's kernel has sent to the peer.
+    pub packets: Packets,
+}
+
+/// Packets with data in them, as TCP counts them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Packets {
+    /// This includes the retransmissions.
+    pub sent: u64,
+    /// This leaves out those that the receiver reported to have got twice, since those were late and not lost.
+    pub retransmitted: u64,
+}
+
+impl std::ops::Add for Packets {
+    type Output = Packets;
+
+    fn add(self, other: Packets) -> Packets {
+        Packets { sent: self.sent + other.sent, retransmitted: self.retransmitted + other.retransmitted }
+    }
 }
 
 /// The traffic in one direction of a link.

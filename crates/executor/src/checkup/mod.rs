@@ -11,8 +11,7 @@ use std::thread;
 
 use lockstep_engine::Result;
 use lockstep_protocol::{
-    CheckupPosition, CheckupSpec, CheckupStep, ExchangeTimes, Findings, JobSetup, Measurements,
-    Phase, Rank,
+    CheckupPosition, CheckupSpec, CheckupStep, ExchangeTimes, Findings, JobSetup, Measurements, Phase, Rank,
 };
 
 use self::links::Stopwatch;

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::TcpStream;
 use std::os::fd::AsRawFd;
 
+use lockstep_protocol::Packets;
 use lockstep_security::Stream;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -53,6 +54,22 @@ impl Connection {
         // SAFETY: the descriptor is an open socket, and this request writes one int to the address that it is given.
         let result = unsafe { libc::ioctl(self.socket().as_raw_fd(), libc::TIOCOUTQ, &mut bytes) };
         result != 0 || bytes > 0
+    }
+
+    /// Returns the kernel's counts for this connection. A kernel that lacks them leaves them at 0.
+    pub fn packets(&self) -> Packets {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the structure consists of integers, so zeros are valid, and the call writes at most `length` bytes.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (socket, place) = (self.socket().as_raw_fd(), (&raw mut info).cast());
+            libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
+            info
+        };
+        Packets {
+            sent: info.tcpi_data_segs_out.into(),
+            retransmitted: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).into(),
+        }
     }
 }
 

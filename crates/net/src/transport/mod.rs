@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use lockstep_protocol::{LinkUse, Rank};
+use lockstep_protocol::{LinkUse, Packets, Rank};
 use lockstep_security::Stream;
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
@@ -83,6 +83,8 @@ struct State {
     link: Link,
     /// This is `None` after the connection has broken.
     connection: Option<Connection>,
+    /// What the link's earlier connections have sent.
+    earlier_packets: Packets,
     awaits_room: bool,
 }
 
@@ -158,21 +160,21 @@ impl Transport {
         // A new socket is writable, so this wakes whoever polls, who then uses it.
         let interest = EventFlags::IN | EventFlags::OUT;
         epoll::add(&self.epoll, connection.socket(), EventData::new_u64(index as u64), interest)?;
-        let link = match state.take() {
+        let (link, earlier_packets) = match state.take() {
             Some(mut state) => {
                 tracing::info!(event = "reconnected", "replaced the connection to member {}", peer.rank);
                 self.disconnect(&mut state);
                 state.link.reconnect(now);
-                state.link
+                (state.link, state.earlier_packets)
             }
             None => {
                 let standing_bytes = self.budget(peer.is_remote).standing_bytes;
                 let acknowledge_bytes = (UNACKNOWLEDGED_BYTES / links as u64).min(LINK_UNACKNOWLEDGED_BYTES);
-                Link::new(self.timers, standing_bytes, acknowledge_bytes, now)
+                (Link::new(self.timers, standing_bytes, acknowledge_bytes, now), Packets::default())
             }
         };
         peer.dialler.lock().install(number);
-        let new = State { link, connection: Some(connection), awaits_room: true };
+        let new = State { link, connection: Some(connection), earlier_packets, awaits_room: true };
         peer.summary.copy(state.insert(new), self.clock.polled_at());
         Ok(())
     }
@@ -309,8 +311,11 @@ impl Transport {
 
     pub fn measurements(&self) -> Vec<LinkUse> {
         let measure = |peer: &Peer| {
-            let [to_peer, from_peer] = peer.state.lock().as_mut()?.link.transit(self.clock.now());
-            Some(LinkUse { peer: peer.rank, to_peer, from_peer })
+            let mut state = peer.state.lock();
+            let State { link, connection, earlier_packets, .. } = state.as_mut()?;
+            let [to_peer, from_peer] = link.transit(self.clock.now());
+            let packets = *earlier_packets + connection.as_ref().map(Connection::packets).unwrap_or_default();
+            Some(LinkUse { peer: peer.rank, to_peer, from_peer, packets })
         };
         self.remote_peers().filter_map(measure).collect()
     }
@@ -351,6 +356,7 @@ impl Transport {
     /// The connection is reset, so that the kernel does not go on sending bytes that the next one will carry.
     fn disconnect(&self, state: &mut State) {
         if let Some(connection) = state.connection.take() {
+            state.earlier_packets = state.earlier_packets + connection.packets();
             let _closes_anyway = epoll::delete(&self.epoll, connection.socket());
             let _closes_anyway = SockRef::from(connection.socket()).set_linger(Some(Duration::ZERO));
         }

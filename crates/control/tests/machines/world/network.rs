@@ -157,6 +157,7 @@ impl NetworkJob {
             let (own, progress) = (worker % count, &mut executor.progress);
             let peers = members.iter().filter(|(machine, _)| *machine != own);
             let link = |&(machine, peer): &(usize, Rank)| LinkUse {
+                packets: Default::default(),
                 peer,
                 to_peer: self.transfers[own][machine].transit,
                 from_peer: self.transfers[machine][own].transit,

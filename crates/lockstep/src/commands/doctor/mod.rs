@@ -15,7 +15,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
-use lockstep_protocol::{CheckupStep, JobId, JobStatus, Measurements, Problem, Times};
+use lockstep_protocol::{CheckupStep, JobId, JobStatus, MachineFault, Measurements, Problem, Times};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -45,6 +45,10 @@ struct Report {
     job: Option<JobId>,
     /// `None` unless every link carried data.
     cluster: Option<Measurements>,
+    /// The machines whose links are slow or lossy. Each is also among the problems.
+    machines: Vec<MachineFault>,
+    /// Of all packets between machines, if there were any.
+    retransmitted_share: Option<f64>,
     /// The steps of the checkup that were not finished, in their order.
     unfinished: Vec<String>,
 }
@@ -134,6 +138,10 @@ impl Examination {
         report.unfinished = steps.skip(checkup.position.steps_done as usize).map(text::step).collect();
         report.cluster = checkup.measurements;
         report.problems.extend(checkup.problems);
+        let problem =
+            |fault: &MachineFault| Problem { workers: fault.workers.clone(), text: text::machine(fault) };
+        report.problems.extend(checkup.machines.iter().map(problem));
+        (report.machines, report.retransmitted_share) = (checkup.machines, checkup.retransmitted_share);
         let doing = activity.describe(args);
         let why_stopped = stop.or(checkup.is_out_of_time.then_some(Stop::TimeLimit)).map(|stop| match stop {
             Stop::Interrupt => format!("the doctor was interrupted while {doing}"),

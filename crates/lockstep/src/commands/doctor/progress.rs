@@ -11,7 +11,6 @@ use crate::display;
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 /// The coordinator is asked several times a second, so this much silence is worth a word.
 const NOTABLE_SILENCE: Duration = Duration::from_secs(1);
-const MOST_NAMES: usize = 4;
 
 #[derive(Default)]
 pub(super) enum Activity {
@@ -54,9 +53,7 @@ impl Activity {
         if let Some(silence) = self.silence() {
             words += &format!(", with no answer from the coordinator for {silence:.0?}");
         } else if !awaited.is_empty() {
-            let (named, rest) = awaited.split_at(awaited.len().min(MOST_NAMES));
-            let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
-            words += &format!(", waiting for {}{more}", named.join(", "));
+            words += &format!(", waiting for {}", text::names(awaited));
         }
         words
     }

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use indicatif::HumanBytes;
-use lockstep_protocol::{Bandwidth, CheckupStep, Exchange, Measurements, Times};
+use lockstep_protocol::{Bandwidth, CheckupStep, Comparison, Exchange, MachineFault, Measurements, Times};
 
 use super::Report;
 use crate::display::table;
+
+const MOST_NAMES: usize = 4;
 
 pub(super) fn of(report: &Report) -> String {
     let (mut facts, mut rows) = (Vec::new(), Vec::new());
@@ -17,6 +19,10 @@ pub(super) fn of(report: &Report) -> String {
     }
     if let Some(cluster) = &report.cluster {
         describe(cluster, &mut facts, &mut rows);
+    }
+    if let Some(share) = report.retransmitted_share {
+        facts
+            .push(format!("links: {:.2}% of the packets between machines were retransmitted", 100.0 * share));
     }
     if !report.unfinished.is_empty() {
         facts.push(format!("not finished: {}", report.unfinished.join(", ")));
@@ -35,6 +41,42 @@ pub(super) fn step(step: CheckupStep) -> String {
         CheckupStep::Barrier => "timing a barrier".to_owned(),
         CheckupStep::Exchange { bytes } => format!("timing an exchange of {}", HumanBytes(bytes)),
         CheckupStep::Store => "timing the store".to_owned(),
+    }
+}
+
+pub(super) fn machine(fault: &MachineFault) -> String {
+    let slow = |verb, it: Comparison| {
+        let [measured, typical] = [it.measured, it.typical].map(|rate| HumanBytes(rate as u64));
+        format!("it {verb} only {measured}/s (typical: {typical}/s)")
+    };
+    let lossy = |way, it: Comparison| {
+        let [measured, typical] = [it.measured, it.typical].map(|share| 100.0 * share);
+        format!("{measured:.1}% of the packets {way} it were retransmitted (typical: {typical:.1}%)")
+    };
+    let symptoms = [
+        fault.lossy_in.map(|it| lossy("to", it)),
+        fault.lossy_out.map(|it| lossy("from", it)),
+        fault.slow_in.map(|it| slow("receives", it)),
+        fault.slow_out.map(|it| slow("sends", it)),
+    ];
+    let kind = match (fault.slow_in.or(fault.slow_out), fault.lossy_in.or(fault.lossy_out)) {
+        (Some(_), Some(_)) => "slow and lossy",
+        (Some(_), None) => "slow",
+        (None, _) => "lossy",
+    };
+    format!(
+        "the network link of machine {} ({}) is {kind}: {}; check its interface, cable and switch port, and what else \
+         runs on it",
+        fault.machine,
+        names(&fault.workers),
+        Vec::from_iter(symptoms.into_iter().flatten()).join(", and ")
+    )
+}
+
+pub(super) fn names(workers: &[String]) -> String {
+    match workers.split_at(workers.len().min(MOST_NAMES)) {
+        (named, []) => named.join(", "),
+        (named, rest) => format!("{} and {} more", named.join(", "), rest.len()),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{Exchange, JobState, Measurements, Problem};
+use lockstep_protocol::{Exchange, JobState, MachineFault, Measurements, Problem};
 use lockstep_testkit::{Direction, Proxy, S3Server};
 use serde::Deserialize;
 
@@ -22,6 +22,8 @@ struct Report {
     problems: Vec<Problem>,
     store: Option<serde_json::Value>,
     cluster: Option<Measurements>,
+    machines: Vec<MachineFault>,
+    retransmitted_share: Option<f64>,
     unfinished: Vec<String>,
 }
 
@@ -153,6 +155,37 @@ fn a_link_that_only_trickles_is_named() {
     let rig = NetworkRig::start(Storage::Folder, 2);
     rig.network().set_gate_open(false);
     ailing(rig.place.spawn(BRIEF), &[(&["w0", "w1"], "too slow")]);
+}
+
+#[test]
+fn a_machine_is_named_with_the_direction_in_which_it_is_slow_unless_all_are_alike() {
+    const BYTES_PER_SECOND: usize = 500_000;
+    side_by_side(["in", "out", "all", "none"], |slow| {
+        let mut rig = NetworkRig::with_timeout(Storage::Folder, 0, Duration::from_secs(10));
+        let workers = [("w0", "a"), ("w1", "b"), ("w2", "c"), ("w3", "c"), ("w4", "d"), ("w5", "e")];
+        for (worker, machine) in workers {
+            rig.launch_with(worker, &format!("--machine {machine}"));
+            for (peer, other) in workers.into_iter().filter(|&(_, other)| other != machine) {
+                if matches!((slow, machine, other), ("in", _, "c") | ("out", "c", _) | ("all", ..)) {
+                    rig.network().throttle(worker, peer, BYTES_PER_SECOND);
+                }
+            }
+        }
+        rig.await_workers(workers.len());
+        rig.network().set_gate_open(true);
+        let doctor = rig.place.spawn("doctor --json --rounds 3 --exchange-bytes 2MB --exchange direct");
+        if matches!(slow, "all" | "none") {
+            let report: Report = doctor.finish().json();
+            return assert!(report.machines.is_empty() && report.retransmitted_share.is_some(), "{report:?}");
+        }
+        let report = ailing(doctor, &[(&["w2", "w3"], "machine c (w2, w3) is slow")]);
+        let [MachineFault { slow_in, slow_out, .. }] = report.machines[..] else { panic!("{report:?}") };
+        assert_eq!((slow_in.is_some(), slow_out.is_some()), (slow == "in", slow == "out"), "{report:?}");
+        // Eight throttled connections lead to or from the machine.
+        let rate = slow_in.or(slow_out).unwrap();
+        assert!(rate.measured < rate.typical.min(1.5 * 8.0 * BYTES_PER_SECOND as f64), "{report:?}");
+        assert!(report.unfinished.is_empty(), "{report:?}");
+    });
 }
 
 #[test]

@@ -5,10 +5,14 @@
 //! nothing to complain of. Any symptom leads to a verdict within a few failure timeouts, and the
 //! time limit ends the checkup with what is known by then.
 
+mod loss;
+mod machines;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Findings, Phase, Problem, Rank, Trouble};
+use lockstep_protocol::{Findings, MachineFault, Phase, Problem, Rank, Trouble};
 
+use self::machines::Survey;
 use super::Health;
 use super::vertex_cover::vertex_cover;
 use crate::Tick;
@@ -43,6 +47,7 @@ pub(super) struct Checkup {
     /// One that has come back since is no less at fault.
     lost: BTreeSet<Rank>,
     failing_since: Option<Tick>,
+    survey: Survey,
 }
 
 impl Checkup {
@@ -62,10 +67,16 @@ impl Checkup {
             (status.position, status.measurements) = (first.position, first.measurements.clone());
         }
         status.waiting_for = awaited(attempt, io.now());
+        self.survey.update(io.now(), record, attempt, status, !is_unfinished || overdue.is_some());
+        if !self.lost.is_empty() || attempt.troubles().next().is_some() {
+            // A member or a link that has stopped looks slow to its peers, and is named for what it is.
+            status.machines.iter_mut().for_each(|fault| (fault.slow_in, fault.slow_out) = (None, None));
+            status.machines.retain(|fault| fault.lossy_in.or(fault.lossy_out).is_some());
+        }
         if let Some(reason) = overdue {
             // Members stop at the limit by themselves, so a symptom that shows only now may be of their stopping.
             status.problems = match self.failing_since {
-                Some(_) => self.problems(attempt),
+                Some(_) => self.problems(attempt, &status.machines),
                 None => store_refusals(attempt),
             };
             return Health::Hopeless(reason);
@@ -83,13 +94,13 @@ impl Checkup {
                 return Health::Failing("finding out what is wrong".to_owned());
             }
         }
-        status.problems = self.problems(attempt);
+        status.problems = self.problems(attempt, &status.machines);
         status.problems.first().map_or(Health::Sound, |first| Health::Hopeless(first.text.clone()))
     }
 
     /// Waiting in vain is evidence only if nothing else explains it.
-    fn problems(&self, attempt: &LiveAttempt) -> Vec<Problem> {
-        let mut problems = [self.workers_down(attempt), self.broken_links(attempt)].concat();
+    fn problems(&self, attempt: &LiveAttempt, machines: &[MachineFault]) -> Vec<Problem> {
+        let mut problems = [self.workers_down(attempt), self.broken_links(attempt, machines)].concat();
         if problems.is_empty() {
             let unheard =
                 all_findings(attempt).flat_map(|(rank, it)| it.unheard.iter().map(move |&peer| (rank, peer)));
@@ -120,7 +131,7 @@ impl Checkup {
         })
     }
 
-    fn broken_links(&self, attempt: &LiveAttempt) -> Vec<Problem> {
+    fn broken_links(&self, attempt: &LiveAttempt, machines: &[MachineFault]) -> Vec<Problem> {
         let unlinked =
             all_findings(attempt).flat_map(|(rank, it)| it.unlinked.iter().map(move |&peer| (rank, peer)));
         let broken = attempt.troubles().filter_map(|(rank, trouble)| match trouble {
@@ -128,7 +139,16 @@ impl Checkup {
             _ => None,
         });
         let is_unexplained = |&(a, b): &(Rank, Rank)| !self.is_down(attempt, a) && !self.is_down(attempt, b);
-        blame(attempt, unlinked.chain(broken).filter(is_unexplained), "broken")
+        // A link to a machine that loses packets says nothing against its other end.
+        let is_faulty = |rank: &Rank| machines.iter().any(|it| it.machine == attempt.worker(*rank).machine);
+        let (explained, rest): (Vec<_>, Vec<_>) =
+            unlinked.chain(broken).filter(is_unexplained).partition(|(a, b)| is_faulty(a) || is_faulty(b));
+        let ends = BTreeSet::from_iter(explained.into_iter().flat_map(|(a, b)| [a, b]).filter(is_faulty));
+        let mut problems = grouped(attempt, ends.into_iter().map(|rank| (rank, String::new())), |who, _| {
+            format!("a connection of {who} fell silent, most likely from the loss of packets at that end")
+        });
+        problems.extend(blame(attempt, rest.into_iter(), "broken"));
+        problems
     }
 }
 

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::testimony::{Excess, Machine, Testimony, median};
+use super::testimony::{Excess, Machine, TOLERANCE, Testimony, median};
 use crate::job::health::cost::Loss;
 
 /// These bound the coordinator's work on a large network that is bad everywhere.
@@ -23,9 +23,6 @@ const CONTRAST: f64 = 3.0;
 
 /// The excess must also be the witness's part of this share of the time, divided among the machine's peers.
 const NOTABLE_SHARE: f64 = 0.25;
-
-/// Sound machines differ in speed by this factor.
-const TOLERANCE: f64 = 2.0;
 
 /// The accused hold the job up if the others wait for them for this share of the time, beyond that tolerance.
 const DELAY_SHARE: f64 = 0.3;

@@ -6,7 +6,7 @@
 //! machines that explain this.
 
 mod inquiry;
-mod testimony;
+pub(super) mod testimony;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -155,6 +155,11 @@ impl SlowLinks {
         }
         testimony
     }
+}
+
+/// Gives all the traffic that members have reported in this attempt, as if it had taken `length`.
+pub(super) fn testimony_so_far(attempt: &LiveAttempt, length: Duration) -> Testimony {
+    SlowLinks::default().take_testimony(attempt, length)
 }
 
 fn machine_name(attempt: &LiveAttempt, machine: Machine) -> &str {

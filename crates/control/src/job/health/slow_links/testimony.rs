@@ -2,36 +2,39 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Sound machines differ in speed by this factor.
+pub const TOLERANCE: f64 = 2.0;
+
 /// A witness notes traffic that takes this many times as long as it should.
 const NOTABLE_SLOWDOWN: f64 = 1.5;
 
 /// Machines are numbered as in [`lockstep_protocol::AttemptPlan::machines`].
-pub(super) type Machine = u32;
+pub type Machine = u32;
 
 /// The links between two machines in one direction, as one of the two sees them.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Path {
+pub struct Path {
     pub witness: Machine,
     pub is_outbound: bool,
     pub subject: Machine,
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Flow {
+pub struct Flow {
     pub bytes: f64,
     /// The time in transit. A path's links run side by side, so this is the time of the one that took longest.
     pub seconds: f64,
 }
 
 #[derive(Default)]
-pub(super) struct Testimony {
+pub struct Testimony {
     pub seconds: f64,
     pub flows: BTreeMap<Path, Flow>,
 }
 
 /// For how much longer than it should a witness had traffic with a subject in transit, in the worse direction.
 #[derive(Clone, Copy)]
-pub(super) struct Excess {
+pub struct Excess {
     pub witness: Machine,
     pub subject: Machine,
     seconds: f64,
@@ -140,7 +143,7 @@ impl Testimony {
 }
 
 /// Of two candidates this gives the lower, and of no values 0.
-pub(super) fn median(mut values: Vec<f64>) -> f64 {
+pub fn median(mut values: Vec<f64>) -> f64 {
     let Some(index) = values.len().div_ceil(2).checked_sub(1) else { return 0.0 };
     *values.select_nth_unstable_by(index, f64::total_cmp).1
 }
