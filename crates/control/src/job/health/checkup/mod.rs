@@ -2,21 +2,30 @@
 //!
 //! It stands in for the diagnosis of an ordinary job, which gets round a fault by another attempt on other
 //! workers. Invariant: a checkup has one attempt, and is sound only if every member finishes it with
-//! nothing to complain of. Any symptom leads to a verdict within a few failure timeouts.
+//! nothing to complain of. Any symptom leads to a verdict within a few failure timeouts, and the
+//! time limit ends the checkup with what is known by then.
+
+mod loss;
+mod machines;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Findings, Phase, Problem, Rank, Trouble};
+use lockstep_protocol::{Findings, MachineFault, Phase, Problem, Rank, Trouble};
 
+use self::machines::Survey;
 use super::Health;
 use super::vertex_cover::vertex_cover;
 use crate::Tick;
 use crate::io::Io;
+use crate::job::history::barrier;
 use crate::job::status::Meter;
 use crate::job::{Context, LiveAttempt};
+use crate::ledger::JobRecord;
 
 /// How long a verdict waits for members that are still trying the store.
 const LONGEST_INQUIRY_TIMEOUTS: u32 = 4;
+/// Shorter waits are part of every round.
+const NOTABLE_WAIT_SECONDS: f64 = 0.25;
 /// Keep a log entry and a screen small when a whole cluster is broken.
 const MOST_PROBLEMS_OF_A_KIND: usize = 10;
 const MOST_NAMES_IN_A_TEXT: usize = 4;
@@ -24,46 +33,74 @@ const MOST_NAMES_IN_A_TEXT: usize = 4;
 const LINK_ADVICE: &str =
     "check --listen and --advertise, any firewall on the way, and that large packets get through";
 
+/// Gives the reason to end a job if it is a checkup that has reached its time limit, and notes that in its status.
+pub(in crate::job) fn enforce_time_limit(io: &Io, record: &JobRecord, meter: &mut Meter) -> Option<String> {
+    let left = record.spec.checkup.as_ref()?.time_limit.saturating_sub(meter.age());
+    io.has_reached(io.now() + left).then(|| {
+        meter.checkup().is_out_of_time = true;
+        "the checkup reached its time limit".to_owned()
+    })
+}
+
 #[derive(Default)]
 pub(super) struct Checkup {
     /// One that has come back since is no less at fault.
     lost: BTreeSet<Rank>,
     failing_since: Option<Tick>,
+    survey: Survey,
 }
 
 impl Checkup {
     pub fn examine(
         &mut self,
         io: &Io,
+        record: &JobRecord,
         attempt: &LiveAttempt,
         context: &Context,
         meter: &mut Meter,
     ) -> Health {
         self.lost.extend(attempt.ranks().filter(|&rank| attempt.is_lost(rank, context.membership)));
-        let measurements = findings(attempt, Rank(0)).and_then(|findings| findings.measurements.clone());
+        let is_unfinished = attempt.common_phase() < Phase::Finished;
+        let overdue = if is_unfinished { enforce_time_limit(io, record, meter) } else { None };
         let status = meter.checkup();
-        status.measurements = measurements;
-        if attempt.common_phase() < Phase::Finished {
+        if let Some(first) = findings(attempt, Rank(0)) {
+            (status.position, status.measurements) = (first.position, first.measurements.clone());
+        }
+        status.waiting_for = awaited(attempt, io.now());
+        self.survey.update(io.now(), record, attempt, status, !is_unfinished || overdue.is_some());
+        if !self.lost.is_empty() || attempt.troubles().next().is_some() {
+            // A member or a link that has stopped looks slow to its peers, and is named for what it is.
+            status.machines.iter_mut().for_each(|fault| (fault.slow_in, fault.slow_out) = (None, None));
+            status.machines.retain(|fault| fault.lossy_in.or(fault.lossy_out).is_some());
+        }
+        if let Some(reason) = overdue {
+            // Members stop at the limit by themselves, so a symptom that shows only now may be of their stopping.
+            status.problems = match self.failing_since {
+                Some(_) => self.problems(attempt, &status.machines),
+                None => store_refusals(attempt),
+            };
+            return Health::Hopeless(reason);
+        }
+        if is_unfinished {
             if self.lost.is_empty() && attempt.troubles().next().is_none() {
                 return Health::Sound;
             }
             // The far end of a link, or the loss of a frozen worker, takes up to a timeout longer to show.
             let (since, timeout) =
                 (*self.failing_since.get_or_insert(io.now()), context.config.failure_timeout);
-            let has_tried_store = |rank| findings(attempt, rank).is_some_and(|it| it.store.is_some());
             let all_have_spoken =
-                attempt.ranks().all(|rank| self.is_down(attempt, rank) || has_tried_store(rank));
+                attempt.ranks().all(|rank| self.is_down(attempt, rank) || has_tried_store(attempt, rank));
             if !io.has_reached(since + timeout * if all_have_spoken { 1 } else { LONGEST_INQUIRY_TIMEOUTS }) {
                 return Health::Failing("finding out what is wrong".to_owned());
             }
         }
-        status.problems = self.problems(attempt);
+        status.problems = self.problems(attempt, &status.machines);
         status.problems.first().map_or(Health::Sound, |first| Health::Hopeless(first.text.clone()))
     }
 
     /// Waiting in vain is evidence only if nothing else explains it.
-    fn problems(&self, attempt: &LiveAttempt) -> Vec<Problem> {
-        let mut problems = [self.workers_down(attempt), self.broken_links(attempt)].concat();
+    fn problems(&self, attempt: &LiveAttempt, machines: &[MachineFault]) -> Vec<Problem> {
+        let mut problems = [self.workers_down(attempt), self.broken_links(attempt, machines)].concat();
         if problems.is_empty() {
             let unheard =
                 all_findings(attempt).flat_map(|(rank, it)| it.unheard.iter().map(move |&peer| (rank, peer)));
@@ -75,10 +112,7 @@ impl Checkup {
                 format!("on {who}, {what}; look for an overloaded machine or network, or ask for fewer bytes")
             });
         }
-        let refusals = all_findings(attempt).filter_map(|(rank, it)| Some((rank, it.store.clone()?.err()?)));
-        problems.extend(grouped(attempt, refusals, |who, why| {
-            format!("{who} cannot use the store: {why}; check the way there, the credentials, or the mount")
-        }));
+        problems.extend(store_refusals(attempt));
         problems
     }
 
@@ -97,7 +131,7 @@ impl Checkup {
         })
     }
 
-    fn broken_links(&self, attempt: &LiveAttempt) -> Vec<Problem> {
+    fn broken_links(&self, attempt: &LiveAttempt, machines: &[MachineFault]) -> Vec<Problem> {
         let unlinked =
             all_findings(attempt).flat_map(|(rank, it)| it.unlinked.iter().map(move |&peer| (rank, peer)));
         let broken = attempt.troubles().filter_map(|(rank, trouble)| match trouble {
@@ -105,8 +139,48 @@ impl Checkup {
             _ => None,
         });
         let is_unexplained = |&(a, b): &(Rank, Rank)| !self.is_down(attempt, a) && !self.is_down(attempt, b);
-        blame(attempt, unlinked.chain(broken).filter(is_unexplained), "broken")
+        // A link to a machine that loses packets says nothing against its other end.
+        let is_faulty = |rank: &Rank| machines.iter().any(|it| it.machine == attempt.worker(*rank).machine);
+        let (explained, rest): (Vec<_>, Vec<_>) =
+            unlinked.chain(broken).filter(is_unexplained).partition(|(a, b)| is_faulty(a) || is_faulty(b));
+        let ends = BTreeSet::from_iter(explained.into_iter().flat_map(|(a, b)| [a, b]).filter(is_faulty));
+        let mut problems = grouped(attempt, ends.into_iter().map(|rank| (rank, String::new())), |who, _| {
+            format!("a connection of {who} fell silent, most likely from the loss of packets at that end")
+        });
+        problems.extend(blame(attempt, rest.into_iter(), "broken"));
+        problems
     }
+}
+
+/// Gives the names of the members that hold the others up.
+fn awaited(attempt: &LiveAttempt, now: Tick) -> Vec<String> {
+    let late: Vec<Rank> = attempt.ranks().filter(|&rank| !has_tried_store(attempt, rank)).collect();
+    if !late.is_empty() {
+        return names(attempt, &late);
+    }
+    let barrier = barrier::status(attempt, now).filter(|it| it.seconds >= NOTABLE_WAIT_SECONDS);
+    let mut awaited = barrier.map(|it| it.waiting_for).unwrap_or_default();
+    // A member behind a slow link waits for all its peers as they wait for it, but it has by far the most waiters.
+    let mut waiters: BTreeMap<&str, usize> = BTreeMap::new();
+    let peers = attempt.ranks().filter_map(|rank| attempt.wait(rank)).flat_map(|(wait, _)| &wait.peers);
+    for &peer in peers.filter(|peer| peer.index() < attempt.seats().len()) {
+        *waiters.entry(attempt.name(peer)).or_default() += 1;
+    }
+    let count = |name: &String| waiters.get(name.as_str()).copied().unwrap_or_default();
+    let most = awaited.iter().map(count).max().unwrap_or_default();
+    awaited.retain(|name| 2 * count(name) > most);
+    awaited
+}
+
+fn has_tried_store(attempt: &LiveAttempt, rank: Rank) -> bool {
+    findings(attempt, rank).is_some_and(|it| it.store.is_some())
+}
+
+fn store_refusals(attempt: &LiveAttempt) -> Vec<Problem> {
+    let refusals = all_findings(attempt).filter_map(|(rank, it)| Some((rank, it.store.clone()?.err()?)));
+    grouped(attempt, refusals, |who, why| {
+        format!("{who} cannot use the store: {why}; check the way there, the credentials, or the mount")
+    })
 }
 
 /// Names a worker that has several bad links, and both ends of a link that is the only bad one of either.
