@@ -7,7 +7,7 @@ waited for the links to be idle would make supersteps quicker.
 
 ## What we tried
 
-- **Yielding the network.** Before each MiB, an upload waited while `Mesh::is_congested` held. So that it could not
+- **Yielding the network.** Before each MiB, an upload waited while the links had bulk data on its way. So that it could not
   starve, it waited in all for at most one or three times as long as it had worked.
 - **Yielding the processor.** The thread that saves ran with a niceness of 10.
 

@@ -21,8 +21,6 @@ use crate::round::{Receive, RelayingReceive};
 use crate::transport::{LEAST_BUFFER_BYTES, Peer, Summary, Transport};
 use crate::{Error, Interrupt, Leg, Round, Routes, Timers, connect};
 
-/// The background thread polls this often while bulk data is moving between machines.
-const BUSY_PAUSE: Duration = Duration::from_millis(1);
 const MOST_BUFFER_BYTES: u64 = 32 << 20;
 
 pub struct MeshOptions {
@@ -181,11 +179,6 @@ impl Mesh {
         self.0.transport.measurements()
     }
 
-    /// Returns whether bulk data for or from another machine is waiting on the network right now.
-    pub fn is_congested(&self) -> bool {
-        self.0.transport.is_congested()
-    }
-
     /// Lets the mesh's buffers grow by up to `spare_bytes` in all, instead of what was lent before, and returns how
     /// much of that they will take. With nothing lent they take 8 MiB, and up to a frame for each link.
     pub fn lend_memory(&self, spare_bytes: u64) -> u64 {
@@ -327,8 +320,9 @@ impl Shared {
     /// computing, so nothing is gained by doing both at once, and the frames would leave the cache before their use.
     fn run_in_background(self: &Arc<Self>) {
         let longest_pause = self.timers().reply_delay();
+        let busy_pause = || self.transport.budget(true).polling_period();
         let pause_after = |busy_at: Option<Instant>| {
-            busy_at.map_or(longest_pause, |at| (at.elapsed() / 8).max(BUSY_PAUSE).min(longest_pause))
+            busy_at.map_or(longest_pause, |at| (at.elapsed() / 8).max(busy_pause()).min(longest_pause))
         };
         let (mut busy_at, mut ticked_at) = (None, Instant::now());
         while self.is_wanted() {
@@ -342,7 +336,7 @@ impl Shared {
                 self.transport.tick(|index| connect::redial(self, index));
             }
             let pause = pause_after(busy_at);
-            self.is_background_idle.store(pause > 2 * BUSY_PAUSE, Ordering::Relaxed);
+            self.is_background_idle.store(pause > 2 * busy_pause(), Ordering::Relaxed);
             let until_tick = longest_pause.saturating_sub(ticked_at.elapsed());
             thread::park_timeout(pause.saturating_sub(since_poll).min(until_tick));
         }

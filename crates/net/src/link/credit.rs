@@ -1,7 +1,9 @@
 //! Receiver-driven flow control, as in Homa: a sender waits until the receiver has granted it room.
 //!
-//! Each link has a small standing credit, so light rounds never wait for a grant. The rest comes from a budget that
-//! a group of links shares. That bounds both the bytes in flight towards a member and the bytes that it holds.
+//! A group of links shares a budget. Each link has an even share of it as a standing credit, so light rounds never wait
+//! for a grant, and what the others leave unused is granted on demand. That bounds both the bytes in flight towards a member and the bytes that it holds.
+
+use std::time::Duration;
 
 /// A machine's workers together let this much be in flight towards them. It is a round trip of 5 ms at 25 Gbit/s,
 /// and it makes a queue of about 130 ms at 1 Gbit/s.
@@ -37,24 +39,26 @@ pub struct Demand {
 impl Budget {
     /// Returns the budget of the links that stay within this machine, which only memory limits.
     pub fn within_machine(links: usize, buffer_bytes: u64) -> Budget {
-        Budget::new(links as u64, buffer_bytes, buffer_bytes)
+        let budget = Budget::new(links as u64, buffer_bytes, buffer_bytes);
+        Budget { standing_bytes: budget.standing_bytes / 2, ..budget }
     }
 
     /// Returns the budget of the links to other machines, for one of this machine's `workers`.
     pub fn between_machines(links: usize, workers: usize, buffer_bytes: u64) -> Budget {
-        static TRY: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var("LOCKSTEP_TRY_MACHINE_KB")
-                .map_or(MACHINE_IN_FLIGHT_BYTES, |it| it.parse::<u64>().unwrap() << 10)
-        });
-        let machine = *TRY;
-        let share = (machine / workers as u64).max(2 * LEAST_LINK_IN_FLIGHT_BYTES);
+        let share = (MACHINE_IN_FLIGHT_BYTES / workers as u64).max(2 * LEAST_LINK_IN_FLIGHT_BYTES);
         Budget::new(links as u64, share.min(buffer_bytes), buffer_bytes)
+    }
+
+    /// Returns how often the links must be polled while they are busy, so that the budget allows 1 GB/s. Polling more
+    /// often moves the same bytes in smaller pieces, which costs a worker with one core a tenth of its speed.
+    pub fn polling_period(&self) -> Duration {
+        Duration::from_nanos(self.in_flight_bytes)
     }
 
     fn new(links: u64, in_flight_bytes: u64, buffer_bytes: u64) -> Budget {
         let at_once = links.clamp(1, SENDERS_AT_ONCE);
         Budget {
-            standing_bytes: (in_flight_bytes / 2 / links.max(1)).max(LEAST_STANDING_BYTES),
+            standing_bytes: (in_flight_bytes / links.max(1)).max(LEAST_STANDING_BYTES),
             in_flight_bytes,
             link_in_flight_bytes: (in_flight_bytes / at_once).max(LEAST_LINK_IN_FLIGHT_BYTES),
             buffer_bytes,

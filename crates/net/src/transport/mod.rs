@@ -138,7 +138,7 @@ impl Transport {
         }
     }
 
-    fn budget(&self, is_remote: bool) -> Budget {
+    pub fn budget(&self, is_remote: bool) -> Budget {
         match is_remote {
             true => Budget::between_machines(self.remote_links, self.machine_size, self.buffer_bytes()),
             false => Budget::within_machine(self.peers.len() - self.remote_links, self.buffer_bytes()),

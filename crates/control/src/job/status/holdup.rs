@@ -26,8 +26,9 @@ const MOST_NAMES: usize = 4;
 
 /// Where the members' measurements show traffic to be slow. Machines go by their names.
 pub(crate) enum Congestion {
-    /// The peers of these machines agree that their links are slow, and the job waits for them.
-    At(Vec<String>),
+    /// The peers of these machines agree that their links are slow, and the job waits for them. Machines that are
+    /// merely among the slower ones are suspected now and then, but are not proven slow.
+    At { machines: Vec<String>, is_proven: bool },
     /// Traffic is in transit for most of the time, and for longest between these two.
     Between([String; 2]),
 }
@@ -52,7 +53,7 @@ impl Holdup {
             self.next_review = now + REVIEW_INTERVAL;
             let (awaited, congestion) = (barrier::awaited(attempt, now), congestion());
             let has_long_waited = awaited.as_ref().is_some_and(|it| it.lasted >= NOTABLE_WAIT);
-            let has_slow_link = matches!(congestion, Some(Congestion::At(_)));
+            let has_slow_link = matches!(congestion, Some(Congestion::At { is_proven: true, .. }));
             let symptom = match attempt.furthest() {
                 None => (self.loading_stands_still(now, attempt) || has_long_waited || has_slow_link)
                     .then(|| "loading".to_owned()),
@@ -98,7 +99,7 @@ fn cause(
     let those = |among: &[Rank], test: &dyn Fn(Rank) -> bool| {
         Some(Vec::from_iter(among.iter().copied().filter(|&rank| test(rank)))).filter(|it| !it.is_empty())
     };
-    if let Some(Congestion::At(machines)) = &congestion {
+    if let Some(Congestion::At { machines, .. }) = &congestion {
         let is_there = |&rank: &Rank| machines.contains(&attempt.worker(rank).machine);
         let workers = workers(&Vec::from_iter(attempt.ranks().filter(is_there)));
         let machines = list("machine", machines.iter().map(String::as_str).collect());

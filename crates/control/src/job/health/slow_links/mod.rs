@@ -81,8 +81,11 @@ impl SlowLinks {
 
     pub fn congestion(&self, attempt: &LiveAttempt) -> Option<Congestion> {
         let name = |machine| machine_name(attempt, machine).to_owned();
-        match self.findings.last() {
-            Some(finding) => Some(Congestion::At(finding.machines.iter().copied().map(name).collect())),
+        match self.findings.iter().max_by_key(|finding| finding.strength) {
+            Some(finding) => Some(Congestion::At {
+                machines: finding.machines.iter().copied().map(name).collect(),
+                is_proven: finding.strength > 0,
+            }),
             None => self.busiest.map(|path| Congestion::Between([path.witness, path.subject].map(name))),
         }
     }
