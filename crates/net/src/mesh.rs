@@ -180,10 +180,11 @@ impl Mesh {
     }
 
     /// Lets the mesh's buffers grow by up to `spare_bytes` in all, instead of what was lent before, and returns how
-    /// much of that they will take. With nothing lent they take 8 MiB, and up to a frame for each link.
+    /// much of that they will take. With nothing lent they take 12 MiB at most, and up to a frame for each link.
     pub fn lend_memory(&self, spare_bytes: u64) -> u64 {
-        // Two buffers keep what was sent on each leg. Two hold what came from this machine and from the others.
-        const BUFFERS: u64 = 4;
+        // Two buffers keep what was sent on each leg. Two hold what came from this machine and from the others,
+        // and the standing credits of those two groups can bring as much again.
+        const BUFFERS: u64 = 6;
         let more_bytes = (spare_bytes / BUFFERS).min(MOST_BUFFER_BYTES - LEAST_BUFFER_BYTES);
         self.0.transport.resize_buffers(LEAST_BUFFER_BYTES + more_bytes);
         more_bytes * BUFFERS
