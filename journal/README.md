@@ -22,6 +22,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [edge-layout](edge-layout.md): Edges are rows of 16-bit senders, and slots are planned once an attempt, so a superstep ships bare values.
 - [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.
 - [relays](relays.md): Above 64 workers, frames go by row and column, and relays combine them again.
+- [links](links.md): A link numbers its bytes and outlives its TCP connections, and the receiver grants what is in flight. QUIC was tried and not kept.
 - [machines](machines.md): The workers of a machine form a row, so their values are combined before they cross the network.
 - [quiet-supersteps](quiet-supersteps.md): A few senders' edges are searched for, until that has cost as much as an index would.
 - [memory](memory.md): Each stage is reckoned against `--memory` before it begins, and only messages spill.

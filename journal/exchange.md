@@ -16,4 +16,6 @@ is simply not read, so no second set of buffers is needed for a peer that is a s
 Pings come from a separate thread, so a peer that computes for minutes is slow, not dead. TCP keep-alives
 would not do: a proxy or a frozen process's kernel answers them.
 
+The lack of a network thread, of credits and of acknowledgements did not survive a congested network: see [links](links.md).
+
 On large clusters frames and notes are relayed: see `relays.md`.
