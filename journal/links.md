@@ -59,7 +59,7 @@ short by the next run, so only their times are known.
 | The same with 16 ms and twice the budget | 1.34 |
 
 So it took both rarer polling and more standing credit, which together let the computing thread move large pieces itself. We kept a polling period that
-follows from the budget (16 ms for a machine's only worker, and 2 ms for one of eight), and doubled the standing credit. [Scale](../docs/scale.md#several-workers-on-each-machine) has the result.
+follows from the budget (16 ms) for a machine's only worker, and doubled the standing credit. [Scale](../docs/scale.md#several-workers-on-each-machine) has the result.
 
 ## What else failed
 

@@ -304,7 +304,7 @@ impl Shared {
         self.changed.notify_all();
     }
 
-    /// A thread calls this after it has queued bulk data for another machine, and may then go on to compute.
+    /// A thread calls this after it has queued bulk data, and may then go on to compute.
     pub fn hurry_background(&self) {
         if self.is_background_idle.swap(false, Ordering::Relaxed) {
             self.wake_background();
@@ -316,20 +316,18 @@ impl Shared {
     }
 
     /// This thread polls by the clock instead of waiting on the sockets, because otherwise every small frame would wake
-    /// it as well as the thread that wants the frame. Its pause is an eighth of the time since bulk data last
-    /// moved between machines. Data within a machine does not shorten the pause: copying it takes the same cores as
-    /// computing, so nothing is gained by doing both at once, and the frames would leave the cache before their use.
+    /// it as well as the thread that wants the frame. Its pause is an eighth of the time since bulk data last moved.
     fn run_in_background(self: &Arc<Self>) {
         let longest_pause = self.timers().reply_delay();
-        let busy_pause = || self.transport.budget(true).polling_period();
+        let busy_pause = || self.transport.polling_period();
         let pause_after = |busy_at: Option<Instant>| {
             busy_at.map_or(longest_pause, |at| (at.elapsed() / 8).max(busy_pause()).min(longest_pause))
         };
         let (mut busy_at, mut ticked_at) = (None, Instant::now());
         while self.is_wanted() {
-            let was_busy = self.transport.is_congested();
+            let was_busy = self.transport.is_busy();
             let since_poll = self.transport.poll_if_overdue(pause_after(busy_at));
-            if was_busy || self.transport.is_congested() {
+            if was_busy || self.transport.is_busy() {
                 busy_at = Some(Instant::now());
             }
             if ticked_at.elapsed() >= longest_pause {

@@ -164,13 +164,12 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         let bytes = (HEADER_BYTES + payload.len()) as u64;
         self.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.mesh.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
-        let is_remote = self.mesh.transport.peers[index].is_remote;
-        if is_remote {
+        if self.mesh.transport.peers[index].is_remote {
             self.bytes_between_machines.fetch_add(bytes, Ordering::Relaxed);
         }
         let header = || header(&mut self.barriers[self.mesh.neighbours[index].leg as usize].lock());
         self.mesh.transport.send(index, header, path, payload, flush_bytes);
-        if is_remote && self.mesh.summary(index).is_busy.load(Ordering::Relaxed) {
+        if self.mesh.summary(index).is_busy.load(Ordering::Relaxed) {
             self.mesh.hurry_background();
         }
     }

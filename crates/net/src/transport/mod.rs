@@ -38,6 +38,8 @@ const CIPHERTEXT_BYTES: usize = 2 << 20;
 const UNACKNOWLEDGED_BYTES: u64 = 1 << 20;
 const LINK_UNACKNOWLEDGED_BYTES: u64 = 64 << 10;
 pub(crate) const LEAST_BUFFER_BYTES: u64 = 2 << 20;
+/// A peer on the same machine that waits for credit leaves a core idle, and polling its link costs little.
+const LOCAL_POLLING_PERIOD: Duration = Duration::from_millis(1);
 const INTERRUPT: u64 = u64::MAX;
 
 pub(crate) struct Transport {
@@ -138,7 +140,13 @@ impl Transport {
         }
     }
 
-    pub fn budget(&self, is_remote: bool) -> Budget {
+    /// Returns how often the links should be polled while they are busy.
+    pub fn polling_period(&self) -> Duration {
+        let has_local_links = self.remote_links < self.peers.len();
+        if has_local_links { LOCAL_POLLING_PERIOD } else { self.budget(true).polling_period() }
+    }
+
+    fn budget(&self, is_remote: bool) -> Budget {
         match is_remote {
             true => Budget::between_machines(self.remote_links, self.machine_size, self.buffer_bytes()),
             false => Budget::within_machine(self.peers.len() - self.remote_links, self.buffer_bytes()),
@@ -316,8 +324,8 @@ impl Transport {
         self.with_state(index, |state, _| state.is_in_doubt(self.clock.polled_at())).unwrap_or(true)
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.remote_peers().any(|peer| peer.summary.is_busy.load(Relaxed))
+    pub fn is_busy(&self) -> bool {
+        self.peers.iter().any(|peer| peer.summary.is_busy.load(Relaxed))
     }
 
     fn remote_peers(&self) -> impl Iterator<Item = &Peer> {
