@@ -300,6 +300,7 @@ LIES = {
             having(cluster, "settings", tls="always") and having(cluster, "wiretap")["links"].update(clear=1)
         ),
     ],
+    "a worker keeps within its memory": [add_to("memory", peak_bytes={"w0": 101}, limit_bytes=100)],
     "no executor outlives its worker": [lambda cluster: having(cluster, "fault").update(orphans=1)],
     "a stranger gets nothing": [
         lambda cluster: having(cluster, "stranger", tries="http").update(code=200),

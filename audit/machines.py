@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 SUBNET = "198.51.100"
@@ -42,7 +43,7 @@ class Network:
     def throttle(self, name, megabits_per_second):
         """What a machine sends. It makes a small job last, and spares the cores."""
         bucket = ["tbf", "rate", f"{megabits_per_second}mbit", "burst", "16k", "latency", "100ms"]
-        subprocess.run([*enter(name), "tc", "qdisc", "add", "dev", "wire", "root", *bucket], check=True)
+        subprocess.run([*enter(name), "tc", "qdisc", "replace", "dev", "wire", "root", *bucket], check=True)
 
     def host(self, name):
         return f"{SUBNET}.{self.numbers[name]}"
@@ -67,6 +68,39 @@ class Network:
         self.change(links, 1)
         yield
         self.change(links, -1)
+
+    def call(self, name, *words):
+        return subprocess.run([*enter(name), *words], stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    def drop(self, name, condition):
+        """Drops such packets as they arrive, so that the sender is not told. Returns the rule's own table."""
+        table = f"ip fault{time.monotonic_ns()}"
+        chain = f"chain arrivals {{ type filter hook input priority 0; {condition} drop; }}"
+        self.call(name, "nft", f"table {table} {{ {chain}; }}")
+        return table
+
+    @contextlib.contextmanager
+    def lose(self, name, percent, spared_senders):
+        spared = ", ".join(map(self.host, spared_senders))
+        table = self.drop(name, f"ip saddr != {{ {spared} }} numgen random mod 100 < {percent}")
+        yield
+        self.call(name, "nft", f"delete table {table}")
+
+    def connections(self, name, peers):
+        """Returns each connection to one of the peers, as that peer and the near and far ports."""
+        names, found = {self.host(peer): peer for peer in peers}, []
+        for line in self.call(name, "ss", "-Htn", "state", "established").splitlines():
+            (_, near_port), (host, far_port) = (it.rsplit(":", 1) for it in line.split()[2:4])
+            found += [(names[host], (int(near_port), int(far_port)))] if host in names else []
+        return found
+
+    def block_connection(self, name, peer, ports):
+        """From now on this end receives nothing of that connection."""
+        self.drop(name, f"ip saddr {self.host(peer)} tcp dport {ports[0]} tcp sport {ports[1]}")
+
+    def reset_connection(self, name, peer, ports):
+        """The kernel aborts this end's socket, and sends a reset to the other."""
+        self.call(name, "ss", "-HKtn", "src", f":{ports[0]}", "dst", f"{self.host(peer)}:{ports[1]}")
 
 
 class Machine:

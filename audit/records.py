@@ -61,7 +61,8 @@ class Job(Events):
             status = self.status_at(fault["at"])
             if not status or status["state"] in ENDED or not status["workers"] or fault["at"] > ended:
                 return False
-            return fault["job"] or fault.get("is_wide") or set(fault["workers"]) & set(status["workers"])
+            touched = fault.get("touched", fault["workers"])
+            return fault["job"] or fault.get("is_wide") or set(touched) & set(status["workers"])
 
         return list(filter(is_hit, self.of("fault")))
 

@@ -14,6 +14,7 @@ import themes
 from client import Client, Log, in_background, insist
 from dealer import Dealer
 from folder_faults import Disk
+from gauge import Gauge
 from machines import HTTP_PORT, LISTEN_PORT, Machine, Network
 from wiretap import Wiretap
 
@@ -31,7 +32,13 @@ THEMES = [
     "store",
     "mixed",
 ]
-WORKER_COUNT, WORKER_MEGABITS_PER_SECOND = 10, 20
+WORKER_COUNT, WORKER_MEGABITS_PER_SECOND, WORKER_MEBIBYTES = 10, 20, 512
+# In these themes workers share machines, and jobs are wide enough to span several.
+THEMES_OF_MACHINES = ["connections", "links", "machines", "bulk"]
+MACHINE_SIZES = [[2, 2, 2, 2, 2], [3, 3, 2, 2], [4, 3, 2, 1], [3, 2, 2, 1, 1, 1]]
+# This job has large frames, and fills most of its workers' memory.
+BULK_JOB = ["checksum", "--no-combiner", "--iterations", 6, "--input", "generated:web?scale=20"]
+BULK_SETTINGS = {"megabits_per_second": 200, "mebibytes": 160, "users": 1}
 
 
 class Cluster:
@@ -43,6 +50,9 @@ class Cluster:
             folder,
             {},
         )
+        self.megabits_per_second = settings["megabits_per_second"]
+        numbers = [number for number, size in enumerate(settings["machine_sizes"]) for _ in range(size)]
+        self.machine_names = {name: f"m{number}" for name, number in zip(self.workers, numbers, strict=True)}
         self.disk = Disk(scratch)
         self.root = (
             self.start_bucket(options["weed"], settings["seed"])
@@ -59,13 +69,25 @@ class Cluster:
             self.start_lockstep(name, "coordinator", "--http", address, *policy)
         for name in self.workers:
             (scratch / name).mkdir()
-            self.network.throttle(name, WORKER_MEGABITS_PER_SECOND)
-            resources = ["--threads", 1, "--memory", "512MiB", "--scratch", scratch / name]
+            self.network.throttle(name, self.megabits_per_second)
+            resources = [
+                "--threads",
+                1,
+                "--memory",
+                f"{settings['mebibytes']}MiB",
+                "--scratch",
+                scratch / name,
+            ]
+            resources += ["--machine", self.machine_names[name]] * (settings["theme"] in THEMES_OF_MACHINES)
             self.start_lockstep(name, "worker", "--name", name, "--tls", settings["tls"], *resources)
             self.machines[name].scratch = scratch / name
         self.client.fetch_token()
         if not insist(self.is_whole):
             sys.exit("the cluster did not form")
+
+    def machine_of(self, worker):
+        """Returns the workers that have the same `--machine`. Each still has a namespace of its own."""
+        return [name for name in self.workers if self.machine_names[name] == self.machine_names[worker]]
 
     def address(self, name, port=LISTEN_PORT):
         return f"{self.network.host(name)}:{port}"
@@ -130,8 +152,9 @@ class Cluster:
         return [f"{name}: {line}" for name, line in lines if "panicked" in line]
 
 
-def draw_settings(seed):
-    random, theme = Random(seed), THEMES[seed % len(THEMES)]
+def draw_settings(seed, chosen_themes):
+    random, theme = Random(seed), chosen_themes[seed % len(chosen_themes)]
+    has_machines = theme in THEMES_OF_MACHINES
     return {
         "seed": seed,
         "theme": theme,
@@ -141,24 +164,32 @@ def draw_settings(seed):
         "retention_seconds": random.choice([5, 86400]),
         "max_queued_jobs": random.choice([1, 16]),
         "max_store_transfers": random.choice([2, 32]),
-    }
+        "machine_sizes": random.choice(MACHINE_SIZES) if has_machines else [1] * WORKER_COUNT,
+        "job_workers": [4, 9] if has_machines else [2, 4],
+        "users": 3 if has_machines else 5,
+        "megabits_per_second": WORKER_MEGABITS_PER_SECOND,
+        "mebibytes": WORKER_MEBIBYTES,
+    } | (BULK_SETTINGS if theme == "bulk" else {})
 
 
 def main(options, seed):
     folder, scratch = Path(options["results"], str(seed)), Path(options["scratch"], str(seed))
     scratch.mkdir()
     os.environ["TMPDIR"] = str(scratch)
-    settings, log = draw_settings(seed), Log(folder / "faults.jsonl")
+    settings, log = draw_settings(seed, options["themes"] or THEMES), Log(folder / "faults.jsonl")
     cluster = Cluster(options, settings, folder, scratch)
     log.note("settings", **settings)
     wiretap = Wiretap(cluster, cluster.workers[0])
+    gauge = Gauge([cluster.machines[name] for name in cluster.workers])
     words = [sys.executable, Path(__file__).with_name("record"), "--store", cluster.client.store]
-    words += ["--data", cluster.root, "--results", folder, "--seed", seed, "--users", 5]
+    words += ["--data", cluster.root, "--results", folder, "--seed", seed, "--users", settings["users"]]
+    words += ["--workers", *settings["job_workers"]]
     words += [
         word for name in ["binary", "katz", "answers", "seconds"] for word in (f"--{name}", options[name])
     ]
     words += ["--http", *cluster.client.http_addresses]
     words += ["--ports", *map(cluster.address, cluster.coordinators + cluster.workers)]
+    words += ["--", *BULK_JOB] * (settings["theme"] == "bulk")
     recorder = subprocess.Popen(map(str, words), stdout=subprocess.PIPE)
     recorder.stdout.readline()
     dealer, deck = (
@@ -175,6 +206,7 @@ def main(options, seed):
     for name in cluster.machines:
         dealer.note_crash(name)
     log.note("wiretap", **wiretap.counts)
+    log.note("memory", peak_bytes=gauge.peaks, limit_bytes=settings["mebibytes"] << 20)
     log.note("logs", with_secrets=cluster.logs_with_secrets(), panics=cluster.panics())
     for machine in cluster.machines.values():
         machine.kill()

@@ -14,6 +14,7 @@ from faults import (
     starve,
     terminate,
 )
+from network_faults import BAD_LINKS, CONNECTIONS
 
 
 def to(verb, act, whom, choose):
@@ -68,6 +69,22 @@ BUCKET = [
 ]
 FOLDER = [folder_faults.take_away, folder_faults.fill]
 FOLDER += [folder_faults.hide_from_a_worker, folder_faults.hide_from_the_leader]
+MACHINE = {"a machine": lambda cluster, aim: cluster.machine_of(aim.members[0])}
+
+
+def cut_a_machine(whom, others, victims):
+    def choose(cluster, aim):
+        names = cluster.machine_of(aim.members[0])
+        return names, others(cluster, names), victims(cluster)
+
+    return partition(f"a machine from {whom}", choose)
+
+
+WHOLE_MACHINES = [
+    *each(ACTS, MACHINE),
+    cut_a_machine("all", all_but, lambda _: None),
+    cut_a_machine("its peers", workers_but, lambda cluster: cluster.workers),
+]
 
 
 def decks(has_bucket):
@@ -79,4 +96,8 @@ def decks(has_bucket):
     kinds["sigterm"] = each(["SIGTERM"], WORKERS | LEADER | CROWDS)
     kinds["network"], kinds["store"] = PARTITIONS, BUCKET if has_bucket else FOLDER
     mixed = [fault for faults in kinds.values() for fault in faults] + 2 * each(ACTS, CROWDS)
+    kinds["connections"] = kinds["bulk"] = CONNECTIONS
+    kinds["links"] = BAD_LINKS
+    kinds["machines"] = CONNECTIONS * 2 + BAD_LINKS * 2 + WHOLE_MACHINES * 3 + PARTITIONS + kinds["workers"]
+    kinds["machines"] += kinds["leaders"]
     return kinds | {"mixed": mixed, "commit": each(["kill", "freeze"], LEADER | CROWDS) + each(ACTS, LEADER)}

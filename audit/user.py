@@ -39,7 +39,7 @@ class User:
         if code == 0 and question.graph:
             recorder.note("answer", **insist(lambda: question.measure(recorder.output)) or {})
         elif code == 0:
-            recorder.verify(question.words)
+            recorder.verify([word for word in question.words if word != "--no-combiner"])
         recorder.look_at_history()
         is_free = code == 1 and not insist(recorder.look_at_output)
         self.free_output = recorder.leave_output() if is_free else None

@@ -51,6 +51,13 @@ def wires_are_encrypted(cluster):
             yield f"{tap}, with --tls {cluster.last('settings')['tls']}"
 
 
+def memory_holds(cluster):
+    for gauge in cluster.of("memory"):
+        for name, peak in gauge["peak_bytes"].items():
+            if not 0 < peak <= gauge["limit_bytes"]:
+                yield f"{name} held up to {peak} bytes, with a limit of {gauge['limit_bytes']}"
+
+
 def no_orphans(cluster):
     yield from (str(fault) for fault in cluster.of("fault") if fault.get("orphans"))
 
@@ -148,6 +155,7 @@ PROMISES = {
     "SIGTERM ends a process with 0 within 20 s": sigterm_ends_well,
     "a standby need not wait after SIGTERM": standby_does_not_wait,
     "the wires are encrypted": wires_are_encrypted,
+    "a worker keeps within its memory": memory_holds,
     "no executor outlives its worker": no_orphans,
     "a stranger gets nothing": strangers_get_nothing,
     "a stranger is shut out": strangers_are_shut_out,
