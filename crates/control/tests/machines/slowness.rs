@@ -206,6 +206,23 @@ fn one_worker_that_is_cut_off_does_not_take_its_machine_with_it() {
 }
 
 #[test]
+fn of_a_broken_links_two_ends_the_one_on_a_slow_machine_goes_unless_that_is_long_over() {
+    for (complaint, sound_seconds, evicted) in [((0, 3), 0, 3), ((3, 0), 0, 3), ((0, 3), 30, 0)] {
+        // The job is too near its end to leave the machine out for its slowness alone.
+        let mut job = NetworkJob::new(vec![HOST; 8], 8);
+        job.world.executors.values_mut().for_each(|it| it.progress.last_superstep = Some(45));
+        job.run(3);
+        job.hosts[3] = SLOW;
+        assert_eq!(job.run(6), None);
+        job.world.assert_job(Running, 1, "the slow or lossy network link of machine m3");
+        job.hosts[3] = HOST;
+        assert_eq!(job.run(sound_seconds), None);
+        break_links(&mut job.world, [complaint]);
+        assert_eq!(job.machines(), Vec::from_iter((0..8).filter(|&machine| machine != evicted)));
+    }
+}
+
+#[test]
 fn links_that_break_everywhere_cost_one_worker_while_the_job_advances_but_a_partition_still_ends() {
     let mut world = World::running(16, spec("out", 16));
     for round in 0..12 {

@@ -13,6 +13,7 @@ use super::backoff::Backoff;
 use super::evidence::Evidence;
 use super::handover::Handover;
 use super::links::BrokenLinks;
+use super::slow_links::SlowLinks;
 use super::store_silence::StoreSilence;
 use super::{Health, Verdict};
 use crate::Tick;
@@ -29,6 +30,9 @@ const LONG_SETTLE: Duration = Duration::from_millis(100);
 
 /// The more members there are, the more a hasty attempt costs, and the longer a wave of losses takes.
 const WAVE_GAP_PER_MEMBER: Duration = Duration::from_micros(500);
+
+/// Traffic stops, and with it the evidence of slowness, up to two failure timeouts before a broken link is judged.
+const SUSPICION_TIMEOUTS: u32 = 3;
 
 const MOST_BREAKDOWNS_WITHOUT_PROGRESS: u32 = 5;
 
@@ -56,7 +60,7 @@ impl Diagnosis {
         io: &Io,
         record: &JobRecord,
         attempt: &LiveAttempt,
-        handover: Handover,
+        (handover, slow_links): (Handover, &SlowLinks),
         (bars, backoff): (&mut Bars, &mut Backoff),
         context: &Context,
     ) -> Health {
@@ -86,7 +90,8 @@ impl Diagnosis {
         }
         let mut verdicts = vec![Verdict { evictions: evidence.unfit.clone(), ..Verdict::default() }];
         if links_persist {
-            verdicts.extend(self.links.blame(&evidence.links, attempt, bars));
+            let slow_machines = slow_links.recent_suspects(io.now(), timeout * SUSPICION_TIMEOUTS);
+            verdicts.extend(self.links.blame(&evidence.links, &slow_machines, attempt, bars));
             backoff.count_eviction(io.now(), None);
         } else if evidence.only_links {
             backoff.count_relapse();

@@ -9,6 +9,7 @@ use std::time::Duration;
 use lockstep_protocol::{Incarnation, Rank};
 
 use super::Verdict;
+use super::slow_links::testimony::Machine;
 use super::vertex_cover::vertex_cover;
 use crate::job::LiveAttempt;
 use crate::job::staffing::Bars;
@@ -76,6 +77,7 @@ impl BrokenLinks {
     pub fn blame(
         &mut self,
         complaints: &[Complaint],
+        slow_machines: &[Machine],
         attempt: &LiveAttempt,
         bars: &mut Bars,
     ) -> [Verdict; 2] {
@@ -85,9 +87,12 @@ impl BrokenLinks {
         };
         // A member names only the first peer that it misses, so one that hears nobody accuses a sound one.
         // A complaint that no other witness bears out, though one could, is turned on the one that made it.
+        // But if only one end is on a machine that its peers have found slow, they have borne the complaint out.
+        let is_slow = |rank: Rank| slow_machines.contains(&attempt.machines()[rank.index()]);
         self.lasting.extend(complaints.iter().map(|&(reporter, named)| {
-            match witnesses((reporter, named), complaints, attempt) {
-                (1, 2..) => (end(named), end(reporter)),
+            match (is_slow(reporter), is_slow(named), witnesses((reporter, named), complaints, attempt)) {
+                (false, true, _) => (end(reporter), end(named)),
+                (true, false, _) | (_, _, (1, 2..)) => (end(named), end(reporter)),
                 _ => (end(reporter), end(named)),
             }
         }));

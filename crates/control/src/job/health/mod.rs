@@ -147,7 +147,8 @@ impl Monitor {
             Some(checkup) => checkup.examine(&self.io, record, attempt, context, meter),
             None => {
                 let sanctions = (&mut self.bars, &mut self.backoff);
-                self.diagnosis.examine(&self.io, record, attempt, self.handover, sanctions, context)
+                let observations = (self.handover, &self.slow_links);
+                self.diagnosis.examine(&self.io, record, attempt, observations, sanctions, context)
             }
         }
     }

@@ -40,6 +40,8 @@ pub(super) struct SlowLinks {
     inquiry: Inquiry,
     /// These are as of the latest window, with the shortest span first.
     findings: Vec<Finding>,
+    /// When each machine was last in a finding.
+    suspected_at: BTreeMap<Machine, Tick>,
     /// The seconds that slow machines have added to this attempt's loading.
     lost_while_loading: f64,
     /// This counts machines, and is the only field that outlasts an attempt.
@@ -73,6 +75,7 @@ impl SlowLinks {
             usual: pace.usual(),
         };
         self.findings = self.inquiry.hear(&testimony, circumstances);
+        self.suspected_at.extend(self.findings.iter().flat_map(|it| &it.machines).map(|&it| (it, now)));
         if circumstances.superstep.is_none() {
             let losses = self.findings.iter().map(|finding| finding.loss.total);
             self.lost_while_loading = losses.fold(self.lost_while_loading, f64::max);
@@ -85,6 +88,11 @@ impl SlowLinks {
             Some(finding) => Some(Congestion::At(finding.machines.iter().copied().map(name).collect())),
             None => self.busiest.map(|path| Congestion::Between([path.witness, path.subject].map(name))),
         }
+    }
+
+    /// Returns the machines that their peers have found slow within `period`, proven or not.
+    pub fn recent_suspects(&self, now: Tick, period: Duration) -> Vec<Machine> {
+        self.suspected_at.iter().filter(|&(_, &at)| now - at <= period).map(|(&it, _)| it).collect()
     }
 
     pub fn examine(
