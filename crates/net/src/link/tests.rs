@@ -210,6 +210,28 @@ fn a_path_that_carries_only_small_packets_is_given_up_although_each_connection_a
 }
 
 #[test]
+fn a_path_whose_first_record_takes_several_stall_timeouts_is_not_redialled_for_ever() {
+    let crossing = TIMERS.stall_timeout() * 3;
+    let (mut links, mut ends) = ([link(), link()], connection());
+    let (mut now, mut connected_at) = (Duration::ZERO, Duration::ZERO);
+    links[0].push(now, HEADER, PATH, Arc::new(vec![1; 2000]));
+    while !links[1].has_frame() {
+        now += TIMERS.reply_delay();
+        assert!(!links.iter().any(|link| link.is_unreachable(now)), "the link was given up");
+        if links.iter().any(|link| link.is_in_doubt(now, || true)) {
+            (ends, connected_at) = (connection(), now);
+            links.iter_mut().for_each(|link| link.reconnect(now));
+        }
+        for (link, end) in links.iter_mut().zip(&mut ends) {
+            link.write(now, end).unwrap();
+        }
+        if now >= connected_at + crossing {
+            exchange(&mut links, &mut ends, now);
+        }
+    }
+}
+
+#[test]
 fn a_segment_that_leaves_a_gap_or_exceeds_its_credit_ends_the_connection() {
     let sound = Segment { queued: 1 << 20, length: 100, ..Segment::default() };
     let segments = [
