@@ -118,6 +118,7 @@ class Recorder:
         with self.listing_lock:
             if self.has_left_output:
                 return self.last["files"]
+            asked = now()
             try:
                 files = storage.describe_files(self.output)
                 # A listing takes time, so it can show a late file and miss an earlier one. A second cannot.
@@ -126,7 +127,7 @@ class Recorder:
             except OSError:
                 return None
             if self.has_changed("files", files):
-                self.note("listing", files=files)
+                self.note("listing", asked=asked, files=files)
             return files
 
     def leave_output(self):

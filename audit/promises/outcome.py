@@ -89,7 +89,9 @@ def done_means_written(job):
             yield f"the API said done, and the output then held {event['files']}"
         is_done |= event["kind"] == "status" and event["state"] == "done"
     for status, listing in itertools.product(job.of("status"), job.of("listing")):
-        if status["state"] == "done" and listing["at"] > status["at"] and SUCCESS not in listing["files"]:
+        # Hashing takes time, so a listing that ends after the status may have begun before the commit.
+        began = listing.get("asked", listing["at"])
+        if status["state"] == "done" and began > status["at"] and SUCCESS not in listing["files"]:
             yield f"after {brief(status)} the output held {list(listing['files'])}"
 
 
