@@ -39,14 +39,15 @@ pub struct Demand {
 impl Budget {
     /// Returns the budget of the links that stay within this machine, which only memory limits.
     pub fn within_machine(links: usize, buffer_bytes: u64) -> Budget {
-        let budget = Budget::new(links as u64, buffer_bytes, buffer_bytes);
-        Budget { standing_bytes: budget.standing_bytes / 2, ..budget }
+        Budget::new(links as u64, buffer_bytes, buffer_bytes)
     }
 
     /// Returns the budget of the links to other machines, for one of this machine's `workers`.
     pub fn between_machines(links: usize, workers: usize, buffer_bytes: u64) -> Budget {
         let share = (MACHINE_IN_FLIGHT_BYTES / workers as u64).max(2 * LEAST_LINK_IN_FLIGHT_BYTES);
-        Budget::new(links as u64, share.min(buffer_bytes), buffer_bytes)
+        let budget = Budget::new(links as u64, share.min(buffer_bytes), buffer_bytes);
+        // A machine's only worker polls seldom, so its peers get further without a grant.
+        Budget { standing_bytes: budget.standing_bytes * if workers == 1 { 2 } else { 1 }, ..budget }
     }
 
     /// Returns how often the links must be polled while they are busy, so that the budget allows 1 GB/s. Polling more
@@ -58,7 +59,7 @@ impl Budget {
     fn new(links: u64, in_flight_bytes: u64, buffer_bytes: u64) -> Budget {
         let at_once = links.clamp(1, SENDERS_AT_ONCE);
         Budget {
-            standing_bytes: (in_flight_bytes / links.max(1)).max(LEAST_STANDING_BYTES),
+            standing_bytes: (in_flight_bytes / 2 / links.max(1)).max(LEAST_STANDING_BYTES),
             in_flight_bytes,
             link_in_flight_bytes: (in_flight_bytes / at_once).max(LEAST_LINK_IN_FLIGHT_BYTES),
             buffer_bytes,
