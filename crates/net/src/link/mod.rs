@@ -36,8 +36,6 @@ use crate::frame::{Header, Path};
 /// A link is given up when this many connections in a row have carried none of the bytes that were due. Such a path
 /// lets handshakes through but not data, as one does that drops large packets.
 const MOST_USELESS_CONNECTIONS: u32 = 3;
-/// With more, a connection that has really stalled would use up the failure timeout before it was replaced.
-const MOST_DOUBLINGS: u32 = 2;
 
 /// A connection that does not block. Each call fails with [`ErrorKind::WouldBlock`] if it can do nothing now.
 pub trait Wire {
@@ -98,7 +96,7 @@ pub struct Link {
     /// A moment, and how many bytes had been sent by then, for as long as not all of those are acknowledged. A part of
     /// them does not count, or a link that delivers a trickle would never be overdue.
     unacknowledged_since: Option<(Duration, u64)>,
-    /// How many connections have been made since bytes were last carried or nothing was due, and when the first was.
+    /// How many connections have been made since bytes were last carried or none were due, and when the first was.
     useless_connections: Option<(u32, Duration)>,
     measured_at: Duration,
     to_peer: Duration,
@@ -136,8 +134,7 @@ impl Link {
         self.measure(now);
         self.outgoing.rewind();
         self.incoming.reconnect();
-        // The first segment on a connection is a ping.
-        (self.told, self.unanswered_since, self.is_pinging) = (None, None, true);
+        (self.told, self.unanswered_since) = (None, None);
         self.useless_connections.get_or_insert((0, now)).0 += 1;
         self.update_timers(now);
     }
@@ -263,7 +260,7 @@ impl Link {
             is_unacknowledged.then(|| self.unacknowledged_since.unwrap_or((now, self.outgoing.sent)));
         self.unanswered_since =
             keep_if(is_unacknowledged || is_arriving || self.is_pinging, self.unanswered_since);
-        if !is_arriving && !self.is_pinging && self.outgoing.in_flight_bytes() == 0 {
+        if !is_arriving && self.outgoing.in_flight_bytes() == 0 {
             self.useless_connections = None;
         }
     }
@@ -329,12 +326,12 @@ impl Link {
     /// answer, and it gets more time, because handshakes would add to its load.
     ///
     /// A slow connection is silent too until a whole record has crossed it, and a replacement must begin that record
-    /// again. So each connection that has carried nothing doubles the time that the next one gets.
+    /// again. So a replacement that has carried nothing yet also gets the longer time. It gets no more than that, so
+    /// that several replacements which really stall still fit into the failure timeout.
     pub fn is_in_doubt(&self, now: Duration, is_path_suspect: impl FnOnce() -> bool) -> bool {
-        let doublings = self.useless_connections.map_or(0, |(count, _)| count.min(MOST_DOUBLINGS));
-        let (silence, stall_timeout) =
-            (self.unanswered_for(now), self.timers.stall_timeout() * (1 << doublings));
-        silence > stall_timeout * 5 / 2 || (silence > stall_timeout && is_path_suspect())
+        let (silence, stall_timeout) = (self.unanswered_for(now), self.timers.stall_timeout());
+        let is_proven = self.useless_connections.is_none();
+        silence > stall_timeout * 5 / 2 || (silence > stall_timeout && is_proven && is_path_suspect())
     }
 
     /// Returns when [`Link::write`] will have a ping or an acknowledgement to send, if nothing happens before.

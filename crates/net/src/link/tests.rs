@@ -210,15 +210,17 @@ fn a_path_that_carries_only_small_packets_is_given_up_although_each_connection_a
 }
 
 #[test]
-fn a_path_whose_first_record_takes_several_stall_timeouts_is_not_redialled_for_ever() {
-    let crossing = TIMERS.stall_timeout() * 3;
+fn a_path_whose_first_record_takes_two_stall_timeouts_is_not_redialled_for_ever() {
+    let crossing = TIMERS.stall_timeout() * 2;
     let (mut links, mut ends) = ([link(), link()], connection());
     let (mut now, mut connected_at) = (Duration::ZERO, Duration::ZERO);
+    (0..3).for_each(|_| exchange(&mut links, &mut ends, now));
     links[0].push(now, HEADER, PATH, Arc::new(vec![1; 2000]));
     while !links[1].has_frame() {
         now += TIMERS.reply_delay();
         assert!(!links.iter().any(|link| link.is_unreachable(now)), "the link was given up");
-        if links.iter().any(|link| link.is_in_doubt(now, || true)) {
+        // Only the sender's kernel has bytes that are not acknowledged.
+        if links[0].is_in_doubt(now, || true) || links[1].is_in_doubt(now, || false) {
             (ends, connected_at) = (connection(), now);
             links.iter_mut().for_each(|link| link.reconnect(now));
         }
