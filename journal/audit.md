@@ -69,7 +69,22 @@ A second reader went over the two checks that had been changed after they failed
   A second reader found that as strict: such a refusal passes only if the job ends done or failed, and a fault nearby no longer excuses a false one.
 - **What a job leaves.** The stricter check above was looser in one case: a freeze that was over before a short job was submitted could excuse its files. It no longer does.
 
+## Connections and machines
+
+At `288c196`, seeds 160100 to 160123 ran 1,403 jobs in the older themes with no violation. Seeds 160300 to 160323 ran 433 jobs in the themes `connections`, `bulk`,
+`links` and `machines`. No answer was wrong, no job hung, and the 507 faults of single connections in the first two themes cost no rollback. The checker reported seven violations.
+
+- **Six times a sound worker was evicted for another machine's bad link.** A lone complaint was turned on its reporter, even while the status named the other end's machine as slow.
+  Now the end on a machine that its peers have lately found slow is the one that goes.
+- **Those links broke while new connections were being made.** In seed 160311 one was replaced five times in 1.1 s, and nothing was heard over it. A link hears nothing until a whole record has
+  arrived, and we take it that each connection was replaced before that, though no packets were captured. We first doubled the patience with each useless connection. That failed the simulator's seed 7071, which
+  stalls replacements too, so a replacement that has carried nothing now gets a quarter of the failure timeout instead of a tenth, and no more.
+- **Once a listing without `_SUCCESS` was noted 13 ms after `done`.** It bore the time at which 28 MB had been hashed, and not that at which the folder had been read. The check now goes by when a listing began.
+
+With the doubling, those seeds and 160400 to 160411 ran 775 jobs, and left three violations open. Twice a sound worker was evicted when an attempt began beside a machine that lost 30% of its
+packets, before there was a finding against that machine. Once a worker and its executor held 163.4 MiB with `--memory 160MiB`, by a sum that counts their shared binary twice.
+
 ## What it does not show
 
-The graphs have at most 222,000 edges, and a job at most four workers, so memory, spilling and balance are not tried. Folders are in memory
+Outside the themes of machines, the graphs have at most 222,000 edges, and a job at most four workers, so memory, spilling and balance are not tried. Folders are in memory
 and a killed process loses no write, so durability rests on the power cuts. No bug was planted in the engine to see the audit catch it. Only the record was doctored.
