@@ -84,6 +84,8 @@ At `288c196`, seeds 160100 to 160123 ran 1,403 jobs in the older themes with no 
 With the doubling, those seeds and 160400 to 160411 ran 775 jobs, and left three violations open. Twice a sound worker was evicted when an attempt began beside a machine that lost 30% of its
 packets, before there was a finding against that machine. Once a worker and its executor held 163.4 MiB with `--memory 160MiB`, by a sum that counts their shared binary twice.
 
+At `0908786`, seeds 160500 to 160509 ran 168 jobs in `links` and `connections`, and a sound worker was evicted once more while its job was loading.
+
 ## What it does not show
 
 Outside the themes of machines, the graphs have at most 222,000 edges, and a job at most four workers, so memory, spilling and balance are not tried. Folders are in memory
