@@ -61,6 +61,29 @@ short by the next run, so only their times are known.
 So it took both rarer polling and more standing credit, which together let the computing thread move large pieces itself. We kept a polling period that
 follows from the budget (16 ms) for a machine's only worker, and doubled the standing credit. [Scale](../docs/scale.md#several-workers-on-each-machine) has the result.
 
+The doubled standing credit is only for a machine's only worker. With it for all, three jobs on 25 machines had median supersteps of 1.95 to 1.96 s, against 1.84 to 1.86
+before. After we took it back they had 1.99 to 2.07, so the difference was probably the hosts' and not the credit's.
+
+On links of 400 Mbit/s the job without faults is 9% slower than at `cfb7f4f`. We did not find out why.
+
+## What it cost on loopback
+
+It cost no time that we could measure. These are medians of five alternating rounds on an idle machine, with 16 one-thread workers and every answer verified.
+Single runs differ by up to 28%, so a few percent would not show.
+
+| Job | `cfb7f4f`, s | `288c196`, s | Peak memory, MiB |
+|---|--:|--:|---|
+| `web24` | 7.99 | 7.69 | 3,064 and 3,187 |
+| A power-law graph of scale 24 | 18.14 | 18.33 | 4,609 and 4,963 |
+| `web24` with three losses | 14.94 | 14.21 | 2,747 and 2,944 |
+| `sssp --strict` on `road22`, with 2,054 supersteps | 2.13 | 2.13 | 1,159 and 1,187 |
+
+Three more rounds at `127786d` gave 7.86, 7.54 and 7.29 s on `web24` against 8.39, 7.29 and 7.30, and 1.86, 1.83 and 2.01 s on `kron22` against 1.65, 2.07 and 1.88.
+The background thread's own malloc arena explains under half of the extra memory, and we did not find the rest.
+
+We guessed that the background thread should leave the links within a machine alone (`9d2b516`). That computed 11% more slowly on a power-law graph, in all of six
+rounds, so it polls them every millisecond. On a machine that was busy with other programs, the new links computed 16 to 26% more slowly than the old on that graph.
+
 ## What else failed
 
 - **The buffers first followed from `--memory`.** A worker reports what its partitions need, and that then depended on its own limit. Two fault

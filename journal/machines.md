@@ -37,3 +37,6 @@ each has about 160,000 slots at most, or one partition, so a row holds back abou
 **Which workers.** A job that needs only some of the workers takes one machine if that is enough, and otherwise about as many from each. This was
 reasoned and not measured: each link then carries less, and each machine keeps spares, which keep PageRank's bits. Filling whole machines would
 send fewer bytes in all, and might suit a cluster that always runs several jobs.
+
+**On real machines.** On 8 machines of 8 cores, 64 one-thread workers sent the same bytes between machines as 8 workers of 8 threads, and their supersteps
+were about a tenth quicker. [Scale](../docs/scale.md#several-workers-on-each-machine) has the figures.
