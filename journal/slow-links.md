@@ -55,6 +55,6 @@ make connections is not measured, so two lossy machines sometimes cost two rollb
 ## On 25 real machines
 
 No worker was evicted in nine jobs of 200 workers. But in several of them the status named three or four machines at a time as slow or lossy, for up to
-a third of the job, while supersteps took less than three times their median. Requiring proof before the status names a machine made that rarer, and did not end it.
+two fifths of the job, while supersteps took less than three times their median. Requiring proof before the status names a machine did not end that.
 We did not find out whether those machines shared a congested host. Their evidence reached the strength that an eviction needs, so the margin against
 evicting them is thinner than the model suggested.
