@@ -60,7 +60,8 @@ class Pods:
         number = next(self._numbers)
         name, ip, holder = f"pod-{number}", f"{SUBNET}.{number}", self._network.holder_pid
         fields = {f"metadata.labels['{key}']": value for key, value in (labels or {}).items()}
-        env = self._environment(spec, {**fields, "metadata.name": name, "status.podIP": ip})
+        own_fields = {"metadata.name": name, "status.podIP": ip, "spec.nodeName": f"host-of-{name}"}
+        env = self._environment(spec, {**fields, **own_fields})
         args = [re.sub(r"\$\((\w+)\)", lambda it: env[it[1]], arg) for arg in spec["args"]]
         for mount in spec.get("volumeMounts", []):
             assert {"name": mount["name"], "emptyDir": {}} in pod_spec["volumes"]
