@@ -1,7 +1,9 @@
 //! Receiver-driven flow control, as in Homa: a sender waits until the receiver has granted it room.
 //!
-//! A group of links shares a budget. Each link has an even share of it as a standing credit, so light rounds never wait
-//! for a grant, and what the others leave unused is granted on demand. That bounds both the bytes in flight towards a member and the bytes that it holds.
+//! A group of links shares a budget. Each link has a standing credit, so light rounds never wait for a grant. The
+//! standing credits add up to half of the budget, or to all of it for a machine's only worker. Further credit is
+//! granted on demand while less than the budget is known to be in flight. That bounds both the bytes in flight towards
+//! a member and the bytes that it holds.
 
 use std::time::Duration;
 
@@ -51,7 +53,7 @@ impl Budget {
     }
 
     /// Returns how often the links must be polled while they are busy, so that the budget allows 1 GB/s. Polling more
-    /// often moves the same bytes in smaller pieces, which costs a worker with one core a tenth of its speed.
+    /// often moves the same bytes in smaller pieces, which slows a worker with one core. See `journal/links.md`.
     pub fn polling_period(&self) -> Duration {
         Duration::from_nanos(self.in_flight_bytes)
     }

@@ -71,7 +71,7 @@ impl Testimony {
         }
     }
 
-    /// Gives the largest first.
+    /// Returns the traffic that took notably longer than it should have, with the largest excess first.
     ///
     /// Each witness compares a machine with its other peers, so a witness that is slow itself accuses nobody. Those
     /// peers may have nothing to send while they wait, so `background` gives their speed over a longer time.
