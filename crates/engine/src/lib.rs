@@ -15,6 +15,7 @@ mod computation;
 mod error;
 mod frames;
 mod initial;
+pub mod lab;
 mod parallel;
 mod plan;
 mod settle;

@@ -1,6 +1,7 @@
 //! The other side of the trait: what an engine, or a test harness, provides to run a program.
 
 pub use crate::failure::Failure;
+use crate::vertex::Unread;
 use crate::{Aggregate, Edge, Fold, Master, Messages, Number, Program, Vertex, VertexId};
 
 /// What all vertices see in one superstep.
@@ -85,18 +86,24 @@ impl<'a, P: Program> Call<'a, P> {
         }
     }
 
-    /// The vertex's messages are `first`, then those of `rest`.
+    /// For a vertex whose messages are combined in a `total`. Unless it has `any`, that must be the combiner's identity.
     #[inline(always)]
-    pub fn run(
-        self,
-        program: &P,
-        first: Option<P::Message>,
-        rest: Option<&mut dyn Iterator<Item = P::Message>>,
-    ) -> Outcome<P::Message> {
+    pub fn run_combined(self, program: &P, total: P::Message, any: bool) -> Outcome<P::Message> {
+        self.run(program, Unread::Combined { total, any })
+    }
+
+    /// For a vertex that reads its `messages` one by one.
+    #[inline(always)]
+    pub fn run_singly(self, program: &P, messages: &mut dyn Iterator<Item = P::Message>) -> Outcome<P::Message> {
+        self.run(program, Unread::Singly(messages))
+    }
+
+    #[inline(always)]
+    fn run(self, program: &P, unread: Unread<P::Message>) -> Outcome<P::Message> {
         let Call { superstep, host, vertex: index, out_degree, edge, value, aggregate } = self;
         let outcome = Outcome { to_neighbours: None, halted: false };
         let mut vertex = Vertex { value, superstep, host, index, out_degree, edge, aggregate, outcome };
-        program.compute(&mut vertex, Messages { first, rest });
+        program.compute(&mut vertex, Messages { unread });
         vertex.outcome
     }
 }

@@ -139,27 +139,35 @@ impl<'a, P: Program> Vertex<'a, P> {
 /// The messages sent to a vertex in the superstep before. They are a stream, as they may not fit in
 /// memory, and their order does not depend on their arrival. Those left unread are dropped.
 pub struct Messages<'a, P: Program> {
-    pub(crate) first: Option<P::Message>,
-    pub(crate) rest: Option<&'a mut dyn Iterator<Item = P::Message>>,
+    pub(crate) unread: Unread<'a, P::Message>,
 }
 
-impl<P: Program> Messages<'_, P> {
+pub(crate) enum Unread<'a, M> {
+    /// The `total` is the combiner's identity unless there are `any`. Which vertices have any follows no
+    /// pattern, so a program that only wants the total is spared a branch that would often be mispredicted.
+    Combined { total: M, any: bool },
+    Singly(&'a mut dyn Iterator<Item = M>),
+}
+
+impl<'a, P: Program> Messages<'a, P> {
     /// All of them merged by the program's combiner; its identity if there are none.
     #[inline]
     pub fn combined(self) -> P::Message {
         const { assert!(<P::Combiner as Combiner<P::Message>>::COMBINES, "this program has no combiner") };
-        match self.rest {
-            None => self.first.unwrap_or_else(P::Combiner::empty),
-            Some(rest) => combine_stream::<P>(self.first, rest),
+        match self.unread {
+            Unread::Combined { total, .. } => total,
+            Unread::Singly(messages) => combine_stream::<P>(None, messages),
         }
     }
 
     /// As [`Self::combined`], but `None` if there are none.
     #[inline(always)]
     pub fn combined_if_any(self) -> Option<P::Message> {
-        let Some(rest) = self.rest else { return self.first };
-        let first = self.first.or_else(|| rest.next())?;
-        Some(Messages::<P> { first: Some(first), rest: Some(rest) }.combined())
+        const { assert!(<P::Combiner as Combiner<P::Message>>::COMBINES, "this program has no combiner") };
+        match self.unread {
+            Unread::Combined { total, any } => any.then_some(total),
+            Unread::Singly(messages) => Some(combine_stream::<P>(Some(messages.next()?), messages)),
+        }
     }
 }
 
@@ -177,6 +185,11 @@ impl<P: Program> Iterator for Messages<'_, P> {
 
     #[inline]
     fn next(&mut self) -> Option<P::Message> {
-        self.first.take().or_else(|| self.rest.as_mut()?.next())
+        match &mut self.unread {
+            Unread::Combined { total, any } => {
+                std::mem::take(any).then(|| std::mem::replace(total, P::Combiner::empty()))
+            }
+            Unread::Singly(messages) => messages.next(),
+        }
     }
 }

@@ -85,11 +85,12 @@ impl Program for PageRank {
             0 => self.first_rank(vertex, even_share),
             _ => (1.0 - d) * even_share + d * scale * (messages.combined() + dangling * even_share),
         };
-        let dangling = if vertex.out_degree() == 0 { rank } else { 0.0 };
+        let out_degree = vertex.out_degree() as f64;
+        let dangling = rank * (1.0 - out_degree.min(1.0));
         vertex.aggregate((dangling, (rank - scale * *vertex.value).abs()));
         *vertex.value = rank;
         if vertex.superstep() < self.iterations {
-            vertex.send_to_neighbours(rank / vertex.out_degree() as f64);
+            vertex.send_to_neighbours(rank / out_degree);
         } else {
             vertex.vote_to_halt();
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lockstep_net::Round;
 use lockstep_program::host::{Call, Host, Superstep};
-use lockstep_program::{Aggregate, Datum, Fold, Number, Program, VertexId};
+use lockstep_program::{Combiner, Aggregate, Datum, Fold, Number, Program, VertexId};
 
 use super::adjacency::Adjacency;
 use super::limit::{self, Front};
@@ -144,7 +144,8 @@ impl<P: Program> District<P> {
         let edge = &|_| unreachable!("a program that settles does not read its edges");
         let call =
             Call { superstep: &scene.superstep, host: &mut host, vertex, out_degree, edge, value, aggregate };
-        let called = call.run(scene.program, message, None);
+        let any = message.is_some();
+        let called = call.run_combined(scene.program, message.unwrap_or_else(P::Combiner::empty), any);
         outcome.calls += 1;
         outcome.front.work += 1;
         if called.halted {

@@ -54,6 +54,7 @@ impl<P: Program> State<P> {
         outbox: &mut Outbox<P>,
         caller: &Caller,
     ) -> Result<Computed<P>> {
+        let _t = crate::lab::time(2);
         broadcast.senders.clear();
         let vertices = Vertices {
             values: &mut self.values,
@@ -75,7 +76,7 @@ impl<P: Program> State<P> {
                     #[inline(always)]
                     move |program, call, has_mail| {
                         let message = std::mem::replace(&mut combined[call.vertex], P::Combiner::empty());
-                        call.run(program, has_mail.then_some(message), None)
+                        call.run_combined(program, message, has_mail)
                     },
                 ))
             }
@@ -84,7 +85,7 @@ impl<P: Program> State<P> {
                 let computed =
                     call_active(program, superstep, shard, vertices, outbox, |program, call, _| {
                         let mut messages = merge.messages_for(call.vertex as u32);
-                        let outcome = call.run(program, None, Some(&mut messages));
+                        let outcome = call.run_singly(program, &mut messages);
                         messages.for_each(drop);
                         outcome
                     });
@@ -123,21 +124,22 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     let Vertices { values, active, awake, senders, outgoing, caller } = vertices;
     let outlets = &shard.outlets[..values.len()];
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
+    let ahead = crate::lab::knob('o', 0) == 1;
     for &(word, was_awake, mail) in active {
         let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
+        if (mail | was_awake).count_ones() > 8 {
+            (0..64 * size_of::<P::Value>()).step_by(64).for_each(|bytes| prefetch_past(&values[word * 64], 2048 + bytes));
+            (0..64 * 8).step_by(64).for_each(|bytes| prefetch_past(&outlets[word * 64], 2048 + bytes));
+        }
         for bit in bits::ones(mail | was_awake) {
             let vertex = word * 64 + bit;
             caller.turn_to(vertex);
             let outlet = outlets[vertex];
             let (out_degree, block_degree) = match outlet.degree {
-                HUB => (shard.hub_at(outlet).degree, 0),
+                HUB => (shard.hub_at(outlet).degree & i64::MAX as u64, 0),
                 degree => (degree.into(), degree.into()),
             };
             let value = &mut values[vertex];
-            if vertex % 8 == 0 {
-                prefetch_past(value, 2048);
-                prefetch_past(&outlets[vertex], 2048);
-            }
             let edge = &move |nth| {
                 let (target, weight) = shard.partition.out_edge(outlet.place as usize, nth as usize);
                 Edge { target, weight }

@@ -46,6 +46,15 @@ impl Rows {
         self.first as usize..self.end as usize
     }
 
+    /// Takes in the `next` rows if they follow these in the same class, and tells whether they do.
+    pub fn append(&mut self, next: Rows) -> bool {
+        let follows = (self.class, self.end) == (next.class, next.first);
+        if follows {
+            self.end = next.end;
+        }
+        follows
+    }
+
     /// Removes the first `count` rows, and gives them.
     pub fn take_first(&mut self, count: usize) -> Rows {
         assert!(count <= self.range().len());

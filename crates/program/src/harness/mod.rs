@@ -230,7 +230,7 @@ impl<P: Program> Harness<P> {
                 value,
                 aggregate: &mut aggregate,
             };
-            let outcome = call.run(program, None, Some(&mut inbox.into_iter()));
+            let outcome = call.run_singly(program, &mut inbox.into_iter());
             if let Some(message) = outcome.to_neighbours {
                 host::Host::send_to_neighbours(&mut post, 0, message);
             }
