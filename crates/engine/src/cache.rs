@@ -21,17 +21,6 @@ pub fn scattered<T: Clone>(item: T, len: usize) -> Vec<T> {
 /// prefetching stops at every page.
 #[inline(always)]
 pub fn prefetch_past<T: ?Sized>(item: &T, bytes: usize) {
-    use std::arch::x86_64::*;
-    let address = std::ptr::from_ref(item).cast::<i8>().wrapping_add(bytes);
-    unsafe { match crate::lab::knob('h', 0) {
-        0 => _mm_prefetch::<_MM_HINT_T0>(address),
-        1 => _mm_prefetch::<_MM_HINT_T1>(address),
-        _ => _mm_prefetch::<_MM_HINT_NTA>(address),
-    } }
-}
-
-#[inline(always)]
-pub fn prefetch_l2<T: ?Sized>(item: &T, bytes: usize) {
     let _address = std::ptr::from_ref(item).cast::<u8>().wrapping_add(bytes);
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is only a hint, and faults on no address.

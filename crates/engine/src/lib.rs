@@ -15,7 +15,6 @@ mod computation;
 mod error;
 mod frames;
 mod initial;
-pub mod lab;
 mod parallel;
 mod plan;
 mod settle;

@@ -33,7 +33,6 @@ pub struct Plan {
     /// This member's, ascending.
     pub shards: Vec<Shard>,
     pub(crate) stripes: Vec<Stripe>,
-    pub(crate) binned: Vec<crate::slots::bins::BinnedRows>,
     /// Of all stripes together.
     pub(crate) slots: u64,
     pub(crate) junctions: Junctions,
@@ -70,9 +69,8 @@ impl Plan {
             true => (vec![Vec::new(); own.len()], vec![placement.all_rows()]),
             false => (0..).zip(&partitions).map(divide).unzip(),
         };
-        let Slots { mut stripes, junctions, mut lists, arrivals } =
+        let Slots { stripes, junctions, mut lists, arrivals } =
             exchange_slots(mesh, &placement, leaving.concat(), by_slot, working_bytes)?;
-        let binned = crate::slots::bins::choose(&mut stripes, &own);
         let hub_degrees = hub_degrees(mesh, &cuts, &owners, &own)?;
 
         let mut with_lists = |((id, partition), inner)| {
@@ -99,7 +97,6 @@ impl Plan {
             owners,
             shards,
             stripes,
-            binned,
             slots,
             junctions,
             arrivals,

@@ -58,29 +58,19 @@ impl Inflows {
         combined: &mut [P::Message],
         mail: &mut Set,
     ) -> Option<Folded> {
-        let _t = crate::lab::time(0);
         let parcels = parcels.by_rank();
         let all_full = parcels.len() == self.0.len()
             && parcels
                 .iter()
                 .zip(&self.0)
                 .all(|((_, parcel, _), inflow)| parcel.entries == inflow.places.len());
-        if crate::lab::knob('j', 0) == 1 { super::rows::warm_all(combined); }
         let (mut inflows, mut messages) = (self.0.iter(), 0);
         for (from, parcel, frame) in parcels {
             let places = &inflows.find(|inflow| inflow.from == from)?.places;
             let mut input = &frame[parcel.body];
             if parcel.entries == places.len() {
-                let far = crate::lab::knob('i', 2048) as usize;
-                for places in places.chunks(16) {
-                    if far > 0 {
-                        crate::cache::prefetch_past(places, far);
-                        crate::cache::prefetch_past(input, far);
-                        crate::cache::prefetch_past(input, far + 64);
-                    }
-                    for &place in places {
-                        P::Combiner::combine(&mut combined[place as usize], Datum::decode(&mut input)?);
-                    }
+                for &place in places {
+                    P::Combiner::combine(&mut combined[place as usize], Datum::decode(&mut input)?);
                 }
                 if !all_full {
                     places.iter().for_each(|&place| mail.insert(place as usize));

@@ -4,7 +4,6 @@
 //! the slots, a stripe of them at a time (`stripe.rs`). A relay may combine them again (`relay.rs`), and the
 //! target's owner folds them into its vertices (`inflow.rs`). The plan has fixed what each slot stands for.
 
-pub mod bins;
 pub mod inflow;
 pub mod relay;
 pub mod rows;

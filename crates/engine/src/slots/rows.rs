@@ -9,8 +9,6 @@ use lockstep_program::{Combiner, Fold, Program, Weights};
 use lockstep_protocol::PartitionId;
 
 use crate::bits::Set;
-use crate::cache::prefetch_past;
-use crate::lab::knob;
 
 /// The messages to all neighbours of one superstep, by sender.
 pub struct Broadcast<M> {
@@ -19,12 +17,11 @@ pub struct Broadcast<M> {
     pub mask: Vec<bool>,
     /// A shard's vertices, or the hubs' numbers.
     pub senders: Set,
-    pub bins: Vec<M>,
 }
 
 impl<M: Clone + Default> Broadcast<M> {
     pub fn new(vertices: usize, places: usize) -> Self {
-        Broadcast { messages: vec![M::default(); places], mask: Vec::new(), senders: Set::none(vertices), bins: Vec::new() }
+        Broadcast { messages: vec![M::default(); places], mask: Vec::new(), senders: Set::none(vertices) }
     }
 }
 
@@ -64,18 +61,10 @@ impl Piece {
     }
 }
 
-#[derive(Clone, Copy)]
-pub struct Span {
-    pub piece: Piece,
-    first_slot: u32,
-    start: usize,
-    pub bin: Option<u32>,
-}
-
 /// Some rows, each with the slot that it is folded into.
 pub struct RowMap {
     /// Each with the first of the 65,536 slots among which those of its rows lie, and its start in `slots`.
-    pub spans: Vec<Span>,
+    pieces: Vec<(Piece, u32, usize)>,
     /// The slot of each row, counted from its piece's first, piece after piece.
     slots: Vec<u16>,
 }
@@ -88,11 +77,11 @@ impl RowMap {
             let mut slots = later_slots.split_off(..piece.rows.range().len()).expect("a slot for each row");
             while let Some(page) = slots.first().map(|slot| slot >> 16) {
                 let count = slots.partition_point(|slot| slot >> 16 == page);
-                paged.push(Span { piece: Piece { rows: piece.rows.take_first(count), ..piece }, first_slot: page << 16, start, bin: None });
+                paged.push((Piece { rows: piece.rows.take_first(count), ..piece }, page << 16, start));
                 (slots, start) = (&slots[count..], start + count);
             }
         }
-        RowMap { spans: paged, slots: slots.iter().map(|&slot| slot as u16).collect() }
+        RowMap { pieces: paged, slots: slots.iter().map(|&slot| slot as u16).collect() }
     }
 
     pub fn rows(&self) -> u64 {
@@ -101,21 +90,21 @@ impl RowMap {
 
     /// Each piece, a first slot, and its rows' slots counted from that.
     pub fn iter(&self) -> impl Iterator<Item = (&Piece, u32, &[u16])> {
-        let pieces = self.spans.iter();
-        pieces.map(|Span { piece, first_slot: first, start, .. }| (piece, *first, &self.slots[*start..][..piece.rows.range().len()]))
+        let pieces = self.pieces.iter();
+        pieces.map(|(piece, first, start)| (piece, *first, &self.slots[*start..][..piece.rows.range().len()]))
     }
 
     /// The slots of some ascending `rows` of a block, if the map has all rows of one shard, in order.
     pub fn slots_of(&self, block: usize, rows: &[u32]) -> impl Iterator<Item = u32> {
-        let mut pieces = &self.spans[..];
+        let mut pieces = &self.pieces[..];
         rows.iter().map(move |&row| {
-            let is_before = |Span { piece, .. }: &Span| {
+            let is_before = |(piece, ..): &(Piece, _, _)| {
                 (piece.block as usize, piece.rows.range().end) <= (block, row as usize)
             };
             if is_before(&pieces[0]) {
                 pieces = &pieces[pieces.partition_point(is_before)..];
             }
-            let Span { piece, first_slot: first, start, .. } = pieces[0];
+            let (piece, first, start) = pieces[0];
             first + u32::from(self.slots[start + row as usize - piece.rows.range().start])
         })
     }
@@ -128,132 +117,10 @@ pub fn fold_all<'a, P: Program>(
     source: impl Fn(&Piece) -> (&'a Block, &'a Broadcast<P::Message>),
     totals: &mut [P::Message],
 ) {
-    let (ahead, size, two, warm) = (knob('a', 8) as usize, knob('b', 128) as usize, knob('t', 1), knob('w', 1));
-    let mut scratch = vec![P::Combiner::empty(); 1024];
-    let mut last = (u32::MAX, 0);
-    let slots_of = |span: &Span| &rows.slots[span.start..][..span.piece.rows.range().len()];
-    for spans in rows.spans.chunk_by(|a, b| a.bin.is_some() == b.bin.is_some()) {
-        if spans[0].bin.is_some() {
-            let _t = crate::lab::time(4);
-            let bins_of = |span: &Span| &source(&span.piece).1.bins[span.bin.unwrap() as usize..][..span.piece.rows.range().len()];
-            let mut later = spans.iter().flat_map(|span| bins_of(span).chunks(size).zip(slots_of(span).chunks(size)));
-            let mut fetch = || if let Some((bins, slots)) = later.next() { prefetch_all(bins); prefetch_all(slots); };
-            (0..ahead).for_each(|_| fetch());
-            for span in spans {
-                let totals = &mut totals[span.first_slot as usize..];
-                for (bins, slots) in bins_of(span).chunks(size).zip(slots_of(span).chunks(size)) {
-                    if ahead > 0 { fetch(); }
-                    scatter::<_, P::Combiner>(bins, slots, totals);
-                }
-            }
-            continue;
-        }
-        let _t = crate::lab::time(5);
-        for span @ Span { piece, .. } in spans {
-            let (block, broadcast) = source(piece);
-            let (slots, totals) = (slots_of(span), &mut totals[span.first_slot as usize..]);
-            let messages = &broadcast.messages[piece.block as usize * BLOCK_SENDERS..];
-            if warm > 0 && last != (piece.shard, piece.block) {
-                last = (piece.shard, piece.block);
-                warm_all(&messages[..messages.len().min(BLOCK_SENDERS)]);
-            }
-            if two == 0 {
-                fold_plain(program, block, piece.rows, messages, slots, totals);
-            } else {
-                let mut rest = piece.rows;
-                for slots in slots.chunks(256) {
-                    prefetch_all(slots);
-                    total_plain(program, block, rest.take_first(slots.len()), messages, &mut scratch[..slots.len()]);
-                    scatter::<_, P::Combiner>(&scratch[..slots.len()], slots, totals);
-                }
-            }
-        }
-    }
-}
-
-#[inline(never)]
-pub fn warm_all<T: Clone>(items: &[T]) {
-    if knob('l', 1) == 1 { return items.iter().step_by(8).for_each(|item| drop(std::hint::black_box(item.clone()))); }
-    (0..size_of_val(items)).step_by(64).for_each(|bytes| crate::cache::prefetch_l2(items, bytes));
-}
-
-#[inline(always)]
-pub fn prefetch_all<T>(items: &[T]) {
-    (0..size_of_val(items) + 56).step_by(64).for_each(|bytes| prefetch_past(items, bytes));
-}
-
-#[inline(never)]
-fn scatter<T: Clone, C: Combiner<T>>(bins: &[T], slots: &[u16], totals: &mut [T]) {
-    for (total, &slot) in bins.iter().zip(slots) {
-        C::combine(&mut totals[slot as usize], total.clone());
-    }
-}
-
-pub fn total_plain<P: Program>(_program: &P, block: &Block, rows: Rows, messages: &[P::Message], out: &mut [P::Message]) {
-    if knob('u', 1) == 1 {
-        total::<_, P::Combiner>(block, rows, out, move |_, sender| unsafe { messages.get_unchecked(usize::from(sender)) }.clone());
-    } else {
-        total::<_, P::Combiner>(block, rows, out, move |_, sender| messages[usize::from(sender)].clone());
-    }
-}
-
-#[inline(always)]
-fn total<T, C: Combiner<T>>(block: &Block, rows: Rows, out: &mut [T], term: impl Fn(usize, u16) -> T) {
-    match block.shape(rows) {
-        RowShape::Long { bounds } => total_long::<T, C>(&block.senders, bounds, out, term),
-        RowShape::Short { edges, length } => {
-            let (first, senders) = (edges.start, &block.senders[edges]);
-            macro_rules! by_length {
-                ($($length:literal)*) => {
-                    match length {
-                        $($length => total_short::<T, C, $length>(senders, first, out, term),)*
-                        _ => unreachable!("longer rows are long"),
-                    }
-                };
-            }
-            by_length!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
-        }
-    }
-}
-
-#[inline(never)]
-fn total_short<T, C: Combiner<T>, const LENGTH: usize>(senders: &[u16], first_edge: usize, out: &mut [T], term: impl Fn(usize, u16) -> T) {
-    let far = knob('f', 1024) as usize;
-    for (row, (senders, out)) in senders.as_chunks::<LENGTH>().0.iter().zip(out).enumerate() {
-        let edge = first_edge + row * LENGTH;
-        if row % (32 / LENGTH).next_power_of_two().div_ceil(2) == 0 { prefetch_past(senders, far); }
-        let mut total = term(edge, senders[0]);
-        for (nth, &sender) in senders.iter().enumerate().skip(1) {
-            C::combine(&mut total, term(edge + nth, sender));
-        }
-        *out = total;
-    }
-}
-
-#[inline(never)]
-fn total_long<T, C: Combiner<T>>(senders: &[u16], bounds: &[u32], out: &mut [T], term: impl Fn(usize, u16) -> T) {
-    let far = knob('f', 1024) as usize;
-    for (bounds, out) in bounds.windows(2).zip(out) {
-        let mut edge = bounds[0] as usize;
-        let mut sum = C::empty();
-        for stretch in senders[edge..bounds[1] as usize].chunks(1 << 14) {
-            let (fours, rest) = stretch.as_chunks::<4>();
-            let mut lanes = [C::empty(), C::empty(), C::empty(), C::empty()];
-            for four in fours {
-                crate::cache::prefetch_l2(four, far);
-                (0..4).for_each(|lane| C::combine(&mut lanes[lane], term(edge + lane, four[lane])));
-                edge += 4;
-            }
-            let [mut total, second, mut third, fourth] = lanes;
-            C::combine(&mut total, second);
-            C::combine(&mut third, fourth);
-            rest.iter()
-                .enumerate()
-                .for_each(|(nth, &sender)| C::combine(&mut third, term(edge + nth, sender)));
-            C::combine(&mut total, third);
-            C::combine(&mut sum, total);
-        }
-        *out = sum;
+    for (piece, first_slot, slots) in rows.iter() {
+        let (block, broadcast) = source(piece);
+        let messages = &broadcast.messages[piece.block as usize * BLOCK_SENDERS..];
+        fold_plain(program, block, piece.rows, messages, slots, &mut totals[first_slot as usize..]);
     }
 }
 

@@ -25,7 +25,7 @@ const STRIPE_SLOTS: u64 = 160_000;
 const STRIPES_A_THREAD: u64 = 4;
 
 pub(crate) struct Stripe {
-    pub rows: RowMap,
+    rows: RowMap,
     pub slots: usize,
     /// The slots of each partition, with those for one relay together.
     outflows: Vec<Outflow>,
@@ -136,7 +136,7 @@ impl Placement<'_> {
         // Slots are not known yet. They are no more than the vertices, and seldom more than half the rows.
         let slots =
             (rows / 2).min(targets.iter().map(|(target, _)| self.cuts.vertices()[target.index()]).sum());
-        if targets.len() == 1 || (slots <= crate::lab::knob('s', 64) as u64 * 1000 && edges <= most_edges) {
+        if targets.len() == 1 || (slots <= STRIPE_SLOTS && edges <= most_edges) {
             return Vec::from_iter((rows > 0).then_some(Outline {
                 turn: targets.iter().map(|&(_, turn)| turn).min().expect("a stripe has a target"),
                 rows,
@@ -214,19 +214,15 @@ impl Stripe {
 
     /// For a superstep in which every sender sent. `totals` is working memory.
     pub fn send_all<P: Program>(&self, sending: &Sending<P>, totals: &mut Vec<P::Message>) -> Result<()> {
-        let t = crate::lab::time(6);
         self.reset(totals, P::Combiner::empty());
-        drop(t);
         rows::fold_all(sending.program, &self.rows, |piece| sending.source(piece), totals);
         for (relay, outflows) in self.by_relay() {
-            let t = crate::lab::time(6);
             let parcel_bytes = |outflow: &Outflow| 32 + size_of_val(&totals[outflow.slots.clone()]);
             let mut frame = Vec::with_capacity(1 + outflows.iter().map(parcel_bytes).sum::<usize>());
             frame.push(BY_SLOT);
             for outflow in outflows {
                 put_parcel(&mut frame, outflow.partition, outflow.edges, &[], &totals[outflow.slots.clone()]);
             }
-            drop(t);
             sending.round.send(relay, outflows.iter().map(|outflow| outflow.edges).sum(), frame)?;
         }
         Ok(())

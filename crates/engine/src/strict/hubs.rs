@@ -30,7 +30,6 @@ impl<M: Datum> FromHubs<M> {
 
     /// `input` has pairs of a hub's number and its message.
     pub fn replace(&mut self, mut input: &[u8]) -> Result<()> {
-        let _t = crate::lab::time(7);
         for layer in &mut self.layers {
             layer
                 .senders
@@ -71,7 +70,6 @@ impl<M: Datum> FromHubs<M> {
         combined: &mut [M],
         mail: &mut Set,
     ) -> Result<Received> {
-        let _t = crate::lab::time(1);
         let mut received = Received::default();
         for layer in self.layers_for(shard) {
             let mut deliver = |vertex: usize, message| {

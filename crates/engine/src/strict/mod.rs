@@ -163,9 +163,6 @@ impl<P: Program> Strict<P> {
             let computed = stint
                 .run(|caller| state.compute(program, superstep, shard, broadcast, &mut outbox, caller))??;
             state.inbox.close(&self.trays);
-            if computed.to_neighbours == shard.block_edges && self.settings.combine {
-                for _ in 0..crate::lab::knob('r', 1) { plan.binned[first_shard].fill(program, &shard.partition, &broadcast.messages, &mut broadcast.bins); }
-            }
             let mut sent = outbox.finish()?;
             state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
             Ok(Outcome { received, computed, sent, by_slot: 0 })

@@ -54,7 +54,6 @@ impl<P: Program> State<P> {
         outbox: &mut Outbox<P>,
         caller: &Caller,
     ) -> Result<Computed<P>> {
-        let _t = crate::lab::time(2);
         broadcast.senders.clear();
         let vertices = Vertices {
             values: &mut self.values,
@@ -124,7 +123,6 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     let Vertices { values, active, awake, senders, outgoing, caller } = vertices;
     let outlets = &shard.outlets[..values.len()];
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
-    let ahead = crate::lab::knob('o', 0) == 1;
     for &(word, was_awake, mail) in active {
         let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
         if (mail | was_awake).count_ones() > 8 {
