@@ -3,7 +3,11 @@ from lockstep import Sum, Vertex, program
 dangling, change = Sum(float), Sum(float)
 
 
-@program(combiner=sum, check=lambda damping, tolerance: 0 <= damping <= 1 and tolerance >= 0)
+@program(
+    combiner=sum,
+    check=lambda damping, tolerance: 0 <= damping <= 1 and tolerance >= 0,
+    relative_error=lambda tolerance: 0.0 if tolerance else 5e-10,
+)
 def pagerank(v: Vertex[float, float], messages, iterations: int | None = None, damping=0.85, tolerance=0.0):
     """Takes 20 iterations unless told otherwise, or at most 1000 to get within a tolerance."""
     if v.superstep > 1 and v.aggregated(change) < tolerance:

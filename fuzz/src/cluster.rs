@@ -4,12 +4,12 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use lockstep_engine::{AnyProgram, Computation, InitialValues, Plan, Result, Settings, Spill, erase};
+use lockstep_engine::{AnyProgram, Compression, Computation, InitialValues, Plan, Result, Settings, Spill, erase};
 use lockstep_graph::{Alone, Chunk, Cuts, Partition};
 use lockstep_net::{Mesh, MeshOptions, Routes};
 use lockstep_program::{Edges, Parameters, Program, Weights};
 use lockstep_programs::{Clustering, Components, PageRank, ShortestPaths};
-use lockstep_protocol::{Attempt, Credentials, Exchange, JobKey, PartitionId, Rank, Tls};
+use lockstep_protocol::{Attempt, Compress, Credentials, Exchange, JobKey, PartitionId, Rank, Tls};
 use lockstep_security::{Identity, Stream};
 use socket2::SockRef;
 
@@ -76,7 +76,8 @@ impl Job {
         let plan = Plan::agree(mesh, self.cuts.clone(), owners, own, combine && !settle, 1 << 30)?;
         let spill = Arc::new(Spill::new(std::env::temp_dir()));
         spill.allow(1 << 20);
-        let settings = Settings { settle, combine, index: Ok(()), spill, initial: InitialValues::default() };
+        let compression = Compression { when: Compress::Always, may_round: true };
+        let settings = Settings { settle, combine, compression, index: Ok(()), spill, initial: InitialValues::default() };
         Ok(self.program.clone().start(Arc::new(plan), settings))
     }
 

@@ -82,6 +82,7 @@ class Program:
     drops_unknown_ids: bool
     master: Function | None
     check: Function | None
+    relative_error: float | Function | None
 
     @property
     def name(self) -> str:
@@ -118,7 +119,7 @@ class Program:
 
     @staticmethod
     def named_by(function: Function, parameters: Mapping[str, Any]) -> dict[str, Any]:
-        """Those of the parameters that a master step or a check asks for."""
+        """Those of the parameters that one of the program's other functions asks for."""
         return {
             name: parameters[name] for name in inspect.signature(function).parameters if name in parameters
         }
@@ -135,6 +136,7 @@ def program(
     drops_unknown_ids: bool = False,
     master: Callable[..., None] | None = None,
     check: Callable[..., bool] | None = None,
+    relative_error: float | Callable[..., float] | None = None,
 ) -> Callable[[Function], Program]:
     """Makes a vertex program of `def name(vertex: Vertex[Value, Message], messages, parameter=default)`.
 
@@ -152,6 +154,10 @@ def program(
         drops_unknown_ids: Whether a message or a request to an id that is no vertex is dropped, and no error.
         master: Called after each superstep with a `Master`, and those of the parameters that it names.
         check: Given those of the parameters that it names, whether they are acceptable. Asked before the job.
+        relative_error: Lets the engine round sums of floats to send fewer bytes, as long as each result stays
+            within this share of itself. It declares that messages and results are never negative, and are sums
+            of constants and of multiples of earlier messages, as in PageRank. It may be a function of those
+            of the parameters that it names, and 0 allows no rounding.
     """
 
     def decorate(function: Function) -> Program:
@@ -166,6 +172,8 @@ def program(
                 raise TypeError("the combiner is for another type than the messages have")
             if priority and not fold:
                 raise TypeError("a program with a priority needs a combiner")
+            if relative_error is not None and not (isinstance(fold, Sum) and message is float):
+                raise TypeError("a relative error is only for messages that are floats, with combiner=sum")
             return Program(
                 function=function,
                 value=Layout(value),
@@ -180,6 +188,7 @@ def program(
                 drops_unknown_ids=drops_unknown_ids,
                 master=master,
                 check=check,
+                relative_error=relative_error,
             )
         except (TypeError, NameError, OverflowError) as error:
             raise CompileError(Place.of(function), str(error)) from None

@@ -56,6 +56,10 @@ class Options(LoadOptions, total=False):
     """Supersteps between checkpoints, or 0 for none. By default, by their measured cost."""
     strict: bool
     """Keep to strict supersteps, even if the program takes its messages in any order."""
+    compress: Literal["auto", "always", "never"]
+    """When to compress the values that workers send each other. By default, where that saves time."""
+    repeatable: bool
+    """Round no values, so that the same workers give the same bits in every run."""
 
 
 def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> dict[str, Any]:
@@ -89,7 +93,7 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
                 if role is inputs.EDGES and tables.has_string_ids(schema, columns[role]):
                     ids = ids or "string"
 
-        values = {name: options.get(name) for name in ("workers", "min_workers", "checkpoint_every")} | {
+        values = {name: options.get(name) for name in ("workers", "min_workers", "checkpoint_every", "compress")} | {
             "input": urls.get("edges"),
             "vertices": urls.get("vertices"),
             "initial": urls.get("initial"),
@@ -100,6 +104,7 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
         flags = flag_words(
             undirected=graph.undirected,
             strict=options.get("strict"),
+            repeatable=options.get("repeatable"),
             header=header,
             no_header=header is False,
             quotes=quotes,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::settle::Settling;
 use crate::strict::Strict;
 use crate::supersteps::{Engine, Supersteps};
-use crate::{InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
+use crate::{Compression, InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
 
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
@@ -85,6 +85,8 @@ pub struct Settings {
     pub settle: bool,
     /// Only for a program with a combiner, on a plan that has slots.
     pub combine: bool,
+    /// Unless this is none, all members must have the memory for their slots' histories.
+    pub compression: Compression,
     /// Whether there is memory to index edges by sender, and if not, what that would take.
     pub index: Result<(), Footprint>,
     pub spill: Arc<Spill>,

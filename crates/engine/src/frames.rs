@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! in a plan  { partition  ids } ...
-//! BY_SLOT    { partition  messages  entries  length:u32  [slot:u32 ...]  message ... } ...
+//! BY_SLOT    { partition  messages  entries  length:u32  body } ...
+//! body       PLAIN  [slot:u32 ...]  message ...  |  CODED  (see `coding/history.rs`)
 //! ADDRESSED  partition  ids  message ...
 //! REQUESTS   partition  asking_partition  first  ids
 //! responses  asking_partition  first  value ...
@@ -15,6 +16,8 @@ use lockstep_graph::Packed;
 use lockstep_graph::bytes::{put_count, take_bytes, take_count};
 use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
+
+use crate::Result;
 
 pub const BY_SLOT: u8 = 0;
 const ADDRESSED: u8 = 1;
@@ -40,22 +43,23 @@ pub struct Parcel {
     pub body: Range<usize>,
 }
 
-pub fn put_parcel<M: Datum>(
+/// Appends a parcel with so many `entries`, which stand for so many `messages`.
+pub fn put_parcel(
     frame: &mut Vec<u8>,
     partition: PartitionId,
     messages: u64,
-    slots: &[u32],
-    entries: &[M],
-) {
-    for count in [partition.0.into(), messages, entries.len() as u64] {
+    entries: usize,
+    put_body: impl FnOnce(&mut Vec<u8>) -> Result<()>,
+) -> Result<()> {
+    for count in [partition.0.into(), messages, entries as u64] {
         put_count(frame, count);
     }
     let length_at = frame.len();
     0u32.encode(frame);
-    u32::encode_all(slots, frame);
-    M::encode_all(entries, frame);
+    put_body(frame)?;
     let length = u32::try_from(frame.len() - length_at - 4).expect("a parcel is shorter than 4 GiB");
     frame[length_at..][..4].copy_from_slice(&length.to_le_bytes());
+    Ok(())
 }
 
 /// The parcels of a whole `BY_SLOT` frame.

@@ -4,13 +4,14 @@
 //! reach. A [`Computation`] then runs supersteps on that plan (`supersteps.rs`), with one of two engines.
 //!
 //! In *strict* supersteps (`strict/`) a message is read in the one after it was sent, and most go by slot
-//! (`slots/`). A program that takes its messages in any order may *settle* instead (`settle/`). Both count
-//! messages and end a superstep alike (`barrier/`), and are saved by partition (`snapshot.rs`).
+//! (`slots/`), compressed if that pays (`coding/`). A program that takes its messages in any order may *settle*
+//! instead (`settle/`). Both count messages and end a superstep alike (`barrier/`), and are saved by partition (`snapshot.rs`).
 
 mod barrier;
 mod bits;
 mod cache;
 mod calls;
+mod coding;
 mod computation;
 mod error;
 mod frames;
@@ -26,6 +27,7 @@ mod supersteps;
 
 pub use barrier::Spent;
 pub use calls::{CallId, Caller};
+pub use coding::{Compression, history_bytes};
 pub use computation::{AnyProgram, Computation, Position, Settings, Step, Traits, erase};
 pub use error::{Error, Result};
 pub use initial::InitialValues;

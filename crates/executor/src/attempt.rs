@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lockstep_engine::{
-    AnyProgram, Computation, Error, InitialValues, Plan, Result, Settings, Snapshot, Spill, Traits,
-    settling_pays,
+    AnyProgram, Compression, Computation, Error, InitialValues, Plan, Result, Settings, Snapshot, Spill,
+    Traits, settling_pays,
 };
 use lockstep_formats::IdType;
 use lockstep_program::{Parameters, Signedness};
@@ -79,7 +79,8 @@ impl Executor {
         let (survey, partitions) = self.loader.acquire(assignment)?;
         assignment.begin(Activity::Plan);
         let plan = self.plan(assignment, &survey, partitions, build)?;
-        let room = self.budget.admit_planned(assignment, &plan)?;
+        let compression = Compression { when: self.job.spec.compress, may_round: !self.job.spec.repeatable };
+        let room = self.budget.admit_planned(assignment, &plan, compression)?;
         assignment.begin(Activity::Restore);
         let mut computation = self.restore(assignment, &plan, survey.ids, &room)?;
         assignment.begin(Activity::Supersteps);
@@ -163,6 +164,7 @@ impl Executor {
         let settings = Settings {
             settle: self.budget.settles,
             combine: self.combine,
+            compression: room.compression,
             index: room.for_index,
             spill: self.spill.clone(),
             initial,

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lockstep_engine::{Plan, Result, parallel_map_on};
+use lockstep_engine::{Compression, Plan, Result, parallel_map_on};
 use lockstep_formats::prepared::{Draft, File};
 use lockstep_graph::Partition;
 use lockstep_program::Weights;
@@ -52,7 +52,7 @@ impl Preparer {
         assignment.begin(Activity::Plan);
         let budget = self.loader.budget();
         let plan = load::agree_on_plan(assignment, &budget, &survey, partitions, false)?;
-        let room = budget.admit_planned(assignment, &plan)?;
+        let room = budget.admit_planned(assignment, &plan, Compression::NONE)?;
         self.show_writing(assignment, &plan);
 
         assignment.begin(Activity::StageParts);

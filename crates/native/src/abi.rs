@@ -10,7 +10,7 @@
 use std::ffi::{CStr, c_char};
 
 /// Goes up with any change that a library compiled before it would misread.
-pub const VERSION: u64 = 2;
+pub const VERSION: u64 = 3;
 
 pub type Word = u64;
 
@@ -60,6 +60,8 @@ pub type Master = unsafe extern "C" fn(
     aggregated: *mut Word,
     end_job: *mut u64,
 ) -> Raised;
+/// Writes the relative error that the program allows for these parameters, or 0 if its results must be exact.
+pub type RelativeError = unsafe extern "C" fn(parameters: *const Word, out: *mut f64) -> Raised;
 /// Raises to refuse a job's options.
 pub type Check = unsafe extern "C" fn(parameters: *const Word) -> Raised;
 

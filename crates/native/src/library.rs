@@ -31,6 +31,7 @@ pub struct Library {
     pub(crate) priority: Option<abi::Priority>,
     pub(crate) is_superseded: Option<abi::IsSuperseded>,
     pub(crate) master: Option<abi::Master>,
+    relative_error: Option<abi::RelativeError>,
     check: Option<abi::Check>,
     /// The functions above last as long as this.
     _handle: loader::Library,
@@ -84,6 +85,11 @@ impl Library {
             // SAFETY: these are the words of the parameters that the library declared.
             unsafe { check(arguments.words.as_ptr()) }.into_result()?;
         }
+        if let Some(relative_error) = self.relative_error {
+            // SAFETY: as above.
+            unsafe { relative_error(arguments.words.as_ptr(), &mut arguments.relative_error) }
+                .into_result()?;
+        }
         Ok(arguments)
     }
 
@@ -104,6 +110,7 @@ impl Library {
                 priority: symbol(&handle, "priority").ok(),
                 is_superseded: symbol(&handle, "is_superseded").ok(),
                 master: symbol(&handle, "master").ok(),
+                relative_error: symbol(&handle, "relative_error").ok(),
                 check: symbol(&handle, "check").ok(),
                 manifests: [manifest, parse("signed_manifest")?],
                 signed_ids: &*symbol::<*const AtomicU64>(&handle, "signed_ids")?,

@@ -33,6 +33,8 @@ enum Kind {
 pub struct Arguments {
     pub words: Vec<Word>,
     pub has_initial_values: bool,
+    /// What the program allows with these arguments. It is 0 if the results must be exact.
+    pub relative_error: f64,
     /// The ids that each option names. Some of the words point into these, so they never change.
     vertices: Vec<Vec<VertexId>>,
 }

@@ -5,7 +5,8 @@
 
 use lockstep_program::host::Call;
 use lockstep_program::{
-    Declarations, Delivery, Edges, Master, Messages, Parameters, Program, Vertex, VertexId, Weights, fail,
+    Declarations, Delivery, Edges, Master, Messages, Parameters, Precision, Program, Vertex, VertexId,
+    Weights, fail,
 };
 
 use crate::Library;
@@ -158,6 +159,13 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
 
     fn aggregator_names(&self) -> Vec<&'static str> {
         self.library.manifest().aggregate.iter().map(|field| field.name.as_str()).collect()
+    }
+
+    fn precision(&self) -> Precision {
+        match self.arguments.relative_error {
+            0.0 => Precision::Exact,
+            relative_error => Precision::NonNegative { relative_error },
+        }
     }
 
     fn required_vertices(&self) -> Vec<VertexId> {

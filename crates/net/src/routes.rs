@@ -135,6 +135,10 @@ impl Routes {
         self.0.machine_sizes[self.0.machines[member.index()] as usize] as usize
     }
 
+    pub fn is_one_machine(&self) -> bool {
+        self.0.machine_sizes.len() == 1
+    }
+
     pub fn share_a_machine(&self, a: Rank, b: Rank) -> bool {
         self.0.machines[a.index()] == self.0.machines[b.index()]
     }

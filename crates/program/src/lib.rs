@@ -145,7 +145,13 @@ pub trait Program: Sized + Send + Sync + 'static {
         Vec::new()
     }
 
-    /// How many supersteps the job will take, if that is known. Used only to show progress.
+    /// How exact its results must be. A program that allows an error sends fewer bytes between machines.
+    fn precision(&self) -> Precision {
+        Precision::Exact
+    }
+
+    /// How many supersteps the job will take, if that is known. The engine shows progress by it, and spreads the error
+    /// that [`Self::precision`] allows over them. A wrong number costs time, and never accuracy.
     fn supersteps(&self) -> Option<u64> {
         None
     }
@@ -177,6 +183,21 @@ pub enum Delivery {
     /// vertex changed does not show that none will. If its master ends the job early, the values that it has by
     /// then depend on the workers.
     AnyOrder,
+}
+
+/// Whether the engine may round sums of messages before it sends them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Precision {
+    /// Nothing is rounded beyond what arithmetic on floats does anyway.
+    Exact,
+    /// The engine may round, as long as each result stays within `relative_error` of what it would be otherwise. It does
+    /// so only for a program whose combiner is `Sum<f64>`, and never with `--repeatable`.
+    ///
+    /// The program promises that no message is negative, and that it does not enlarge a relative error. That holds if
+    /// each message and each result is a sum of non-negative constants and of non-negative multiples of earlier messages,
+    /// as in PageRank. It does not hold if they come from subtracting such terms, from multiplying two of them, or from
+    /// comparing one with a threshold. A negative sum that was about to be rounded fails the job.
+    NonNegative { relative_error: f64 },
 }
 
 /// Which weights a program accepts. Any other fails the job, naming its file and line.

@@ -10,8 +10,8 @@
 use std::collections::BTreeSet;
 
 use lockstep_program::{
-    Column, Datum, Edges, Messages, NamedColumn, Output, Parameters, Program, Sum, Vertex, VertexId, Weights,
-    combine_all, fail,
+    Column, Datum, Edges, Messages, NamedColumn, Output, Parameters, Precision, Program, Sum, Vertex,
+    VertexId, Weights, combine_all, fail,
 };
 
 use crate::PageRank;
@@ -40,6 +40,10 @@ impl Program for PersonalisedPageRank {
 
     fn required_vertices(&self) -> Vec<VertexId> {
         self.0.seeds.iter().copied().collect()
+    }
+
+    fn precision(&self) -> Precision {
+        self.0.plain.precision()
     }
 
     fn supersteps(&self) -> Option<u64> {
@@ -86,6 +90,10 @@ impl Program for WeightedPageRank {
 
     fn required_vertices(&self) -> Vec<VertexId> {
         self.0.seeds.iter().copied().collect()
+    }
+
+    fn precision(&self) -> Precision {
+        self.0.plain.precision()
     }
 
     fn supersteps(&self) -> Option<u64> {

@@ -1,4 +1,7 @@
-use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, fail};
+use lockstep_program::{Messages, Parameters, Precision, Program, Sum, Vertex, fail};
+
+/// This is half of the 1e-9 that each rank is promised to be within. The other half is left to arithmetic on floats.
+const ROUNDING_ERROR: f64 = 5e-10;
 
 /// Ranks start at `1/N`. Each update gives a vertex
 /// `(1 - d)/N + d * (sum of rank/out-degree over its in-edges + dangling/N)`, where `dangling` is the
@@ -92,6 +95,16 @@ impl Program for PageRank {
             vertex.send_to_neighbours(rank / vertex.out_degree() as f64);
         } else {
             vertex.vote_to_halt();
+        }
+    }
+
+    /// With a tolerance, the least error could move the last update by one, which changes ranks by far more than 1e-9.
+    /// Initial values do no harm, because they are scaled by their own sum, which no message has gone into.
+    fn precision(&self) -> Precision {
+        if self.tolerance > 0.0 {
+            Precision::Exact
+        } else {
+            Precision::NonNegative { relative_error: ROUNDING_ERROR }
         }
     }
 

@@ -26,6 +26,11 @@ pub struct JobSpec {
     pub strict: bool,
     /// `None` lets the engine choose by the number of workers.
     pub exchange: Option<Exchange>,
+    #[serde(default)]
+    pub compress: Compress,
+    /// Rules out all that would let the same workers give other bits in another run.
+    #[serde(default)]
+    pub repeatable: bool,
     /// How long one call of a user's program may take. `None` leaves that to the executor.
     pub vertex_timeout: Option<Duration>,
     /// Makes the job a checkup, which reads no input, runs no program, and has an empty output.
@@ -48,6 +53,8 @@ impl JobSpec {
             combine: true,
             strict: false,
             exchange: None,
+            compress: Compress::default(),
+            repeatable: false,
             vertex_timeout: None,
             checkup: None,
             prepare: None,
@@ -64,6 +71,19 @@ pub fn check_worker_counts(workers: Option<u32>, min_workers: Option<u32>) -> Re
         }
         _ => Ok(()),
     }
+}
+
+/// When the messages between workers are coded as changes from the superstep before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Compress {
+    /// Between machines, and on one machine if its links prove slow. It is left out where it saves nothing, and if any
+    /// worker lacks the memory.
+    #[default]
+    Auto,
+    /// Between any two workers. The job needs the memory for it.
+    Always,
+    Never,
 }
 
 /// How workers reach each other.

@@ -47,6 +47,8 @@ class EntryPoints:
             self.export("master", program.master, self.master, WORDS, I64, I64, WORDS, WORDS)
         if program.check:
             self.export("check", program.check, self.check, WORDS)
+        if program.relative_error is not None:
+            self.export("relative_error", program.relative_error, self.relative_error, WORDS, WORDS)
         if program.is_superseded:
             self.export(
                 "is_superseded", program.is_superseded, self.is_superseded, WORDS, WORDS, WORDS, WORDS
@@ -125,6 +127,14 @@ class EntryPoints:
         refused = unary("not", emitter, self.call(emitter, self.program.check, parameters=parameters))
         condition = ast.unparse(syntax.definition_of(self.program.check).body[-1]).removeprefix("return ")
         emitter.fail_if(refused.ir, f"the options must satisfy `{condition}`")
+
+    def relative_error(self, emitter: Emitter, parameters: Any, result: Any) -> None:
+        declared = self.program.relative_error
+        if callable(declared):
+            error = self.call(emitter, declared, parameters=parameters)
+        else:
+            error = Value(FLOAT, F64(float(declared or 0)))
+        host.store(emitter, Layout(float), error, result)
 
     def is_superseded(
         self, emitter: Emitter, _parameters: Any, message: Any, value: Any, result: Any

@@ -29,7 +29,7 @@ from .emitter import (
     describe,
 )
 
-VERSION = 2
+VERSION = 3
 Call = IntEnum(
     "Call",
     "SUPERSTEP VERTEX_COUNT OUT_DEGREE PARAMETERS AGGREGATED AGGREGATE VALUE MESSAGE OUTGOING "

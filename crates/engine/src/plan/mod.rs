@@ -119,7 +119,20 @@ impl Plan {
 
     /// How many values this member receives in a busy superstep, for itself or to pass on.
     pub fn inflow_slots(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.inflows.slots()).sum::<u64>() + self.junctions.inflow_slots()
+        self.inflows().map(|(_, slots)| slots as u64).sum()
+    }
+
+    /// How many slots this member has in common with the peers that `counts` accepts, in either direction.
+    pub fn slots_shared_with(&self, counts: impl Fn(Rank) -> bool) -> u64 {
+        let by_relay = self.stripes.iter().flat_map(Stripe::by_relay);
+        let outflows =
+            by_relay.flat_map(|(relay, outflows)| outflows.iter().map(move |it| (relay, it.slots.len())));
+        let all = self.inflows().chain(outflows).chain(self.junctions.outflow_slots());
+        all.filter(|&(peer, _)| counts(peer)).map(|(_, slots)| slots as u64).sum()
+    }
+
+    fn inflows(&self) -> impl Iterator<Item = (Rank, usize)> {
+        self.shards.iter().flat_map(|shard| shard.inflows.slots()).chain(self.junctions.inflow_slots())
     }
 
     /// The least of `names` that no vertex has. All members call this together.

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use lockstep_graph::Packed;
 use lockstep_program::{Combiner, Datum, Program};
 use lockstep_protocol::Rank;
+use parking_lot::Mutex;
 
 use crate::bits::Set;
+use crate::coding::{History, open_body};
 use crate::frames::Parcel;
 
 /// The ids that members' slots in one partition stand for, as they come in while a plan is made.
@@ -20,6 +22,7 @@ struct Inflow {
     from: Rank,
     /// One for each slot, ascending: a shard's vertex, or a relay's own slot.
     places: Vec<u32>,
+    history: Mutex<History>,
 }
 
 /// One superstep's, for one partition.
@@ -38,7 +41,12 @@ impl Inflows {
     /// `places` has one for each id of the `lists`, which are in the order of ranks.
     pub fn new(lists: &SlotLists, mut places: &[u32]) -> Inflows {
         let mut next = |count| places.split_off(..count).expect("a place for each id").to_vec();
-        Inflows(lists.iter().map(|(from, ids)| Inflow { from: *from, places: next(ids.len()) }).collect())
+        let inflow = |(from, ids): &(Rank, Packed)| Inflow {
+            from: *from,
+            places: next(ids.len()),
+            history: Mutex::default(),
+        };
+        Inflows(lists.iter().map(inflow).collect())
     }
 
     /// Whether there are as many `parcels` as can come in one superstep: one from each member that has slots here.
@@ -46,8 +54,9 @@ impl Inflows {
         parcels.0.len() == self.0.len()
     }
 
-    pub fn slots(&self) -> u64 {
-        self.0.iter().map(|inflow| inflow.places.len() as u64).sum()
+    /// Returns each member that has slots here, with their number.
+    pub fn slots(&self) -> impl Iterator<Item = (Rank, usize)> {
+        self.0.iter().map(|inflow| (inflow.from, inflow.places.len()))
     }
 
     /// Folds `parcels` into `combined`, by rank. Unless they are all full, adds the places that they
@@ -64,10 +73,11 @@ impl Inflows {
                 .iter()
                 .zip(&self.0)
                 .all(|((_, parcel, _), inflow)| parcel.entries == inflow.places.len());
-        let (mut inflows, mut messages) = (self.0.iter(), 0);
+        let (mut inflows, mut messages, mut scratch) = (self.0.iter(), 0, Vec::new());
         for (from, parcel, frame) in parcels {
-            let places = &inflows.find(|inflow| inflow.from == from)?.places;
-            let mut input = &frame[parcel.body];
+            let Inflow { places, history, .. } = inflows.find(|inflow| inflow.from == from)?;
+            let (mut history, counts) = (history.lock(), (parcel.entries, places.len()));
+            let mut input = open_body::<P::Message>(&frame[parcel.body], counts, &mut history, &mut scratch)?;
             if parcel.entries == places.len() {
                 for &place in places {
                     P::Combiner::combine(&mut combined[place as usize], Datum::decode(&mut input)?);

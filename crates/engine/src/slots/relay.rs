@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 use super::inflow::{Inflows, Parcels, SlotLists};
 use crate::bits::Set;
+use crate::coding::{Encoder, Filled, SenderState};
 use crate::frames::{self, BY_SLOT, Parcel, put_parcel};
 use crate::{Caller, Error, Result, parallel_map, parallel_map_on};
 
@@ -36,6 +37,7 @@ struct Junction {
     key: Key,
     inflows: Inflows,
     slots: usize,
+    coding: SenderState,
 }
 
 impl Junctions {
@@ -57,20 +59,28 @@ impl Junctions {
             let (slots, mut frame) = (numbering.distinct.len(), Vec::new());
             frames::put_slot_list(&mut frame, key.1, &numbering.distinct);
             crossing.send(key.0, slots as u64, frame)?;
-            Ok(Junction { key, inflows: Inflows::new(&lists, &numbering.numbers), slots })
+            let inflows = Inflows::new(&lists, &numbering.numbers);
+            Ok(Junction { key, inflows, slots, coding: SenderState::default() })
         })?;
         junctions.sort_by_key(|junction| junction.key);
         Ok(Junctions(junctions))
     }
 
-    pub fn inflow_slots(&self) -> u64 {
-        self.0.iter().map(|junction| junction.inflows.slots()).sum()
+    /// Returns the sender and the length of each run of slots that leads to a junction.
+    pub fn inflow_slots(&self) -> impl Iterator<Item = (Rank, usize)> {
+        self.0.iter().flat_map(|junction| junction.inflows.slots())
+    }
+
+    /// Returns the receiver and the length of each junction's own slots.
+    pub fn outflow_slots(&self) -> impl Iterator<Item = (Rank, usize)> {
+        self.0.iter().map(|junction| (junction.key.0, junction.slots))
     }
 }
 
 /// One superstep's parcels that wait at a relay's junctions.
 pub(crate) struct Relay<'a, M> {
     junctions: &'a [Junction],
+    encoder: Encoder<'a>,
     /// By junction.
     waiting: Mutex<Vec<Parcels>>,
     trays: Mutex<Vec<Tray<M>>>,
@@ -80,9 +90,9 @@ pub(crate) struct Relay<'a, M> {
 type Ready<'a> = (&'a Junction, Parcels);
 
 impl<'a, M: Default + Send> Relay<'a, M> {
-    pub fn new(Junctions(junctions): &'a Junctions) -> Self {
+    pub fn new(Junctions(junctions): &'a Junctions, encoder: Encoder<'a>) -> Self {
         let waiting = Mutex::new(junctions.iter().map(|_| Parcels::default()).collect());
-        Relay { junctions, waiting, trays: Mutex::default() }
+        Relay { junctions, encoder, waiting, trays: Mutex::default() }
     }
 
     /// Takes the parcels of one `frame`, and forwards the junctions that they complete.
@@ -112,7 +122,8 @@ impl<'a, M: Default + Send> Relay<'a, M> {
             Ok(())
         };
         Caller::chore(|| {
-            by_owner(&mut complete).try_for_each(|junctions| fold_and_send::<P>(junctions, &mut tray, &send))
+            by_owner(&mut complete)
+                .try_for_each(|junctions| fold_and_send::<P>(junctions, &self.encoder, &mut tray, &send))
         })?;
         self.trays.lock().push(tray);
         Ok(())
@@ -126,7 +137,7 @@ impl<'a, M: Default + Send> Relay<'a, M> {
         let below = rest.partition_point(|(junction, _)| junction.key.0 < own);
         rest.rotate_left(below);
         parallel_map(by_owner(&mut rest), |tray, junctions| {
-            fold_and_send::<P>(junctions, tray, &|owner, messages, frame| {
+            fold_and_send::<P>(junctions, &self.encoder, tray, &|owner, messages, frame| {
                 crossing.send(owner, messages, frame)
             })
         })
@@ -141,14 +152,14 @@ fn by_owner<'a, 'b>(junctions: &'a mut [Ready<'b>]) -> impl Iterator<Item = &'a 
 /// The `junctions` all have the same owner.
 fn fold_and_send<P: Program>(
     junctions: &mut [Ready],
+    encoder: &Encoder,
     tray: &mut Tray<P::Message>,
     send: &dyn Fn(Rank, u64, Vec<u8>) -> Result<()>,
 ) -> Result<()> {
     let (owner, mut frame, mut messages) = (junctions[0].0.key.0, vec![BY_SLOT], 0);
     let mut junctions = junctions.iter_mut().peekable();
     while let Some((junction, parcels)) = junctions.next() {
-        let folded = junction.fold::<P>(std::mem::take(parcels), tray, &mut frame);
-        messages += folded.ok_or_else(Error::malformed_frame)?;
+        messages += junction.fold::<P>(std::mem::take(parcels), encoder, tray, &mut frame)?;
         if frame.len() >= FRAME_BYTES || junctions.peek().is_none() {
             send(owner, std::mem::take(&mut messages), std::mem::replace(&mut frame, vec![BY_SLOT]))?;
         }
@@ -168,14 +179,16 @@ impl Junction {
     fn fold<P: Program>(
         &self,
         parcels: Parcels,
+        encoder: &Encoder,
         tray: &mut Tray<P::Message>,
         frame: &mut Vec<u8>,
-    ) -> Option<u64> {
+    ) -> Result<u64> {
         let Tray { totals, slots } = tray;
         totals.clear();
         totals.resize(self.slots, P::Combiner::empty());
         let mut reached = Set::none(self.slots);
-        let folded = self.inflows.fold::<P>(parcels, totals, &mut reached)?;
+        let folded =
+            self.inflows.fold::<P>(parcels, totals, &mut reached).ok_or_else(Error::malformed_frame)?;
         slots.clear();
         if !folded.all_full {
             reached.sort();
@@ -184,8 +197,11 @@ impl Junction {
             totals.truncate(slots.len());
         }
         let listed = if totals.len() < self.slots { &slots[..] } else { &[] };
-        put_parcel(frame, self.key.1, folded.messages, listed, totals);
-        Some(folded.messages)
+        let ((owner, partition), filled) = (self.key, Filled { slots: self.slots, listed });
+        put_parcel(frame, partition, folded.messages, totals.len(), |body| {
+            encoder.put_body(owner, &self.coding, filled, totals, body)
+        })?;
+        Ok(folded.messages)
     }
 }
 
@@ -194,24 +210,35 @@ mod tests {
     use std::cell::RefCell;
 
     use lockstep_graph::Packed;
+    use lockstep_net::Routes;
+    use lockstep_program::Parameters;
     use lockstep_programs::PageRank;
 
     use super::*;
+    use crate::coding::{Compression, Policy};
 
     #[test]
     fn a_junction_leaves_with_its_last_parcel_and_is_folded_by_rank() {
         let key = (Rank(7), PartitionId(9));
         let lists = Vec::from_iter((0..3).map(|rank| (Rank(rank), Packed::new(&[5]))));
-        let junctions = Junctions(vec![Junction { key, inflows: Inflows::new(&lists, &[0; 3]), slots: 1 }]);
+        let (inflows, coding) = (Inflows::new(&lists, &[0; 3]), SenderState::default());
+        let junctions = Junctions(vec![Junction { key, inflows, slots: 1, coding }]);
+        let routes = Routes::new([0; 8].into(), 2);
+        let encoder = Policy::new(&Parameters::build::<PageRank>([].into()).unwrap(), Compression::NONE);
+        let encoder = encoder.encoder(&routes, Rank(0), 0);
         let frame_of = |messages, value: f64| {
             let mut frame = vec![BY_SLOT];
-            put_parcel(&mut frame, key.1, messages, &[], &[value]);
+            let (state, filled) = (SenderState::default(), Filled { slots: 1, listed: &[] });
+            put_parcel(&mut frame, key.1, messages, 1, |body| {
+                encoder.put_body(key.0, &state, filled, &[value], body)
+            })
+            .unwrap();
             frame
         };
         // The sum is 1 only if the third value is added last.
         let values = [1e20, -1e20, 1.0];
         for order in [[0, 1, 2], [2, 0, 1], [1, 2, 0]] {
-            let (relay, sent) = (Relay::new(&junctions), RefCell::new(Vec::new()));
+            let (relay, sent) = (Relay::new(&junctions, encoder), RefCell::new(Vec::new()));
             let forward = |to, messages, frame| sent.borrow_mut().push((to, messages, frame));
             for rank in order {
                 assert!(sent.borrow().is_empty());

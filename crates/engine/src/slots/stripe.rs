@@ -10,10 +10,11 @@ use std::ops::Range;
 
 use lockstep_graph::{Block, Cuts, Numbering, Partition};
 use lockstep_net::{Round, Routes};
-use lockstep_program::{Combiner, Program};
+use lockstep_program::{Combiner, Datum, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
 use super::rows::{self, Broadcast, Piece, RowMap};
+use crate::coding::{Encoder, Filled, SenderState};
 use crate::frames::{BY_SLOT, put_parcel};
 use crate::plan::shard::Shard;
 use crate::{Error, Result};
@@ -36,6 +37,7 @@ pub(crate) struct Outflow {
     pub partition: PartitionId,
     pub slots: Range<usize>,
     edges: u64,
+    coding: SenderState,
 }
 
 /// When a partition's slots are sent. All members of a row agree on the turns of other rows' partitions, so each
@@ -183,7 +185,13 @@ impl Placement<'_> {
             let next_start = self.cuts.end_of(partition);
             let end = numbering.distinct.partition_point(|&id| next_start.is_none_or(|start| id < start));
             let (relay, edges) = (self.relay_of(partition), edges[first..end].iter().sum());
-            outflows.push(Outflow { relay, partition, slots: first..end, edges });
+            outflows.push(Outflow {
+                relay,
+                partition,
+                slots: first..end,
+                edges,
+                coding: SenderState::default(),
+            });
             first = end;
         }
         outflows.sort_by_key(|outflow| self.turn_of(outflow.relay));
@@ -197,12 +205,30 @@ pub(crate) struct Sending<'a, P: Program> {
     pub shards: &'a [Shard],
     pub broadcasts: &'a [Broadcast<P::Message>],
     pub round: &'a Round<'a, Error>,
+    pub encoder: Encoder<'a>,
 }
 
 impl<'a, P: Program> Sending<'a, P> {
     fn source(&self, piece: &Piece) -> (&'a Block, &'a Broadcast<P::Message>) {
         let shard = piece.shard as usize;
         (&self.shards[shard].partition.blocks[piece.block as usize], &self.broadcasts[shard])
+    }
+}
+
+impl Outflow {
+    /// Appends a parcel with the `entries` of the `listed` slots, or of all if none are listed.
+    fn put<M: Datum>(
+        &self,
+        encoder: &Encoder,
+        messages: u64,
+        listed: &[u32],
+        entries: &[M],
+        frame: &mut Vec<u8>,
+    ) -> Result<()> {
+        let filled = Filled { slots: self.slots.len(), listed };
+        put_parcel(frame, self.partition, messages, entries.len(), |body| {
+            encoder.put_body(self.relay, &self.coding, filled, entries, body)
+        })
     }
 }
 
@@ -218,10 +244,18 @@ impl Stripe {
         rows::fold_all(sending.program, &self.rows, |piece| sending.source(piece), totals);
         for (relay, outflows) in self.by_relay() {
             let parcel_bytes = |outflow: &Outflow| 32 + size_of_val(&totals[outflow.slots.clone()]);
-            let mut frame = Vec::with_capacity(1 + outflows.iter().map(parcel_bytes).sum::<usize>());
+            let plain_bytes = 1 + outflows.iter().map(parcel_bytes).sum::<usize>();
+            let mut frame =
+                Vec::with_capacity(if sending.encoder.codes_for(relay) { 0 } else { plain_bytes });
             frame.push(BY_SLOT);
             for outflow in outflows {
-                put_parcel(&mut frame, outflow.partition, outflow.edges, &[], &totals[outflow.slots.clone()]);
+                outflow.put(
+                    &sending.encoder,
+                    outflow.edges,
+                    &[],
+                    &totals[outflow.slots.clone()],
+                    &mut frame,
+                )?;
             }
             sending.round.send(relay, outflows.iter().map(|outflow| outflow.edges).sum(), frame)?;
         }
@@ -250,7 +284,7 @@ impl Stripe {
                 }
                 if messages > 0 {
                     let slots = if entries.len() < outflow.slots.len() { &slots[..] } else { &[] };
-                    put_parcel(&mut frame, outflow.partition, messages, slots, &entries);
+                    outflow.put(&sending.encoder, messages, slots, &entries, &mut frame)?;
                 }
                 frame_messages += messages;
                 slots.clear();

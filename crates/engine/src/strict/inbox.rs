@@ -17,6 +17,7 @@ use super::UnknownIds;
 use super::hubs::FromHubs;
 use super::requests::Asked;
 use crate::bits::Set;
+use crate::coding::Encoder;
 use crate::frames::{self, BY_SLOT, Parcel, REQUESTS};
 use crate::plan::shard::Shard;
 use crate::slots::inflow::Parcels;
@@ -137,7 +138,7 @@ impl Addressees {
 }
 
 impl<'a, M: Datum> Arrivals<'a, M> {
-    pub fn new(plan: &'a Plan, spill: &Arc<Spill>, unknown_ids: UnknownIds) -> Self {
+    pub fn new(plan: &'a Plan, spill: &Arc<Spill>, unknown_ids: UnknownIds, encoder: Encoder<'a>) -> Self {
         let nothing = |_| {
             let sorter = Sorter::new(spill, plan.shards.len());
             Mutex::new(Arrived {
@@ -151,7 +152,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             plan,
             unknown_ids,
             by_shard: plan.shards.iter().map(nothing).collect(),
-            relay: Relay::new(&plan.junctions),
+            relay: Relay::new(&plan.junctions, encoder),
             requests: Mutex::new(vec![Asked::new(); plan.shards.len()]),
         }
     }

@@ -13,7 +13,8 @@
 //! A vertex can also ask for another's value, which takes no message (`requests.rs`).
 //!
 //! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
-//! same partitions at the same ranks and the same routes, a strict superstep gives the same bits.
+//! same partitions at the same ranks and the same routes, a strict superstep gives the same bits, unless its sums
+//! are rounded (`../coding/`).
 
 mod hubs;
 mod inbox;
@@ -35,6 +36,7 @@ use self::outbox::{Outbox, Sent};
 use self::state::{Computed, State};
 use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
+use crate::coding::{Encoder, Policy};
 use crate::slots::rows::Broadcast;
 use crate::slots::stripe::Sending;
 use crate::supersteps::Engine;
@@ -57,6 +59,7 @@ pub(crate) struct Strict<P: Program> {
     /// The last superstep's.
     from_hubs: FromHubs<P::Message>,
     trays: Trays<P::Message>,
+    coding: Policy,
 }
 
 /// What becomes of a message or a request for an id that is no vertex.
@@ -82,7 +85,8 @@ impl<P: Program> Engine<P> for Strict<P> {
             true => UnknownIds::Drop,
             false => UnknownIds::Fail { superstep: tally.position.superstep },
         };
-        let arrivals = Arrivals::new(&plan, &self.settings.spill, unknown_ids);
+        let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), tally.position.superstep);
+        let arrivals = Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder);
         let receive =
             |from, messages, frame, forward: Forward| arrivals.receive::<P>(from, messages, frame, forward);
         let round = mesh.relaying_round(&receive);
@@ -90,7 +94,7 @@ impl<P: Program> Engine<P> for Strict<P> {
         let mut shards = self.compute(mesh, &tally.superstep(), &round)?;
         self.settings.initial = InitialValues::default();
         self.send_to_neighbours(&mut shards, &round)?;
-        self.send_by_slot(&shards, &round)?;
+        self.send_by_slot(&shards, &round, encoder)?;
         let work = self.work(&shards);
         let (crossing, row) = round.turn(self.note(shards, tally.note(vote())))?;
         arrivals.relay.finish::<P>(mesh.rank(), &crossing)?;
@@ -101,6 +105,7 @@ impl<P: Program> Engine<P> for Strict<P> {
             cost = cost + more;
         }
         let (all, step) = tally.advance(&self.program, rows, cost, work)?;
+        tally.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
         self.from_hubs.replace(&all.from_hubs)?;
         for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
             state.inbox.unopened = Some(arrived);
@@ -136,6 +141,7 @@ impl<P: Program> Strict<P> {
         });
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
         Strict {
+            coding: Policy::new(&*program, settings.compression),
             program,
             from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),
             plan,
@@ -186,7 +192,7 @@ impl<P: Program> Strict<P> {
         .map(drop)
     }
 
-    fn send_by_slot(&mut self, shards: &[Outcome<P>], round: &Round<Error>) -> Result<()> {
+    fn send_by_slot(&mut self, shards: &[Outcome<P>], round: &Round<Error>, encoder: Encoder) -> Result<()> {
         let (program, plan) = (&*self.program, &*self.plan);
         let by_slot: u64 = shards.iter().map(|outcome| outcome.by_slot).sum();
         if by_slot == 0 {
@@ -201,7 +207,7 @@ impl<P: Program> Strict<P> {
                 Ok(())
             })?;
         }
-        let sending = Sending { program, shards: &plan.shards, broadcasts: &self.broadcasts, round };
+        let sending = Sending { program, shards: &plan.shards, broadcasts: &self.broadcasts, round, encoder };
         match all_sent {
             true => parallel_map(&plan.stripes, |totals, stripe| stripe.send_all(&sending, totals)),
             false => parallel_map(&plan.stripes, |totals, stripe| stripe.send_masked(&sending, totals)),

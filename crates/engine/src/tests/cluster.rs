@@ -10,7 +10,9 @@ use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Number, Program, Weights};
 use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
 
-use crate::{AnyProgram, InitialValues, Plan, Result, Settings, Shard, Snapshot, Spill, Traits, erase};
+use crate::{
+    AnyProgram, Compression, InitialValues, Plan, Result, Settings, Shard, Snapshot, Spill, Traits, erase,
+};
 
 const PARTITIONS: u32 = 12;
 
@@ -23,6 +25,7 @@ pub struct Cluster<'a> {
     pub threads: usize,
     pub combine: bool,
     pub strict: bool,
+    pub compression: Compression,
     pub index: Result<(), Footprint>,
     pub allowance_bytes: usize,
     pub stop_at: Option<u64>,
@@ -38,6 +41,7 @@ pub const THREE: Cluster = Cluster {
     threads: 1,
     combine: true,
     strict: true,
+    compression: Compression::NONE,
     index: Ok(()),
     allowance_bytes: 1 << 30,
     stop_at: None,
@@ -82,9 +86,17 @@ impl Cluster<'_> {
             spill.allow(self.allowance_bytes);
             let values_of = |shard: &Shard| shard.names().iter().map(self.initial).collect();
             let initial = InitialValues { by_shard: plan.shards.iter().map(values_of).collect() };
-            let mut computation = program
-                .clone()
-                .start(plan.clone(), Settings { settle, combine, index: self.index, spill, initial });
+            let mut computation = program.clone().start(
+                plan.clone(),
+                Settings {
+                    settle,
+                    combine,
+                    compression: self.compression,
+                    index: self.index,
+                    spill,
+                    initial,
+                },
+            );
             if let Some(any) = self.resume_from.first() {
                 let holder = |partition| {
                     self.resume_from.iter().find(|snapshot| snapshot.partitions().any(|id| id == partition))

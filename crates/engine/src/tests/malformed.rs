@@ -25,7 +25,14 @@ fn plan(mesh: &Mesh) -> Result<Arc<Plan>> {
 
 fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
     let (spill, initial) = (Arc::new(Spill::new(std::env::temp_dir())), InitialValues::default());
-    let settings = Settings { settle: false, combine: true, index: Ok(()), spill, initial };
+    let settings = Settings {
+        settle: false,
+        combine: true,
+        compression: crate::Compression::NONE,
+        index: Ok(()),
+        spill,
+        initial,
+    };
     Ok(erase(program::<PageRank>(&[])).start(plan(mesh)?, settings))
 }
 

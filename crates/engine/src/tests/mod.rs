@@ -1,4 +1,5 @@
 mod cluster;
+mod coding;
 mod components;
 mod initial;
 mod large_counts;
@@ -19,7 +20,7 @@ use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::{Footprint, Trouble};
 
 use self::cluster::{Cluster, Edge, THREE};
-use crate::Error;
+use crate::{Compression, Error};
 
 const VERTICES: u64 = 3000;
 
@@ -59,7 +60,9 @@ fn assert_matches_serial_run<P: Program>(options: &[(&str, &str)]) {
         (11, Relayed, 1, true, 0),
         (7, Relayed, 1, false, 1 << 30),
     ] {
-        let cluster = Cluster { members, exchange, threads, combine, allowance_bytes, ..THREE };
+        // Compression is lossless for these programs, and so must make no difference.
+        let compression = if threads == 1 { Compression::NONE } else { coding::ROUNDING };
+        let cluster = Cluster { members, exchange, threads, combine, compression, allowance_bytes, ..THREE };
         let stopped = Cluster { stop_at: Some(3), members: 4, ..cluster }.run(new(), &edges).unwrap();
         for resume_from in [&[][..], &stopped.snapshots] {
             let outcome = Cluster { resume_from, ..cluster }.run(new(), &edges).unwrap();

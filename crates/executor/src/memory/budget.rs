@@ -1,12 +1,13 @@
 //! Keeps a worker within its memory limit, by working out what each stage will take before it begins.
 //!
-//! The graph and its state must fit. What they leave over goes first to an index of edges by sender,
-//! without which quiet supersteps are slower, and then to addressed messages, which can go to disk.
+//! The graph and its state must fit. What they leave over goes first to an index of edges by sender, without which
+//! quiet supersteps are slower, then to the histories that compress values, and then to addressed messages, which can
+//! go to disk.
 
-use lockstep_engine::{Error, InitialValues, Plan, Result, Traits};
+use lockstep_engine::{Compression, Error, InitialValues, Plan, Result, Traits, history_bytes};
 use lockstep_graph::{Cuts, Partition, Router};
 use lockstep_program::{Edges, Weights};
-use lockstep_protocol::{Footprint, JobSpec, Resources, Trouble};
+use lockstep_protocol::{Compress, Footprint, JobSpec, Resources, Trouble};
 use lockstep_store::BUCKET_WRITER_BYTES;
 
 use super::system::{free_eagerly, private_resident_bytes, resident_bytes};
@@ -68,6 +69,8 @@ pub struct Room {
     pub uploads: usize,
     /// Or what it would take.
     pub for_index: Result<(), Footprint>,
+    /// This is the job's, unless that is `auto` and any member lacks the memory for it.
+    pub compression: Compression,
 }
 
 /// Of some partitions together.
@@ -80,6 +83,8 @@ struct Sizes {
     rows: u64,
     hub_rows: u64,
     inflow_slots: u64,
+    /// The slots, inwards and outwards, whose last message is kept for compression. Unknown before the plan.
+    coded_slots: u64,
     /// Of a job that settles: the targets of edges that leave a district, and the messages that can come
     /// in by others' exits. Unknown before the plan.
     exits: u64,
@@ -242,24 +247,39 @@ impl Budget {
             + sizes.vertices * (self.value_bytes + self.message_bytes))
     }
 
-    /// Before the first superstep.
-    pub fn admit_planned(&self, assignment: &Assignment, plan: &Plan) -> Result<Room> {
+    /// Before the first superstep. All members call this together.
+    pub fn admit_planned(&self, assignment: &Assignment, plan: &Plan, wanted: Compression) -> Result<Room> {
         let sizes = Sizes::of(&plan.cuts, plan.shards.iter().map(|shard| &*shard.partition));
         let sizes = Sizes { vertices: plan.own_vertices(), inflow_slots: plan.inflow_slots(), ..sizes };
         let sizes = Sizes { exits: plan.most_exits(), arrivals: plan.arrivals, ..sizes };
-        let spare_bytes = self.admit(assignment, self.computing(sizes, self.needs_index()))?;
-        let indexed = self.computing(sizes, true);
-        let (spare_bytes, for_index) =
-            match self.limit_bytes.checked_sub(need_bytes(indexed, sizes.partitions)) {
-                Some(spare_bytes) => (lend_to_links(assignment, spare_bytes), Ok(())),
-                None => (spare_bytes, Err(indexed)),
-            };
+        let (mesh, routes) = (&assignment.mesh, assignment.mesh.routes());
+        let coded_slots = plan.slots_shared_with(|peer| wanted.may_code(routes, mesh.rank(), peer));
+        let coded = Sizes { coded_slots, ..sizes };
+        let needed = if wanted.when == Compress::Always { coded } else { sizes };
+        self.admit(assignment, self.computing(needed, self.needs_index()))?;
+
+        let spare_with = |sizes: Sizes, indexed| {
+            self.limit_bytes.checked_sub(need_bytes(self.computing(sizes, indexed), sizes.partitions))
+        };
+        // A program may turn out to need the index, so compression that is optional never takes its place.
+        let indexed = spare_with(needed, true).is_some();
+        let fits = spare_with(coded, indexed).is_some();
+        if !fits && !routes.is_one_machine() {
+            tracing::warn!(
+                "this worker lacks the memory to compress values, so no worker does in this attempt"
+            );
+        }
+        let all_fit = wanted.when != Compress::Auto || mesh.all_reduce(fits, |a, b| a && b)?;
+        let (sizes, compression) = if all_fit { (coded, wanted) } else { (needed, Compression::NONE) };
+        let spare_bytes = spare_with(sizes, indexed).expect("these sizes were found to fit");
+        let for_index = if indexed { Ok(()) } else { Err(self.computing(needed, true)) };
         // The quarter that is held back is for what the allocator cannot reuse.
-        let spare_bytes = spare_bytes / 4 * 3;
+        let spare_bytes = lend_to_links(assignment, spare_bytes) / 4 * 3;
         Ok(Room {
             message_bytes: (LEAST_MESSAGE_BYTES + spare_bytes) as usize,
             uploads: 1 + (spare_bytes / BUCKET_WRITER_BYTES) as usize,
             for_index,
+            compression,
         })
     }
 
@@ -283,7 +303,8 @@ impl Budget {
                 (REQUEST_MERGING_BYTES * self.threads).div_ceil(sizes.partitions.max(self.threads));
         }
         // A slot has its vertex, and an entry in a frame, perhaps with its number.
-        let slot_bytes = sizes.inflow_slots * (8 + self.message_bytes);
+        let slot_bytes = sizes.inflow_slots * (8 + self.message_bytes)
+            + sizes.coded_slots * history_bytes(self.message_bytes as usize) as u64;
         let combining_bytes = match (self.combine, self.settles) {
             (false, _) => 0,
             (true, false) => slot_bytes,

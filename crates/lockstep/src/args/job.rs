@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 use lockstep_node::Submission;
-use lockstep_protocol::{Exchange, JobId, JobSpec, OutputFormat, check_worker_counts};
+use lockstep_protocol::{Compress, Exchange, JobId, JobSpec, OutputFormat, check_worker_counts};
 
 use super::{Choice, InputArgs, PolicyArgs, ResourceArgs, StoreArg, UsageError, values};
 use crate::choice::ChosenProgram;
@@ -95,6 +95,12 @@ pub struct JobArgs<P: Choice> {
     /// Link every pair of workers, or relay and combine by rows [default: by the machines and the input's size]
     #[arg(long, value_name = "WAY", value_parser = values::exchange())]
     exchange: Option<Exchange>,
+    /// When to compress the values that workers send each other; auto does so where it saves time
+    #[arg(long, value_name = "WHEN", value_parser = values::compress(), default_value = "auto")]
+    compress: Compress,
+    /// Round no values, so that the same workers give the same bits in every run
+    #[arg(long)]
+    repeatable: bool,
     /// Fail the job if a program of your own computes or sleeps for longer than this in one call [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     vertex_timeout: Option<Duration>,
@@ -122,6 +128,8 @@ impl<P: Choice> JobArgs<P> {
             combine: !self.no_combiner,
             strict: self.strict,
             exchange: self.exchange,
+            compress: self.compress,
+            repeatable: self.repeatable,
             vertex_timeout: self.vertex_timeout,
             checkup: None,
             prepare: None,

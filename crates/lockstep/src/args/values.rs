@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lockstep_formats::Share;
 use lockstep_generate::{Base, Recipe};
-use lockstep_protocol::{Exchange, Ids, JobId, OutputFormat, Tls};
+use lockstep_protocol::{Compress, Exchange, Ids, JobId, OutputFormat, Tls};
 
 /// Makes a relative path absolute, since the processes that use it have other working directories.
 pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
@@ -58,6 +58,10 @@ pub fn ids() -> impl TypedValueParser<Value = Ids> {
 
 pub fn exchange() -> impl TypedValueParser<Value = Exchange> {
     one_of([("direct", Exchange::Direct), ("relayed", Exchange::Relayed)])
+}
+
+pub fn compress() -> impl TypedValueParser<Value = Compress> {
+    one_of([("auto", Compress::Auto), ("always", Compress::Always), ("never", Compress::Never)])
 }
 
 pub fn tls() -> impl TypedValueParser<Value = Tls> {

@@ -47,6 +47,8 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
         combine,
         strict,
         exchange,
+        compress,
+        repeatable,
         vertex_timeout,
         checkup: _,
         prepare: _,
@@ -69,6 +71,8 @@ fn options(spec: &JobSpec) -> BTreeMap<String, Option<OptionValue>> {
         ("no_combiner", Some(Flag(!combine))),
         ("strict", Some(Flag(*strict))),
         ("exchange", exchange.map(|exchange| word(&exchange))),
+        ("compress", Some(word(compress))),
+        ("repeatable", Some(Flag(*repeatable))),
         ("vertex_timeout", vertex_timeout.map(|timeout| Text(format!("{}s", timeout.as_secs_f64())))),
     ];
     let mut options = BTreeMap::from_iter(of_job.map(|(name, value)| (name.to_owned(), value)));

@@ -1,0 +1,273 @@
+//! Delta coding of a parcel's messages against the last coded message in each slot.
+//!
+//! ```text
+//! coded body   message_bytes  dropped_bits:u8  [gaps between slots]  changes of each field ...  checksum:u32
+//! ```
+//!
+//! This works on encoded messages, so it serves any type whose messages all have one length. A message is cut into
+//! *fields* of eight bytes, the last of which may be shorter. A field's change is the difference of its bits as an integer,
+//! which is small for floats that are close, too. The changes of each field are zigzag coded and [packed](super::packing).
+//!
+//! Invariant: the two ends of a run of slots hold equal histories. Each parcel reaches its receiver once and in order,
+//! whatever happens to the link's connections, and both histories start empty with the attempt's plan. A parcel that
+//! is not coded changes neither. The checksum is of the messages, so histories that differed would end the attempt.
+
+use lockstep_graph::bytes::{put_count, take_count};
+use lockstep_program::Datum;
+use multiversion::multiversion;
+
+use super::packing::{GROUP, put_group, take_group};
+use super::rounding::round;
+
+const FIELD_BYTES: usize = 8;
+
+type Field = [u8; FIELD_BYTES];
+
+/// The last coded message of each slot in a run, at the sender or at the receiver. It takes no memory until one is coded.
+#[derive(Default)]
+pub(crate) struct History {
+    message_bytes: usize,
+    /// The first field of every slot, then the second, and so on.
+    fields: Vec<u64>,
+}
+
+/// Which slots of a run a parcel has messages for.
+#[derive(Clone, Copy)]
+pub(crate) struct Filled<'a> {
+    /// How many slots the run has.
+    pub slots: usize,
+    /// Those that have a message, ascending, or none if all have.
+    pub listed: &'a [u32],
+}
+
+impl Filled<'_> {
+    pub fn entries(&self) -> usize {
+        if self.listed.is_empty() { self.slots } else { self.listed.len() }
+    }
+}
+
+/// The most memory that a history takes for each slot, if a message takes so many bytes in memory.
+pub fn history_bytes(message_size: usize) -> usize {
+    message_size.next_multiple_of(FIELD_BYTES)
+}
+
+impl History {
+    /// Appends a coded body for the encoded `messages`, which have `message_bytes` each.
+    pub fn encode(
+        &mut self,
+        filled: Filled,
+        messages: &[u8],
+        message_bytes: usize,
+        dropped_bits: u32,
+        out: &mut Vec<u8>,
+    ) {
+        put_count(out, message_bytes as u64);
+        out.push(dropped_bits as u8);
+        put_slots(filled.listed, out);
+        let mut checksum = 0;
+        for (nth, last) in self.fields_for(filled.slots, message_bytes).enumerate() {
+            let gathered;
+            let fields = if message_bytes == FIELD_BYTES {
+                messages.as_chunks().0
+            } else {
+                gathered =
+                    Vec::from_iter(messages.chunks(message_bytes).map(|message| field_of(message, nth)));
+                &gathered[..]
+            };
+            let sum = at_slots(last, filled.listed, |last| put_changes(fields, dropped_bits, last, out));
+            checksum = add_to_checksum(checksum, sum);
+        }
+        checksum.encode(out);
+    }
+
+    /// Turns a coded `body` with so many `entries` into the plain one: the slots unless all are filled, and the messages.
+    /// Returns `None` if it does not decode, or if its messages are longer than `most_message_bytes`.
+    pub fn decode<'a>(
+        &'a mut self,
+        mut body: &[u8],
+        (entries, slots): (usize, usize),
+        most_message_bytes: usize,
+        plain: &'a mut Vec<u8>,
+    ) -> Option<&'a [u8]> {
+        let (message_bytes, dropped_bits) =
+            (take_count(&mut body)? as usize, u32::from(u8::decode(&mut body)?));
+        if !(1..=most_message_bytes).contains(&message_bytes)
+            || !(1..=slots).contains(&entries)
+            || dropped_bits >= 64
+        {
+            return None;
+        }
+        let listed = if entries < slots { take_slots(&mut body, entries, slots)? } else { Vec::new() };
+        let mut checksum = 0;
+        for last in self.fields_for(slots, message_bytes) {
+            let sum = at_slots(last, &listed, |last| take_changes(&mut body, dropped_bits, last))?;
+            checksum = add_to_checksum(checksum, sum);
+        }
+        if body != checksum.to_le_bytes() {
+            return None;
+        }
+        if listed.is_empty() && message_bytes == FIELD_BYTES {
+            return Some(bytemuck::cast_slice(&self.fields));
+        }
+        plain.clear();
+        u32::encode_all(&listed, plain);
+        for slot in (0..entries).map(|entry| listed.get(entry).map_or(entry, |&slot| slot as usize)) {
+            let end = plain.len() + message_bytes;
+            self.fields[slot..].iter().step_by(slots).for_each(|field| field.encode(plain));
+            plain.truncate(end);
+        }
+        Some(plain)
+    }
+
+    /// Returns each field's last values. Messages of another length than the last ones start from zeros again.
+    fn fields_for(&mut self, slots: usize, message_bytes: usize) -> impl Iterator<Item = &mut [u64]> {
+        if message_bytes != self.message_bytes {
+            *self = History { message_bytes, fields: vec![0; slots * message_bytes.div_ceil(FIELD_BYTES)] };
+        }
+        self.fields.chunks_mut(slots)
+    }
+}
+
+fn field_of(message: &[u8], nth: usize) -> Field {
+    let (rest, mut field) = (&message[nth * FIELD_BYTES..], Field::default());
+    field.iter_mut().zip(rest).for_each(|(into, byte)| *into = *byte);
+    field
+}
+
+/// Lets `update` change the values of the `listed` slots, or of all if none are listed.
+fn at_slots<T>(values: &mut [u64], listed: &[u32], update: impl FnOnce(&mut [u64]) -> T) -> T {
+    if listed.is_empty() {
+        return update(values);
+    }
+    let mut chosen = Vec::from_iter(listed.iter().map(|&slot| values[slot as usize]));
+    let result = update(&mut chosen);
+    listed.iter().zip(chosen).for_each(|(&slot, value)| values[slot as usize] = value);
+    result
+}
+
+fn add_to_checksum(checksum: u32, sum: u64) -> u32 {
+    (sum.wrapping_add(checksum.into()).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+}
+
+fn put_slots(listed: &[u32], out: &mut Vec<u8>) {
+    let mut next = 0;
+    for slots in listed.chunks(GROUP) {
+        let mut gaps = [0; GROUP];
+        for (gap, &slot) in gaps.iter_mut().zip(slots) {
+            (*gap, next) = (u64::from(slot) - next, u64::from(slot) + 1);
+        }
+        put_group(&gaps, slots.len(), out);
+    }
+}
+
+fn take_slots(input: &mut &[u8], entries: usize, slots: usize) -> Option<Vec<u32>> {
+    let (mut listed, mut gaps, mut next) = (vec![0; entries], [0; GROUP], 0u64);
+    for group in listed.chunks_mut(GROUP) {
+        take_group(input, group.len(), &mut gaps)?;
+        for (slot, gap) in group.iter_mut().zip(gaps) {
+            *slot = next.checked_add(gap).filter(|&slot| slot < slots as u64)? as u32;
+            next = u64::from(*slot) + 1;
+        }
+    }
+    Some(listed)
+}
+
+/// Appends the changes from `last` to the rounded `fields`, which take their place. Returns the sum of those.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
+fn put_changes(fields: &[Field], dropped_bits: u32, last: &mut [u64], out: &mut Vec<u8>) -> u64 {
+    let mut sum = 0u64;
+    for (fields, last) in fields.chunks(GROUP).zip(last.chunks_mut(GROUP)) {
+        let mut changes = [0; GROUP];
+        for ((change, field), last) in changes.iter_mut().zip(fields).zip(last) {
+            let rounded = round(u64::from_le_bytes(*field), dropped_bits);
+            let difference = rounded.wrapping_sub(*last >> dropped_bits).cast_signed();
+            *change = (difference << 1 ^ difference >> 63).cast_unsigned();
+            *last = rounded << dropped_bits;
+            sum = sum.wrapping_add(*last);
+        }
+        put_group(&changes, fields.len(), out);
+    }
+    sum
+}
+
+/// Applies to `last` what [`put_changes`] wrote, and returns the same sum.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
+fn take_changes(input: &mut &[u8], dropped_bits: u32, last: &mut [u64]) -> Option<u64> {
+    let (mut sum, mut changes) = (0u64, [0; GROUP]);
+    for last in last.chunks_mut(GROUP) {
+        take_group(input, last.len(), &mut changes)?;
+        for (last, change) in last.iter_mut().zip(&changes) {
+            let difference = change >> 1 ^ (change & 1).wrapping_neg();
+            *last = (*last >> dropped_bits).wrapping_add(difference) << dropped_bits;
+            sum = sum.wrapping_add(*last);
+        }
+    }
+    Some(sum)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOTS: usize = 100;
+
+    fn noise(seed: usize, bytes: usize) -> Vec<u8> {
+        Vec::from_iter(
+            (0..bytes)
+                .map(|nth| xxhash_rust::xxh3::xxh3_64(&[seed as u8, nth as u8, (nth >> 8) as u8]) as u8),
+        )
+    }
+
+    #[test]
+    fn parcels_of_any_message_length_and_any_slots_read_back_one_after_another() {
+        let (mut sender, mut receiver, mut scratch) = (History::default(), History::default(), Vec::new());
+        for (turn, message_bytes) in [8, 8, 8, 8, 1, 1, 4, 9, 9, 9, 16, 16, 24, 8].into_iter().enumerate() {
+            let listed =
+                Vec::from_iter((turn as u32..SLOTS as u32).step_by(turn + 1).filter(|_| turn % 3 > 0));
+            let filled = Filled { slots: SLOTS, listed: &listed };
+            let (messages, mut body) = (noise(turn, filled.entries() * message_bytes), Vec::new());
+            sender.encode(filled, &messages, message_bytes, 0, &mut body);
+            let plain = receiver.decode(&body, (filled.entries(), SLOTS), 24, &mut scratch).unwrap();
+            assert_eq!(plain, [bytemuck::cast_slice(&listed), &messages[..]].concat(), "turn {turn}");
+        }
+    }
+
+    #[test]
+    fn a_receiver_that_missed_a_parcel_or_got_one_twice_refuses_the_next() {
+        let (mut sender, all) = (History::default(), Filled { slots: SLOTS, listed: &[] });
+        let bodies = [1, 2, 3].map(|turn| {
+            let mut body = Vec::new();
+            sender.encode(all, &noise(turn, SLOTS * 8), 8, 0, &mut body);
+            body
+        });
+        let decodes = |turns: &[usize]| {
+            let mut receiver = History::default();
+            turns
+                .iter()
+                .all(|&turn| receiver.decode(&bodies[turn], (SLOTS, SLOTS), 8, &mut Vec::new()).is_some())
+        };
+        assert!(decodes(&[0, 1, 2]));
+        assert!(!decodes(&[0, 2]) && !decodes(&[0, 1, 1]) && !decodes(&[1]));
+    }
+
+    #[test]
+    fn a_damaged_body_is_refused_or_at_least_stays_within_its_slots() {
+        let (listed, mut body) = (Vec::from_iter((0..SLOTS as u32).step_by(2)), Vec::new());
+        History::default().encode(
+            Filled { slots: SLOTS, listed: &listed },
+            &noise(0, 50 * 9),
+            9,
+            0,
+            &mut body,
+        );
+        let decode =
+            |body: &[u8]| History::default().decode(body, (50, SLOTS), 16, &mut Vec::new()).map(<[u8]>::len);
+        assert_eq!(decode(&body), Some(50 * (4 + 9)));
+        for length in 0..body.len() {
+            assert_eq!(decode(&body[..length]), None);
+            let mut damaged = body.clone();
+            damaged[length] ^= 0xff;
+            assert!(decode(&damaged).is_none_or(|bytes| bytes <= 50 * (4 + 16)));
+        }
+    }
+}

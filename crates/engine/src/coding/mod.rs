@@ -1,0 +1,281 @@
+//! Compression of the messages that travel by slot.
+//!
+//! A slot's message usually differs little from its last one. So both ends keep the last one, and only the change is sent
+//! (`history.rs`, `packing.rs`). That loses nothing and serves any program. If the program declares a relative error, its
+//! sums are also rounded first, to as many bits as that error needs (`rounding.rs`).
+//!
+//! The sender decides for each parcel whether to code it, and the parcel says which it is, so members need not agree on
+//! anything but that all have the memory for their histories.
+
+mod history;
+mod packing;
+mod rounding;
+
+use std::any::TypeId;
+
+use lockstep_net::Routes;
+use lockstep_program::{Datum, Precision, Program, Sum};
+use lockstep_protocol::{Compress, Exchange, Rank, Span};
+use parking_lot::Mutex;
+
+pub use self::history::history_bytes;
+pub(crate) use self::history::{Filled, History};
+use self::rounding::{ErrorBudget, can_round};
+use crate::{Error, Result};
+
+/// Coding a value and decoding it takes about as long as sending its saved bytes at 2 GB/s. Links within a machine are
+/// usually about that fast, and count as slow only if they cost each member several times as much.
+const SLOW_BYTES_PER_SECOND: f64 = 200e6;
+/// With less than this for each member, a superstep's time on the network is that of its barrier.
+const LEAST_TELLING_BYTES: u64 = 256 << 10;
+/// So many supersteps in a row must have found the links slow.
+const SLOW_SUPERSTEPS: u32 = 3;
+
+/// Coding pays if it saves this share of a parcel's bytes.
+const LEAST_SAVING: usize = 16;
+/// After a parcel for which it did not, this many go plain.
+const PARCELS_BETWEEN_TRIES: u8 = 16;
+
+/// What a job allows. All members must be given the same.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Compression {
+    pub when: Compress,
+    /// Whether a program that declares a relative error may have its sums rounded.
+    pub may_round: bool,
+}
+
+impl Compression {
+    pub const NONE: Compression = Compression { when: Compress::Never, may_round: false };
+
+    /// Whether parcels between two members can be coded at any time in an attempt, so that both need histories.
+    pub fn may_code(self, routes: &Routes, own: Rank, peer: Rank) -> bool {
+        codes_link(self.when, routes.is_one_machine(), routes, own, peer)
+    }
+}
+
+fn codes_link(when: Compress, is_machine_slow: bool, routes: &Routes, own: Rank, peer: Rank) -> bool {
+    match when {
+        Compress::Always => peer != own,
+        Compress::Auto => peer != own && (is_machine_slow || !routes.share_a_machine(own, peer)),
+        Compress::Never => false,
+    }
+}
+
+/// Decides, superstep by superstep, on which links to code and how much to round.
+pub(crate) struct Policy {
+    when: Compress,
+    budget: Option<ErrorBudget>,
+    /// How many supersteps in a row have found the links slow. It stays at [`SLOW_SUPERSTEPS`] once it is there.
+    slow_supersteps: u32,
+}
+
+impl Policy {
+    pub fn new<P: Program>(program: &P, Compression { when, may_round }: Compression) -> Policy {
+        let sums_floats = TypeId::of::<P::Combiner>() == TypeId::of::<Sum<f64>>();
+        let budget = match program.precision() {
+            Precision::NonNegative { relative_error } if may_round && sums_floats => {
+                Some(ErrorBudget { relative_error, supersteps: program.supersteps(), roundings: 1 })
+            }
+            _ => None,
+        };
+        Policy { when, budget, slow_supersteps: 0 }
+    }
+
+    pub fn encoder<'a>(&self, routes: &'a Routes, own: Rank, superstep: u64) -> Encoder<'a> {
+        let roundings = if routes.exchange() == Exchange::Relayed { 2 } else { 1 };
+        let budget = self.budget.map(|budget| ErrorBudget { roundings, ..budget });
+        Encoder {
+            routes,
+            own,
+            when: self.when,
+            // With several machines, it is the links between them that the supersteps have timed.
+            is_machine_slow: self.slow_supersteps == SLOW_SUPERSTEPS && routes.is_one_machine(),
+            dropped_bits: budget.map_or(0, |budget| budget.dropped_bits(superstep)),
+        }
+    }
+
+    /// Takes note of what a superstep has cost all `members`.
+    pub fn observe(&mut self, superstep: &Span, members: usize) {
+        let bytes_each = superstep.network_bytes / members as u64;
+        let is_slow = bytes_each >= LEAST_TELLING_BYTES
+            && (bytes_each as f64) < superstep.network_seconds * SLOW_BYTES_PER_SECOND;
+        if self.slow_supersteps < SLOW_SUPERSTEPS {
+            self.slow_supersteps = if is_slow { self.slow_supersteps + 1 } else { 0 };
+        }
+    }
+}
+
+/// What the sender keeps for one run of slots.
+#[derive(Default)]
+pub(crate) struct SenderState(Mutex<Sent>);
+
+#[derive(Default)]
+struct Sent {
+    history: History,
+    /// Whether the history is of the parcel just before, so that the next one is a fair trial of coding.
+    is_recent: bool,
+    /// How many more parcels go plain before coding is tried again.
+    plain_parcels_left: u8,
+}
+
+/// Writes one superstep's parcels.
+#[derive(Clone, Copy)]
+pub(crate) struct Encoder<'a> {
+    routes: &'a Routes,
+    own: Rank,
+    when: Compress,
+    is_machine_slow: bool,
+    dropped_bits: u32,
+}
+
+/// The first byte of a parcel's body.
+const PLAIN: u8 = 0;
+const CODED: u8 = 1;
+
+impl Encoder<'_> {
+    /// Appends the body of a parcel for member `to`, which has one of the `messages` for each filled slot.
+    pub fn put_body<M: Datum>(
+        &self,
+        to: Rank,
+        state: &SenderState,
+        filled: Filled,
+        messages: &[M],
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        if self.codes_for(to) {
+            let mut encoded = Vec::new();
+            M::encode_all(messages, &mut encoded);
+            if self.try_coding(&mut state.0.lock(), filled, &encoded, history_bytes(size_of::<M>()), out)? {
+                return Ok(());
+            }
+        }
+        out.push(PLAIN);
+        u32::encode_all(filled.listed, out);
+        M::encode_all(messages, out);
+        Ok(())
+    }
+
+    pub fn codes_for(&self, to: Rank) -> bool {
+        codes_link(self.when, self.is_machine_slow, self.routes, self.own, to)
+    }
+
+    /// Returns whether it has appended a coded body.
+    fn try_coding(
+        &self,
+        sent: &mut Sent,
+        filled: Filled,
+        messages: &[u8],
+        most_message_bytes: usize,
+        out: &mut Vec<u8>,
+    ) -> Result<bool> {
+        if let Some(left) = sent.plain_parcels_left.checked_sub(1) {
+            sent.plain_parcels_left = left;
+            return Ok(false);
+        }
+        // Messages that vary in length have no fields to compare, and those that own memory would overrun the budget.
+        let message_bytes = messages.len().checked_div(filled.entries()).unwrap_or(0);
+        if !(1..=most_message_bytes).contains(&message_bytes)
+            || message_bytes * filled.entries() != messages.len()
+        {
+            return Ok(false);
+        }
+        let (start, dropped_bits) = (out.len(), self.dropped_bits_for(messages)?);
+        out.push(CODED);
+        sent.history.encode(filled, messages, message_bytes, dropped_bits, out);
+        let plain_bytes = size_of_val(filled.listed) + messages.len();
+        let has_paid = out.len() - start <= plain_bytes - plain_bytes / LEAST_SAVING;
+        let rests = self.when == Compress::Auto && sent.is_recent && !has_paid;
+        (sent.is_recent, sent.plain_parcels_left) = (!rests, if rests { PARCELS_BETWEEN_TRIES } else { 0 });
+        Ok(true)
+    }
+
+    /// A parcel with any sum that cannot be rounded within the bound keeps all its bits.
+    fn dropped_bits_for(&self, messages: &[u8]) -> Result<u32> {
+        let sums = messages.as_chunks().0.iter().map(|&bytes| f64::from_le_bytes(bytes));
+        if self.dropped_bits == 0 || sums.clone().fold(true, |all, sum| all & can_round(sum.to_bits())) {
+            return Ok(self.dropped_bits);
+        }
+        match sums.into_iter().find(|&sum| sum < 0.0) {
+            None => Ok(0),
+            Some(sum) => Err(Error::fatal(format!(
+                "the program declares a relative error, which is only for messages that are never negative, but some \
+                 of its messages to one vertex add up to {sum:e}"
+            ))),
+        }
+    }
+}
+
+/// Returns the plain form of a parcel's `body`, which has so many `entries` for a run of so many `slots`: its slots unless
+/// all are filled, and then its messages. `scratch` is working memory.
+pub(crate) fn open_body<'a, M>(
+    body: &'a [u8],
+    (entries, slots): (usize, usize),
+    history: &'a mut History,
+    scratch: &'a mut Vec<u8>,
+) -> Option<&'a [u8]> {
+    match body.split_first()? {
+        (&PLAIN, plain) => Some(plain),
+        (&CODED, coded) => history.decode(coded, (entries, slots), history_bytes(size_of::<M>()), scratch),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_program::Parameters;
+    use lockstep_programs::Checksum;
+
+    use super::*;
+
+    fn auto() -> Policy {
+        let program = Parameters::build::<Checksum>([].into()).unwrap();
+        Policy::new(&program, Compression { when: Compress::Auto, may_round: true })
+    }
+
+    fn superstep(megabytes_each: f64, network_seconds: f64) -> Span {
+        Span { network_bytes: (3e6 * megabytes_each) as u64, network_seconds, ..Span::default() }
+    }
+
+    fn coded_links(policy: &Policy, machines: [u32; 3]) -> [bool; 3] {
+        let routes = Routes::new(machines.into(), 1);
+        [0, 1, 2].map(|to| policy.encoder(&routes, Rank(0), 0).codes_for(Rank(to)))
+    }
+
+    #[test]
+    fn auto_codes_between_machines_and_on_one_machine_only_once_its_links_have_stayed_slow() {
+        let (mut policy, fast, slow, tiny) =
+            (auto(), superstep(8.0, 0.01), superstep(8.0, 0.2), superstep(0.01, 0.2));
+        for superstep in [&slow, &slow, &fast, &slow, &tiny, &tiny, &tiny, &slow, &slow] {
+            policy.observe(superstep, 3);
+            assert_eq!(coded_links(&policy, [0, 0, 0]), [false; 3]);
+        }
+        // Coding makes the links look faster, which must not turn it off again.
+        for superstep in [&slow, &fast] {
+            policy.observe(superstep, 3);
+            assert_eq!(coded_links(&policy, [0, 0, 0]), [false, true, true]);
+            assert_eq!(coded_links(&policy, [0, 0, 1]), [false, false, true]);
+        }
+    }
+
+    #[test]
+    fn auto_rests_while_values_do_not_compress_and_goes_on_once_they_do() {
+        let (routes, state, mut receiver) =
+            (Routes::new([0, 1].into(), 1), SenderState::default(), History::default());
+        let mut is_coded = |seed: u64| {
+            let messages =
+                Vec::from_iter((0..64u8).map(|slot| xxhash_rust::xxh3::xxh3_64_with_seed(&[slot], seed)));
+            let (encoder, mut body) = (auto().encoder(&routes, Rank(0), 0), Vec::new());
+            encoder
+                .put_body(Rank(1), &state, Filled { slots: 64, listed: &[] }, &messages, &mut body)
+                .unwrap();
+            let mut scratch = Vec::new();
+            assert_eq!(
+                open_body::<u64>(&body, (64, 64), &mut receiver, &mut scratch),
+                Some(bytemuck::cast_slice(&messages))
+            );
+            body[0] == CODED
+        };
+        let coded = Vec::from_iter((0..60).filter(|&turn| is_coded(turn.min(30))));
+        assert_eq!(coded, Vec::from_iter([0, 1, 18, 19].into_iter().chain(36..60)));
+    }
+}

@@ -1,0 +1,125 @@
+//! How many bits of a sum may be dropped, so that every result stays within the program's relative error.
+//!
+//! # The bound
+//!
+//! Rounding a normal `f64` to the nearest number with `m` bits of mantissa multiplies it by a factor within
+//! `1 ± 2^-(m+1)`. In one superstep, a message is part of at most `r` rounded sums: its sender's, and its relay's if
+//! the exchange has relays. All terms are non-negative, so nothing cancels, and the sum that a vertex receives is off by
+//! no larger a factor than its worst term. By [`Precision::NonNegative`], the program does not enlarge that factor. By
+//! induction over the supersteps `s`, every result on every graph is therefore within the factor
+//!
+//! ```text
+//! product over s of (1 ± 2^-(m(s)+1))^r
+//! ```
+//!
+//! of the result without rounding. This is within `1 ± error` if the sum of `r * 2^-(m(s)+1)` is at most `ln(1 + error)`.
+//! So each superstep gets a share of that budget, and the shares add up to at most 1 however long the job runs.
+//!
+//! A share depends only on the superstep's number. A superstep that runs again after a rollback replaces the first run's
+//! sums and so spends nothing more, even if the new attempt has other routes.
+//!
+//! [`Precision::NonNegative`]: lockstep_program::Precision::NonNegative
+
+/// Of an `f64`.
+const MANTISSA_BITS: u32 = 52;
+
+/// A job of unknown length spends half of its budget in this many supersteps.
+const USUAL_SUPERSTEPS: f64 = 32.0;
+
+#[derive(Clone, Copy)]
+pub struct ErrorBudget {
+    pub relative_error: f64,
+    /// How many supersteps the program says that it takes. The bound does not rest on this being true.
+    pub supersteps: Option<u64>,
+    /// How often a message can be rounded on its way.
+    pub roundings: u32,
+}
+
+impl ErrorBudget {
+    /// Returns how many low bits of the mantissa may be rounded away in this `superstep`.
+    pub fn dropped_bits(&self, superstep: u64) -> u32 {
+        let allowed = self.relative_error.ln_1p() * self.share(superstep) / f64::from(self.roundings);
+        // An error that is NaN or negative allows none.
+        (1..=MANTISSA_BITS).rev().find(|&dropped| error_of(dropped) <= allowed).unwrap_or(0)
+    }
+
+    fn share(&self, superstep: u64) -> f64 {
+        match self.supersteps {
+            Some(supersteps) if superstep < supersteps => 1.0 / supersteps as f64,
+            Some(_) => 0.0,
+            // These are the differences of `c / (c + s)`, which falls from 1 towards 0.
+            None => {
+                let from_origin = USUAL_SUPERSTEPS + superstep as f64;
+                USUAL_SUPERSTEPS / (from_origin * (from_origin + 1.0))
+            }
+        }
+    }
+}
+
+/// The greatest relative error of one rounding.
+fn error_of(dropped_bits: u32) -> f64 {
+    1.0 / (2u64 << (MANTISSA_BITS - dropped_bits)) as f64
+}
+
+/// Rounds the bits of an `f64` to the nearest multiple of `2^dropped_bits`, and returns that multiple's number. A carry
+/// out of the mantissa goes into the exponent, which is the right result.
+#[inline(always)]
+pub fn round(bits: u64, dropped_bits: u32) -> u64 {
+    bits.wrapping_add(1 << dropped_bits >> 1) >> dropped_bits
+}
+
+/// Whether [`round`] keeps to its relative error for these bits. It does not for a subnormal number, for one so large
+/// that it could become infinite, or for what is no finite, non-negative number at all.
+#[inline(always)]
+pub fn can_round(bits: u64) -> bool {
+    const LEAST: u64 = f64::MIN_POSITIVE.to_bits();
+    const MOST: u64 = (f64::MAX / 2.0).to_bits();
+    (bits == 0) | (bits.wrapping_sub(LEAST) <= MOST - LEAST)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_errors_of_all_supersteps_stay_within_the_budget_even_if_the_job_overruns() {
+        for supersteps in [None, Some(0), Some(1), Some(51), Some(1001)] {
+            for (relative_error, roundings) in [(5e-10, 1), (5e-10, 2), (0.5, 2), (1e-15, 1)] {
+                let budget = ErrorBudget { relative_error, supersteps, roundings };
+                let dropped = (0..20_000).map(|superstep| budget.dropped_bits(superstep));
+                let growth = |bits| f64::from(roundings) * error_of(bits).ln_1p();
+                let error = dropped.filter(|&bits| bits > 0).map(growth).sum::<f64>().exp_m1();
+                assert!(error <= relative_error, "{error} for {supersteps:?} supersteps");
+            }
+        }
+    }
+
+    #[test]
+    fn fifty_updates_through_relays_keep_37_bits_and_a_senseless_error_keeps_all() {
+        let dropped_for = |relative_error| {
+            ErrorBudget { relative_error, supersteps: Some(51), roundings: 2 }.dropped_bits(7)
+        };
+        assert_eq!(MANTISSA_BITS - dropped_for(5e-10), 37);
+        assert_eq!([0.0, -1e-3, -2.0, f64::NAN].map(dropped_for), [0; 4]);
+    }
+
+    #[test]
+    fn a_number_that_can_be_rounded_is_off_by_no_more_than_the_stated_error() {
+        for dropped in 1..=MANTISSA_BITS {
+            let halfway = f64::from_bits(1f64.to_bits() + (1 << dropped >> 1));
+            for number in
+                [halfway, halfway.next_down(), 2f64.next_down(), f64::MIN_POSITIVE, f64::MAX / 2.0, 0.0]
+            {
+                assert!(can_round(number.to_bits()));
+                let rounded = f64::from_bits(round(number.to_bits(), dropped) << dropped);
+                assert!(
+                    (rounded - number).abs() <= number * error_of(dropped),
+                    "{number:e} less {dropped} bits"
+                );
+            }
+        }
+        for number in [f64::MIN_POSITIVE.next_down(), f64::MAX, f64::INFINITY, f64::NAN, -0.0, -1.0] {
+            assert!(!can_round(number.to_bits()), "{number:e}");
+        }
+    }
+}
