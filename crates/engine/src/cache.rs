@@ -2,6 +2,9 @@
 
 use rustix::mm::{Advice, madvise};
 
+pub const LINE_BYTES: usize = 64;
+/// How far ahead an array that is read in order is prefetched.
+pub const STREAM_AHEAD_BYTES: usize = 2048;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// An array for scattered access, in huge pages if the system has any: a front that crosses thousands
@@ -25,6 +28,13 @@ pub fn prefetch_past<T: ?Sized>(item: &T, bytes: usize) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is only a hint, and faults on no address.
     unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_address.cast());
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
     }
+}
+
+/// Prefetches as many lines as the `items` take up, from so many `bytes` past their start.
+#[inline(always)]
+pub fn prefetch_all<T>(items: &[T], bytes: usize) {
+    let lines = (items.as_ptr().addr() % LINE_BYTES + size_of_val(items)).div_ceil(LINE_BYTES);
+    (0..lines).for_each(|line| prefetch_past(items, bytes + line * LINE_BYTES));
 }

@@ -166,6 +166,7 @@ impl Executor {
             combine: self.combine,
             compression: room.compression,
             index: room.for_index,
+            bins: room.for_bins,
             spill: self.spill.clone(),
             initial,
         };

@@ -38,7 +38,7 @@ fn edges_of(cuts: &Cuts, partitions: &[Partition]) -> Vec<(u64, u64, f64)> {
                 let (target, its_edges) = (block.targets.get(row), later_edges.by_ref().take(length));
                 edges.extend(
                     its_edges
-                        .map(|edge| (hubs[usize::from(block.senders[edge])], target, block.weights[edge])),
+                        .map(|edge| (hubs[usize::from(block.senders()[edge])], target, block.weights[edge])),
                 );
             }
         }

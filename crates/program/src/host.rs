@@ -94,7 +94,11 @@ impl<'a, P: Program> Call<'a, P> {
 
     /// For a vertex that reads its `messages` one by one.
     #[inline(always)]
-    pub fn run_singly(self, program: &P, messages: &mut dyn Iterator<Item = P::Message>) -> Outcome<P::Message> {
+    pub fn run_singly(
+        self,
+        program: &P,
+        messages: &mut dyn Iterator<Item = P::Message>,
+    ) -> Outcome<P::Message> {
         self.run(program, Unread::Singly(messages))
     }
 

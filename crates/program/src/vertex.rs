@@ -145,7 +145,10 @@ pub struct Messages<'a, P: Program> {
 pub(crate) enum Unread<'a, M> {
     /// The `total` is the combiner's identity unless there are `any`. Which vertices have any follows no
     /// pattern, so a program that only wants the total is spared a branch that would often be mispredicted.
-    Combined { total: M, any: bool },
+    Combined {
+        total: M,
+        any: bool,
+    },
     Singly(&'a mut dyn Iterator<Item = M>),
 }
 

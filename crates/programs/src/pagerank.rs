@@ -89,6 +89,7 @@ impl Program for PageRank {
             _ => (1.0 - d) * even_share + d * scale * (messages.combined() + dangling * even_share),
         };
         let out_degree = vertex.out_degree() as f64;
+        // This is `rank` without out-edges, and 0 with any. A branch would often be mispredicted.
         let dangling = rank * (1.0 - out_degree.min(1.0));
         vertex.aggregate((dangling, (rank - scale * *vertex.value).abs()));
         *vertex.value = rank;

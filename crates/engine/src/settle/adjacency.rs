@@ -197,7 +197,7 @@ impl Adjacency {
         let (block, cursors) =
             (&blocks[piece.block as usize], &mut cursors[piece.block as usize * BLOCK_SENDERS..]);
         let (targets, weights) = (&mut self.targets[..], &mut self.weights[..]);
-        let (senders, given_weights) = (&block.senders[..], &block.weights[..]);
+        let (senders, given_weights) = (block.senders(), &block.weights[..]);
         let mut add = |edges: Range<usize>, place| {
             for edge in edges {
                 let cursor = &mut cursors[usize::from(senders[edge])];

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lockstep_net::Round;
 use lockstep_program::host::{Call, Host, Superstep};
-use lockstep_program::{Combiner, Aggregate, Datum, Fold, Number, Program, VertexId};
+use lockstep_program::{Aggregate, Combiner, Datum, Fold, Number, Program, VertexId};
 
 use super::adjacency::Adjacency;
 use super::limit::{self, Front};

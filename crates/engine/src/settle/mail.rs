@@ -8,7 +8,7 @@ use lockstep_program::{Combiner, Datum, Program};
 use super::adjacency::Adjacency;
 use super::queue::{Key, Queue};
 use crate::cache::{prefetch_past, scattered};
-use crate::slots::rows::along;
+use crate::slots::totals::along;
 use crate::{Error, Plan, Result, bits, frames};
 
 pub struct Mail<P: Program> {

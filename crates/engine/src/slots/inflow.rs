@@ -8,6 +8,7 @@ use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
 use crate::bits::Set;
+use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 use crate::coding::{History, open_body};
 use crate::frames::Parcel;
 
@@ -79,8 +80,12 @@ impl Inflows {
             let (mut history, counts) = (history.lock(), (parcel.entries, places.len()));
             let mut input = open_body::<P::Message>(&frame[parcel.body], counts, &mut history, &mut scratch)?;
             if parcel.entries == places.len() {
-                for &place in places {
-                    P::Combiner::combine(&mut combined[place as usize], Datum::decode(&mut input)?);
+                for places in places.chunks(32) {
+                    prefetch_all(places, STREAM_AHEAD_BYTES);
+                    prefetch_all(&input[..input.len().min(32 * size_of::<P::Message>())], STREAM_AHEAD_BYTES);
+                    for &place in places {
+                        P::Combiner::combine(&mut combined[place as usize], Datum::decode(&mut input)?);
+                    }
                 }
                 if !all_full {
                     places.iter().for_each(|&place| mail.insert(place as usize));

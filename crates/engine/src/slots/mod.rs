@@ -1,10 +1,14 @@
 //! The way of a busy superstep's messages, which travel without ids.
 //!
-//! A member has a *slot* for each distinct target of its edges. The edge loop (`rows.rs`) folds messages into
-//! the slots, a stripe of them at a time (`stripe.rs`). A relay may combine them again (`relay.rs`), and the
-//! target's owner folds them into its vertices (`inflow.rs`). The plan has fixed what each slot stands for.
+//! A member has a *slot* for each distinct target of its edges. The edge loop (`totals.rs`) combines the messages of
+//! each row, and those totals are folded into the rows' slots (`rows.rs`), a stripe of them at a time (`stripe.rs`).
+//! Totals that a stripe would be slow to compute are left for it in bins (`bins.rs`). A relay may combine slots again
+//! (`relay.rs`), and the target's owner folds them into its vertices (`inflow.rs`). The plan has fixed what each slot
+//! stands for.
 
+pub mod bins;
 pub mod inflow;
 pub mod relay;
 pub mod rows;
 pub mod stripe;
+pub mod totals;

@@ -10,23 +10,23 @@ use std::ops::Range;
 
 use lockstep_graph::{Block, Cuts, Numbering, Partition};
 use lockstep_net::{Round, Routes};
-use lockstep_program::{Combiner, Datum, Program};
+use lockstep_program::{Datum, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
-use super::rows::{self, Broadcast, Piece, RowMap};
+use super::rows::{Broadcast, Piece, RowMap};
+use super::totals::{Pass, Source};
 use crate::coding::{Encoder, Filled, SenderState};
 use crate::frames::{BY_SLOT, put_parcel};
-use crate::plan::shard::Shard;
-use crate::{Error, Result};
+use crate::{Error, Plan, Result};
 
-/// With 8-byte messages, this many slots and one block's messages fill a 2 MiB cache. Fewer would mean
-/// more stripes, and each reads all of the worker's messages again.
-const STRIPE_SLOTS: u64 = 160_000;
+/// With 8-byte messages this many slots take 512 KiB, which is a small second-level cache. A stripe has more only if
+/// one partition does. Fewer would mean smaller frames, and shorter runs of bins.
+const STRIPE_SLOTS: u64 = 1 << 16;
 /// At least, so that threads end at about the same time.
 const STRIPES_A_THREAD: u64 = 4;
 
 pub(crate) struct Stripe {
-    rows: RowMap,
+    pub rows: RowMap,
     pub slots: usize,
     /// The slots of each partition, with those for one relay together.
     outflows: Vec<Outflow>,
@@ -135,9 +135,8 @@ impl Placement<'_> {
     fn divide(&self, pieces: Vec<Piece>, targets: &[(PartitionId, Turn)], most_edges: u64) -> Vec<Outline> {
         let rows: u64 = pieces.iter().map(|piece| piece.rows.range().len() as u64).sum();
         let edges: u64 = pieces.iter().map(|piece| self.block(piece).edges(piece.rows).len() as u64).sum();
-        // Slots are not known yet. They are no more than the vertices, and seldom more than half the rows.
-        let slots =
-            (rows / 2).min(targets.iter().map(|(target, _)| self.cuts.vertices()[target.index()]).sum());
+        // Slots are not known yet. They are no more than the vertices, and no more than the rows.
+        let slots = rows.min(targets.iter().map(|(target, _)| self.cuts.vertices()[target.index()]).sum());
         if targets.len() == 1 || (slots <= STRIPE_SLOTS && edges <= most_edges) {
             return Vec::from_iter((rows > 0).then_some(Outline {
                 turn: targets.iter().map(|&(_, turn)| turn).min().expect("a stripe has a target"),
@@ -202,16 +201,21 @@ impl Placement<'_> {
 /// What all stripes of one superstep work from.
 pub(crate) struct Sending<'a, P: Program> {
     pub program: &'a P,
-    pub shards: &'a [Shard],
+    pub plan: &'a Plan,
     pub broadcasts: &'a [Broadcast<P::Message>],
     pub round: &'a Round<'a, Error>,
     pub encoder: Encoder<'a>,
 }
 
 impl<'a, P: Program> Sending<'a, P> {
-    fn source(&self, piece: &Piece) -> (&'a Block, &'a Broadcast<P::Message>) {
+    pub fn source(&self, piece: &Piece) -> Source<'a, P::Message> {
         let shard = piece.shard as usize;
-        (&self.shards[shard].partition.blocks[piece.block as usize], &self.broadcasts[shard])
+        Source::new(&self.plan.shards[shard].partition.blocks, piece.block, &self.broadcasts[shard])
+    }
+
+    /// Whether a pass of this kind goes over the piece.
+    pub fn includes<K: Pass<P>>(&self, piece: &Piece) -> bool {
+        K::includes(&self.broadcasts[piece.shard as usize])
     }
 }
 
@@ -238,10 +242,8 @@ impl Stripe {
         self.outflows.chunk_by(|a, b| a.relay == b.relay).map(|outflows| (outflows[0].relay, outflows))
     }
 
-    /// For a superstep in which every sender sent. `totals` is working memory.
-    pub fn send_all<P: Program>(&self, sending: &Sending<P>, totals: &mut Vec<P::Message>) -> Result<()> {
-        self.reset(totals, P::Combiner::empty());
-        rows::fold_all(sending.program, &self.rows, |piece| sending.source(piece), totals);
+    /// Sends the slots' `totals`, in a superstep in which every sender sent.
+    pub fn send_all<P: Program>(&self, sending: &Sending<P>, totals: &[P::Message]) -> Result<()> {
         for (relay, outflows) in self.by_relay() {
             let parcel_bytes = |outflow: &Outflow| 32 + size_of_val(&totals[outflow.slots.clone()]);
             let plain_bytes = 1 + outflows.iter().map(parcel_bytes).sum::<usize>();
@@ -262,14 +264,12 @@ impl Stripe {
         Ok(())
     }
 
-    /// As [`Self::send_all`], for only those senders that each broadcast's mask names.
+    /// Sends those of the slots' `totals` that count any message.
     pub fn send_masked<P: Program>(
         &self,
         sending: &Sending<P>,
-        totals: &mut Vec<(P::Message, u64)>,
+        totals: &mut [(P::Message, u64)],
     ) -> Result<()> {
-        self.reset(totals, (P::Combiner::empty(), 0));
-        rows::fold_masked(sending.program, &self.rows, |piece| sending.source(piece), totals);
         let (mut slots, mut entries) = (Vec::new(), Vec::new());
         for (relay, outflows) in self.by_relay() {
             let (mut frame, mut frame_messages) = (vec![BY_SLOT], 0);
@@ -295,10 +295,5 @@ impl Stripe {
             }
         }
         Ok(())
-    }
-
-    fn reset<T: Clone>(&self, totals: &mut Vec<T>, empty: T) {
-        totals.clear();
-        totals.resize(self.slots, empty);
     }
 }

@@ -9,7 +9,8 @@ use lockstep_program::{Combiner, Datum, Program};
 use super::inbox::Received;
 use crate::bits::Set;
 use crate::plan::shard::Shard;
-use crate::slots::rows::{self, Broadcast, Piece, along};
+use crate::slots::rows::Broadcast;
+use crate::slots::totals::{All, Masked, along};
 use crate::{Error, Result};
 
 /// Walking an edge costs about as much as passing over this many.
@@ -76,14 +77,14 @@ impl<M: Datum> FromHubs<M> {
                 P::Combiner::combine(&mut combined[vertex], message);
                 mail.insert(vertex);
             };
-            let source = |piece: &Piece| (&shard.partition.hub_blocks[piece.block as usize], layer);
+            let blocks = &shard.partition.hub_blocks;
             if layer.senders.len() == self.hubs {
-                rows::fold_all(program, &shard.hub_rows, source, combined);
+                shard.hub_rows.fold::<P, All>(program, blocks, layer, combined);
                 mail.insert_all(&shard.reached_by_hubs);
                 received += Received { messages: shard.hub_edges, work: shard.hub_edges };
             } else if is_busy(shard, layer) {
                 let mut totals = vec![(P::Combiner::empty(), 0); shard.ids.len()];
-                rows::fold_masked(program, &shard.hub_rows, source, &mut totals);
+                shard.hub_rows.fold::<P, Masked>(program, blocks, layer, &mut totals);
                 for (vertex, (total, count)) in totals.into_iter().enumerate().filter(|(_, it)| it.1 > 0) {
                     deliver(vertex, total);
                     received.messages += count;

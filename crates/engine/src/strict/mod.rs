@@ -1,7 +1,7 @@
 //! A strict superstep: open the inboxes, compute, send, relay, meet at the barrier, respond to requests.
 //!
 //! A message takes one of three ways:
-//! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`../slots/rows.rs`),
+//! - *By slot.* A busy partition's messages to all neighbours are folded along its rows (`../slots/`),
 //!   and travel as arrays whose meaning the plan fixed. A relay on their way combines them again
 //!   (`../slots/relay.rs`).
 //! - *From a hub.* The one message goes to everyone at the barrier, and is spread where it lands
@@ -37,8 +37,10 @@ use self::state::{Computed, State};
 use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
 use crate::coding::{Encoder, Policy};
+use crate::slots::bins::{Bins, Wave};
 use crate::slots::rows::Broadcast;
 use crate::slots::stripe::Sending;
+use crate::slots::totals::{All, Masked};
 use crate::supersteps::Engine;
 use crate::{
     Error, InitialValues, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map, snapshot,
@@ -59,6 +61,8 @@ pub(crate) struct Strict<P: Program> {
     /// The last superstep's.
     from_hubs: FromHubs<P::Message>,
     trays: Trays<P::Message>,
+    waves: Vec<Wave>,
+    bins: Bins<P::Message>,
     coding: Policy,
 }
 
@@ -142,6 +146,8 @@ impl<P: Program> Strict<P> {
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
         Strict {
             coding: Policy::new(&*program, settings.compression),
+            waves: Wave::all::<P::Message>(&plan, settings.bins),
+            bins: Bins::default(),
             program,
             from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),
             plan,
@@ -207,12 +213,15 @@ impl<P: Program> Strict<P> {
                 Ok(())
             })?;
         }
-        let sending = Sending { program, shards: &plan.shards, broadcasts: &self.broadcasts, round, encoder };
-        match all_sent {
-            true => parallel_map(&plan.stripes, |totals, stripe| stripe.send_all(&sending, totals)),
-            false => parallel_map(&plan.stripes, |totals, stripe| stripe.send_masked(&sending, totals)),
-        }
-        .map(drop)
+        let sending = Sending { program, plan, broadcasts: &self.broadcasts, round, encoder };
+        self.waves.iter().try_for_each(|wave| match all_sent {
+            true => wave.run::<P, All>(&sending, self.bins.plain(), |stripe, totals| {
+                stripe.send_all(&sending, totals)
+            }),
+            false => wave.run::<P, Masked>(&sending, self.bins.counted(), |stripe, totals| {
+                stripe.send_masked(&sending, totals)
+            }),
+        })
     }
 
     /// Roughly what the superstep took, in edges. A shard that goes by slot passes over all its edges,

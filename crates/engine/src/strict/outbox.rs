@@ -10,7 +10,7 @@ use lockstep_protocol::Trouble;
 
 use super::requests::{Reader, Requests, Responses};
 use crate::plan::shard::{HUB, Hub, Shard};
-use crate::slots::rows::along;
+use crate::slots::totals::along;
 use crate::{Caller, Error, Plan, Result, Settings, frames};
 
 /// Addressed messages leave in batches of this size. It is a constant because messages are combined

@@ -8,11 +8,14 @@ use super::inbox::{Inbox, Waiting};
 use super::outbox::Outbox;
 use super::requests::Responses;
 use crate::bits::Set;
-use crate::cache::prefetch_past;
+use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 use crate::plan::shard::{HUB, Shard};
 use crate::slots::rows::Broadcast;
 use crate::spill::sorter::Merge;
 use crate::{Caller, Result, bits};
+
+/// If so many of a word's 64 vertices are active, those that follow are likely to be, and are prefetched.
+const DENSE_WORD_VERTICES: u32 = 8;
 
 /// All that a checkpoint holds of a shard.
 pub(super) struct State<P: Program> {
@@ -125,15 +128,17 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
     for &(word, was_awake, mail) in active {
         let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
-        if (mail | was_awake).count_ones() > 8 {
-            (0..64 * size_of::<P::Value>()).step_by(64).for_each(|bytes| prefetch_past(&values[word * 64], 2048 + bytes));
-            (0..64 * 8).step_by(64).for_each(|bytes| prefetch_past(&outlets[word * 64], 2048 + bytes));
+        if (mail | was_awake).count_ones() >= DENSE_WORD_VERTICES {
+            let vertices = word * 64..values.len().min((word + 1) * 64);
+            prefetch_all(&values[vertices.clone()], STREAM_AHEAD_BYTES);
+            prefetch_all(&outlets[vertices], STREAM_AHEAD_BYTES);
         }
         for bit in bits::ones(mail | was_awake) {
             let vertex = word * 64 + bit;
             caller.turn_to(vertex);
             let outlet = outlets[vertex];
             let (out_degree, block_degree) = match outlet.degree {
+                // The mask changes no degree. It lets a program convert one to a float in a single instruction.
                 HUB => (shard.hub_at(outlet).degree & i64::MAX as u64, 0),
                 degree => (degree.into(), degree.into()),
             };

@@ -30,6 +30,7 @@ fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
         combine: true,
         compression: crate::Compression::NONE,
         index: Ok(()),
+        bins: true,
         spill,
         initial,
     };

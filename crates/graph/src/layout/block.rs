@@ -7,6 +7,8 @@
 
 use std::ops::Range;
 
+use multiversion::multiversion;
+
 use super::by_sender::Index;
 use crate::Packed;
 use crate::bytes::{put_array, take_array};
@@ -27,7 +29,9 @@ pub struct Block {
     /// One for each row.
     pub targets: Packed,
     /// One for each edge, ascending within a row.
-    pub senders: Vec<u16>,
+    senders: Vec<u16>,
+    /// Invariant: every sender is below this. The engine's edge loop relies on that instead of checking its indices.
+    sender_count: usize,
     /// One for each edge, or none.
     pub weights: Vec<f64>,
     pub(crate) index: Index,
@@ -42,6 +46,7 @@ pub struct Rows {
 }
 
 impl Rows {
+    #[inline]
     pub fn range(self) -> Range<usize> {
         self.first as usize..self.end as usize
     }
@@ -53,6 +58,14 @@ impl Rows {
             self.end = next.end;
         }
         follows
+    }
+
+    /// Divides the rows into runs of `count`, of which the last may be shorter.
+    #[inline]
+    pub fn chunks(self, count: usize) -> impl Iterator<Item = Rows> {
+        let chunk =
+            move |first: u32| Rows { first, end: first + (self.end - first).min(count as u32), ..self };
+        (self.first..self.end).step_by(count).map(chunk)
     }
 
     /// Removes the first `count` rows, and gives them.
@@ -133,10 +146,23 @@ impl Block {
             class_edges,
             long_edges,
             targets: Packed::new(&row_targets),
+            sender_count: count_senders(&senders),
             senders,
             weights: row_weights,
             index: Index::default(),
         }
+    }
+
+    /// Returns the sender of each edge. They ascend within a row.
+    #[inline]
+    pub fn senders(&self) -> &[u16] {
+        &self.senders
+    }
+
+    /// Returns one more than the greatest of the [senders](Self::senders), or 0 if there are no edges.
+    #[inline]
+    pub fn sender_count(&self) -> usize {
+        self.sender_count
     }
 
     /// All rows, a run for each class that has any.
@@ -197,15 +223,18 @@ impl Block {
         put_array(out, &self.senders);
     }
 
-    /// Checks that every row's edges are among those there are. The edges themselves are not looked at.
+    /// Checks that every row's edges are among those there are.
     pub(crate) fn take(input: &mut &[u8]) -> Option<Block> {
         let class_rows: [u32; LONG + 2] = take_array(input)?.try_into().ok()?;
+        let (long_edges, targets) = (take_array(input)?, Packed::take(input)?);
+        let senders = take_array(input)?;
         let block = Block {
             class_rows,
             class_edges: class_edges(&class_rows)?,
-            long_edges: take_array(input)?,
-            targets: Packed::take(input)?,
-            senders: take_array(input)?,
+            long_edges,
+            targets,
+            sender_count: count_senders(&senders),
+            senders,
             weights: Vec::new(),
             index: Index::default(),
         };
@@ -216,6 +245,15 @@ impl Block {
             && long_edges[0] == block.class_edges[LONG]
             && long_edges[long_edges.len() - 1] as usize == block.senders.len();
         is_sound.then_some(block)
+    }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn count_senders(senders: &[u16]) -> usize {
+    if senders.is_empty() {
+        0
+    } else {
+        usize::from(senders.iter().fold(0, |most, &sender| sender.max(most))) + 1
     }
 }
 

@@ -79,7 +79,7 @@ impl<'a, D: Fn(usize) -> u32> Side<'a, D> {
             let number = senders[0] / BLOCK_SENDERS;
             let (block, searched) = (&self.blocks[number], OnceLock::new());
             let found = block.index.all.get().unwrap_or_else(|| {
-                let edges = block.senders.len() as u64;
+                let edges = block.senders().len() as u64;
                 let wanted: u64 = senders.iter().map(|&sender| u64::from((self.degree)(sender))).sum();
                 let (search_cost, index_cost) = (edges + wanted * GROUPING_COST, edges * GROUPING_COST);
                 if block.index.spent.fetch_add(search_cost, Relaxed) + search_cost > index_cost && may_index {
@@ -117,7 +117,7 @@ impl BySender {
         let (mut cursors, edges) = (bounds.clone(), bounds[degrees.len()] as usize);
         let (mut rows, mut weights) = (vec![0; edges], vec![0.0; edges.min(block.weights.len())]);
         let place = |edge: usize, row: usize| {
-            let cursor = &mut cursors[usize::from(block.senders[edge])];
+            let cursor = &mut cursors[usize::from(block.senders()[edge])];
             rows[*cursor as usize] = row as u32;
             if let Some(&weight) = block.weights.get(edge) {
                 weights[*cursor as usize] = weight;
@@ -144,7 +144,7 @@ impl BySender {
 fn visit_by_row(block: &Block, is_wanted: &[bool; BLOCK_SENDERS], mut place: impl FnMut(usize, usize)) {
     for class in block.classes() {
         let (edges, first_row) = (block.edges(class), class.range().start);
-        let senders = &block.senders[edges.clone()];
+        let senders = &block.senders()[edges.clone()];
         match block.shape(class) {
             RowShape::Short { length, .. } => scan(senders, is_wanted, |nth| {
                 place(edges.start + nth, first_row + (nth as u32 / length as u32) as usize)
@@ -172,7 +172,7 @@ fn visit_by_target(block: &Block, is_wanted: &[bool; BLOCK_SENDERS], mut place: 
     while let Some(Reverse((_, class))) = heads.pop() {
         let row = classes[class].take_first(1);
         let edges = block.edges(row);
-        scan(&block.senders[edges.clone()], is_wanted, |nth| place(edges.start + nth, row.range().start));
+        scan(&block.senders()[edges.clone()], is_wanted, |nth| place(edges.start + nth, row.range().start));
         heads.extend(head(class, classes[class]));
     }
 }

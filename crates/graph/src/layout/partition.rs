@@ -37,11 +37,11 @@ impl Partition {
 
     /// Those of its own senders.
     pub fn block_edges(&self) -> u64 {
-        self.blocks.iter().map(|block| block.senders.len() as u64).sum()
+        self.blocks.iter().map(|block| block.senders().len() as u64).sum()
     }
 
     pub fn hub_edges(&self) -> u64 {
-        self.hub_blocks.iter().map(|block| block.senders.len() as u64).sum()
+        self.hub_blocks.iter().map(|block| block.senders().len() as u64).sum()
     }
 
     pub fn edges(&self) -> u64 {
@@ -141,7 +141,7 @@ impl Partition {
 
     fn with_weights(mut self, mut for_edges: impl FnMut(usize) -> Option<Vec<f64>>) -> Option<Partition> {
         for block in self.blocks.iter_mut().chain(&mut self.hub_blocks) {
-            block.weights = for_edges(block.senders.len())?;
+            block.weights = for_edges(block.senders().len())?;
         }
         Some(self)
     }
@@ -178,11 +178,14 @@ impl Partition {
     }
 }
 
-/// Whether each block has as many edges as its senders' `degrees` say, since memory is allocated by those.
+/// Whether each block names only senders that have `degrees`, and has as many edges as those say, since memory is
+/// allocated by them.
 fn add_up(mut degrees: impl ExactSizeIterator<Item = u64>, blocks: &[Block]) -> bool {
     degrees.len().div_ceil(BLOCK_SENDERS) == blocks.len()
         && blocks.iter().all(|block| {
-            degrees.by_ref().take(BLOCK_SENDERS).fold(0, u64::saturating_add) == block.senders.len() as u64
+            block.sender_count() <= degrees.len()
+                && degrees.by_ref().take(BLOCK_SENDERS).fold(0, u64::saturating_add)
+                    == block.senders().len() as u64
         })
 }
 
