@@ -84,7 +84,7 @@ impl Job {
             combine,
             compression,
             index: Ok(()),
-            bins: true,
+            bin_bytes: 1 << 30,
             spill,
             initial: InitialValues::default(),
         };

@@ -89,8 +89,8 @@ pub struct Settings {
     pub compression: Compression,
     /// Whether there is memory to index edges by sender, and if not, what that would take.
     pub index: Result<(), Footprint>,
-    /// Whether there is memory for [bins](crate::bin_bytes). They change no result, and make busy supersteps faster.
-    pub bins: bool,
+    /// The memory for bins, which change no result and make busy supersteps faster. See [`crate::useful_bin_bytes`].
+    pub bin_bytes: u64,
     pub spill: Arc<Spill>,
     /// Freed after superstep 0.
     pub initial: InitialValues,

@@ -166,7 +166,7 @@ impl Executor {
             combine: self.combine,
             compression: room.compression,
             index: room.for_index,
-            bins: room.for_bins,
+            bin_bytes: room.bin_bytes,
             spill: self.spill.clone(),
             initial,
         };

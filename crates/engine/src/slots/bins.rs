@@ -20,9 +20,11 @@ use super::totals::Pass;
 use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 use crate::{Plan, Result, Shard, parallel_map};
 
-/// A wave has at most so many bins for each of the member's senders. Each wave reads all messages once more, which at
-/// this size costs little beside writing and reading the bins. One stripe never needs more than one for each sender.
-const BINS_A_SENDER: usize = 2;
+/// A wave has up to so many bins for each of the member's senders. Each wave reads all messages once more, which at
+/// this size costs little beside writing and reading the bins.
+const BINS_A_SENDER: u64 = 4;
+/// A wave may always have this many, since small ones cut the blocks' rows into runs that are slow to start.
+const SMALL_WAVE_BINS: u64 = 4 << 20;
 /// Bins are written and read in chunks of this many, between which later ones are prefetched.
 const CHUNK_BINS: usize = 128;
 /// A stripe's bins lie in many short runs, which the processor's own prefetching cannot follow.
@@ -37,21 +39,33 @@ pub(crate) struct Wave {
     runs: Vec<Piece>,
 }
 
-/// Returns the most memory that a member's bins take, for messages of this size.
-pub fn bin_bytes(plan: &Plan, message_bytes: u64) -> u64 {
-    let counted_bytes = message_bytes.next_multiple_of(8) + 8;
-    if plan.stripes.is_empty() { 0 } else { most_bins(plan) as u64 * counted_bytes }
+/// Returns the most memory that a member can put to use for bins, with messages of this size.
+pub fn useful_bin_bytes(plan: &Plan, message_bytes: u64) -> u64 {
+    useful_bins(plan) * bytes_of_a_bin(message_bytes)
 }
 
-fn most_bins(plan: &Plan) -> usize {
-    let senders: usize = plan.shards.iter().map(|shard| shard.partition.senders.len()).sum();
-    (senders * BINS_A_SENDER).min(u32::MAX as usize)
+fn useful_bins(plan: &Plan) -> u64 {
+    let rows: u64 = plan.stripes.iter().map(|stripe| stripe.rows.rows()).sum();
+    (senders(plan) * BINS_A_SENDER).clamp(SMALL_WAVE_BINS, u32::MAX.into()).min(rows)
+}
+
+/// In a masked pass a bin holds a count too.
+fn bytes_of_a_bin(message_bytes: u64) -> u64 {
+    message_bytes.next_multiple_of(8) + 8
+}
+
+fn senders(plan: &Plan) -> u64 {
+    plan.shards.iter().map(|shard| shard.partition.senders.len() as u64).sum()
 }
 
 impl Wave {
-    /// Divides the plan's stripes into waves. Messages that own memory are never binned, since it is not counted.
-    pub fn all<M>(plan: &Plan, has_memory: bool) -> Vec<Wave> {
-        Wave::divide(plan, if has_memory && !needs_drop::<M>() { most_bins(plan) } else { 0 })
+    /// Divides the plan's stripes into waves whose bins fit in `bin_bytes`.
+    pub fn all<M>(plan: &Plan, bin_bytes: u64) -> Vec<Wave> {
+        let (allowed, useful) = (bin_bytes / bytes_of_a_bin(size_of::<M>() as u64), useful_bins(plan));
+        // With fewer bins than senders, reading the messages for each wave would cost more than it saves. Messages that
+        // own memory are never binned, since that memory is not counted.
+        let pays = allowed >= senders(plan).min(useful) && !needs_drop::<M>();
+        Wave::divide(plan, if pays { allowed.min(useful) as usize } else { 0 })
     }
 
     fn divide(plan: &Plan, most_bins: usize) -> Vec<Wave> {

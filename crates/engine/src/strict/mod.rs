@@ -146,7 +146,7 @@ impl<P: Program> Strict<P> {
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
         Strict {
             coding: Policy::new(&*program, settings.compression),
-            waves: Wave::all::<P::Message>(&plan, settings.bins),
+            waves: Wave::all::<P::Message>(&plan, settings.bin_bytes),
             bins: Bins::default(),
             program,
             from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),

@@ -8,7 +8,7 @@ use super::inbox::{Inbox, Waiting};
 use super::outbox::Outbox;
 use super::requests::Responses;
 use crate::bits::Set;
-use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
+use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
 use crate::plan::shard::{HUB, Shard};
 use crate::slots::rows::Broadcast;
 use crate::spill::sorter::Merge;
@@ -152,6 +152,8 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             let outcome = run(program, call, mail >> bit & 1 == 1);
             stays_awake |= u64::from(!outcome.halted) << bit;
             if let Some(message) = outcome.to_neighbours {
+                // Senders of like degree have consecutive places, so the later ones' lines can be fetched early.
+                prefetch_past(&outgoing[outlet.place as usize], 4 * LINE_BYTES);
                 outgoing[outlet.place as usize] = message;
                 sent |= 1 << bit;
                 to_neighbours += block_degree;

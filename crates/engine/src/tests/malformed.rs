@@ -30,7 +30,7 @@ fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
         combine: true,
         compression: crate::Compression::NONE,
         index: Ok(()),
-        bins: true,
+        bin_bytes: 1 << 30,
         spill,
         initial,
     };

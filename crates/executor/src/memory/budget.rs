@@ -4,7 +4,9 @@
 //! quiet supersteps are slower, then to the histories that compress values, then to the bins that speed up busy
 //! supersteps, and then to addressed messages, which can go to disk.
 
-use lockstep_engine::{Compression, Error, InitialValues, Plan, Result, Traits, bin_bytes, history_bytes};
+use lockstep_engine::{
+    Compression, Error, InitialValues, Plan, Result, Traits, history_bytes, useful_bin_bytes,
+};
 use lockstep_graph::{Cuts, Partition, Router};
 use lockstep_program::{Edges, Weights};
 use lockstep_protocol::{Compress, Footprint, JobSpec, Resources, Trouble};
@@ -69,7 +71,7 @@ pub struct Room {
     pub uploads: usize,
     /// Or what it would take.
     pub for_index: Result<(), Footprint>,
-    pub for_bins: bool,
+    pub bin_bytes: u64,
     /// This is the job's, unless that is `auto` and any member lacks the memory for it.
     pub compression: Compression,
 }
@@ -275,16 +277,14 @@ impl Budget {
         let spare_bytes = spare_with(sizes, indexed).expect("these sizes were found to fit");
         let for_index = if indexed { Ok(()) } else { Err(self.computing(needed, true)) };
         // Bins leave at least half to the links and the messages, which lose more by having too little.
-        let bin_bytes = bin_bytes(plan, self.message_bytes);
-        let for_bins = bin_bytes <= spare_bytes / 2;
-        let spare_bytes = if for_bins { spare_bytes - bin_bytes } else { spare_bytes };
+        let bin_bytes = useful_bin_bytes(plan, self.message_bytes).min(spare_bytes / 2);
         // The quarter that is held back is for what the allocator cannot reuse.
-        let spare_bytes = lend_to_links(assignment, spare_bytes) / 4 * 3;
+        let spare_bytes = lend_to_links(assignment, spare_bytes - bin_bytes) / 4 * 3;
         Ok(Room {
             message_bytes: (LEAST_MESSAGE_BYTES + spare_bytes) as usize,
             uploads: 1 + (spare_bytes / BUCKET_WRITER_BYTES) as usize,
             for_index,
-            for_bins,
+            bin_bytes,
             compression,
         })
     }
