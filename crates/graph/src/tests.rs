@@ -262,5 +262,12 @@ fn a_count_that_is_far_too_large_makes_saved_cuts_and_partitions_unreadable() {
         let lengths = partition.blocks.iter().flat_map(|it| it.classes().flat_map(|rows| it.lengths(rows)));
         let degrees = partition.degrees.iter().map(|&degree| u64::from(degree));
         assert_eq!([lengths.sum::<usize>() as u64, degrees.sum()], [partition.block_edges(); 2], "{place}");
+        for block in &partition.blocks {
+            assert!(
+                block.senders().iter().all(|&sender| usize::from(sender) < block.sender_count()),
+                "{place}"
+            );
+            assert!(block.sender_count() <= partition.senders.len(), "{place}");
+        }
     }
 }

@@ -10,6 +10,7 @@ use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Number, Program, Weights};
 use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
 
+use crate::slots::bins::Wave;
 use crate::{
     AnyProgram, Compression, InitialValues, Plan, Result, Settings, Shard, Snapshot, Spill, Traits, erase,
 };
@@ -63,6 +64,8 @@ pub struct Outcome {
     pub work: Vec<u64>,
     /// Of the member whose plan has the most.
     pub arrivals: u64,
+    /// Of the member that has the most, if its messages have 8 bytes.
+    pub waves: usize,
 }
 
 impl Cluster<'_> {
@@ -124,6 +127,7 @@ impl Cluster<'_> {
                 snapshots: vec![snapshot],
                 work,
                 arrivals: plan.arrivals,
+                waves: Wave::all::<u64>(&plan, self.bin_bytes).len(),
             })
         };
 
@@ -141,6 +145,7 @@ impl Cluster<'_> {
             let outcome = result?;
             all.values.extend(outcome.values);
             all.arrivals = all.arrivals.max(outcome.arrivals);
+            all.waves = all.waves.max(outcome.waves);
             all.snapshots.extend(outcome.snapshots);
             all.work.resize(outcome.work.len(), 0);
             all.work.iter_mut().zip(outcome.work).for_each(|(all, own)| *all += own);

@@ -1,3 +1,4 @@
+mod bins;
 mod cluster;
 mod coding;
 mod components;
