@@ -184,7 +184,9 @@ impl Encoder<'_> {
         sent.history.encode(filled, messages, message_bytes, dropped_bits, out);
         let plain_bytes = size_of_val(filled.listed) + messages.len();
         let has_paid = out.len() - start <= plain_bytes - plain_bytes / LEAST_SAVING;
-        let rests = self.when == Compress::Auto && sent.is_recent && !has_paid;
+        // A plain parcel is not rounded, and a rollback forgets which ones rest. So where sums are rounded, resting
+        // would let a rollback change the result's bits.
+        let rests = self.when == Compress::Auto && self.dropped_bits == 0 && sent.is_recent && !has_paid;
         (sent.is_recent, sent.plain_parcels_left) = (!rests, if rests { PARCELS_BETWEEN_TRIES } else { 0 });
         Ok(true)
     }
@@ -223,7 +225,7 @@ pub(crate) fn open_body<'a, M>(
 #[cfg(test)]
 mod tests {
     use lockstep_program::Parameters;
-    use lockstep_programs::Checksum;
+    use lockstep_programs::{Checksum, PageRank};
 
     use super::*;
 
@@ -254,6 +256,18 @@ mod tests {
             policy.observe(superstep, 3);
             assert_eq!(coded_links(&policy, [0, 0, 0]), [false, true, true]);
             assert_eq!(coded_links(&policy, [0, 0, 1]), [false, false, true]);
+        }
+    }
+
+    #[test]
+    fn auto_rounds_in_every_superstep_even_a_parcel_that_is_too_small_to_gain() {
+        let program = Parameters::build::<PageRank>([].into()).unwrap();
+        let policy = Policy::new(&program, Compression { when: Compress::Auto, may_round: true });
+        let (routes, state) = (Routes::new([0, 1].into(), 1), SenderState::default());
+        for superstep in 0..5 {
+            let (encoder, mut body) = (policy.encoder(&routes, Rank(0), superstep), Vec::new());
+            encoder.put_body(Rank(1), &state, Filled { slots: 1, listed: &[] }, &[0.1], &mut body).unwrap();
+            assert_eq!(body[0], CODED, "in superstep {superstep}");
         }
     }
 
