@@ -1,20 +1,16 @@
 from lockstep import Sum, Vertex, program
 
 dangling, change = Sum(float), Sum(float)
+accuracy = {"relative_error": lambda tolerance: 0.0 if tolerance else 5e-10}
 
 
-@program(
-    combiner=sum,
-    check=lambda damping, tolerance: 0 <= damping <= 1 and tolerance >= 0,
-    relative_error=lambda tolerance: 0.0 if tolerance else 5e-10,
-)
+@program(combiner=sum, check=lambda damping, tolerance: 0 <= damping <= 1 and tolerance >= 0, **accuracy)
 def pagerank(v: Vertex[float, float], messages, iterations: int | None = None, damping=0.85, tolerance=0.0):
     """Takes 20 iterations unless told otherwise, or at most 1000 to get within a tolerance."""
     if v.superstep > 1 and v.aggregated(change) < tolerance:
         return v.vote_to_halt()
-    rank = 1 / v.vertex_count
-    if v.superstep > 0:
-        rank = (1 - damping + damping * v.aggregated(dangling)) / v.vertex_count + damping * sum(messages)
+    updated = (1 - damping + damping * v.aggregated(dangling)) / v.vertex_count + damping * sum(messages)
+    rank = updated if v.superstep > 0 else 1 / v.vertex_count
     v.aggregate(dangling, 0.0 if v.out_degree else rank)
     v.aggregate(change, abs(rank - v.value))
     v.value = rank

@@ -4,7 +4,9 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use lockstep_engine::{AnyProgram, Compression, Computation, InitialValues, Plan, Result, Settings, Spill, erase};
+use lockstep_engine::{
+    AnyProgram, Compression, Computation, InitialValues, Plan, Result, Settings, Spill, erase,
+};
 use lockstep_graph::{Alone, Chunk, Cuts, Partition};
 use lockstep_net::{Mesh, MeshOptions, Routes};
 use lockstep_program::{Edges, Parameters, Program, Weights};
@@ -77,7 +79,14 @@ impl Job {
         let spill = Arc::new(Spill::new(std::env::temp_dir()));
         spill.allow(1 << 20);
         let compression = Compression { when: Compress::Always, may_round: true };
-        let settings = Settings { settle, combine, compression, index: Ok(()), spill, initial: InitialValues::default() };
+        let settings = Settings {
+            settle,
+            combine,
+            compression,
+            index: Ok(()),
+            spill,
+            initial: InitialValues::default(),
+        };
         Ok(self.program.clone().start(Arc::new(plan), settings))
     }
 

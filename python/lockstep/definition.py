@@ -155,9 +155,10 @@ def program(
         master: Called after each superstep with a `Master`, and those of the parameters that it names.
         check: Given those of the parameters that it names, whether they are acceptable. Asked before the job.
         relative_error: Lets the engine round sums of floats to send fewer bytes, as long as each result stays
-            within this share of itself. It declares that messages and results are never negative, and are sums
-            of constants and of multiples of earlier messages, as in PageRank. It may be a function of those
-            of the parameters that it names, and 0 allows no rounding.
+            within this share of itself. It declares that messages and results are never negative, and are
+            sums of constants and of multiples of earlier messages, as in PageRank. It may be a function of
+            those of the parameters that it names, and 0 allows no rounding. Nothing is rounded if a vertex's
+            value has more than one field.
     """
 
     def decorate(function: Function) -> Program:

@@ -93,7 +93,9 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
                 if role is inputs.EDGES and tables.has_string_ids(schema, columns[role]):
                     ids = ids or "string"
 
-        values = {name: options.get(name) for name in ("workers", "min_workers", "checkpoint_every", "compress")} | {
+        values = {
+            name: options.get(name) for name in ("workers", "min_workers", "checkpoint_every", "compress")
+        } | {
             "input": urls.get("edges"),
             "vertices": urls.get("vertices"),
             "initial": urls.get("initial"),

@@ -89,6 +89,12 @@ impl Library {
             // SAFETY: as above.
             unsafe { relative_error(arguments.words.as_ptr(), &mut arguments.relative_error) }
                 .into_result()?;
+            if !(0.0..1.0).contains(&arguments.relative_error) {
+                let declared = arguments.relative_error;
+                return Err(format!(
+                    "its relative_error is {declared}, but must be at least 0 and less than 1"
+                ));
+            }
         }
         Ok(arguments)
     }
