@@ -25,6 +25,8 @@ class User:
         if question.is_doomed() and fate != "cancelled" or fate == "input changed" and not question.files:
             fate = "left alone"
         words, min_workers = self.draw_options()
+        # This has a generator of its own, so that it changes nothing else that a seed draws.
+        words += Random(f"{job}-compress").choice([[], [], ["--compress", "always"]])
         graph = f"{options.data}/inputs/{job if fate == 'input changed' else question.graph}"
         words += ["--input", graph] if question.graph else []
         for name, content in question.files.items() if fate == "input changed" else []:

@@ -41,6 +41,7 @@ impl Summary {
             count("jobs that rolled back".into(), (rollbacks > 0).into());
             count("jobs compared byte for byte".into(), record.must_keep_bits.into());
             count("jobs that settled".into(), record.has_settled.into());
+            count("jobs that always compress".into(), record.submitted.contains("--compress always").into());
             count("jobs with string ids".into(), record.submitted.contains("--ids string").into());
             count("jobs with initial values".into(), record.submitted.contains("--initial").into());
             let program = record.submitted.split(' ').next().unwrap();

@@ -90,6 +90,21 @@ impl Trigger {
 
 impl Plan {
     pub fn draw(suite: Suite, seed: u64) -> Plan {
+        let mut plan = Plan::draw_jobs(suite, seed);
+        // This has a generator of its own, so that it changes nothing else that a seed draws.
+        let mut rng = Rng::with_seed(!seed);
+        for PlannedJob { order, .. } in plan.clients.iter_mut().flatten().filter(|it| !it.order.prepares()) {
+            if rng.u8(0..3) == 0 {
+                order.how += " --compress always";
+            } else if plan.is_heavy {
+                // Its links may prove slow, and the superstep from which it would then round depends on timing.
+                order.how += " --repeatable";
+            }
+        }
+        plan
+    }
+
+    fn draw_jobs(suite: Suite, seed: u64) -> Plan {
         let mut rng = Rng::with_seed(seed);
         let storage = if seed.is_multiple_of(2) { Storage::Bucket } else { Storage::Folder };
         let (is_heavy, is_relayed) = (seed % 10 >= 8, matches!(seed % 4, 0 | 3));

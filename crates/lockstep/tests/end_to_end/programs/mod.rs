@@ -2,6 +2,7 @@
 //! the loss of a worker.
 
 mod answers;
+mod compression;
 mod corners;
 mod faults;
 mod graphalytics;

@@ -9,7 +9,7 @@ use crate::support::network_rig::{CHECKSUM_UNCOMBINED, Job, Mishap, NetworkRig, 
 use crate::support::side_by_side;
 
 /// Lets the job go on until each mishap has struck a connection from `w0` to `w1`, and the job has got past them.
-fn advance_through(rig: &NetworkRig, job: &Job, mishaps: &[Mishap]) {
+pub(super) fn advance_through(rig: &NetworkRig, job: &Job, mishaps: &[Mishap]) {
     let replacements = || rig.logs()["w1"].matches("replaced the connection").count();
     let before = replacements();
     rig.network().strike_in_mid_frame("w0", "w1", mishaps);

@@ -55,7 +55,9 @@ fn four_workers_on_each_machine_send_as_little_between_machines_as_one() {
     let site = Site::new();
     site.write("edges.tsv", graphs::random(40_000, 800_000).tsv());
     let question = "pagerank --iterations 5 --input edges.tsv";
-    let alone = start(&site, "first", &[1, 1, 1]).check_into("alone", question, "--workers 3");
+    // Compressed values would not be comparable, since those that pass a relay are rounded to one more bit.
+    let alone =
+        start(&site, "first", &[1, 1, 1]).check_into("alone", question, "--workers 3 --compress never");
     assert_eq!(
         (alone.exchange, alone.network_bytes_between_machines),
         (Some(Exchange::Direct), alone.network_bytes)
@@ -64,11 +66,11 @@ fn four_workers_on_each_machine_send_as_little_between_machines_as_one() {
     let cluster = start(&site, "second", &[4, 4, 4]);
     let ratio =
         |report: &JobStatus| report.network_bytes_between_machines as f64 / alone.network_bytes as f64;
-    let combined = cluster.check(question, "--workers 12");
+    let combined = cluster.check(question, "--workers 12 --compress never");
     assert!((0.95..1.05).contains(&ratio(&combined)), "{combined:?} against {alone:?}");
     let of_members = combined.workers.iter().map(|member| member.network_bytes_between_machines);
     assert_eq!(of_members.sum::<u64>(), combined.network_bytes_between_machines);
-    let direct = cluster.check(question, "--workers 12 --exchange direct");
+    let direct = cluster.check(question, "--workers 12 --exchange direct --compress never");
     assert!(ratio(&direct) > 2.5, "{direct:?} against {alone:?}");
 }
 

@@ -1,0 +1,59 @@
+//! Compressed values under faults. The two ends of a link must keep equal histories while its connections are replaced,
+//! and must both start afresh after a rollback.
+
+use lockstep_protocol::{Attempt, Exchange};
+
+use super::connections::advance_through;
+use crate::support::Storage::Folder;
+use crate::support::network_rig::{
+    CHECKSUM, FAILURE_TIMEOUT, Job, Mishap, NetworkRig, OFTEN, PAGERANK, Target,
+};
+use crate::support::{graphs, side_by_side};
+
+/// Starts a worker on each of these `machines`. The graph is a long path that winds through all partitions, with some
+/// shortcuts. Its ranks keep changing, so its compressed frames stay large enough to be cut in the middle.
+fn start(machines: &[&str]) -> NetworkRig {
+    const IDS: u64 = 12_007;
+    let mut rig = NetworkRig::with_timeout(Folder, 0, FAILURE_TIMEOUT);
+    let path = graphs::chain(IDS - 1).renamed(|place| place * 3_371 % IDS);
+    rig.put_edges(path.and(graphs::random(IDS, IDS / 8)).tsv());
+    for (number, machine) in machines.iter().enumerate() {
+        rig.launch_with(&format!("w{number}"), &format!("--machine {machine}"));
+        rig.await_workers(number + 1);
+    }
+    rig
+}
+
+/// Breaks connections from `w0` to `w1`, which must cost no rollback, and kills `w1` once a later superstep is saved.
+fn break_connections_and_kill(rig: &mut NetworkRig, job: &Job) {
+    job.advance_until(|status| status.superstep >= 5);
+    advance_through(rig, job, &[Mishap::Close, Mishap::DeliverLate]);
+    let saved = job.advance_past_checkpoint(job.until(|_| true).superstep);
+    assert_eq!(saved.attempt, Attempt(1));
+    rig.kill("w1", Target::Both);
+}
+
+#[test]
+fn compressed_values_keep_their_bits_through_replaced_connections_and_a_rollback() {
+    side_by_side([PAGERANK, CHECKSUM], |program| {
+        let mut rig = start(&["a"; 3]);
+        let mut job = rig.submit("job", program, [3, 3], &format!("{OFTEN} --compress always"));
+        break_connections_and_kill(&mut rig, &job);
+        rig.launch_with("w1", "--machine a");
+        let report = job.finish_with_the_same_bits();
+        assert_eq!((report.attempt, report.exchange), (Attempt(2), Some(Exchange::Direct)));
+    });
+}
+
+#[test]
+fn compressed_values_stay_right_through_relays_when_connections_are_replaced_and_a_relay_is_lost() {
+    side_by_side([(PAGERANK, "auto"), (CHECKSUM, "always")], |(program, when)| {
+        // `w0` and `w1` are each other's relays.
+        let mut rig = start(&["a", "b", "a", "b"]);
+        let mut job = rig.submit("job", program, [2, 4], &format!("{OFTEN} --compress {when}"));
+        break_connections_and_kill(&mut rig, &job);
+        let report = job.finish();
+        assert_eq!((report.attempt, report.workers.len()), (Attempt(2), 3));
+        assert_eq!(report.exchange, Some(Exchange::Relayed));
+    });
+}
