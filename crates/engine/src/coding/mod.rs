@@ -266,7 +266,8 @@ mod tests {
         let (routes, state) = (Routes::new([0, 1].into(), 1), SenderState::default());
         for superstep in 0..5 {
             let (encoder, mut body) = (policy.encoder(&routes, Rank(0), superstep), Vec::new());
-            encoder.put_body(Rank(1), &state, Filled { slots: 1, listed: &[] }, &[0.1], &mut body).unwrap();
+            let sum = 0.1 + superstep as f64;
+            encoder.put_body(Rank(1), &state, Filled { slots: 1, listed: &[] }, &[sum], &mut body).unwrap();
             assert_eq!(body[0], CODED, "in superstep {superstep}");
         }
     }
