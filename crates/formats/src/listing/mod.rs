@@ -182,7 +182,7 @@ impl Listing {
         }
     }
 
-    fn copies(&self) -> u64 {
+    pub(crate) fn copies(&self) -> u64 {
         self.lift.map_or(1, Lift::copies)
     }
 

@@ -1,7 +1,8 @@
 //! Writes a generated or lifted graph as files, side by side, on one machine or many.
 //!
 //! What a file holds depends only on the recipe, the number of files and its own number. In the order of
-//! their names, the files hold copy after copy, each with its edges in the order of the base.
+//! their names, the files hold copy after copy, each with its edges in the order of the base, unless they are
+//! [shuffled](super::shuffled).
 
 use std::io;
 use std::ops::{ControlFlow, Range};
@@ -12,6 +13,8 @@ use lockstep_store::Store;
 use lockstep_store::outputs::check_outside;
 use rayon::prelude::*;
 
+use super::shuffled;
+use crate::reader::batch::BATCH_ROWS;
 use crate::{Batch, EdgeWriter, Listing, Reader, Split, Weights};
 
 /// Splits end where a base's files do, so they are uneven. Runs of this many are not.
@@ -23,6 +26,8 @@ pub struct Files {
     pub format: OutputFormat,
     /// `None` for all of them.
     pub share: Option<Share>,
+    /// Whether the rows are in random order across all files, as after a repartitioning in Spark.
+    pub is_shuffled: bool,
 }
 
 /// One of some equal runs of the files.
@@ -86,17 +91,32 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files) -> Result<u64, Ex
     let listing = Listing::list(&input)?;
     let is_weighted = recipe.graph().is_some_and(|graph| graph.is_weighted());
     let reader = Reader::new(&listing, &input, if is_weighted { Weights::Any } else { Weights::Ignored })?;
-    let splits = listing.splits(names.len() * SPLITS_PER_FILE);
+    let open = |file: usize| -> Result<_, ExportError> {
+        Ok(EdgeWriter::new(files.format, is_weighted, folder.writer(&names[file])?)?)
+    };
+    let own = files.share.map_or(0..names.len(), |share| share.of(names.len()));
+    if files.is_shuffled {
+        return shuffled::for_each_file(&listing, &reader, names.len(), own, |file, rows| {
+            let mut writer = open(file)?;
+            for batch in rows.chunks(BATCH_ROWS) {
+                let (sources, targets): (Vec<_>, Vec<_>) =
+                    batch.iter().map(|edge| (edge.source, edge.target)).unzip();
+                writer.write(&sources, &targets, &Vec::from_iter(batch.iter().map(|edge| edge.weight)))?;
+            }
+            writer.finish()?.finish()?;
+            Ok(())
+        });
+    }
 
+    let splits = listing.splits(names.len() * SPLITS_PER_FILE);
     let write_file = |file: usize| {
-        let mut writer = EdgeWriter::new(files.format, is_weighted, folder.writer(&names[file])?)?;
+        let mut writer = open(file)?;
         let own = &splits[Share { index: file as u32, count: files.count }.of(splits.len())];
         let edges =
             own.iter().map(|split| copy_split(&reader, split, &mut writer)).sum::<Result<u64, _>>()?;
         writer.finish()?.finish()?;
         Ok(edges)
     };
-    let own = files.share.map_or(0..names.len(), |share| share.of(names.len()));
     own.into_par_iter().with_max_len(1).map(write_file).sum()
 }
 

@@ -6,6 +6,7 @@ mod delimited;
 pub(crate) mod export;
 mod read_back;
 mod row_groups;
+mod shuffled;
 
 use std::io::{self, Write};
 use std::ops::Range;

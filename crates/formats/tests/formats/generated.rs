@@ -17,7 +17,7 @@ fn recipe(input: &InputSpec) -> Recipe {
 }
 
 fn files(count: u32, format: OutputFormat) -> Files {
-    Files { count, format, share: None }
+    Files { count, format, share: None, is_shuffled: false }
 }
 
 #[test]
@@ -92,6 +92,29 @@ fn shares_make_up_the_graph_in_any_order_and_may_be_repeated() {
     let written = BTreeSet::from([2, 0, 3, 2, 1].map(write));
     assert_eq!(written.iter().map(|(_, edges)| edges).sum::<u64>(), edges(&input).len() as u64);
     assert!(edges(&output) == edges(&input));
+}
+
+#[test]
+fn shuffled_files_hold_the_same_edges_and_each_has_sources_from_all_over_the_graph() {
+    let sorted = |mut edges: Vec<Edge>| {
+        edges.sort_by(|a, b| a.partial_cmp(b).unwrap());
+        edges
+    };
+    for (rest, count) in [("road?scale=10&copies=7", 3), ("web?scale=10&copies=3", 10), ("web?scale=10", 4)] {
+        let (input, folder) = (generated(rest), Folder::new());
+        let shuffled = Files { is_shuffled: true, ..files(count, OutputFormat::Tsv) };
+        let (whole, in_shares) = (folder.input("whole"), folder.input("shares"));
+        export(&recipe(&input), &whole.edges, shuffled).unwrap();
+        for share in [2, 0, 1].map(|index| Share::new(index, 3)) {
+            export(&recipe(&input), &in_shares.edges, Files { share, ..shuffled }).unwrap();
+        }
+        assert!(edges(&whole) == edges(&in_shares), "{rest}");
+        assert!(sorted(edges(&whole)) == sorted(edges(&input)), "{rest}");
+
+        let first_rows = &edges(&folder.input("whole/part-00001.tsv"))[..500];
+        let sixteenths = first_rows.iter().map(|edge| edge.0 * 16 / recipe(&input).positions());
+        assert_eq!(BTreeSet::from_iter(sixteenths).len(), 16, "{rest}");
+    }
 }
 
 #[test]

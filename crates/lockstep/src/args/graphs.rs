@@ -40,6 +40,9 @@ pub struct GenerateArgs {
     /// Write only this share of the files, counted from 0, while other machines write the rest
     #[arg(long, value_name = "I/N", value_parser = values::share)]
     pub share: Option<Share>,
+    /// Put the rows in random order across all files, as a repartitioning in Spark leaves them
+    #[arg(long)]
+    pub shuffle: bool,
     /// The format of the files
     #[arg(long, value_parser = values::file_format(), default_value = "tsv")]
     pub format: OutputFormat,
