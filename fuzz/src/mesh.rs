@@ -148,10 +148,10 @@ pub fn supersteps(input: &[u8]) -> Option<()> {
 
 pub fn shuffle_seeds() -> Seeds {
     let seed = |graph: Chunk| {
-        let (cuts, mut own, mut from_hubs) =
-            (Alone::cut(&graph, 1, PARTITIONS, true), Vec::new(), Vec::new());
-        graph.put(&mut own);
-        Chunk { sources: vec![0; 3], targets: vec![1, 2, 2], ..Chunk::default() }.put(&mut from_hubs);
+        let cuts = Alone::cut(&graph, 1, PARTITIONS, true);
+        let pages = Alone::route(&graph, &cuts);
+        let [own, from_hubs] =
+            [0, 1].map(|side| pages.iter().flat_map(|bins| bins[side].concat()).collect::<Vec<u8>>());
         join([cuts.to_bytes(), own, from_hubs])
     };
     vec![seed(cluster::graph()), seed(Chunk { weights: Vec::new(), ..cluster::graph() })]

@@ -1,7 +1,7 @@
 //! The payloads of the engine's frames.
 //!
 //! ```text
-//! in a plan  { partition  ids } ...
+//! in a plan  { partition  named  ids } ...
 //! BY_SLOT    { partition  messages  entries  length:u32  [slot:u32 ...]  message ... } ...
 //! ADDRESSED  partition  ids  message ...
 //! REQUESTS   partition  asking_partition  first  ids
@@ -11,8 +11,8 @@
 
 use std::ops::Range;
 
-use lockstep_graph::Packed;
 use lockstep_graph::bytes::{put_count, take_bytes, take_count};
+use lockstep_graph::{Ascending, Packed};
 use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
 
@@ -20,14 +20,17 @@ pub const BY_SLOT: u8 = 0;
 const ADDRESSED: u8 = 1;
 pub const REQUESTS: u8 = 2;
 
-/// Says which vertices of `partition` the sender has slots for. `ids` ascend.
-pub fn put_slot_list(frame: &mut Vec<u8>, partition: PartitionId, ids: &[u64]) {
+/// Says which vertices of `partition` the sender has slots for. `ids` ascend. They stand for so many `named` slots, which
+/// are more if the sender is a relay that has merged its row's lists.
+pub fn put_slot_list(frame: &mut Vec<u8>, partition: PartitionId, named: u32, ids: &[u64]) {
     put_count(frame, partition.0.into());
-    Packed::put_ids(ids, frame);
+    put_count(frame, named.into());
+    Ascending::put(ids, frame);
 }
 
-pub fn take_slot_list(input: &mut &[u8]) -> Option<(PartitionId, Packed)> {
-    Some((PartitionId(take_count(input)?.try_into().ok()?), Packed::take(input)?))
+pub fn take_slot_list(input: &mut &[u8]) -> Option<(PartitionId, u32, Ascending)> {
+    let mut count = || take_count(input)?.try_into().ok();
+    Some((PartitionId(count()?), count()?, Ascending::take(input)?))
 }
 
 /// One member's combined messages for one partition.

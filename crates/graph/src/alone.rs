@@ -2,6 +2,8 @@
 
 use std::convert::Infallible;
 
+use lockstep_protocol::PartitionId;
+
 use crate::{Bin, Builder, Chunk, Cuts, Partition, Resample, Router, Sampler, Team};
 
 /// A team of one.
@@ -35,16 +37,22 @@ impl Alone {
         cuts
     }
 
-    pub fn build(graph: &Chunk, cuts: &Cuts) -> Vec<Partition> {
+    /// Gives the pages of each partition's two bins.
+    pub fn route(graph: &Chunk, cuts: &Cuts) -> Vec<[Vec<Vec<u8>>; 2]> {
         let wanted = vec![true; cuts.partitions()];
         let mut pages = vec![[Vec::new(), Vec::new()]; cuts.partitions()];
-        let mut keep = |bin: Bin, chunk: &Chunk| {
-            chunk.put(pages[bin.partition().index()][bin.side()].push_mut(Vec::new()));
+        let mut keep = |bin: Bin, coded: &[u8], _| {
+            pages[bin.partition().index()][bin.side()].push(coded.to_vec());
             Ok::<_, Infallible>(())
         };
-        let mut router = Router::new(cuts, &wanted);
-        let Ok(()) = router.route(graph, &mut keep).and_then(|()| router.finish(keep));
+        let mut router = Router::new(cuts, &wanted, 0);
+        let Ok(()) = router.route(graph, &mut keep).and_then(|()| router.finish(PartitionId(0), keep));
+        pages
+    }
+
+    pub fn build(graph: &Chunk, cuts: &Cuts) -> Vec<Partition> {
         let mut builder = Builder::default();
-        pages.into_iter().map(|pages| builder.build(cuts, pages).expect("the router's own chunks")).collect()
+        let build = |pages| builder.build(cuts, pages).expect("the router's own chunks");
+        Alone::route(graph, cuts).into_iter().map(build).collect()
     }
 }

@@ -11,6 +11,7 @@ mod layout;
 mod route;
 
 pub use alone::Alone;
+pub use compact::ascending::Ascending;
 pub use compact::bytes;
 pub use compact::numbering::Numbering;
 pub use compact::packed::Packed;
@@ -25,7 +26,7 @@ pub use layout::by_sender::OutEdges;
 pub use layout::names::{Names, Renumbering};
 pub use layout::partition::Partition;
 pub use route::chunk::Chunk;
-pub use route::router::{Bin, Router};
+pub use route::router::{Bin, Emit, Router};
 
 #[cfg(test)]
 mod tests;

@@ -1,6 +1,7 @@
 use proptest::prelude::*;
 
 use super::*;
+use crate::compact::widths::Widths;
 
 /// Dense, clustered or anywhere, the extremes included.
 fn id() -> impl Strategy<Value = u64> {
@@ -57,6 +58,30 @@ proptest! {
         let mut read = Vec::new();
         Packed::take_ids(&mut &bytes[..], &mut read).unwrap();
         prop_assert_eq!(read, ids);
+    }
+
+    #[test]
+    fn ascending_ids_read_back_and_are_refused_if_cut_short(mut ids in ids(), extremes in prop::collection::vec(id(), 0..3)) {
+        ids.extend(extremes);
+        ids.sort_unstable();
+        let (mut bytes, mut read) = (Vec::new(), Vec::new());
+        Ascending::put(&ids, &mut bytes);
+        Ascending::take(&mut &bytes[..]).unwrap().append_to(&mut read);
+        prop_assert_eq!(read, ids);
+        prop_assert_eq!(Ascending::take(&mut &bytes[..bytes.len() - 1]), None);
+    }
+
+    #[test]
+    fn numbers_of_every_width_read_back_whatever_came_before(
+        lists in prop::collection::vec(prop::collection::vec((any::<u64>(), 0..=64u32), 1..200), 1..6),
+    ) {
+        let (mut widths, mut bytes, mut read) = (Widths::default(), Vec::new(), Vec::new());
+        let narrowed = |&(bits, shift): &(u64, u32)| bits.unbounded_shr(shift);
+        let lists = Vec::from_iter(lists.iter().map(|list| Vec::from_iter(list.iter().map(narrowed))));
+        lists.iter().for_each(|list| widths.put(list, &mut bytes));
+        let mut input = &bytes[..];
+        lists.iter().for_each(|list| Widths::take(&mut input, list.len(), &mut read).unwrap());
+        prop_assert_eq!((read, input.len()), (lists.concat(), 0));
     }
 
     #[test]
@@ -130,6 +155,39 @@ fn many_sparse_ids_with_repeats_near_and_far_are_numbered_in_order() {
     numbering.number(&ids);
     assert!(numbering.distinct.iter().eq(&ids.iter().copied().collect::<std::collections::BTreeSet<_>>()));
     assert!(numbering.numbers.iter().map(|&number| numbering.distinct[number as usize]).eq(ids));
+}
+
+/// Sources in no order among 2^20 ids, with three targets in four close by. One source has a tenth of the edges.
+fn unordered_crawl() -> Vec<(u64, u64, f64)> {
+    let edge = |nth: u64| {
+        let draw = (nth * nth + nth).wrapping_mul(0xd6e8_feb8_6659_fd93);
+        let source = if nth.is_multiple_of(10) { 77 } else { draw >> 44 };
+        let target = if nth % 4 == 1 || source == 77 { (draw >> 20) % (1 << 20) } else { source + nth % 29 };
+        ((1 << 40) + source, (1 << 40) + target, (nth % 3) as f64)
+    };
+    (0..200_000).map(edge).collect()
+}
+
+#[test]
+fn rows_in_no_order_reach_only_the_wanted_among_many_partitions_in_few_bytes() {
+    let edges = unordered_crawl();
+    let cuts = Alone::cut(&chunk_of(&edges), 4, 601, true);
+    let built = Alone::build(&chunk_of(&edges), &cuts);
+    assert_eq!(cuts.hubs().ids().len(), 1);
+    assert!(edges_of(&cuts, &built) == sorted(edges.clone()));
+
+    let wanted = Vec::from_iter((0..601).map(|partition| partition % 7 < 4));
+    let (mut router, mut counts, mut bytes) = (Router::new(&cuts, &wanted, usize::MAX), vec![0; 601], 0);
+    let mut count = |bin: Bin, coded: &[u8], edges: usize| {
+        counts[bin.partition().index()] += edges as u64;
+        bytes += coded.len() as u64;
+        Ok::<_, std::convert::Infallible>(())
+    };
+    let Ok(()) = router.route(&Chunk { weights: Vec::new(), ..chunk_of(&edges) }, &mut count);
+    let Ok(()) = router.finish(lockstep_protocol::PartitionId(300), count);
+    let expected = built.iter().zip(wanted).map(|(partition, wanted)| partition.edges() * u64::from(wanted));
+    assert_eq!(counts, Vec::from_iter(expected));
+    assert!(bytes < counts.iter().sum::<u64>() * 5 / 2, "{bytes} bytes");
 }
 
 #[test]

@@ -9,6 +9,7 @@ pub(crate) mod shard;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{Cuts, Packed, Partition};
@@ -90,23 +91,10 @@ impl Plan {
             let shard = Shard::new(id, partition, inner, lists, (&cuts, &hub_degrees), memory);
             Ok(if by_slot { shard } else { Shard { inflows: Inflows::default(), ..shard } })
         })?;
-        check_names(mesh, &shards)?;
+        let (vertices, edges) = count_and_check(mesh, &shards)?;
         let slots = stripes.iter().map(|stripe| stripe.slots as u64).sum();
-        let mut plan = Plan {
-            cuts,
-            owners,
-            shards,
-            stripes,
-            slots,
-            junctions,
-            arrivals,
-            vertices: 0,
-            edges: 0,
-            signedness: Signedness::Unsigned,
-        };
-        (plan.vertices, plan.edges) =
-            mesh.all_reduce((plan.own_vertices(), plan.own_edges()), |a, b| (a.0 + b.0, a.1 + b.1))?;
-        Ok(plan)
+        let signedness = Signedness::Unsigned;
+        Ok(Plan { cuts, owners, shards, stripes, slots, junctions, arrivals, vertices, edges, signedness })
     }
 
     pub fn own_vertices(&self) -> u64 {
@@ -161,13 +149,18 @@ fn exchange_slots(
     working_bytes: u64,
 ) -> Result<Slots> {
     let (own, relayed) = (Mutex::new(BTreeMap::new()), Mutex::new(BTreeMap::new()));
+    let arrivals = AtomicU64::new(0);
     let receive = |from, _, frame: Vec<u8>| -> Result<()> {
         let mut input = &frame[..];
         while !input.is_empty() {
-            let (partition, ids) = frames::take_slot_list(&mut input).ok_or_else(Error::malformed_frame)?;
+            let (partition, named, ids) =
+                frames::take_slot_list(&mut input).ok_or_else(Error::malformed_frame)?;
             let owner = *placement.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
             if owner != mesh.rank() && placement.routes.relay(from, owner) != mesh.rank() {
                 return Err(Error::malformed_frame());
+            }
+            if owner == mesh.rank() {
+                arrivals.fetch_add(named.into(), Ordering::Relaxed);
             }
             let lists: &Mutex<BTreeMap<Key, SlotLists>> = if owner == mesh.rank() { &own } else { &relayed };
             lists.lock().entry((owner, partition)).or_default().push((from, ids));
@@ -175,49 +168,45 @@ fn exchange_slots(
         Ok(())
     };
     let round = mesh.round(&receive);
-    let (outlines, by_owner) = (placement.outline(rows), Mutex::new(vec![0; mesh.members()]));
+    let outlines = placement.outline(rows);
     let threads = threads_for(working_bytes, outlines.iter().map(|outline| outline.rows));
     let stripes = parallel_map_on(threads, outlines, |(ids, numbering), outline| {
         let stripe = placement.stripe(outline, ids, numbering);
         for (relay, outflows) in stripe.by_relay() {
             let mut frame = Vec::new();
             for outflow in outflows {
-                by_owner.lock()[placement.owners[outflow.partition.index()].index()] +=
-                    outflow.slots.len() as u64;
-                frames::put_slot_list(
-                    &mut frame,
-                    outflow.partition,
-                    &numbering.distinct[outflow.slots.clone()],
-                );
+                let ids = &numbering.distinct[outflow.slots.clone()];
+                frames::put_slot_list(&mut frame, outflow.partition, ids.len() as u32, ids);
             }
             round.send(relay, outflows.iter().map(|outflow| outflow.slots.len() as u64).sum(), frame)?;
         }
         Ok(by_slot.then_some(stripe))
     })?;
 
-    let sum = |notes: &[Vec<u64>], rank: usize| -> Result<u64> {
-        notes.iter().map(|by_owner| by_owner.get(rank).ok_or_else(Error::malformed_frame)).sum()
-    };
-    let (crossing, row) = round.turn(by_owner.into_inner())?;
+    let (crossing, _) = round.turn(())?;
     let relayed = std::mem::take(&mut *relayed.lock());
     let threads = threads_for(working_bytes, relayed.values().map(ids_in));
     let junctions = Junctions::agree(mesh.rank(), relayed, &crossing, threads)?;
-    let of_row: Vec<u64> = (0..mesh.members()).map(|rank| sum(&row, rank)).collect::<Result<_>>()?;
-    let (rows, _) = crossing.finish(of_row)?;
+    crossing.finish(())?;
     let junctions = if by_slot { junctions } else { Junctions::default() };
     let stripes = stripes.into_iter().flatten().collect();
-    Ok(Slots { stripes, junctions, lists: own.into_inner(), arrivals: sum(&rows, mesh.rank().index())? })
+    Ok(Slots { stripes, junctions, lists: own.into_inner(), arrivals: arrivals.into_inner() })
 }
 
-/// Partitions of different renumberings would give wrong answers and no other sign.
-fn check_names(mesh: &Mesh, shards: &[Shard]) -> Result<()> {
-    let own: BTreeSet<_> = shards.iter().map(|shard| shard.partition.renumbering()).collect();
-    if mesh.all_reduce(own, |a, b| &a | &b)?.len() > 1 {
+/// Gives the vertices and edges of the whole graph. The same round checks that all partitions are of one renumbering,
+/// since otherwise there would be wrong answers and no other sign.
+fn count_and_check(mesh: &Mesh, shards: &[Shard]) -> Result<(u64, u64)> {
+    let vertices: u64 = shards.iter().map(|shard| shard.ids.len() as u64).sum();
+    let edges: u64 = shards.iter().map(|shard| shard.partition.edges()).sum();
+    let renumberings: BTreeSet<_> = shards.iter().map(|shard| shard.partition.renumbering()).collect();
+    let (vertices, edges, renumberings) =
+        mesh.all_reduce((vertices, edges, renumberings), |a, b| (a.0 + b.0, a.1 + b.1, &a.2 | &b.2))?;
+    if renumberings.len() > 1 {
         return Err(Error::broken("the partitions' vertices are not all numbered in the same way"));
     }
     match shards.iter().find(|shard| shard.names().len() != shard.ids.len()) {
         Some(shard) => Err(Error::broken(format!("partition {} has not one name for each vertex", shard.id))),
-        None => Ok(()),
+        None => Ok((vertices, edges)),
     }
 }
 

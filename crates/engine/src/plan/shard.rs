@@ -67,7 +67,7 @@ impl Shard {
         ids.extend(partition.senders.iter());
         ids.extend(&cuts.hubs().ids()[hub_numbers.clone()]);
         partition.hub_blocks.iter().for_each(|block| ids.extend(block.targets.iter()));
-        slots.iter().for_each(|(_, targets)| ids.extend(targets.iter()));
+        slots.iter().for_each(|(_, targets)| targets.append_to(ids));
         let inner_start = ids.len();
         inner.iter().for_each(|piece| ids.extend(piece.targets(&partition.blocks)));
         let inner_count = ids.len() - inner_start;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lockstep_graph::Packed;
+use lockstep_graph::Ascending;
 use lockstep_program::{Combiner, Datum, Program};
 use lockstep_protocol::Rank;
 
@@ -10,7 +10,7 @@ use crate::bits::Set;
 use crate::frames::Parcel;
 
 /// The ids that members' slots in one partition stand for, as they come in while a plan is made.
-pub(crate) type SlotLists = Vec<(Rank, Packed)>;
+pub(crate) type SlotLists = Vec<(Rank, Ascending)>;
 
 /// What the slots of each member stand for, by rank.
 #[derive(Default)]

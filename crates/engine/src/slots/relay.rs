@@ -52,10 +52,10 @@ impl Junctions {
             let (ids, numbering): &mut (Vec<u64>, Numbering) = memory;
             lists.sort_by_key(|&(from, _)| from);
             ids.clear();
-            lists.iter().for_each(|(_, named)| ids.extend(named.iter()));
-            numbering.number(ids);
+            lists.iter().for_each(|(_, named)| named.append_to(ids));
+            numbering.number_mostly_distinct(ids);
             let (slots, mut frame) = (numbering.distinct.len(), Vec::new());
-            frames::put_slot_list(&mut frame, key.1, &numbering.distinct);
+            frames::put_slot_list(&mut frame, key.1, ids.len() as u32, &numbering.distinct);
             crossing.send(key.0, slots as u64, frame)?;
             Ok(Junction { key, inflows: Inflows::new(&lists, &numbering.numbers), slots })
         })?;
@@ -193,7 +193,7 @@ impl Junction {
 mod tests {
     use std::cell::RefCell;
 
-    use lockstep_graph::Packed;
+    use lockstep_graph::Ascending;
     use lockstep_programs::PageRank;
 
     use super::*;
@@ -201,7 +201,7 @@ mod tests {
     #[test]
     fn a_junction_leaves_with_its_last_parcel_and_is_folded_by_rank() {
         let key = (Rank(7), PartitionId(9));
-        let lists = Vec::from_iter((0..3).map(|rank| (Rank(rank), Packed::new(&[5]))));
+        let lists = Vec::from_iter((0..3).map(|rank| (Rank(rank), Ascending::new(&[5]))));
         let junctions = Junctions(vec![Junction { key, inflows: Inflows::new(&lists, &[0; 3]), slots: 1 }]);
         let frame_of = |messages, value: f64| {
             let mut frame = vec![BY_SLOT];

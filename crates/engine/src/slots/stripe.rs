@@ -168,7 +168,7 @@ impl Placement<'_> {
     ) -> Stripe {
         ids.clear();
         pieces.iter().for_each(|piece| ids.extend(self.block(piece).targets.slice(piece.rows.range())));
-        numbering.number(ids);
+        numbering.number_mostly_distinct(ids);
 
         let mut edges = vec![0u64; numbering.distinct.len()];
         let mut slots = numbering.numbers.iter();

@@ -40,8 +40,14 @@ fn error_beside(peer: impl Fn(&Mesh) -> Result<()> + Sync) -> Option<Error> {
 }
 
 #[test]
-fn a_note_of_slots_must_speak_of_every_member() {
-    let peer = |mesh: &Mesh| mesh.round(&|_, _, _| Result::Ok(())).turn(Vec::<u64>::new()).map(drop);
+fn a_list_of_slots_must_have_as_many_ids_as_it_says() {
+    let peer = |mesh: &Mesh| {
+        let mut frame = Vec::new();
+        frames::put_slot_list(&mut frame, PartitionId(0), 3, &[7, 8, 9]);
+        *frame.last_mut().unwrap() &= !1;
+        let round = mesh.round(&|_, _, _| Result::Ok(()));
+        round.send(Rank(0), 3, frame).and_then(|()| round.turn(()).map(drop))
+    };
     assert_eq!(error_beside(peer), Some(Error::malformed_frame()));
 }
 
@@ -49,11 +55,11 @@ fn a_note_of_slots_must_speak_of_every_member() {
 fn slots_must_come_to_their_owner_or_its_relay() {
     let meshes = Mesh::on_loopback(2, Direct, Duration::from_secs(60)).unwrap();
     let mut frame = Vec::new();
-    frames::put_slot_list(&mut frame, PartitionId(0), &[7]);
+    frames::put_slot_list(&mut frame, PartitionId(0), 1, &[7]);
     let round = meshes[0].round(&|_, _, _| Result::<()>::Ok(()));
     round.send(Rank(1), 1, frame).unwrap();
     thread::scope(|scope| {
-        scope.spawn(|| round.turn(vec![0u64; 2]).map(drop));
+        scope.spawn(|| round.turn(()).map(drop));
         let outcome = plan(&meshes[1]);
         meshes[0].abandon();
         assert_eq!(outcome.err(), Some(Error::malformed_frame()));

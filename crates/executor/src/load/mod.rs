@@ -174,7 +174,7 @@ impl Loader {
         let (survey, renumbered, names) = self.agree_on_survey(&surveyor, inventories)?;
         self.held.retain(|_, held| held.partition.renumbering() == survey.renumbering);
         let survey = self.survey.insert(Arc::new(survey)).clone();
-        let builders = budget.admit_surveyed(assignment, &survey)?;
+        let room = budget.admit_surveyed(assignment, &survey)?;
 
         assignment.begin(Activity::Shuffle);
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, survey.renumbering);
@@ -183,16 +183,24 @@ impl Loader {
             None => (share.replay)(split, take),
         };
         let (share, missing) = (Share { replay: &replay, ..share }, self.missing(assignment));
-        let pages = shuffle::run(assignment, budget, share, &survey.cuts, &wanted, &missing)?;
+        let pages =
+            shuffle::run(assignment, budget, room.router_bytes, share, &survey.cuts, &wanted, &missing)?;
         // Building needs their memory.
         drop(replay);
         drop(numbers);
 
         assignment.begin(Activity::Build);
         let held = Mutex::new(&mut self.held);
-        build::run(assignment, &survey.cuts, builders, pages, UsersIds { names, strings }, |id, partition| {
-            held.lock().insert(id, Held::new(partition, false));
-        })
+        build::run(
+            assignment,
+            &survey.cuts,
+            room.builders,
+            pages,
+            UsersIds { names, strings },
+            |id, partition| {
+                held.lock().insert(id, Held::new(partition, false));
+            },
+        )
     }
 
     /// Takes the survey that most members have, or makes one. With a renumbered one come this member's

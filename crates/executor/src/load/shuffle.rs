@@ -1,12 +1,12 @@
 //! Sends each spooled edge of a wanted partition to that partition's owner.
 //!
-//! A frame is a series of `bin, length, chunk`. The receiver keeps the chunks packed as they come.
+//! A frame is a series of `bin, length, chunk`. The receiver keeps the chunks coded as they come.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use lockstep_engine::{Error, Result, parallel_map};
 use lockstep_graph::bytes::{take_bytes, take_count};
-use lockstep_graph::{Bin, Chunk, Cuts, Router};
+use lockstep_graph::{Bin, Cuts, Router};
 use lockstep_protocol::PartitionId;
 use parking_lot::Mutex;
 
@@ -26,6 +26,7 @@ pub type Pages = Vec<Vec<u8>>;
 pub fn run(
     assignment: &Assignment,
     budget: &Budget,
+    router_bytes: usize,
     Share { splits, replay }: Share,
     cuts: &Cuts,
     wanted: &[bool],
@@ -52,24 +53,18 @@ pub fn run(
     let (queue, stretch) = (Mutex::new(splits.iter()), Stretch::new(assignment, SHUFFLING, splits.len()));
     let next_split = || queue.lock().next().copied();
     parallel_map(0..rayon::current_num_threads(), |(), _| {
-        let mut router = Router::new(cuts, wanted);
-        let (mut frames, mut encoded) = (Frames::new(&round, assignment.mesh.members()), Vec::new());
-        let mut send = |bin: Bin, chunk: &Chunk| {
-            encoded.clear();
-            chunk.put(&mut encoded);
-            frames.add(
-                assignment.plan.owners[bin.partition().index()],
-                &[bin.0],
-                &encoded,
-                chunk.len() as u64,
-            )
+        let mut router = Router::new(cuts, wanted, router_bytes);
+        let mut frames = Frames::new(&round, assignment.mesh.members());
+        let mut send = |bin: Bin, chunk: &[u8], records: usize| {
+            frames.add(assignment.plan.owners[bin.partition().index()], &[bin.0], chunk, records as u64)
         };
         while let Some(split) = next_split() {
             assignment.check()?;
             replay(split, &mut |chunk| router.route(chunk, &mut send))?;
             stretch.step();
         }
-        router.finish(&mut send)?;
+        // Each member starts with its own range, so that they do not all send to the same one first.
+        router.finish(assignment.partitions().next().unwrap_or(PartitionId(0)), &mut send)?;
         frames.finish()
     })?;
     round.finish()?;

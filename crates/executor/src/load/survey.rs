@@ -20,7 +20,7 @@ use crate::storage::failure;
 #[derive(Clone)]
 pub struct Survey {
     pub cuts: Arc<Cuts>,
-    /// Of all edges, as they travel in the shuffle.
+    /// Of all edges, as they are spooled. They seldom take as much in the shuffle.
     pub chunk_bytes: u64,
     /// Set if the cuts, and all partitions, are of other ids than the user's.
     pub renumbering: Option<Renumbering>,

@@ -61,6 +61,14 @@ pub struct Budget {
     message_bytes: u64,
 }
 
+/// What a survey leaves room for.
+pub struct LoadingRoom {
+    /// For each thread of the shuffle.
+    pub router_bytes: usize,
+    /// How many partitions can be built at once.
+    pub builders: usize,
+}
+
 /// What a plan leaves room for.
 pub struct Room {
     pub message_bytes: usize,
@@ -190,15 +198,16 @@ impl Budget {
         self.admit(assignment, self.computing(sizes, self.needs_index())).map(drop)
     }
 
-    /// Before the shuffle. Gives how many partitions can be built at once.
-    pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<usize> {
+    /// Before the shuffle.
+    pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<LoadingRoom> {
         let (cuts, owned) = (&survey.cuts, assignment.partitions().count() as u64);
         let sizes = self.estimate(assignment, cuts);
         let computing = self.computing(sizes, self.needs_index());
         let largest = cuts.edges().iter().chain(cuts.vertices()).max().expect("there is a partition");
         let builder_bytes = (largest * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1);
         let chunk_bytes = survey.chunk_bytes / cuts.partitions() as u64;
-        let thread_bytes = THREAD_BYTES.max(2 * Router::heap_bytes(cuts.partitions()) as u64);
+        let least_router_bytes = *Router::heap_bytes(cuts).start() as u64;
+        let thread_bytes = THREAD_BYTES.max(2 * least_router_bytes);
         // A tenth more, as the cuts come from a sample.
         let loading = Footprint {
             fixed_bytes: BASE_BYTES + self.threads * thread_bytes + builder_bytes + sizes.hubs * HUB_BYTES,
@@ -206,7 +215,11 @@ impl Budget {
         };
         self.admit(assignment, std::cmp::max_by_key(loading, computing, |&it| need_bytes(it, owned)))?;
         let spare_bytes = lend_to_links(assignment, self.limit_bytes - need_bytes(loading, owned));
-        Ok(1 + (spare_bytes / builder_bytes) as usize)
+        Ok(LoadingRoom {
+            // No builder is at work yet. The other half is for edges that take more bytes than in the spools.
+            router_bytes: (least_router_bytes + (builder_bytes + spare_bytes) / 2 / self.threads) as usize,
+            builders: 1 + (spare_bytes / builder_bytes) as usize,
+        })
     }
 
     /// For this member's edges as they travel: before a fine sample, which is large only if they are,

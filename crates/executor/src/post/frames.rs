@@ -14,18 +14,30 @@ pub struct Frames<'a> {
     round: &'a Round<'a, Error>,
     /// By rank: the frame being filled, and the records in it.
     filling: Vec<(Vec<u8>, u64)>,
+    /// A frame leaves once it has this much, except that it may grow to the largest size while it gets every item.
     frame_bytes: usize,
+    latest: Rank,
     records_sent: u64,
 }
 
 impl<'a> Frames<'a> {
     pub fn new(round: &'a Round<'a, Error>, members: usize) -> Self {
         let frame_bytes = (FILLING_BYTES / members).min(LARGEST_FRAME_BYTES);
-        Frames { round, filling: vec![Default::default(); members], frame_bytes, records_sent: 0 }
+        Frames {
+            round,
+            filling: vec![Default::default(); members],
+            frame_bytes,
+            latest: Rank(0),
+            records_sent: 0,
+        }
     }
 
     /// `body` holds so many `records`, which the barrier counts.
     pub fn add(&mut self, to: Rank, head: &[u64], body: &[u8], records: u64) -> Result<()> {
+        let previous = std::mem::replace(&mut self.latest, to);
+        if previous != to && self.filling[previous.index()].0.len() >= self.frame_bytes {
+            self.flush(previous)?;
+        }
         let (frame, in_frame) = &mut self.filling[to.index()];
         if frame.is_empty() {
             frame.reserve(self.frame_bytes + body.len() + 64);
@@ -34,7 +46,7 @@ impl<'a> Frames<'a> {
         put_count(frame, body.len() as u64);
         frame.extend_from_slice(body);
         *in_frame += records;
-        if frame.len() >= self.frame_bytes { self.flush(to) } else { Ok(()) }
+        if frame.len() >= LARGEST_FRAME_BYTES { self.flush(to) } else { Ok(()) }
     }
 
     /// Sends what is left, and gives how many records were sent in all.

@@ -1,7 +1,10 @@
 //! Ids, weights and strings in few bytes, for all stages.
 
+pub mod ascending;
+mod bit_fields;
 pub mod bytes;
 pub mod numbering;
 pub mod packed;
 pub mod strings;
 pub mod weights;
+pub mod widths;

@@ -62,17 +62,19 @@ struct Entry {
 const TINY: usize = 20;
 /// More buckets than this at once would outrun the cache and the address translation.
 const MOST_BUCKET_BITS: u32 = 10;
+const MOST_WORDS_AN_ID: u64 = 10;
+const CACHED_WORDS: u64 = 1 << 15;
 const SEEN_BITS: u32 = 16;
 
 impl Numbering {
     /// There must be fewer than 2^32 ids.
     pub fn number(&mut self, ids: &[u64]) {
-        assert!(ids.len() <= u32::MAX as usize);
-        self.distinct.clear();
-        if ids.is_empty() {
-            return self.numbers.clear();
-        }
-        number_all(self, ids);
+        number_all(self, ids, true);
+    }
+
+    /// As [`Self::number`], and quicker if too few of the ids are repeats for weeding to pay.
+    pub fn number_mostly_distinct(&mut self, ids: &[u64]) {
+        number_all(self, ids, false);
     }
 
     /// Numbers some entries, at least one, whose ids are within `bounds` and above all numbered so far.
@@ -117,6 +119,15 @@ impl Numbering {
         for word in &mut *words {
             word.first = count;
             count += word.bits.count_ones();
+        }
+        if (count as usize - self.distinct.len()) < words.len() {
+            // Most words are empty, so the ids are not listed from the bitmap.
+            self.distinct.resize(count as usize, 0);
+            for Entry { id, place } in entries {
+                let number = words[((id - least) / 64) as usize].number((id - least) % 64);
+                (numbers[place as usize], self.distinct[number as usize]) = (number, id);
+            }
+            return;
         }
         // Ids are listed four at a time, as a loop of exact length would mispredict for every word.
         // The surplus is overwritten by the next word's, or cut off.
@@ -216,19 +227,25 @@ fn bounds(ids: impl Iterator<Item = u64>) -> (u64, u64) {
     (least, most)
 }
 
-/// Whether a bitmap would have fewer words than there are ids.
+/// Whether a bitmap would have fewer words than there are ids, or a few times as many and still be in cache.
 fn is_dense(count: usize, (least, most): (u64, u64)) -> bool {
-    (most - least) / 64 < count as u64
+    let words = (most - least) / 64;
+    words < count as u64 || words < (MOST_WORDS_AN_ID * count as u64).min(CACHED_WORDS)
 }
 
 #[multiversion(targets(
     "x86_64+avx512f+avx512vl+bmi1+bmi2+popcnt+lzcnt",
     "x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"
 ))]
-fn number_all(numbering: &mut Numbering, ids: &[u64]) {
+fn number_all(numbering: &mut Numbering, ids: &[u64], may_weed: bool) {
+    assert!(ids.len() <= u32::MAX as usize);
+    numbering.distinct.clear();
+    if ids.is_empty() {
+        return numbering.numbers.clear();
+    }
     let bounds = bounds(ids.iter().copied());
     let mut weeder = std::mem::take(&mut numbering.weeder);
-    let is_weeded = !is_dense(ids.len(), bounds) && ids.len() > 1 << SEEN_BITS;
+    let is_weeded = may_weed && !is_dense(ids.len(), bounds) && ids.len() > 1 << SEEN_BITS;
     if is_weeded {
         weeder.weed(ids);
     }

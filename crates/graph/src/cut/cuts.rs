@@ -7,6 +7,7 @@
 use lockstep_protocol::PartitionId;
 
 use super::mix;
+use super::ranges::Ranges;
 use crate::Hubs;
 use crate::bytes::{put_array, take_array};
 
@@ -15,8 +16,7 @@ const MOST_COUNT: u64 = 1 << 56;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Cuts {
-    /// The least id of each range but the first. Equal neighbours leave a range empty.
-    starts: Vec<u64>,
+    pub(crate) bounds: Ranges,
     /// The partition that each range is, and the other way round.
     in_id_order: Vec<PartitionId>,
     ranges: Vec<usize>,
@@ -25,11 +25,6 @@ pub struct Cuts {
     /// Of each partition, as the sample suggests.
     edges: Vec<u64>,
     vertices: Vec<u64>,
-    /// The span of `starts` is divided into cells of `1 << cell_shift` ids, and this counts the
-    /// starts below each cell. Most cells hold none, so most ids need no search.
-    starts_below: Vec<u32>,
-    cell_shift: u32,
-    origin: u64,
 }
 
 impl Cuts {
@@ -41,35 +36,18 @@ impl Cuts {
         vertices: Vec<u64>,
         is_woven: bool,
     ) -> Cuts {
-        let origin = starts.first().copied().unwrap_or(0);
-        let span = starts.last().map_or(0, |last| last - origin);
-        let cell_shift = (span / (32 * starts.len() as u64 + 2)).checked_ilog2().map_or(0, |bits| bits + 1);
-        let starts_below = (0..(span >> cell_shift) + 2)
-            .map(|cell| starts.partition_point(|start| (start - origin) >> cell_shift < cell) as u32)
-            .collect();
         let ranges = mix::order(&edges, &vertices, is_woven);
         let mut in_id_order = vec![PartitionId(0); ranges.len()];
         (0..).zip(&ranges).for_each(|(partition, &range)| in_id_order[range] = PartitionId(partition));
         let [edges, vertices] =
             [edges, vertices].map(|counts| ranges.iter().map(|&range| counts[range]).collect());
-        Cuts {
-            starts,
-            in_id_order,
-            ranges,
-            is_woven,
-            hubs,
-            edges,
-            vertices,
-            starts_below,
-            cell_shift,
-            origin,
-        }
+        Cuts { bounds: Ranges::new(starts), in_id_order, ranges, is_woven, hubs, edges, vertices }
     }
 
     /// The same ranges, numbered for a job in which a front moves through the graph.
     pub fn woven(self) -> Cuts {
         let (edges, vertices) = (self.by_range(&self.edges), self.by_range(&self.vertices));
-        Cuts::new(self.starts, self.hubs, edges, vertices, true)
+        Cuts::new(self.bounds.starts, self.hubs, edges, vertices, true)
     }
 
     fn by_range(&self, by_partition: &[u64]) -> Vec<u64> {
@@ -77,7 +55,7 @@ impl Cuts {
     }
 
     pub fn partitions(&self) -> usize {
-        self.starts.len() + 1
+        self.bounds.starts.len() + 1
     }
 
     /// About how many edges each partition has. Duplicates of one edge cannot be cut apart.
@@ -96,12 +74,12 @@ impl Cuts {
 
     /// The least id that `partition` could hold.
     pub fn start_of(&self, partition: PartitionId) -> u64 {
-        self.ranges[partition.index()].checked_sub(1).map_or(0, |index| self.starts[index])
+        self.ranges[partition.index()].checked_sub(1).map_or(0, |index| self.bounds.starts[index])
     }
 
     /// The least id above all that `partition` could hold, if there is one.
     pub fn end_of(&self, partition: PartitionId) -> Option<u64> {
-        self.starts.get(self.ranges[partition.index()]).copied()
+        self.bounds.starts.get(self.ranges[partition.index()]).copied()
     }
 
     #[inline]
@@ -112,13 +90,7 @@ impl Cuts {
     /// How many ranges lie below that of `id`.
     #[inline]
     pub fn range_of(&self, id: u64) -> usize {
-        let cell =
-            ((id.saturating_sub(self.origin) >> self.cell_shift) as usize).min(self.starts_below.len() - 2);
-        let (mut range, through) = (self.starts_below[cell] as usize, self.starts_below[cell + 1] as usize);
-        if range != through {
-            range += self.starts[range..through].partition_point(|&start| start <= id);
-        }
-        range
+        self.bounds.of(id)
     }
 
     pub fn hubs(&self) -> &Hubs {
@@ -133,9 +105,12 @@ impl Cuts {
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = vec![u8::from(self.is_woven)];
-        for array in
-            [&self.starts[..], self.hubs.ids(), &self.by_range(&self.edges), &self.by_range(&self.vertices)]
-        {
+        for array in [
+            &self.bounds.starts[..],
+            self.hubs.ids(),
+            &self.by_range(&self.edges),
+            &self.by_range(&self.vertices),
+        ] {
             put_array(&mut out, array);
         }
         out

@@ -4,4 +4,5 @@ pub mod choose;
 pub mod cuts;
 pub mod hubs;
 pub mod mix;
+pub mod ranges;
 pub mod sample;

@@ -67,44 +67,59 @@ pub enum RowShape<'a> {
     },
 }
 
+/// Working memory for laying blocks out.
+#[derive(Default)]
+pub(crate) struct Memory {
+    /// By target.
+    cursors: Vec<u32>,
+    /// The numbers of the targets that the block has edges to.
+    reached: Vec<u32>,
+    row_targets: Vec<u64>,
+}
+
 impl Block {
     /// Lays out the edges of consecutive senders, given grouped by sender: `degrees` of each, with
-    /// `numbers` that index the ascending `targets`. `cursors` is working memory.
+    /// `numbers` that index the ascending `targets`.
     pub(crate) fn new(
         degrees: &[u32],
         numbers: &[u32],
         weights: &[f64],
         targets: &[u64],
-        cursors: &mut Vec<u32>,
+        Memory { cursors, reached, row_targets }: &mut Memory,
     ) -> Block {
         assert!(degrees.len() <= BLOCK_SENDERS);
         cursors.clear();
         cursors.resize(targets.len(), 0);
         numbers.iter().for_each(|&number| cursors[number as usize] += 1);
 
-        let class_of = |length: u32| (length as usize - 1).min(LONG);
+        // Most of a partition's targets have no edge from any one block, and no pattern says which. They are listed
+        // without a branch, by overwriting those that have none.
+        reached.resize(targets.len() + 1, 0);
+        let mut rows = 0;
+        for (number, &length) in (0..).zip(&*cursors) {
+            reached[rows] = number;
+            rows += usize::from(length > 0);
+        }
+        let (reached, class_of) = (&reached[..rows], |length: u32| (length as usize - 1).min(LONG));
         let mut class_rows = [0; LONG + 2];
-        cursors
-            .iter()
-            .filter(|&&length| length > 0)
-            .for_each(|&length| class_rows[class_of(length) + 1] += 1);
+        reached.iter().for_each(|&number| class_rows[class_of(cursors[number as usize]) + 1] += 1);
         (0..=LONG).for_each(|class| class_rows[class + 1] += class_rows[class]);
         let class_edges = class_edges(&class_rows).expect("a partition has fewer than 2^32 edges");
 
         // Each target's length becomes the place of its row's next edge.
         let (mut next_row, mut next_edge) = (class_rows, class_edges);
-        let mut row_targets = vec![0; class_rows[LONG + 1] as usize];
-        let mut long_edges = vec![class_edges[LONG]];
-        for (cursor, &target) in cursors.iter_mut().zip(targets).filter(|(length, _)| **length > 0) {
+        row_targets.resize(rows, 0);
+        let mut long_edges = vec![0; (class_rows[LONG + 1] - class_rows[LONG]) as usize + 1];
+        for &number in reached {
+            let cursor = &mut cursors[number as usize];
             let (length, class) = (*cursor, class_of(*cursor));
-            row_targets[next_row[class] as usize] = target;
+            long_edges[(next_row[LONG] - class_rows[LONG]) as usize] = next_edge[LONG];
+            row_targets[next_row[class] as usize] = targets[number as usize];
             *cursor = next_edge[class];
             next_row[class] += 1;
             next_edge[class] += length;
-            if class == LONG {
-                long_edges.push(next_edge[LONG]);
-            }
         }
+        *long_edges.last_mut().expect("it ends the last row") = next_edge[LONG];
 
         let (mut senders, mut row_weights) = (vec![0; numbers.len()], vec![0.0; weights.len()]);
         let mut edge = 0;
@@ -123,7 +138,7 @@ impl Block {
             class_rows,
             class_edges,
             long_edges,
-            targets: Packed::new(&row_targets),
+            targets: Packed::new(row_targets),
             senders,
             weights: row_weights,
             index: Index::default(),

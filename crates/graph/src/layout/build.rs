@@ -3,7 +3,9 @@
 //! Invariant: the result depends only on which edges there are, not on their order. Sums along its
 //! rows therefore have the same bits however the shuffle's frames were interleaved.
 
+use super::block;
 use super::partition::bounds_of;
+use crate::route::coding;
 use crate::{BLOCK_SENDERS, Block, Chunk, Cuts, Numbering, Packed, Partition};
 
 #[derive(Debug, PartialEq)]
@@ -25,6 +27,7 @@ pub struct Builder {
     sender_numbers: Vec<u32>,
     run_lengths: Vec<u32>,
     cursors: Vec<u32>,
+    for_blocks: block::Memory,
 }
 
 impl Builder {
@@ -35,7 +38,7 @@ impl Builder {
         cuts: &Cuts,
         [own, from_hubs]: [Vec<Vec<u8>>; 2],
     ) -> Result<Partition, BuildError> {
-        self.read(own)?;
+        self.read(own, false)?;
         self.numbering.number(&self.edges.vertices);
         let listed = Packed::new(&self.numbering.distinct);
         self.numbering.number(&self.edges.sources);
@@ -44,7 +47,7 @@ impl Builder {
         let blocks = self.blocks(&degrees);
 
         let mut hub_degrees = vec![0; if from_hubs.is_empty() { 0 } else { cuts.hubs().ids().len() }];
-        self.read(from_hubs)?;
+        self.read(from_hubs, true)?;
         self.sender_numbers.clear();
         self.sender_numbers.extend(self.edges.sources.iter().map(|&hub| hub as u32));
         for (&hub, &length) in self.sender_numbers.iter().zip(&self.run_lengths) {
@@ -65,13 +68,16 @@ impl Builder {
     }
 
     /// Leaves one source for each run.
-    fn read(&mut self, pages: Vec<Vec<u8>>) -> Result<(), BuildError> {
+    fn read(&mut self, pages: Vec<Vec<u8>>, from_hubs: bool) -> Result<(), BuildError> {
         self.edges.clear();
         for page in pages {
             let mut input = &page[..];
             while !input.is_empty() {
-                self.edges.take_more(&mut input).ok_or(BuildError::Malformed)?;
+                coding::decode(&mut input, from_hubs, &mut self.edges).ok_or(BuildError::Malformed)?;
             }
+        }
+        if ![0, self.edges.targets.len()].contains(&self.edges.weights.len()) {
+            return Err(BuildError::Malformed);
         }
         if self.edges.len() >= u32::MAX as usize {
             return Err(BuildError::TooManyEdges);
@@ -88,7 +94,7 @@ impl Builder {
         let block = |(first, degrees): (usize, &[u32])| {
             let edges = bounds[first] as usize..bounds[first + degrees.len()] as usize;
             let weights = self.weights.get(edges.clone()).unwrap_or_default();
-            Block::new(degrees, &self.numbers[edges], weights, &self.numbering.distinct, &mut self.cursors)
+            Block::new(degrees, &self.numbers[edges], weights, &self.numbering.distinct, &mut self.for_blocks)
         };
         (0..).step_by(BLOCK_SENDERS).zip(degrees.chunks(BLOCK_SENDERS)).map(block).collect()
     }

@@ -1,4 +1,5 @@
 //! The second stage: each edge goes in a chunk to the partition that the cuts give it.
 
 pub mod chunk;
+pub mod coding;
 pub mod router;

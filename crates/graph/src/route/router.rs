@@ -1,16 +1,32 @@
-//! Sorts edges into chunks for their partitions.
+//! Sorts edges by partition, and codes them for their way there.
+//!
+//! Rows in no order go to all partitions at once, and there may be tens of thousands of those. The more edges a
+//! router gathers for each, the closer together their sources lie, and the fewer bits they take. It sorts in two
+//! levels so as to stay in cache: an edge first joins the *group* of some neighbouring ranges of ids, and a full group
+//! is then sorted by range and by holder.
 
 use std::hint::select_unpredictable;
+use std::ops::RangeInclusive;
 
 use lockstep_protocol::PartitionId;
 
+use super::coding::{Encoder, distance};
+use crate::compact::ascending::Scale;
+use crate::cut::ranges::Ranges;
 use crate::{Chunk, Cuts, Hubs};
 
-/// Edges that wait in all of a router's bins together, if partitions are few enough.
-const WAITING_EDGES: usize = 1 << 16;
+/// The cache and the address translation keep up with writing to this many places in turn.
+const MOST_GROUPS: usize = 256;
+/// Of all groups together. Each doubling saves one bit an edge.
+const LEAST_WAITING_EDGES: usize = 1 << 16;
+const MOST_WAITING_EDGES: usize = 1 << 23;
+/// With the least, the head of a coded chunk takes a byte for each edge, and with the most it no longer matters.
+const LEAST_EDGES_A_PARTITION: usize = 24;
+const MOST_EDGES_A_PARTITION: usize = 512;
+/// For each edge that waits, with a weight and with its share of the working memory.
+const EDGE_BYTES: usize = 26;
 
-/// Where a chunk belongs: with a partition's own edges and vertices, or with its edges from hubs.
-/// The sources of the latter are the hubs' numbers.
+/// Where an edge belongs: with a partition's own edges and vertices, or with its edges from hubs.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Bin(pub u64);
 
@@ -29,70 +45,94 @@ impl Bin {
     }
 }
 
+/// What a router calls with each bin's coded edges or vertices, and their number.
+pub trait Emit<E>: FnMut(Bin, &[u8], usize) -> Result<(), E> {}
+
+impl<E, F: FnMut(Bin, &[u8], usize) -> Result<(), E>> Emit<E> for F {}
+
 pub struct Router<'a> {
     cuts: &'a Cuts,
     wanted: &'a [bool],
-    /// `bin_edges` places for each bin. One array, so that an edge is one write.
-    bins: Vec<[u64; 2]>,
-    /// Laid out like `bins`, once any edge has a weight.
+    /// A group has so many ranges, and room for so many edges. Its number is twice that of its coarse range, plus its side.
+    group_ranges: usize,
+    group_edges: usize,
+    coarse_ranges: Ranges,
+    /// The holder and other end of each edge, group after group. The pages of a group that is not used take no memory.
+    waiting: Vec<[u64; 2]>,
+    /// Laid out like `waiting`, once any edge has a weight.
     weights: Vec<f64>,
     filled: Vec<u32>,
-    bin_edges: usize,
+    is_group_wanted: Vec<bool>,
     hub_numbers: Vec<u32>,
-    outgoing: Chunk,
+    sorter: Sorter,
+    encoder: Encoder,
+}
+
+/// A group's edges in their new order, and working memory.
+#[derive(Default)]
+struct Sorter {
+    /// By range.
+    spans: Vec<Span>,
+    holders: Vec<u64>,
+    other_ends: Vec<u64>,
+    weights: Vec<f64>,
+    /// For each edge, first its range and then its bucket.
+    buckets: Vec<u32>,
+    cursors: Vec<u32>,
+}
+
+/// Of the holders of one bin's edges.
+#[derive(Clone, Copy)]
+struct Span {
+    edges: usize,
+    least: u64,
+    most: u64,
 }
 
 impl<'a> Router<'a> {
-    /// Edges of partitions that are not `wanted` are dropped.
-    pub fn new(cuts: &'a Cuts, wanted: &'a [bool]) -> Router<'a> {
-        let (count, bin_edges) = (2 * cuts.partitions(), Router::bin_edges(cuts.partitions()));
-        let (bins, filled) = (vec![[0; 2]; count * bin_edges], vec![0; count]);
-        let (weights, hub_numbers, outgoing) = Default::default();
-        Router { cuts, wanted, bins, weights, filled, bin_edges, hub_numbers, outgoing }
-    }
-
-    /// Odd, so that the bins' next places do not all compete for the same sets of the cache.
-    fn bin_edges(partitions: usize) -> usize {
-        (WAITING_EDGES / (2 * partitions)).clamp(16, 4096) | 1
-    }
-
-    /// At most.
-    pub fn heap_bytes(partitions: usize) -> usize {
-        2 * partitions * Router::bin_edges(partitions) * size_of::<([u64; 2], f64)>()
-    }
-
-    /// Calls `emit` with each chunk that is ready.
-    pub fn route<E>(
-        &mut self,
-        input: &Chunk,
-        mut emit: impl FnMut(Bin, &Chunk) -> Result<(), E>,
-    ) -> Result<(), E> {
-        if let Some(partition) = self.only_partition(input) {
-            return if self.wanted[partition.index()] {
-                emit(Bin::new(partition, false), input)
-            } else {
-                Ok(())
-            };
+    /// Edges of partitions that are not `wanted` are dropped. It takes no more than `heap_bytes`, which should be
+    /// within [`Self::heap_bytes`].
+    pub fn new(cuts: &'a Cuts, wanted: &'a [bool], heap_bytes: usize) -> Router<'a> {
+        let (sides, useful) = (1 + usize::from(!cuts.hubs().ids().is_empty()), Router::heap_bytes(cuts));
+        let group_ranges = cuts.partitions().div_ceil(MOST_GROUPS);
+        let is_wanted = |group: &[PartitionId]| [group.iter().any(|partition| wanted[partition.index()]); 2];
+        let is_group_wanted = Vec::from_iter(cuts.in_id_order().chunks(group_ranges).flat_map(is_wanted));
+        let (groups, edges) =
+            (is_group_wanted.len(), heap_bytes.clamp(*useful.start(), *useful.end()) / EDGE_BYTES);
+        // Odd, so that the groups' next places do not all compete for the same sets of the cache.
+        let group_edges = (edges / (groups / 2 * sides)) | 1;
+        Router {
+            cuts,
+            wanted,
+            group_ranges,
+            group_edges,
+            coarse_ranges: cuts.bounds.coarser(group_ranges),
+            waiting: vec![[0; 2]; groups * group_edges],
+            weights: Vec::new(),
+            filled: vec![0; groups],
+            is_group_wanted,
+            hub_numbers: Vec::new(),
+            sorter: Sorter::default(),
+            encoder: Encoder::default(),
         }
-        if !input.weights.is_empty() {
-            self.weights.resize(self.bins.len(), 0.0);
-        }
-        self.cuts.hubs().number(&input.sources, &mut self.hub_numbers);
-        for (index, (&source, &target)) in input.sources.iter().zip(&input.targets).enumerate() {
-            let hub = self.hub_numbers[index];
-            let (holder, source) =
-                select_unpredictable(hub == Hubs::NONE, (source, source), (target, hub.into()));
-            let bin = Bin::new(self.cuts.partition_of(holder), hub != Hubs::NONE);
-            let filled = &mut self.filled[bin.0 as usize];
-            let place = bin.0 as usize * self.bin_edges + *filled as usize;
-            self.bins[place] = [source, target];
-            if let Some(&weight) = input.weights.get(index) {
-                self.weights[place] = weight;
+    }
+
+    /// From the least that a router takes to the most that is of use to it.
+    pub fn heap_bytes(cuts: &Cuts) -> RangeInclusive<usize> {
+        let bytes = |each: usize| {
+            (cuts.partitions() * each).clamp(LEAST_WAITING_EDGES, MOST_WAITING_EDGES) * EDGE_BYTES
+        };
+        bytes(LEAST_EDGES_A_PARTITION)..=bytes(MOST_EDGES_A_PARTITION)
+    }
+
+    /// Calls `emit` with whatever is ready.
+    pub fn route<E>(&mut self, input: &Chunk, mut emit: impl Emit<E>) -> Result<(), E> {
+        match self.only_partition(input) {
+            Some(partition) if self.wanted[partition.index()] => {
+                emit(Bin::new(partition, false), self.encode_sorted(input), input.sources.len())?
             }
-            *filled += u32::from(self.wanted[bin.partition().index()]);
-            if *filled as usize == self.bin_edges {
-                emit(bin, self.empty(bin))?;
-            }
+            Some(_) => {}
+            None => self.deal(input, &mut emit)?,
         }
 
         let mut vertices = input.vertices.clone();
@@ -101,39 +141,144 @@ impl<'a> Router<'a> {
         for ids in vertices.chunk_by(|&a, &b| self.cuts.partition_of(a) == self.cuts.partition_of(b)) {
             let partition = self.cuts.partition_of(ids[0]);
             if self.wanted[partition.index()] {
-                emit(Bin::new(partition, false), &Chunk { vertices: ids.to_vec(), ..Chunk::default() })?;
+                emit(Bin::new(partition, false), self.encoder.vertices(ids), ids.len())?;
             }
         }
         Ok(())
     }
 
-    /// Calls `emit` with the edges that still wait.
-    pub fn finish<E>(mut self, mut emit: impl FnMut(Bin, &Chunk) -> Result<(), E>) -> Result<(), E> {
-        for bin in (0..self.filled.len() as u64).map(Bin) {
-            if self.filled[bin.0 as usize] > 0 {
-                emit(bin, self.empty(bin))?;
-            }
-        }
-        Ok(())
+    /// Calls `emit` with the edges that still wait, from the group of the `first` partition on.
+    pub fn finish<E>(mut self, first: PartitionId, mut emit: impl Emit<E>) -> Result<(), E> {
+        let first = 2 * self.coarse_ranges.of(self.cuts.start_of(first));
+        (first..self.filled.len()).chain(0..first).try_for_each(|group| self.empty(group, &mut emit))
     }
 
     /// Input that is sorted by source, as crawls are, mostly comes in chunks for a single partition.
     fn only_partition(&self, input: &Chunk) -> Option<PartitionId> {
         let partition = self.cuts.partition_of(*input.sources.first()?);
-        let start = self.cuts.start_of(partition);
-        let span = self.cuts.end_of(partition).unwrap_or(u64::MAX) - start;
-        let all_within = || input.sources.iter().all(|source| source.wrapping_sub(start) < span);
-        (input.vertices.is_empty() && all_within() && self.cuts.hubs_in(partition).is_empty())
-            .then_some(partition)
+        let is_only = partition == self.cuts.partition_of(*input.sources.last()?)
+            && self.cuts.hubs_in(partition).is_empty()
+            && input.sources.is_sorted();
+        is_only.then_some(partition)
     }
 
-    fn empty(&mut self, bin: Bin) -> &Chunk {
-        let first = bin.0 as usize * self.bin_edges;
-        let places = first..first + std::mem::take(&mut self.filled[bin.0 as usize]) as usize;
-        self.outgoing.clear();
-        self.outgoing.sources.extend(self.bins[places.clone()].iter().map(|&[source, _]| source));
-        self.outgoing.targets.extend(self.bins[places.clone()].iter().map(|&[_, target]| target));
-        self.outgoing.weights.extend_from_slice(self.weights.get(places).unwrap_or_default());
-        &self.outgoing
+    /// For a chunk with at least one edge, whose sources ascend and are no hubs.
+    fn encode_sorted(&mut self, Chunk { sources, targets, weights, .. }: &Chunk) -> &[u8] {
+        let distances = &mut self.sorter.other_ends;
+        distances.clear();
+        distances.extend(sources.iter().zip(targets).map(|(&source, &target)| distance(source, target)));
+        let scale = Scale::new(sources.len(), sources[0], sources[sources.len() - 1]);
+        self.encoder.edges(0, scale, sources, distances, weights)
+    }
+
+    fn deal<E>(&mut self, input: &Chunk, emit: &mut impl Emit<E>) -> Result<(), E> {
+        if !input.weights.is_empty() && self.weights.is_empty() {
+            self.weights = vec![0.0; self.waiting.len()];
+        }
+        self.cuts.hubs().number(&input.sources, &mut self.hub_numbers);
+        for (index, (&source, &target)) in input.sources.iter().zip(&input.targets).enumerate() {
+            let hub = self.hub_numbers[index];
+            let (holder, other_end) = select_unpredictable(
+                hub == Hubs::NONE,
+                (source, distance(source, target)),
+                (target, hub.into()),
+            );
+            let group = 2 * self.coarse_ranges.of(holder) + usize::from(hub != Hubs::NONE);
+            let filled = &mut self.filled[group];
+            let place = group * self.group_edges + *filled as usize;
+            self.waiting[place] = [holder, other_end];
+            if let Some(&weight) = input.weights.get(index) {
+                self.weights[place] = weight;
+            }
+            *filled += u32::from(self.is_group_wanted[group]);
+            if *filled as usize == self.group_edges {
+                self.empty(group, emit)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn empty<E>(&mut self, group: usize, emit: &mut impl Emit<E>) -> Result<(), E> {
+        let (first, first_range, side) = (group * self.group_edges, group / 2 * self.group_ranges, group % 2);
+        let places = first..first + std::mem::take(&mut self.filled[group]) as usize;
+        let (edges, weights) = (&self.waiting[places.clone()], self.weights.get(places).unwrap_or_default());
+        self.sorter.find_spans(edges, &self.cuts.bounds, first_range, self.group_ranges);
+        self.sorter.sort(edges, weights);
+        let (Sorter { spans, holders, other_ends, weights, .. }, mut end) = (&self.sorter, 0);
+        for (&partition, span) in self.cuts.in_id_order()[first_range..].iter().zip(spans) {
+            let places = end..end + span.edges;
+            end = places.end;
+            if span.edges > 0 && self.wanted[partition.index()] {
+                let (holders, other_ends) = (&holders[places.clone()], &other_ends[places.clone()]);
+                let weights = weights.get(places).unwrap_or_default();
+                let coded = self.encoder.edges(side, span.scale(), holders, other_ends, weights);
+                emit(Bin::new(partition, side == 1), coded, span.edges)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Span {
+    const EMPTY: Span = Span { edges: 0, least: u64::MAX, most: 0 };
+
+    fn scale(&self) -> Scale {
+        if self.edges == 0 { Scale::default() } else { Scale::new(self.edges, self.least, self.most) }
+    }
+
+    #[inline(always)]
+    fn with(self, holder: u64) -> Span {
+        Span { edges: self.edges + 1, least: self.least.min(holder), most: self.most.max(holder) }
+    }
+}
+
+impl Sorter {
+    /// The holders of the `edges` lie in `count` of the `ranges`, from the `first` on.
+    fn find_spans(&mut self, edges: &[[u64; 2]], ranges: &Ranges, first: usize, count: usize) {
+        self.spans.clear();
+        self.spans.resize(count, Span::EMPTY);
+        self.buckets.clear();
+        self.buckets.resize(edges.len(), 0);
+        if let [span] = &mut self.spans[..] {
+            *span = edges.iter().fold(Span::EMPTY, |span, &[holder, _]| span.with(holder));
+            return;
+        }
+        for (&[holder, _], range) in edges.iter().zip(&mut self.buckets) {
+            *range = (ranges.of(holder) - first) as u32;
+            self.spans[*range as usize] = self.spans[*range as usize].with(holder);
+        }
+    }
+
+    /// One counting sort, by range and then by the high part of the holder, which is all the order that the coding needs.
+    fn sort(&mut self, edges: &[[u64; 2]], weights: &[f64]) {
+        let mut bucket_count = 0;
+        let first_buckets = Vec::from_iter(self.spans.iter().map(|span| {
+            let (first, scale) = (bucket_count, span.scale());
+            bucket_count += scale.high(span.most) + 1;
+            (first, scale)
+        }));
+        self.cursors.clear();
+        self.cursors.resize(bucket_count, 0);
+        let (cursors, mut start) = (&mut self.cursors[..], 0);
+        for (&[holder, _], bucket) in edges.iter().zip(&mut self.buckets) {
+            let (first, scale) = first_buckets[*bucket as usize];
+            *bucket = (first + scale.high(holder)) as u32;
+            cursors[*bucket as usize] += 1;
+        }
+        for cursor in &mut *cursors {
+            start += std::mem::replace(cursor, start);
+        }
+        self.holders.resize(edges.len(), 0);
+        self.other_ends.resize(edges.len(), 0);
+        self.weights.resize(weights.len(), 0.0);
+        let (holders, other_ends) = (&mut self.holders[..], &mut self.other_ends[..]);
+        for (index, (&[holder, other_end], &bucket)) in edges.iter().zip(&self.buckets).enumerate() {
+            let place = cursors[bucket as usize] as usize;
+            cursors[bucket as usize] += 1;
+            (holders[place], other_ends[place]) = (holder, other_end);
+            if let Some(&weight) = weights.get(index) {
+                self.weights[place] = weight;
+            }
+        }
     }
 }
