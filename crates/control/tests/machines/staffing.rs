@@ -34,6 +34,20 @@ fn a_machine_gets_consecutive_ranks_and_a_row() {
 }
 
 #[test]
+fn machines_are_ranked_by_their_workers_names_whatever_their_memory() {
+    let mut world = World::with_workers(0);
+    for (machine, more_bytes) in [("a", 0), ("b", 8192), ("c", 4096)] {
+        world.add_worker_with(|config| {
+            config.machine = machine.into();
+            config.memory_bytes += more_bytes;
+        });
+    }
+    world.submit("job", spec("out", 3));
+    world.run(SECOND);
+    assert_eq!(machines_by_rank(&mut world), "abc");
+}
+
+#[test]
 fn a_job_takes_one_machine_if_that_is_enough_and_otherwise_as_many_workers_from_each() {
     assert_eq!(machines_by_rank(&mut running_on("aabbbcc", 3)), "bbb");
     assert_eq!(machines_by_rank(&mut running_on("aaabbbccc", 6)), "aabbcc");

@@ -129,7 +129,8 @@ fn replace<'a>(
 }
 
 /// Takes up to `wanted` of the spares, which come largest first, and puts those of a machine next to each other so
-/// that the machine owns one range of ids.
+/// that the machine owns one range of ids. The machines follow the order of their workers' names and not of their memory,
+/// which differs a little even among machines of one type. The nth machine then reads the nth share of the input.
 ///
 /// Among spares of one size, a machine that has enough of them is preferred, since the job then needs no network.
 /// Otherwise all machines give about as many. Each link then carries the least, and each machine keeps spares.
@@ -147,7 +148,12 @@ fn take_newcomers<'a>(spares: &mut VecDeque<&'a WorkerInfo>, wanted: usize) -> V
         (Reverse(spare.memory_bytes), Some(machine) != large_enough, nth)
     });
     spares.extend(candidates.drain(wanted.min(candidates.len())..).map(|(spare, ..)| spare));
-    candidates.sort_by_key(|&(_, machine, _)| machine);
+    let mut first_names: BTreeMap<usize, &str> = BTreeMap::new();
+    for &(spare, machine, _) in &candidates {
+        let first_name = first_names.entry(machine).or_insert(&spare.name);
+        *first_name = spare.name.as_str().min(first_name);
+    }
+    candidates.sort_by_key(|(_, machine, _)| first_names[machine]);
     candidates.into_iter().map(|(spare, ..)| spare).collect()
 }
 
