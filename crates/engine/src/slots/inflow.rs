@@ -41,7 +41,7 @@ impl Inflows {
     /// `places` has one for each id of the `lists`, which are in the order of ranks.
     pub fn new(lists: &SlotLists, mut places: &[u32]) -> Inflows {
         let mut next = |count| places.split_off(..count).expect("a place for each id").to_vec();
-        let inflow = |(from, ids): &(Rank, Packed)| Inflow {
+        let inflow = |(from, ids): &(Rank, Ascending)| Inflow {
             from: *from,
             places: next(ids.len()),
             history: Mutex::default(),

@@ -27,7 +27,7 @@ const BUCKET_READERS_A_THREAD: u64 = 4;
 const LINK_SHARE_OF_SPARE: u64 = 16;
 const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
-const BUILDER_BYTES: u64 = 68;
+const BUILDER_BYTES: u64 = 76;
 
 /// For each vertex of a job that settles: up to two entries in the queue.
 const QUEUE_BYTES: u64 = 24;

@@ -93,6 +93,10 @@ impl<Bytes: AsRef<[u8]>> Ascending<Bytes> {
         self.len == 0
     }
 
+    pub fn least(&self) -> Option<u64> {
+        (self.len > 0).then_some(self.scale.least)
+    }
+
     pub fn append_to(&self, ids: &mut Vec<u64>) {
         let start = ids.len();
         ids.resize(start + self.len, 0);

@@ -54,6 +54,7 @@ impl Hubs {
     pub fn number(&self, ids: &[u64], numbers: &mut Vec<u32>) {
         numbers.resize(ids.len(), 0);
         match &self.index {
+            _ if self.ids.is_empty() => numbers.fill(Hubs::NONE),
             Index::Bitmap { least, words } => by_bitmap(*least, words, ids, numbers),
             Index::Table(table) => by_table(table, &self.ids, ids, numbers),
         }

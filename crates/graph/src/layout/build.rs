@@ -3,29 +3,42 @@
 //! Invariant: the result depends only on which edges there are, not on their order. Sums along its
 //! rows therefore have the same bits however the shuffle's frames were interleaved.
 
+use std::ops::Range;
+
 use super::block;
 use super::partition::bounds_of;
+use super::places::Places;
 use crate::route::coding;
 use crate::{BLOCK_SENDERS, Block, Chunk, Cuts, Numbering, Packed, Partition};
+
+const LONGEST_WINDOW: u64 = 1 << 22;
+/// With the ids of a window, their places still fit in 32 bits.
+const MOST_EDGES: usize = u32::MAX as usize - LONGEST_WINDOW as usize;
 
 #[derive(Debug, PartialEq)]
 pub enum BuildError {
     Malformed,
-    /// A partition holds fewer than 2^32 edges.
+    /// A partition holds a little fewer than 2^32 edges.
     TooManyEdges,
 }
 
 /// Working memory, reused from one partition to the next.
 #[derive(Default)]
 pub struct Builder {
-    edges: Chunk,
-    numbering: Numbering,
-    /// Target numbers and weights, grouped by sender.
-    numbers: Vec<u32>,
-    weights: Vec<f64>,
+    /// One at a time, so that it stays in cache.
+    chunk: Chunk,
+    chunk_run_lengths: Vec<u32>,
     /// For each *run*: consecutive edges of one source. Most inputs list a vertex's edges together.
-    sender_numbers: Vec<u32>,
+    senders: Places,
     run_lengths: Vec<u32>,
+    /// For each edge, in the order in which they came.
+    targets: Places,
+    weights: Vec<f64>,
+    vertices: Vec<u64>,
+    numbering: Numbering,
+    /// The targets' places and the weights, grouped by sender.
+    grouped_targets: Vec<u32>,
+    grouped_weights: Vec<f64>,
     cursors: Vec<u32>,
     for_blocks: block::Memory,
 }
@@ -38,19 +51,16 @@ impl Builder {
         cuts: &Cuts,
         [own, from_hubs]: [Vec<Vec<u8>>; 2],
     ) -> Result<Partition, BuildError> {
-        self.read(own, false)?;
-        self.numbering.number(&self.edges.vertices);
+        self.read(cuts, own, false)?;
+        self.numbering.number(&self.vertices);
         let listed = Packed::new(&self.numbering.distinct);
-        self.numbering.number(&self.edges.sources);
-        std::mem::swap(&mut self.sender_numbers, &mut self.numbering.numbers);
+        self.senders.finish(&mut self.numbering);
         let (senders, degrees) = self.order_senders();
         let blocks = self.blocks(&degrees);
 
         let mut hub_degrees = vec![0; if from_hubs.is_empty() { 0 } else { cuts.hubs().ids().len() }];
-        self.read(from_hubs, true)?;
-        self.sender_numbers.clear();
-        self.sender_numbers.extend(self.edges.sources.iter().map(|&hub| hub as u32));
-        for (&hub, &length) in self.sender_numbers.iter().zip(&self.run_lengths) {
+        self.read(cuts, from_hubs, true)?;
+        for (&hub, &length) in self.senders.places.iter().zip(&self.run_lengths) {
             *hub_degrees.get_mut(hub as usize).ok_or(BuildError::Malformed)? += length;
         }
         let hub_blocks = self.blocks(&hub_degrees);
@@ -67,34 +77,51 @@ impl Builder {
         })
     }
 
-    /// Leaves one source for each run.
-    fn read(&mut self, pages: Vec<Vec<u8>>, from_hubs: bool) -> Result<(), BuildError> {
-        self.edges.clear();
+    /// The places of senders `from_hubs` are the hubs' numbers.
+    fn read(&mut self, cuts: &Cuts, pages: Vec<Vec<u8>>, from_hubs: bool) -> Result<(), BuildError> {
+        let window = window_of(cuts, &pages);
+        self.senders.begin(if from_hubs { 0..cuts.hubs().ids().len() as u64 } else { window.clone() });
+        self.targets.begin(window);
+        self.run_lengths.clear();
+        self.weights.clear();
+        self.vertices.clear();
         for page in pages {
             let mut input = &page[..];
             while !input.is_empty() {
-                coding::decode(&mut input, from_hubs, &mut self.edges).ok_or(BuildError::Malformed)?;
+                self.chunk.clear();
+                coding::decode(&mut input, from_hubs, &mut self.chunk).ok_or(BuildError::Malformed)?;
+                if self.targets.places.len() + self.vertices.len() + self.chunk.len() > MOST_EDGES {
+                    return Err(BuildError::TooManyEdges);
+                }
+                collapse_runs(&mut self.chunk.sources, &mut self.chunk_run_lengths);
+                self.senders.add(&self.chunk.sources);
+                self.run_lengths.extend_from_slice(&self.chunk_run_lengths);
+                self.targets.add(&self.chunk.targets);
+                self.weights.extend_from_slice(&self.chunk.weights);
+                self.vertices.extend_from_slice(&self.chunk.vertices);
             }
         }
-        if ![0, self.edges.targets.len()].contains(&self.edges.weights.len()) {
-            return Err(BuildError::Malformed);
-        }
-        if self.edges.len() >= u32::MAX as usize {
-            return Err(BuildError::TooManyEdges);
-        }
-        collapse_runs(&mut self.edges.sources, &mut self.run_lengths);
-        Ok(())
+        [0, self.targets.places.len()]
+            .contains(&self.weights.len())
+            .then_some(())
+            .ok_or(BuildError::Malformed)
     }
 
     /// Lays out the edges that were read, once their senders are numbered.
     fn blocks(&mut self, degrees: &[u32]) -> Vec<Block> {
-        self.numbering.number(&self.edges.targets);
+        self.targets.finish(&mut self.numbering);
         let bounds = bounds_of(degrees);
         self.group_by_sender(&bounds);
         let block = |(first, degrees): (usize, &[u32])| {
             let edges = bounds[first] as usize..bounds[first + degrees.len()] as usize;
-            let weights = self.weights.get(edges.clone()).unwrap_or_default();
-            Block::new(degrees, &self.numbers[edges], weights, &self.numbering.distinct, &mut self.for_blocks)
+            let weights = self.grouped_weights.get(edges.clone()).unwrap_or_default();
+            Block::new(
+                degrees,
+                &self.grouped_targets[edges],
+                weights,
+                &self.numbering.distinct,
+                &mut self.for_blocks,
+            )
         };
         (0..).step_by(BLOCK_SENDERS).zip(degrees.chunks(BLOCK_SENDERS)).map(block).collect()
     }
@@ -104,15 +131,16 @@ impl Builder {
     fn order_senders(&mut self) -> (Packed, Vec<u32>) {
         let ids = &self.numbering.distinct;
         let mut degrees = vec![0u32; ids.len()];
-        let runs = self.sender_numbers.iter().zip(&self.run_lengths);
+        let runs = self.senders.places.iter().zip(&self.run_lengths);
         runs.for_each(|(&sender, &length)| degrees[sender as usize] += length);
-        let mut order: Vec<u32> = (0..ids.len() as u32).collect();
+        let mut order: Vec<u32> =
+            (0..ids.len() as u32).filter(|&place| degrees[place as usize] > 0).collect();
         for block in order.chunks_mut(BLOCK_SENDERS) {
             block.sort_by_key(|&sender| degrees[sender as usize].leading_zeros() / 2);
         }
         self.cursors.resize(ids.len(), 0);
         (0..).zip(&order).for_each(|(place, &sender)| self.cursors[sender as usize] = place);
-        self.sender_numbers.iter_mut().for_each(|sender| *sender = self.cursors[*sender as usize]);
+        self.senders.places.iter_mut().for_each(|sender| *sender = self.cursors[*sender as usize]);
         let (ids, degrees): (Vec<u64>, _) =
             order.iter().map(|&sender| (ids[sender as usize], degrees[sender as usize])).unzip();
         (Packed::new(&ids), degrees)
@@ -122,39 +150,60 @@ impl Builder {
     fn group_by_sender(&mut self, bounds: &[u32]) {
         self.cursors.clear();
         self.cursors.extend_from_slice(bounds);
-        self.numbers.resize(self.edges.targets.len(), 0);
-        self.weights.resize(self.edges.weights.len(), 0.0);
-        let mut edge = 0;
-        for (&sender, &length) in self.sender_numbers.iter().zip(&self.run_lengths) {
-            let first = self.cursors[sender as usize];
-            self.cursors[sender as usize] += length;
-            for place in first as usize..(first + length) as usize {
-                self.numbers[place] = self.numbering.numbers[edge];
-                if let Some(&weight) = self.edges.weights.get(edge) {
-                    self.weights[place] = weight;
-                }
-                edge += 1;
+        self.grouped_targets.resize(self.targets.places.len(), 0);
+        self.grouped_weights.resize(self.weights.len(), 0.0);
+        let (cursors, targets, weights) =
+            (&mut self.cursors[..], &mut self.grouped_targets[..], &mut self.grouped_weights[..]);
+        let (ungrouped, mut edge) = (&self.targets.places[..], 0);
+        for (&sender, &length) in self.senders.places.iter().zip(&self.run_lengths) {
+            let first = cursors[sender as usize];
+            cursors[sender as usize] += length;
+            let (first, length) = (first as usize, length as usize);
+            match length {
+                1 => targets[first] = ungrouped[edge],
+                _ => targets[first..first + length].copy_from_slice(&ungrouped[edge..edge + length]),
             }
+            if !weights.is_empty() {
+                weights[first..first + length].copy_from_slice(&self.weights[edge..edge + length]);
+            }
+            edge += length;
         }
-        if self.weights.is_empty() {
+        if weights.is_empty() {
             return;
         }
         let mut pairs = Vec::new();
         for edges in bounds.windows(2).map(|bounds| bounds[0] as usize..bounds[1] as usize) {
-            pairs.extend(edges.clone().map(|edge| (self.numbers[edge], self.weights[edge].to_bits())));
+            pairs.extend(edges.clone().map(|edge| (targets[edge], weights[edge].to_bits())));
             pairs.sort_unstable();
-            for (edge, (number, bits)) in edges.zip(pairs.drain(..)) {
-                (self.numbers[edge], self.weights[edge]) = (number, f64::from_bits(bits));
+            for (edge, (target, bits)) in edges.zip(pairs.drain(..)) {
+                (targets[edge], weights[edge]) = (target, f64::from_bits(bits));
             }
         }
     }
 }
 
+/// The range of the partition that the `pages` are for, if it has few ids beside their edges. Otherwise it is empty.
+fn window_of(cuts: &Cuts, pages: &[Vec<u8>]) -> Range<u64> {
+    let range = || {
+        let partition = cuts.partition_of(coding::least_holder(pages.first()?)?);
+        let (range, edges) =
+            (cuts.start_of(partition)..cuts.end_of(partition)?, cuts.edges()[partition.index()]);
+        let bytes = pages.iter().map(|page| page.len() as u64).sum::<u64>();
+        (range.end - range.start <= edges.min(bytes).min(LONGEST_WINDOW)).then_some(range)
+    };
+    range().unwrap_or_default()
+}
+
 /// Keeps one of each run of equal `ids`, and gives the runs' `lengths`. No branch depends on an id.
+/// If the runs are short, each id stays as a run of its own, since loops over them would be mispredicted.
 fn collapse_runs(ids: &mut Vec<u64>, lengths: &mut Vec<u32>) {
-    lengths.resize(ids.len(), 0);
-    let Some(&(mut last)) = ids.first() else { return };
-    let (mut run, mut length) = (0, 0);
+    lengths.clear();
+    lengths.resize(ids.len(), 1);
+    let first_ids = &ids[..ids.len().min(256)];
+    if first_ids.windows(2).filter(|pair| pair[0] != pair[1]).count() * 3 >= first_ids.len() {
+        return;
+    }
+    let (mut last, mut run, mut length) = (ids[0], 0, 0);
     for index in 0..ids.len() {
         let id = ids[index];
         run += usize::from(id != last);

@@ -5,3 +5,4 @@ pub mod build;
 pub mod by_sender;
 pub mod names;
 pub mod partition;
+mod places;

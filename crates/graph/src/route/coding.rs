@@ -61,6 +61,11 @@ impl Encoder {
     }
 }
 
+/// Of the edges at the front of `input`, if there are any.
+pub(crate) fn least_holder(mut input: &[u8]) -> Option<u64> {
+    Ascending::borrow(&mut input)?.least()
+}
+
 /// Appends what is at the front of `input` to `chunk`. The sources of edges `from_hubs` are the hubs' numbers.
 pub(crate) fn decode(input: &mut &[u8], from_hubs: bool, chunk: &mut Chunk) -> Option<()> {
     let (holders, first) = (Ascending::borrow(input)?, chunk.sources.len());
