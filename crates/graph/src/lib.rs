@@ -27,6 +27,7 @@ pub use layout::names::{Names, Renumbering};
 pub use layout::partition::Partition;
 pub use route::chunk::Chunk;
 pub use route::router::{Bin, Emit, Router};
+pub use route::spooling::SpoolCoder;
 
 #[cfg(test)]
 mod tests;

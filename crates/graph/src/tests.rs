@@ -191,6 +191,23 @@ fn rows_in_no_order_reach_only_the_wanted_among_many_partitions_in_few_bytes() {
 }
 
 #[test]
+fn a_spooled_chunk_keeps_its_order_and_is_smaller_if_its_targets_are_near() {
+    let source = |nth: u64| nth.wrapping_mul(0xd6e8_feb8_6659_fd93);
+    let (mut coder, mut read) = (SpoolCoder::default(), Chunk::default());
+    for (far_every, is_smaller) in [(5, true), (1, false)] {
+        let target =
+            |nth: u64| if nth.is_multiple_of(far_every) { source(nth + 7) } else { source(nth) ^ (nth % 99) };
+        let edges = Vec::from_iter((0..1001).map(|nth| (source(nth), target(nth), nth as f64)));
+        let (chunk, mut plain, mut coded) =
+            (Chunk { vertices: vec![5, 3], ..chunk_of(&edges) }, vec![], vec![]);
+        chunk.put(&mut plain);
+        coder.put(&chunk, &mut coded);
+        SpoolCoder::take(&coded, &mut read).unwrap();
+        assert_eq!((&read, coded.len() < plain.len()), (&chunk, is_smaller));
+    }
+}
+
+#[test]
 fn a_partition_may_have_more_senders_than_one_block() {
     let edges: Vec<_> = (0..2 * BLOCK_SENDERS as u64 + 5).map(|id| (id * 3, id % 1000, id as f64)).collect();
     let cuts = Alone::cut(&chunk_of(&edges), 16, 1, true);

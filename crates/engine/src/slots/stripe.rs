@@ -172,7 +172,9 @@ impl Placement<'_> {
         pieces.iter().for_each(|piece| ids.extend(self.block(piece).targets.slice(piece.rows.range())));
         numbering.number_mostly_distinct(ids);
 
-        let mut edges = vec![0u64; numbering.distinct.len()];
+        let edges = ids;
+        edges.clear();
+        edges.resize(numbering.distinct.len(), 0);
         let mut slots = numbering.numbers.iter();
         for piece in &pieces {
             for (length, &slot) in self.block(piece).lengths(piece.rows).zip(slots.by_ref()) {

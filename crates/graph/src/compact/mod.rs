@@ -1,7 +1,7 @@
 //! Ids, weights and strings in few bytes, for all stages.
 
 pub mod ascending;
-mod bit_fields;
+pub mod bit_fields;
 pub mod bytes;
 pub mod numbering;
 pub mod packed;

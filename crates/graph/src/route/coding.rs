@@ -27,7 +27,7 @@ pub(super) fn distance(source: u64, target: u64) -> u64 {
 }
 
 #[inline(always)]
-fn target_at(source: u64, distance: u64) -> u64 {
+pub(super) fn target_at(source: u64, distance: u64) -> u64 {
     source.wrapping_add((distance >> 1) ^ (distance & 1).wrapping_neg())
 }
 

@@ -3,3 +3,4 @@
 pub mod chunk;
 pub mod coding;
 pub mod router;
+pub mod spooling;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lockstep_engine::{Extent, Result, Scratch, parallel_map};
-use lockstep_graph::{Chunk, Sample, Sampler};
+use lockstep_graph::{Chunk, Sample, Sampler, SpoolCoder};
 use lockstep_program::Weights;
 use lockstep_protocol::{InputWeights, JobSetup};
 use lockstep_store::Store;
@@ -76,10 +76,8 @@ impl Sum for Counts {
 }
 
 impl Spool {
-    /// `bytes` is working memory.
-    fn append(&mut self, chunk: &Chunk, scratch: Option<&mut Scratch>, bytes: &mut Vec<u8>) {
-        bytes.clear();
-        chunk.put(bytes);
+    /// `bytes` are the chunk's.
+    fn append(&mut self, chunk: &Chunk, scratch: Option<&mut Scratch>, bytes: &[u8]) {
         self.counts.edges += chunk.sources.len() as u64;
         self.weighted_edges += chunk.weights.len() as u64;
         self.weights = self.weights.max(InputWeights::of(&chunk.weights));
@@ -161,11 +159,13 @@ impl Spools {
                 *scratch = Scratch::create(&self.scratch).ok();
             }
             let mut sampler = (!input.has_string_ids).then(|| Sampler::new(input.guessed_stride, split));
-            let mut spool = Spool::default();
+            let (mut spool, mut coder) = (Spool::default(), SpoolCoder::default());
             let table = input.read(assignment, &self.budget, split, 0, &mut |chunk| {
                 sampler.take_if(|sampler| {
                     sampled.fetch_add(sampler.observe(chunk), Ordering::Relaxed) > MOST_GUESSED_SAMPLES
                 });
+                bytes.clear();
+                coder.put(chunk, bytes);
                 spool.append(chunk, scratch.as_mut(), bytes);
                 Ok(())
             })?;
@@ -237,8 +237,7 @@ impl Spools {
         let spool = self.of(split);
         let (mut bytes, mut chunk, mut replayed) = (Vec::new(), Chunk::default(), 0);
         for extent in &spool.extents {
-            chunk.clear();
-            if extent.read(&mut bytes).is_err() || chunk.take_more(&mut &bytes[..]).is_none() {
+            if extent.read(&mut bytes).is_err() || SpoolCoder::take(&bytes, &mut chunk).is_none() {
                 break;
             }
             take(&mut chunk)?;
