@@ -208,6 +208,18 @@ fn a_spooled_chunk_keeps_its_order_and_is_smaller_if_its_targets_are_near() {
 }
 
 #[test]
+fn ids_are_numbered_in_order_at_every_density() {
+    let mut numbering = Numbering::default();
+    for span_bits in 8..40 {
+        let id = |nth: u64| u64::MAX - ((nth % 4000).wrapping_mul(0xd6e8_feb8_6659_fd93) >> (64 - span_bits));
+        let ids = Vec::from_iter((0..5000).map(id));
+        numbering.number_mostly_distinct(&ids);
+        assert!(numbering.distinct.iter().eq(&std::collections::BTreeSet::from_iter(ids.iter().copied())));
+        assert!(numbering.numbers.iter().map(|&number| numbering.distinct[number as usize]).eq(ids));
+    }
+}
+
+#[test]
 fn a_partition_may_have_more_senders_than_one_block() {
     let edges: Vec<_> = (0..2 * BLOCK_SENDERS as u64 + 5).map(|id| (id * 3, id % 1000, id as f64)).collect();
     let cuts = Alone::cut(&chunk_of(&edges), 16, 1, true);

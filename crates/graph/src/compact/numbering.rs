@@ -1,7 +1,8 @@
 //! Turns ids into dense numbers that keep their order.
 //!
 //! Ids that lie close together are marked in a bitmap, and an id's number is the count of bits before
-//! its own. Others are dealt into buckets by their leading bits, again and again, until each bucket is
+//! its own. If most of its words would be empty, a summary says which are not, and only those are kept.
+//! Ids that are sparser still are dealt into buckets by their leading bits, again and again, until each bucket is
 //! close together or tiny. Real ids are both: dense in clusters, with voids between. Dealing is the
 //! dearer way, so repeats are first weeded out, as far as a small cache notices them.
 
@@ -15,6 +16,8 @@ pub struct Numbering {
     /// For each id of the last call, its index in `distinct`.
     pub numbers: Vec<u32>,
     bitmap: Vec<Word>,
+    /// A bit for each word of a sparse bitmap.
+    summary: Vec<Word>,
     /// The buckets of each level of dealing.
     levels: Vec<Level>,
     weeder: Weeder,
@@ -62,8 +65,9 @@ struct Entry {
 const TINY: usize = 20;
 /// More buckets than this at once would outrun the cache and the address translation.
 const MOST_BUCKET_BITS: u32 = 10;
-const MOST_WORDS_AN_ID: u64 = 10;
-const CACHED_WORDS: u64 = 1 << 15;
+/// A summary must stay in cache, and cost less to clear and count than dealing would.
+const MOST_SUMMARY_WORDS: u64 = 1 << 15;
+const MOST_SUMMARY_WORDS_AN_ID: u64 = 4;
 const SEEN_BITS: u32 = 16;
 
 impl Numbering {
@@ -87,6 +91,11 @@ impl Numbering {
     ) {
         if is_dense(entries.len(), (least, most)) {
             return self.by_bitmap(entries, least, most);
+        }
+        if (most - least) / (64 * 64)
+            < MOST_SUMMARY_WORDS.min(MOST_SUMMARY_WORDS_AN_ID * entries.len() as u64)
+        {
+            return self.by_sparse_bitmap(entries, least, most);
         }
         if self.levels.len() == depth {
             self.levels.push(Level::default());
@@ -115,20 +124,7 @@ impl Numbering {
         for Entry { id, .. } in entries.clone() {
             words[((id - least) / 64) as usize].bits |= 1 << ((id - least) % 64);
         }
-        let mut count = self.distinct.len() as u32;
-        for word in &mut *words {
-            word.first = count;
-            count += word.bits.count_ones();
-        }
-        if (count as usize - self.distinct.len()) < words.len() {
-            // Most words are empty, so the ids are not listed from the bitmap.
-            self.distinct.resize(count as usize, 0);
-            for Entry { id, place } in entries {
-                let number = words[((id - least) / 64) as usize].number((id - least) % 64);
-                (numbers[place as usize], self.distinct[number as usize]) = (number, id);
-            }
-            return;
-        }
+        let count = count_bits(words, self.distinct.len() as u32);
         // Ids are listed four at a time, as a loop of exact length would mispredict for every word.
         // The surplus is overwritten by the next word's, or cut off.
         self.distinct.resize(count as usize + 4, 0);
@@ -147,6 +143,32 @@ impl Numbering {
         self.distinct.truncate(count as usize);
         for Entry { id, place } in entries {
             numbers[place as usize] = words[((id - least) / 64) as usize].number((id - least) % 64);
+        }
+    }
+
+    #[inline(always)]
+    fn by_sparse_bitmap(&mut self, entries: impl Iterator<Item = Entry> + Clone, least: u64, most: u64) {
+        self.summary.clear();
+        self.summary.resize(((most - least) / (64 * 64)) as usize + 1, Word::default());
+        let (summary, numbers) = (&mut self.summary[..], &mut self.numbers[..]);
+        for word in entries.clone().map(|entry| (entry.id - least) / 64) {
+            summary[(word / 64) as usize].bits |= 1 << (word % 64);
+        }
+        self.bitmap.clear();
+        self.bitmap.resize(count_bits(summary, 0) as usize, Word::default());
+        // Between these loops, an id's number is that of its word.
+        let words = &mut self.bitmap[..];
+        for Entry { id, place } in entries.clone() {
+            let word = summary[((id - least) / (64 * 64)) as usize].number((id - least) / 64 % 64);
+            words[word as usize].bits |= 1 << ((id - least) % 64);
+            numbers[place as usize] = word;
+        }
+        let count = count_bits(words, self.distinct.len() as u32);
+        self.distinct.resize(count as usize, 0);
+        let distinct = &mut self.distinct[..];
+        for Entry { id, place } in entries {
+            let number = words[numbers[place as usize] as usize].number((id - least) % 64);
+            (numbers[place as usize], distinct[number as usize]) = (number, id);
         }
     }
 
@@ -227,10 +249,19 @@ fn bounds(ids: impl Iterator<Item = u64>) -> (u64, u64) {
     (least, most)
 }
 
-/// Whether a bitmap would have fewer words than there are ids, or a few times as many and still be in cache.
+/// Whether a bitmap would have fewer words than there are ids.
 fn is_dense(count: usize, (least, most): (u64, u64)) -> bool {
-    let words = (most - least) / 64;
-    words < count as u64 || words < (MOST_WORDS_AN_ID * count as u64).min(CACHED_WORDS)
+    (most - least) / 64 < count as u64
+}
+
+/// Gives each word the number of its first bit, counting from `count`. Returns the number after the last.
+#[inline(always)]
+fn count_bits(words: &mut [Word], mut count: u32) -> u32 {
+    for word in words {
+        word.first = count;
+        count += word.bits.count_ones();
+    }
+    count
 }
 
 #[multiversion(targets(
