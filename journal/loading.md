@@ -28,5 +28,4 @@ memory lingered where the budget cannot count it. The cause was ours: pages of 2
 the threshold, each mapped and unmapped under the one lock of the address space. With pages of 4 MiB
 (`9ebe02d`) the system allocator takes 1.6 to 1.7 s, the same as 16 workers in that run.
 
-**What is left.** The builder unpacks a partition into 64-bit arrays and passes over them several times.
-Numbering straight from the packed chunks might save a tenth of the load; it has not been tried.
+**Later.** [The router and the builder were rewritten](unordered-input.md) for rows in no order, and [a third way to number ids](planning.md) was added.
