@@ -18,7 +18,7 @@ That count has one list for each stripe. With one for each partition, as on the 
 
 A plan also has one round fewer, since the check of the renumberings shares the round that counts vertices. Notes no longer have an entry for each
 member: a list says how many slots it stands for. With 8 workers on links of 200 Mbit/s, a plan for 133 million edges took 0.19 s in place of 0.36. On
-loopback, where graphs are small enough for plain bitmaps, it takes as long as before.
+loopback, 16 workers with relays and 71 million edges each took 0.63 and 0.66 s in place of 0.76 and 0.79.
 
 By arithmetic that takes 0.8 to 1.4 s off a plan at full size. **It has not been measured there, and probably does not reach 1 s.**
 

@@ -36,14 +36,17 @@ targets in ten that lie anywhere among 2^32 ids.
 | `kron24`, 16 workers on loopback | 1.13 1.13, then 1.25 1.28 | 0.89 0.87, then 0.92 0.92 | 2.6 2.6, then 2.8 2.8 |
 
 On loopback the coding is a cost, and a graph without locality gains nothing in the builder to pay for it: `kron24` loads 7% more slowly.
-Its largest worker fell from 155 to 140 MiB. We kept one coding for all links.
+Its largest worker fell from 155 to 140 MiB. At `823afce`, with 16 workers, `web24` loaded in 1.27 s in place of 1.52, `cnr83` in 1.49 in place of 1.77, and `web24` with
+scrambled ids in 2.79 in place of 2.56. We kept one coding for all links.
 
 **The builder** used to unpack a whole partition into 64-bit arrays, and number all its targets together. It now decodes one chunk at a time, and
 places an id of the partition's own range by subtraction, so only the far targets are numbered. For a partition of the full-size graph,
 that went from 44 to 25 ns an edge on the crowded host. The partitions are the same, byte for byte.
 
-**Spools** hold targets as distances where a sample says that this saves two bytes. With ids past 2^32 an edge then takes 7.4 bytes in
-place of 10.0 if the rows are in no order, and 4.4 in place of 7.0 if they are sorted. By the profile it costs about the time that the kernel saves.
+**Spools** hold targets as distances where a sample says that this saves well over two bytes. With ids past 2^32 an edge then takes 7.4 bytes in
+place of 10.0 if the rows are in no order, and 4.4 in place of 7.0 if they are sorted. We guessed that the kernel would save as much time as the coding takes.
+It does not while scratch stays in the page cache: with 71 million edges a worker, reading and shuffling took 0.3 to 0.6 s longer. So the threshold was raised, and a
+generated crawl's chunks are now coded only past 2^32 ids. There a machine spools 5.1 GB in place of 6.9, which should matter once its disk throttles writers. That gain is not measured.
 
 **What failed.** The first router looked each edge's partition up as the edge came. With 25,600 partitions that table has 3 MB, and routing took 65 to 80 ns
 an edge. It now looks up one of 256 groups, and the partition only when the group is sorted, which takes 25 to 35 ns. One flat loop over a

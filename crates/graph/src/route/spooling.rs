@@ -1,7 +1,7 @@
 //! A chunk as it waits in a spool, with its edges in their order.
 //!
 //! Among billions of ids a target takes four or five bytes, while its distance from the source often takes one.
-//! Coding distances costs about as much time as writing and reading two bytes, so it is done only where it saves as many.
+//! Coding distances costs more time than the page cache saves, so it is done only where it spares scratch a lot.
 
 use super::coding::{distance, target_at};
 use crate::bytes::{put_array, take_array};
@@ -12,8 +12,8 @@ use crate::{Chunk, Packed};
 const PLAIN: u8 = 0;
 const AS_DISTANCES: u8 = 1;
 const SAMPLE_EVERY: usize = 32;
-/// Two bytes, and half of one for the selector and for what its four widths waste.
-const LEAST_SAVED_BITS: u32 = 20;
+/// The selector, and what its four widths waste, take about five of these back.
+const LEAST_SAVED_BITS: u32 = 24;
 
 #[derive(Default)]
 pub struct SpoolCoder {
