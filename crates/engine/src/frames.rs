@@ -33,7 +33,9 @@ pub fn put_slot_list(frame: &mut Vec<u8>, partition: PartitionId, named: u32, id
 
 pub fn take_slot_list(input: &mut &[u8]) -> Option<(PartitionId, u32, Ascending)> {
     let mut count = || take_count(input)?.try_into().ok();
-    Some((PartitionId(count()?), count()?, Ascending::take(input)?))
+    let (partition, named): (u32, u32) = (count()?, count()?);
+    let ids = Ascending::take(input).filter(|ids| ids.len() <= named as usize)?;
+    Some((PartitionId(partition), named, ids))
 }
 
 /// One member's combined messages for one partition.

@@ -191,6 +191,38 @@ fn rows_in_no_order_reach_only_the_wanted_among_many_partitions_in_few_bytes() {
 }
 
 #[test]
+fn partitions_do_not_depend_on_batches_or_on_the_order_of_arrival() {
+    let mut edges = unordered_crawl();
+    edges.extend([(u64::MAX, 0, 0.5), (0, u64::MAX, -0.0), (1 << 63, 1 << 40, 2.0)]);
+    edges.extend_from_within(..5000);
+    let vertices = Vec::from_iter((0..300).map(|nth| (1 << 40) + nth * 3001).chain([u64::MAX - 1]));
+    let graph = Chunk { vertices: vertices.clone(), ..chunk_of(&edges) };
+    let (mut builder, mut in_order) = (Builder::default(), edges.clone());
+    in_order.sort_by_key(|edge| edge.0);
+    for partitions in [2usize, 300] {
+        let (cuts, wanted) = (Alone::cut(&graph, 2, partitions as u32, true), vec![true; partitions]);
+        let built = Alone::build(&graph, &cuts);
+        assert!(edges_of(&cuts, &built) == sorted(edges.clone()));
+        for (edges, batch) in [(&edges, 7001), (&in_order, 97)] {
+            let mut pages = vec![[Vec::new(), Vec::new()]; partitions];
+            let mut keep = |bin: Bin, coded: &[u8], _| {
+                pages[bin.partition().index()][bin.side()].push(coded.to_vec());
+                Ok::<_, std::convert::Infallible>(())
+            };
+            let mut router = Router::new(&cuts, &wanted, usize::MAX);
+            let listed = Chunk { vertices: vertices.clone(), ..Chunk::default() };
+            for chunk in [listed].into_iter().chain(edges.rchunks(batch).map(chunk_of)) {
+                let Ok(()) = router.route(&chunk, &mut keep);
+            }
+            let Ok(()) = router.finish(lockstep_protocol::PartitionId(1), keep);
+            for (pages, expected) in pages.into_iter().zip(&built) {
+                assert!(builder.build(&cuts, pages).unwrap() == *expected);
+            }
+        }
+    }
+}
+
+#[test]
 fn a_spooled_chunk_keeps_its_order_and_is_smaller_if_its_targets_are_near() {
     let source = |nth: u64| nth.wrapping_mul(0xd6e8_feb8_6659_fd93);
     let (mut coder, mut read) = (SpoolCoder::default(), Chunk::default());

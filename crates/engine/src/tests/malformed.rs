@@ -48,14 +48,21 @@ fn error_beside(peer: impl Fn(&Mesh) -> Result<()> + Sync) -> Option<Error> {
 
 #[test]
 fn a_list_of_slots_must_have_as_many_ids_as_it_says() {
-    let peer = |mesh: &Mesh| {
+    let list = |named| {
         let mut frame = Vec::new();
-        frames::put_slot_list(&mut frame, PartitionId(0), 3, &[7, 8, 9]);
-        *frame.last_mut().unwrap() &= !1;
-        let round = mesh.round(&|_, _, _| Result::Ok(()));
-        round.send(Rank(0), 3, frame).and_then(|()| round.turn(()).map(drop))
+        frames::put_slot_list(&mut frame, PartitionId(0), named, &[7, 8, 9]);
+        frame
     };
-    assert_eq!(error_beside(peer), Some(Error::malformed_frame()));
+    assert!(frames::take_slot_list(&mut &list(3)[..]).is_some());
+    let (mut lacks_an_id, names_too_few) = (list(3), list(2));
+    *lacks_an_id.last_mut().unwrap() &= !1;
+    for frame in [lacks_an_id, names_too_few] {
+        let peer = |mesh: &Mesh| {
+            let round = mesh.round(&|_, _, _| Result::Ok(()));
+            round.send(Rank(0), 3, frame.clone()).and_then(|()| round.turn(()).map(drop))
+        };
+        assert_eq!(error_beside(peer), Some(Error::malformed_frame()));
+    }
 }
 
 #[test]

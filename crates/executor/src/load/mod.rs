@@ -183,8 +183,7 @@ impl Loader {
             None => (share.replay)(split, take),
         };
         let (share, missing) = (Share { replay: &replay, ..share }, self.missing(assignment));
-        let pages =
-            shuffle::run(assignment, budget, room.router_bytes, share, &survey.cuts, &wanted, &missing)?;
+        let pages = shuffle::run(assignment, budget, &room, share, &survey.cuts, &wanted, &missing)?;
         // Building needs their memory.
         drop(replay);
         drop(numbers);

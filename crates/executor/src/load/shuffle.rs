@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::Share;
 use super::progress::{SHUFFLING, Stretch};
 use crate::member::Assignment;
-use crate::memory::Budget;
+use crate::memory::{Budget, LoadingRoom};
 use crate::post::Frames;
 
 /// Large enough to go straight back to the system when the builder frees it, and for threads seldom to
@@ -26,7 +26,7 @@ pub type Pages = Vec<Vec<u8>>;
 pub fn run(
     assignment: &Assignment,
     budget: &Budget,
-    router_bytes: usize,
+    room: &LoadingRoom,
     Share { splits, replay }: Share,
     cuts: &Cuts,
     wanted: &[bool],
@@ -41,7 +41,8 @@ pub fn run(
     };
     let received_bytes = AtomicU64::new(0);
     let receive = |_, _, frame: Vec<u8>| -> Result<()> {
-        budget.admit_chunks(assignment, received_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed))?;
+        let bytes = received_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
+        budget.admit_chunks(assignment, bytes, room.lent_bytes)?;
         let mut input = &frame[..];
         while !input.is_empty() {
             take_chunk(&mut input).ok_or_else(Error::malformed_frame)?;
@@ -53,7 +54,7 @@ pub fn run(
     let (queue, stretch) = (Mutex::new(splits.iter()), Stretch::new(assignment, SHUFFLING, splits.len()));
     let next_split = || queue.lock().next().copied();
     parallel_map(0..rayon::current_num_threads(), |(), _| {
-        let mut router = Router::new(cuts, wanted, router_bytes);
+        let mut router = Router::new(cuts, wanted, room.router_bytes);
         let mut frames = Frames::new(&round, assignment.mesh.members());
         let mut send = |bin: Bin, chunk: &[u8], records: usize| {
             frames.add(assignment.plan.owners[bin.partition().index()], &[bin.0], chunk, records as u64)

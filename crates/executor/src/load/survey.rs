@@ -102,7 +102,8 @@ impl Surveyor<'_> {
 
     fn cut(&self, all: Counts, ids: IdType, share: Share, sample: &Sample, stride: u64) -> Result<Survey> {
         let resample: Resample<Error> = &|stride| {
-            self.budget.admit_chunks(self.assignment, own_chunk_bytes(self.assignment, all.chunk_bytes))?;
+            let own_bytes = own_chunk_bytes(self.assignment, all.chunk_bytes);
+            self.budget.admit_chunks(self.assignment, own_bytes, 0)?;
             sample_each(share, |split| self.replay(share, split, Sampler::of_edges(stride, split)))
         };
         let (team, resample) = (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));

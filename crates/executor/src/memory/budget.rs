@@ -66,6 +66,8 @@ pub struct Budget {
 pub struct LoadingRoom {
     /// For each thread of the shuffle.
     pub router_bytes: usize,
+    /// What all routers together take beyond the least, which leaves that much less for the edges that come in.
+    pub lent_bytes: u64,
     /// How many partitions can be built at once.
     pub builders: usize,
 }
@@ -211,7 +213,8 @@ impl Budget {
         let largest = cuts.edges().iter().chain(cuts.vertices()).max().expect("there is a partition");
         let builder_bytes = (largest * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1);
         let chunk_bytes = survey.chunk_bytes / cuts.partitions() as u64;
-        let least_router_bytes = *Router::heap_bytes(cuts).start() as u64;
+        let (least_router_bytes, most_router_bytes) = Router::heap_bytes(cuts).into_inner();
+        let (least_router_bytes, most_router_bytes) = (least_router_bytes as u64, most_router_bytes as u64);
         let thread_bytes = THREAD_BYTES.max(2 * least_router_bytes);
         // A tenth more, as the cuts come from a sample.
         let loading = Footprint {
@@ -220,17 +223,21 @@ impl Budget {
         };
         self.admit(assignment, std::cmp::max_by_key(loading, computing, |&it| need_bytes(it, owned)))?;
         let spare_bytes = lend_to_links(assignment, self.limit_bytes - need_bytes(loading, owned));
+        // No builder is at work during the shuffle, but the tables of a renumbering are still held. Routers get half
+        // of what is free, and the other half is for edges that take more bytes than in the spools.
+        let free_bytes = (builder_bytes + spare_bytes).saturating_sub(private_resident_bytes());
+        let more_bytes = (free_bytes / 2 / self.threads).min(most_router_bytes - least_router_bytes);
         Ok(LoadingRoom {
-            // No builder is at work yet. The other half is for edges that take more bytes than in the spools.
-            router_bytes: (least_router_bytes + (builder_bytes + spare_bytes) / 2 / self.threads) as usize,
+            router_bytes: (least_router_bytes + more_bytes) as usize,
+            lent_bytes: more_bytes * self.threads,
             builders: 1 + (spare_bytes / builder_bytes) as usize,
         })
     }
 
     /// For this member's edges as they travel: before a fine sample, which is large only if they are,
-    /// and during the shuffle, in case they are far from what the sample promised.
-    pub fn admit_chunks(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
-        let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
+    /// and during the shuffle, in case they are far from what the sample promised. Routers hold `lent_bytes`.
+    pub fn admit_chunks(&self, assignment: &Assignment, bytes: u64, lent_bytes: u64) -> Result<()> {
+        let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES + lent_bytes;
         if fixed_bytes + bytes <= self.limit_bytes {
             return Ok(());
         }

@@ -12,7 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Batch, ExportError, Listing, Reader, Split};
 
-/// A pass gathers about this many edges, which take 1.5 GiB, or one file if that has more.
+/// A pass gathers about this many edges, or one file if that has more. They take 1.5 GiB, and up to
+/// as much again while their files are shuffled.
 const PASS_EDGES: u64 = 1 << 26;
 const BASE_SPLITS: usize = 256;
 

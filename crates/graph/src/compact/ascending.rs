@@ -27,7 +27,7 @@ pub(crate) struct Scale {
 }
 
 impl Scale {
-    /// For so many ids, at least one. Their high parts are then all below twice their count.
+    /// Chooses the scale for `count` ids, of which there must be at least one. Their high parts are then all below twice their count.
     pub fn new(count: usize, least: u64, most: u64) -> Scale {
         Scale { least, low_width: ((most - least) / count as u64).checked_ilog2().unwrap_or(0) }
     }

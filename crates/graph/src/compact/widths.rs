@@ -18,7 +18,7 @@ const MOST_SAMPLES_BETWEEN_FITS: u64 = 4096;
 pub(crate) struct Widths {
     /// Ascending.
     fitted: [u32; 3],
-    /// By least width. Older samples count for less.
+    /// How many samples need each width. Older samples count for less.
     samples: [u64; 65],
     samples_since_fit: u64,
     samples_between_fits: u64,

@@ -25,7 +25,7 @@ pub enum BuildError {
 /// Working memory, reused from one partition to the next.
 #[derive(Default)]
 pub struct Builder {
-    /// One at a time, so that it stays in cache.
+    /// Chunks are decoded one at a time, so that each stays in cache.
     chunk: Chunk,
     chunk_run_lengths: Vec<u32>,
     /// For each *run*: consecutive edges of one source. Most inputs list a vertex's edges together.

@@ -61,7 +61,7 @@ impl Encoder {
     }
 }
 
-/// Of the edges at the front of `input`, if there are any.
+/// Gives the least holder of the edges at the front of `input`, if there are any.
 pub(crate) fn least_holder(mut input: &[u8]) -> Option<u64> {
     Ascending::borrow(&mut input)?.least()
 }
@@ -82,7 +82,7 @@ pub(crate) fn decode(input: &mut &[u8], from_hubs: bool, chunk: &mut Chunk) -> O
             }
         }
         if *input.split_off_first()? != 0 {
-            weights.extend(weights::take(input)?);
+            weights.extend(weights::take(input).filter(|taken| taken.len() == holders.len())?);
         }
     }
     Ascending::borrow(input)?.append_to(&mut chunk.vertices);

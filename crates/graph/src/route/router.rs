@@ -17,13 +17,13 @@ use crate::{Chunk, Cuts, Hubs};
 
 /// The cache and the address translation keep up with writing to this many places in turn.
 const MOST_GROUPS: usize = 256;
-/// Of all groups together. Each doubling saves one bit an edge.
+/// These bound the edges of all groups together. Each doubling saves one bit an edge.
 const LEAST_WAITING_EDGES: usize = 1 << 16;
 const MOST_WAITING_EDGES: usize = 1 << 23;
 /// With the least, the head of a coded chunk takes a byte for each edge, and with the most it no longer matters.
 const LEAST_EDGES_A_PARTITION: usize = 24;
 const MOST_EDGES_A_PARTITION: usize = 512;
-/// For each edge that waits, with a weight and with its share of the working memory.
+/// An edge that waits takes this much, with a weight and with its share of the working memory.
 const EDGE_BYTES: usize = 26;
 
 /// Where an edge belongs: with a partition's own edges and vertices, or with its edges from hubs.
@@ -81,7 +81,7 @@ struct Sorter {
     cursors: Vec<u32>,
 }
 
-/// Of the holders of one bin's edges.
+/// The number of one bin's edges, and the bounds of their holders.
 #[derive(Clone, Copy)]
 struct Span {
     edges: usize,
@@ -90,8 +90,8 @@ struct Span {
 }
 
 impl<'a> Router<'a> {
-    /// Edges of partitions that are not `wanted` are dropped. It takes no more than `heap_bytes`, which should be
-    /// within [`Self::heap_bytes`].
+    /// Edges of partitions that are not `wanted` are dropped. The router takes about `heap_bytes`, brought within
+    /// [`Self::heap_bytes`]. With only a few partitions, sorting one group takes up to 4 MiB more.
     pub fn new(cuts: &'a Cuts, wanted: &'a [bool], heap_bytes: usize) -> Router<'a> {
         let (sides, useful) = (1 + usize::from(!cuts.hubs().ids().is_empty()), Router::heap_bytes(cuts));
         let group_ranges = cuts.partitions().div_ceil(MOST_GROUPS);
@@ -117,7 +117,7 @@ impl<'a> Router<'a> {
         }
     }
 
-    /// From the least that a router takes to the most that is of use to it.
+    /// Gives the range from the least that a router takes to the most that is of use to it.
     pub fn heap_bytes(cuts: &Cuts) -> RangeInclusive<usize> {
         let bytes = |each: usize| {
             (cuts.partitions() * each).clamp(LEAST_WAITING_EDGES, MOST_WAITING_EDGES) * EDGE_BYTES
@@ -162,7 +162,7 @@ impl<'a> Router<'a> {
         is_only.then_some(partition)
     }
 
-    /// For a chunk with at least one edge, whose sources ascend and are no hubs.
+    /// The chunk must have at least one edge, and its sources must ascend and not be hubs.
     fn encode_sorted(&mut self, Chunk { sources, targets, weights, .. }: &Chunk) -> &[u8] {
         let distances = &mut self.sorter.other_ends;
         distances.clear();

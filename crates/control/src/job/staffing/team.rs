@@ -153,7 +153,7 @@ fn take_newcomers<'a>(spares: &mut VecDeque<&'a WorkerInfo>, wanted: usize) -> V
         let first_name = first_names.entry(machine).or_insert(&spare.name);
         *first_name = spare.name.as_str().min(first_name);
     }
-    candidates.sort_by_key(|(_, machine, _)| first_names[machine]);
+    candidates.sort_by_key(|&(_, machine, _)| (first_names[&machine], machine));
     candidates.into_iter().map(|(spare, ..)| spare).collect()
 }
 
