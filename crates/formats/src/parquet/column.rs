@@ -1,59 +1,20 @@
-//! One numeric column of one row group, as ids or as weights.
+//! One flat column of one row group, as a 64-bit word for each row.
+//!
+//! The Parquet library finds the pages, verifies their checksums and decompresses them. Their values are decoded
+//! here, straight into the batch, because the library's decoders are slower than parsing text (`journal/parquet-encodings.md`).
 
 use std::sync::Arc;
 
-use parquet::basic::{ConvertedType, LogicalType, Type};
-use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
-use parquet::data_type::DataType;
-use parquet::errors::ParquetError;
+use bytes::{Buf, Bytes};
+use parquet::basic::Encoding;
+use parquet::column::page::{Page, PageReader};
 use parquet::file::metadata::RowGroupMetaData;
-use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
-use parquet::schema::types::ColumnDescriptor;
 
+use super::encodings::{Runs, take};
+use super::window::Window;
 use super::{CheckedPages, guarded};
-use crate::Integer;
-use crate::reader::batch::{Weights, check_weight};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Number {
-    Signed,
-    Unsigned,
-    Float,
-}
-
-impl Number {
-    /// `None` for lists and structs, and for dates, decimals and the like, which are only stored as integers.
-    pub(crate) fn of(column: &ColumnDescriptor) -> Option<Number> {
-        use ConvertedType::*;
-        let is_flat = column.max_rep_level() == 0 && column.path().parts().len() == 1;
-        if !is_flat || !matches!(column.logical_type_ref(), None | Some(LogicalType::Integer(_))) {
-            return None;
-        }
-        match (column.physical_type(), column.converted_type()) {
-            (Type::INT32 | Type::INT64, NONE | INT_8 | INT_16 | INT_32 | INT_64) => Some(Number::Signed),
-            (Type::INT32 | Type::INT64, UINT_8 | UINT_16 | UINT_32 | UINT_64) => Some(Number::Unsigned),
-            (Type::FLOAT | Type::DOUBLE, NONE) => Some(Number::Float),
-            _ => None,
-        }
-    }
-}
-
-/// The type of a column of integers.
-pub(crate) fn integer_of(column: &ColumnDescriptor) -> Option<Integer> {
-    use ConvertedType::*;
-    Some(match (Number::of(column)?, column.converted_type(), column.physical_type()) {
-        (Number::Float, ..) => return None,
-        (Number::Signed, _, Type::INT64) => Integer::I64,
-        (Number::Unsigned, _, Type::INT64) => Integer::U64,
-        (_, INT_8, _) => Integer::I8,
-        (_, UINT_8, _) => Integer::U8,
-        (_, INT_16, _) => Integer::I16,
-        (_, UINT_16, _) => Integer::U16,
-        (Number::Signed, ..) => Integer::I32,
-        (Number::Unsigned, ..) => Integer::U32,
-    })
-}
+use crate::reader::batch::BATCH_ROWS;
 
 pub(super) enum Fault {
     Damaged(String),
@@ -64,125 +25,168 @@ pub(super) enum Fault {
     },
 }
 
-pub(super) struct NumberColumn {
-    reader: ColumnReader,
-    number: Number,
-    /// For each row of the batch, 0 if it is null. Empty if the column allows no nulls.
-    levels: Vec<i16>,
-    /// The batch's values that are not null, in one of these as the column stores them, and then widened.
-    narrow_integers: Vec<i32>,
-    narrow_floats: Vec<f32>,
-    integers: Vec<i64>,
-    floats: Vec<f64>,
+impl Fault {
+    pub(super) fn undecodable() -> Fault {
+        Fault::Damaged("a page cannot be decoded".to_owned())
+    }
+
+    fn after(self, rows: usize) -> Fault {
+        match self {
+            Fault::Value { index, problem } => Fault::Value { index: rows + index, problem },
+            damaged => damaged,
+        }
+    }
 }
 
-impl NumberColumn {
+/// Decodes the values of one physical type. A null has no value. `None` means that the page is damaged.
+pub(super) trait Values {
+    fn set_dictionary(&mut self, page: Bytes, entries: usize) -> Option<()>;
+
+    /// `page` holds at most `rows` values.
+    fn begin_page(&mut self, page: Bytes, encoding: Encoding, rows: usize) -> Option<()>;
+
+    /// Fills `into` with the page's next values.
+    fn read(&mut self, into: &mut [u64]) -> Result<(), Fault>;
+
+    /// Passes over as many values as `scratch` has room for.
+    fn skip(&mut self, scratch: &mut [u64]) -> Option<()>;
+}
+
+/// What becomes of a row that is null.
+#[derive(Clone, Copy)]
+pub(super) enum Nulls {
+    Refused,
+    Become(u64),
+}
+
+pub(super) struct Column<V> {
+    pages: Box<CheckedPages>,
+    values: V,
+    allows_nulls: bool,
+    left_in_page: usize,
+    /// The page's definition levels, if the column allows nulls: 0 for a null, and 1 for a value.
+    page_levels: Option<Runs>,
+    /// The levels of the rows that were last looked at, if some may be null.
+    levels: Vec<u64>,
+    words: Vec<u64>,
+}
+
+impl<V: Values> Column<V> {
     pub(super) fn open(
-        file: Arc<impl ChunkReader + 'static>,
+        file: Window,
         group: &RowGroupMetaData,
         index: usize,
-        number: Number,
-        skipped_rows: usize,
-    ) -> Result<NumberColumn, ParquetError> {
-        let chunk = group.column(index);
-        let pages = SerializedPageReader::new(file, chunk, group.num_rows().try_into()?, None)?;
-        let mut reader =
-            get_column_reader(chunk.column_descr_ptr(), CheckedPages::new(Box::new(pages), group, index));
-        let skipped = match &mut reader {
-            ColumnReader::Int32ColumnReader(reader) => reader.skip_records(skipped_rows)?,
-            ColumnReader::Int64ColumnReader(reader) => reader.skip_records(skipped_rows)?,
-            ColumnReader::FloatColumnReader(reader) => reader.skip_records(skipped_rows)?,
-            ColumnReader::DoubleColumnReader(reader) => reader.skip_records(skipped_rows)?,
-            _ => unreachable!("a column of numbers"),
-        };
-        expect_rows(skipped, skipped_rows)?;
-        Ok(NumberColumn {
-            reader,
-            number,
+        values: V,
+    ) -> parquet::errors::Result<Column<V>> {
+        let (chunk, rows) = (group.column(index), group.num_rows().try_into()?);
+        let pages = SerializedPageReader::new(Arc::new(file), chunk, rows, None)?;
+        Ok(Column {
+            pages: CheckedPages::new(Box::new(pages), group, index),
+            values,
+            allows_nulls: chunk.column_descr().max_def_level() > 0,
+            left_in_page: 0,
+            page_levels: None,
             levels: Vec::new(),
-            narrow_integers: Vec::new(),
-            narrow_floats: Vec::new(),
-            integers: Vec::new(),
-            floats: Vec::new(),
+            words: vec![0; rows.min(BATCH_ROWS)],
         })
     }
 
-    pub(super) fn next_ids(&mut self, rows: usize) -> Result<&[u64], Fault> {
-        guarded(|| self.decode(rows)).map_err(Fault::Damaged)?;
-        if self.integers.len() < rows {
-            return Err(null_id(&self.levels));
-        }
-        Ok(bytemuck::cast_slice(&self.integers))
-    }
-
-    /// A null is a weight of 1.
-    pub(super) fn next_weights(&mut self, rows: usize, allowed: Weights) -> Result<&[f64], Fault> {
-        guarded(|| self.decode(rows)).map_err(Fault::Damaged)?;
-        match self.number {
-            Number::Signed => refill(&mut self.floats, &self.integers, |weight| weight as f64),
-            Number::Unsigned => refill(&mut self.floats, &self.integers, |weight| weight as u64 as f64),
-            Number::Float => {}
-        }
-        if self.floats.len() < rows {
-            let mut present = self.floats.iter().copied();
-            let weight = |&level| if level == 0 { None } else { present.next() };
-            self.floats = self.levels.iter().map(weight).map(|weight| weight.unwrap_or(1.0)).collect();
-        }
-        for (index, &weight) in self.floats.iter().enumerate() {
-            if let Err(fault) = check_weight(weight, allowed) {
-                return Err(Fault::Value { index, problem: format!("the weight {weight} {fault}") });
+    /// Passes over the column's first rows. Pages that hold no other rows are not decompressed.
+    pub(super) fn skip(&mut self, mut rows: usize) -> Result<(), Fault> {
+        while rows > 0 {
+            if self.left_in_page > 0 {
+                let count = rows.min(self.left_in_page).min(BATCH_ROWS);
+                let present = self.next_levels(count).ok_or_else(Fault::undecodable)?;
+                self.values.skip(&mut self.words[..present]).ok_or_else(Fault::undecodable)?;
+                rows -= count;
+                continue;
             }
-        }
-        Ok(&self.floats)
-    }
-
-    /// Leaves the next rows in `integers` or `floats`.
-    fn decode(&mut self, rows: usize) -> Result<(), ParquetError> {
-        let levels = &mut self.levels;
-        match &mut self.reader {
-            ColumnReader::Int64ColumnReader(reader) => read_rows(reader, rows, levels, &mut self.integers)?,
-            ColumnReader::DoubleColumnReader(reader) => read_rows(reader, rows, levels, &mut self.floats)?,
-            ColumnReader::Int32ColumnReader(reader) => {
-                read_rows(reader, rows, levels, &mut self.narrow_integers)?;
-                match self.number {
-                    Number::Unsigned => {
-                        refill(&mut self.integers, &self.narrow_integers, |id| (id as u32).into())
-                    }
-                    _ => refill(&mut self.integers, &self.narrow_integers, i64::from),
+            let next = guarded(|| self.pages.peek_next_page()).map_err(Fault::Damaged)?;
+            match next.and_then(|page| page.num_levels).filter(|&page_rows| page_rows <= rows) {
+                Some(page_rows) => {
+                    guarded(|| self.pages.skip_next_page()).map_err(Fault::Damaged)?;
+                    rows -= page_rows;
                 }
+                None => self.next_page()?,
             }
-            ColumnReader::FloatColumnReader(reader) => {
-                read_rows(reader, rows, levels, &mut self.narrow_floats)?;
-                refill(&mut self.floats, &self.narrow_floats, f64::from);
-            }
-            _ => unreachable!("a column of numbers"),
         }
         Ok(())
     }
-}
 
-pub(super) fn null_id(levels: &[i16]) -> Fault {
-    let index = levels.iter().take_while(|&&level| level != 0).count();
-    Fault::Value { index, problem: "the id is null; filter such rows out".to_owned() }
-}
+    /// The next `rows`, which must not be more than a batch has.
+    pub(super) fn next(&mut self, rows: usize, nulls: Nulls) -> Result<&[u64], Fault> {
+        let mut done = 0;
+        while done < rows {
+            while self.left_in_page == 0 {
+                self.next_page()?;
+            }
+            let count = (rows - done).min(self.left_in_page);
+            self.read_within_page(done..done + count, nulls).map_err(|fault| fault.after(done))?;
+            done += count;
+        }
+        Ok(&self.words[..rows])
+    }
 
-pub(super) fn read_rows<T: DataType>(
-    reader: &mut ColumnReaderImpl<T>,
-    rows: usize,
-    levels: &mut Vec<i16>,
-    values: &mut Vec<T::T>,
-) -> Result<(), ParquetError> {
-    levels.clear();
-    values.clear();
-    let (read, _, _) = reader.read_records(rows, Some(levels), None, values)?;
-    expect_rows(read, rows)
-}
+    fn read_within_page(&mut self, rows: std::ops::Range<usize>, nulls: Nulls) -> Result<(), Fault> {
+        let mut present = self.next_levels(rows.len()).ok_or_else(Fault::undecodable)?;
+        let words = &mut self.words[rows];
+        match nulls {
+            _ if present == words.len() => self.values.read(words),
+            Nulls::Refused => Err(Fault::Value {
+                index: self.levels.iter().take_while(|&&level| level == 1).count(),
+                problem: "the id is null; filter such rows out".to_owned(),
+            }),
+            Nulls::Become(null) => {
+                self.values.read(&mut words[..present])?;
+                for (row, &level) in self.levels.iter().enumerate().rev() {
+                    present -= level as usize;
+                    words[row] = if level == 1 { words[present] } else { null };
+                }
+                Ok(())
+            }
+        }
+    }
 
-pub(super) fn expect_rows(found: usize, expected: usize) -> Result<(), ParquetError> {
-    if found == expected { Ok(()) } else { Err(ParquetError::EOF("a column has too few rows".to_owned())) }
-}
+    /// Moves on by `rows` of the page, and returns how many of them are not null.
+    fn next_levels(&mut self, rows: usize) -> Option<usize> {
+        self.left_in_page -= rows;
+        let Some(page_levels) = &mut self.page_levels else { return Some(rows) };
+        if page_levels.skip_if_all(1, rows)? {
+            return Some(rows);
+        }
+        self.levels.resize(rows, 0);
+        page_levels.read(&mut self.levels)?;
+        let (bits, sum) = self.levels.iter().fold((0, 0), |(bits, sum), level| (bits | level, sum + level));
+        (bits <= 1).then_some(sum as usize)
+    }
 
-fn refill<From: Copy, To>(into: &mut Vec<To>, from: &[From], convert: impl Fn(From) -> To) {
-    into.clear();
-    into.extend(from.iter().copied().map(convert));
+    fn next_page(&mut self) -> Result<(), Fault> {
+        let page = guarded(|| self.pages.get_next_page()).map_err(Fault::Damaged)?;
+        let page = page.ok_or_else(|| Fault::Damaged("a column has too few rows".to_owned()))?;
+        self.begin_page(page).ok_or_else(Fault::undecodable)
+    }
+
+    fn begin_page(&mut self, page: Page) -> Option<()> {
+        let (mut input, encoding, rows) = (page.buffer().clone(), page.encoding(), page.num_values());
+        let levels = match page {
+            Page::DictionaryPage { encoding: Encoding::PLAIN | Encoding::PLAIN_DICTIONARY, .. } => {
+                return self.values.set_dictionary(input, rows as usize);
+            }
+            Page::DataPage { .. } if !self.allows_nulls => Bytes::new(),
+            Page::DataPage { def_level_encoding: Encoding::RLE, .. } => {
+                let bytes = input.try_get_u32_le().ok()?;
+                take(&mut input, bytes as usize)?
+            }
+            Page::DataPageV2 { num_rows, rep_levels_byte_len, def_levels_byte_len, .. }
+                if num_rows == rows =>
+            {
+                take(&mut input, rep_levels_byte_len as usize)?;
+                take(&mut input, def_levels_byte_len as usize)?
+            }
+            _ => return None,
+        };
+        self.page_levels = self.allows_nulls.then(|| Runs::of_levels(levels));
+        self.left_in_page = rows as usize;
+        self.values.begin_page(input, encoding, rows as usize)
+    }
 }

@@ -1,13 +1,14 @@
 //! Some of the rows of one row group, as batches.
 
 use std::ops::{ControlFlow, Range};
-use std::sync::Arc;
 
 use parquet::file::metadata::RowGroupMetaData;
+use parquet::schema::types::ColumnDescriptor;
 
-use super::column::{Fault, Number, NumberColumn};
+use super::column::{Column, Fault, Nulls, Values};
+use super::numbers::{Number, Numbers, checked_weights};
 use super::schema::{Chosen, IdKind, Leaf};
-use super::strings::StringColumn;
+use super::strings::Strings;
 use super::window::Window;
 use crate::reader::batch::{BATCH_ROWS, Batch, Sink};
 use crate::reader::columns::Request;
@@ -21,15 +22,15 @@ pub(super) struct Group<'a> {
 }
 
 enum IdColumn<'a> {
-    Integers(Box<NumberColumn>),
-    Strings(Box<StringColumn<'a>>),
+    Integers(Column<Numbers>),
+    Strings(Column<Strings<'a>>),
 }
 
 impl IdColumn<'_> {
     fn next_ids(&mut self, rows: usize) -> Result<&[u64], Fault> {
         match self {
-            IdColumn::Integers(column) => column.next_ids(rows),
-            IdColumn::Strings(column) => column.next_ids(rows),
+            IdColumn::Integers(column) => column.next(rows, Nulls::Refused),
+            IdColumn::Strings(column) => column.next(rows, Nulls::Refused),
         }
     }
 }
@@ -43,14 +44,9 @@ impl Group<'_> {
         sink: &mut Sink<'_>,
     ) -> Result<ControlFlow<()>> {
         self.window.guarded(|| self.window.prefetch(chosen.bytes_in(self.metadata)))?;
-        let skipped_rows = (rows.start - self.first_row) as usize;
         let open_ids =
-            |leaf: &Leaf<'a, IdKind<'a>>| self.open_ids(leaf, skipped_rows).map(|it| (leaf.name, it));
-        let open_weights = |leaf: &Leaf<'_, Number>| {
-            self.open(leaf, |file| {
-                NumberColumn::open(file, self.metadata, leaf.index, leaf.kind, skipped_rows)
-            })
-        };
+            |leaf: &Leaf<'a, IdKind<'a>>| self.open_ids(leaf, rows.start).map(|it| (leaf.name, it));
+        let open_weights = |leaf: &Leaf<'_, Number>| self.open(leaf, rows.start, Numbers::weights);
         let (source, mut source_column) = open_ids(&chosen.source)?;
         let mut target_column = chosen.target.as_ref().map(open_ids).transpose()?;
         let mut weight_column =
@@ -66,7 +62,10 @@ impl Group<'_> {
             let sources = source_column.next_ids(count).map_err(explain(source))?;
             note(Some(&chosen.source), sources);
             let weights = match &mut weight_column {
-                Some((name, column)) => column.next_weights(count, request.weights).map_err(explain(name))?,
+                Some((name, column)) => column
+                    .next(count, Nulls::Become(1f64.to_bits()))
+                    .and_then(|words| checked_weights(words, request.weights))
+                    .map_err(explain(name))?,
                 None => &[],
             };
             let batch = match &mut target_column {
@@ -84,28 +83,34 @@ impl Group<'_> {
         Ok(ControlFlow::Continue(()))
     }
 
-    fn open_ids<'a>(&self, leaf: &Leaf<'_, IdKind<'a>>, skipped_rows: usize) -> Result<IdColumn<'a>> {
-        let (group, index) = (self.metadata, leaf.index);
-        self.open(leaf, |file| {
-            Ok(match leaf.kind {
-                IdKind::Integer(integer) => {
-                    let number = if integer.is_signed() { Number::Signed } else { Number::Unsigned };
-                    IdColumn::Integers(NumberColumn::open(file, group, index, number, skipped_rows)?.into())
-                }
-                IdKind::String(number_of) => {
-                    IdColumn::Strings(StringColumn::open(file, group, index, number_of, skipped_rows)?.into())
-                }
-            })
+    fn open_ids<'a>(&self, leaf: &Leaf<'_, IdKind<'a>>, first_row: u64) -> Result<IdColumn<'a>> {
+        Ok(match leaf.kind {
+            IdKind::Integer(_) => IdColumn::Integers(self.open(leaf, first_row, Numbers::ids)?),
+            IdKind::String(number_of) => {
+                IdColumn::Strings(self.open(leaf, first_row, |_| Strings::new(number_of))?)
+            }
         })
     }
 
-    /// Gives `open` the file up to the column's end.
-    fn open<Kind, Column>(
+    /// The column's next row is `first_row`.
+    fn open<Kind, V: Values>(
         &self,
         leaf: &Leaf<'_, Kind>,
-        open: impl FnOnce(Arc<Window>) -> parquet::errors::Result<Column>,
-    ) -> Result<Column> {
-        self.window.guarded(|| open(Arc::new(self.window.ending_at(leaf.bytes_in(self.metadata).end))))
+        first_row: u64,
+        values: impl FnOnce(&ColumnDescriptor) -> V,
+    ) -> Result<Column<V>> {
+        let mut column = self.window.guarded(|| {
+            let file = self.window.ending_at(leaf.bytes_in(self.metadata).end);
+            Column::open(
+                file,
+                self.metadata,
+                leaf.index,
+                values(self.metadata.column(leaf.index).column_descr()),
+            )
+        })?;
+        let skipped = column.skip((first_row - self.first_row) as usize);
+        skipped.map_err(|fault| self.explain(fault, leaf.name, self.first_row))?;
+        Ok(column)
     }
 
     /// `fault` lies in the batch that starts at `batch_row`.

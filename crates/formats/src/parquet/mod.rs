@@ -4,8 +4,10 @@
 //! where sharing a group means fetching it twice, does a group of the usual size go to one split whole.
 
 mod column;
+mod encodings;
 mod group;
 mod guard;
+mod numbers;
 mod pages;
 mod schema;
 mod strings;
@@ -16,9 +18,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
 
-pub(crate) use self::column::{Number, integer_of};
 use self::group::Group;
 pub(crate) use self::guard::guarded;
+pub(crate) use self::numbers::{Number, integer_of};
 pub(crate) use self::pages::CheckedPages;
 use self::schema::{IdKind, choose_columns, column_names, leaf};
 use self::window::Window;

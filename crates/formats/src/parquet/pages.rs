@@ -1,12 +1,15 @@
-//! Pages whose counts are checked before the library sees them.
+//! Pages whose counts are checked before they are decoded.
 //!
-//! The library allocates by those counts, so one damaged byte could cost gigabytes, or abort the process.
+//! The library's decoders, which read outputs back, allocate by those counts. So one damaged byte could cost
+//! gigabytes, or abort the process.
 
-use lockstep_graph::bytes::{take_bytes, take_count};
+use lockstep_graph::bytes::take_bytes;
 use parquet::basic::Encoding;
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::RowGroupMetaData;
+
+use super::encodings::Deltas;
 
 /// Of one flat column in one row group.
 pub(crate) struct CheckedPages {
@@ -46,28 +49,12 @@ impl CheckedPages {
             }
             _ => page.num_values().div_ceil(8),
         };
-        take_bytes(&mut input, level_bytes as usize)?;
-        (0..lists_of_lengths).try_for_each(|_| skip_deltas(&mut input, values.min(self.rows)))
-    }
-}
-
-/// Passes over a list in the encoding `DELTA_BINARY_PACKED`, unless it claims over `most` numbers.
-fn skip_deltas(input: &mut &[u8], most: u64) -> Option<()> {
-    let [block_numbers, miniblocks, count, _first] = [(); 4].map(|()| take_count(input));
-    let miniblock_numbers = block_numbers?.checked_div(miniblocks?)?;
-    let mut left = count.filter(|&count| count <= most)?.saturating_sub(1);
-    while left > 0 {
-        let _least_delta = take_count(input)?;
-        for &bits in take_bytes(input, miniblocks? as usize)? {
-            if left > 0 {
-                // A writer may leave out the padding at the very end.
-                let bytes = miniblock_numbers.checked_mul(bits.into())? / 8;
-                take_bytes(input, input.len().min(bytes as usize))?;
-                left = left.saturating_sub(miniblock_numbers);
-            }
+        let mut input = page.buffer().slice_ref(input.get(level_bytes as usize..)?);
+        for _ in 0..lists_of_lengths {
+            input = Deltas::new(input).filter(|it| it.left() as u64 <= values.min(self.rows))?.rest()?;
         }
+        Some(())
     }
-    Some(())
 }
 
 impl PageReader for CheckedPages {

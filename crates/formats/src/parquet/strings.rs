@@ -1,18 +1,17 @@
-//! One column of string ids in one row group, in any of Parquet's encodings.
+//! Columns of string ids, in any of Parquet's encodings.
+//!
+//! Finding a string's number costs more than decoding it. So it is asked for once for each entry of a
+//! dictionary, and once for each run of equal strings in the other encodings.
 
-use std::sync::Arc;
+use std::ops::Range;
 
-use parquet::basic::{ConvertedType, LogicalType, Type};
-use parquet::column::reader::ColumnReaderImpl;
-use parquet::data_type::{ByteArray, ByteArrayType};
-use parquet::errors::ParquetError;
-use parquet::file::metadata::RowGroupMetaData;
-use parquet::file::reader::ChunkReader;
-use parquet::file::serialized_reader::SerializedPageReader;
+use bytes::{Buf, Bytes};
+use lockstep_graph::bytes::take_bytes;
+use parquet::basic::{ConvertedType, Encoding, LogicalType, Type};
 use parquet::schema::types::ColumnDescriptor;
 
-use super::column::{Fault, expect_rows, null_id, read_rows};
-use super::{CheckedPages, guarded};
+use super::column::{Fault, Values};
+use super::encodings::{Deltas, Runs};
 use crate::reader::batch::NumberOf;
 
 /// Some writers do not mark their strings as such, so bare bytes count too.
@@ -22,42 +21,181 @@ pub(super) fn holds_strings(column: &ColumnDescriptor) -> bool {
         && matches!(column.logical_type_ref(), None | Some(LogicalType::String | LogicalType::Enum))
 }
 
-pub(super) struct StringColumn<'a> {
-    reader: ColumnReaderImpl<ByteArrayType>,
+pub(super) struct Strings<'a> {
     number_of: NumberOf<'a>,
-    levels: Vec<i16>,
-    strings: Vec<ByteArray>,
-    numbers: Vec<u64>,
+    dictionary_page: Bytes,
+    dictionary: Vec<Entry>,
+    page: Encoded,
 }
 
-impl<'a> StringColumn<'a> {
-    pub(super) fn open(
-        file: Arc<impl ChunkReader + 'static>,
-        group: &RowGroupMetaData,
-        index: usize,
-        number_of: NumberOf<'a>,
-        skipped_rows: usize,
-    ) -> Result<Self, ParquetError> {
-        let chunk = group.column(index);
-        let pages = SerializedPageReader::new(file, chunk, group.num_rows().try_into()?, None)?;
-        let mut reader =
-            ColumnReaderImpl::new(chunk.column_descr_ptr(), CheckedPages::new(Box::new(pages), group, index));
-        expect_rows(reader.skip_records(skipped_rows)?, skipped_rows)?;
-        Ok(StringColumn { reader, number_of, levels: Vec::new(), strings: Vec::new(), numbers: Vec::new() })
+struct Entry {
+    /// In the dictionary's page.
+    place: Range<u32>,
+    /// Set when a row first has the entry. One that only other splits' rows have must get no number.
+    number: Option<u64>,
+}
+
+enum Encoded {
+    /// Each string follows its length.
+    Plain(Bytes),
+    Indices(Runs),
+    /// `DELTA_LENGTH_BYTE_ARRAY`.
+    Joined {
+        lengths: Deltas,
+        strings: Bytes,
+    },
+    /// `DELTA_BYTE_ARRAY`.
+    FrontCoded(Box<FrontCoded>),
+}
+
+/// Each string is a prefix of the one before it, and then a suffix.
+struct FrontCoded {
+    prefix_lengths: Deltas,
+    suffix_lengths: Deltas,
+    suffixes: Bytes,
+    last: Vec<u8>,
+    batch_of_prefix_lengths: Vec<u64>,
+}
+
+impl<'a> Strings<'a> {
+    pub(super) fn new(number_of: NumberOf<'a>) -> Strings<'a> {
+        let page = Encoded::Plain(Bytes::new());
+        Strings { number_of, dictionary_page: Bytes::new(), dictionary: Vec::new(), page }
+    }
+}
+
+impl Values for Strings<'_> {
+    fn set_dictionary(&mut self, page: Bytes, entries: usize) -> Option<()> {
+        let mut rest = &page[..];
+        let entry = |_| {
+            let bytes = take_plain(&mut rest)?.len();
+            let end = page.len() - rest.len();
+            Some(Entry { place: (end - bytes) as u32..u32::try_from(end).ok()?, number: None })
+        };
+        self.dictionary = (0..entries).map(entry).collect::<Option<_>>()?;
+        self.dictionary_page = page;
+        Some(())
     }
 
-    pub(super) fn next_ids(&mut self, rows: usize) -> Result<&[u64], Fault> {
-        guarded(|| read_rows(&mut self.reader, rows, &mut self.levels, &mut self.strings))
-            .map_err(Fault::Damaged)?;
-        if self.strings.len() < rows {
-            return Err(null_id(&self.levels));
-        }
-        self.numbers.clear();
-        for (index, string) in self.strings.iter().enumerate() {
-            let not_text =
-                |_| Fault::Value { index, problem: "the id is not UTF-8; re-encode it".to_owned() };
-            self.numbers.push((self.number_of)(str::from_utf8(string.data()).map_err(not_text)?));
-        }
-        Ok(&self.numbers)
+    fn begin_page(&mut self, page: Bytes, encoding: Encoding, _rows: usize) -> Option<()> {
+        self.page = match encoding {
+            Encoding::PLAIN => Encoded::Plain(page),
+            Encoding::RLE_DICTIONARY | Encoding::PLAIN_DICTIONARY => {
+                Encoded::Indices(Runs::of_indices(page)?)
+            }
+            Encoding::DELTA_LENGTH_BYTE_ARRAY => {
+                let lengths = Deltas::new(page)?;
+                Encoded::Joined { strings: lengths.rest()?, lengths }
+            }
+            Encoding::DELTA_BYTE_ARRAY => {
+                let prefix_lengths = Deltas::new(page)?;
+                let suffix_lengths = Deltas::new(prefix_lengths.rest()?)?;
+                Encoded::FrontCoded(Box::new(FrontCoded {
+                    suffixes: suffix_lengths.rest()?,
+                    prefix_lengths,
+                    suffix_lengths,
+                    last: Vec::new(),
+                    batch_of_prefix_lengths: Vec::new(),
+                }))
+            }
+            _ => return None,
+        };
+        Some(())
     }
+
+    fn read(&mut self, into: &mut [u64]) -> Result<(), Fault> {
+        let number_of = |index, string: &[u8]| match str::from_utf8(string) {
+            Ok(string) => Ok((self.number_of)(string)),
+            Err(_) => Err(Fault::Value { index, problem: "the id is not UTF-8; re-encode it".to_owned() }),
+        };
+        self.page.read(into, number_of, |index, entry| {
+            let Entry { place, number } = self.dictionary.get_mut(entry).ok_or_else(Fault::undecodable)?;
+            if let Some(number) = number {
+                return Ok(*number);
+            }
+            let string = &self.dictionary_page[place.start as usize..place.end as usize];
+            Ok(*number.insert(number_of(index, string)?))
+        })
+    }
+
+    fn skip(&mut self, scratch: &mut [u64]) -> Option<()> {
+        self.page.read(scratch, |_, _| Ok(0), |_, _| Ok(0)).ok()
+    }
+}
+
+impl Encoded {
+    /// Both functions are given the index in `into`, and then the string, or its place in the dictionary.
+    fn read(
+        &mut self,
+        into: &mut [u64],
+        of_string: impl Fn(usize, &[u8]) -> Result<u64, Fault>,
+        mut of_entry: impl FnMut(usize, usize) -> Result<u64, Fault>,
+    ) -> Result<(), Fault> {
+        match self {
+            Encoded::Plain(strings) => read_whole(strings, into, |rest, _| take_plain(rest), of_string),
+            Encoded::Joined { lengths, strings } => {
+                lengths.read(into).ok_or_else(Fault::undecodable)?;
+                read_whole(strings, into, |rest, length| take_bytes(rest, length as u32 as usize), of_string)
+            }
+            Encoded::FrontCoded(strings) => strings.read(into, of_string),
+            Encoded::Indices(indices) => {
+                indices.read(into).ok_or_else(Fault::undecodable)?;
+                for (index, word) in into.iter_mut().enumerate() {
+                    *word = of_entry(index, *word as usize)?;
+                }
+                Ok(())
+            }
+        }
+    }
+}
+
+impl FrontCoded {
+    fn read(
+        &mut self,
+        into: &mut [u64],
+        of_string: impl Fn(usize, &[u8]) -> Result<u64, Fault>,
+    ) -> Result<(), Fault> {
+        let prefix_lengths = &mut self.batch_of_prefix_lengths;
+        prefix_lengths.resize(into.len(), 0);
+        self.prefix_lengths.read(prefix_lengths).ok_or_else(Fault::undecodable)?;
+        self.suffix_lengths.read(into).ok_or_else(Fault::undecodable)?;
+        let (mut rest, mut number) = (&self.suffixes[..], 0);
+        for (index, (word, &prefix)) in into.iter_mut().zip(&*prefix_lengths).enumerate() {
+            let prefix = prefix as u32 as usize;
+            let suffix = take_bytes(&mut rest, *word as u32 as usize).filter(|_| prefix <= self.last.len());
+            let suffix = suffix.ok_or_else(Fault::undecodable)?;
+            if index == 0 || prefix < self.last.len() || !suffix.is_empty() {
+                self.last.truncate(prefix);
+                self.last.extend_from_slice(suffix);
+                number = of_string(index, &self.last)?;
+            }
+            *word = number;
+        }
+        self.suffixes.advance(self.suffixes.len() - rest.len());
+        Ok(())
+    }
+}
+
+/// Reads strings that lie whole in `input`. `take` is also given what the string's word in `into` held before.
+fn read_whole(
+    input: &mut Bytes,
+    into: &mut [u64],
+    take: impl for<'s> Fn(&mut &'s [u8], u64) -> Option<&'s [u8]>,
+    of_string: impl Fn(usize, &[u8]) -> Result<u64, Fault>,
+) -> Result<(), Fault> {
+    let (mut rest, mut last, mut number) = (&input[..], None, 0);
+    for (index, word) in into.iter_mut().enumerate() {
+        let string = take(&mut rest, *word).ok_or_else(Fault::undecodable)?;
+        if last.replace(string) != Some(string) {
+            number = of_string(index, string)?;
+        }
+        *word = number;
+    }
+    input.advance(input.len() - rest.len());
+    Ok(())
+}
+
+fn take_plain<'s>(input: &mut &'s [u8]) -> Option<&'s [u8]> {
+    let length = input.try_get_u32_le().ok()?;
+    take_bytes(input, length as usize)
 }

@@ -32,7 +32,7 @@ pub enum Batch<'a> {
 
 pub(crate) type Sink<'s> = dyn FnMut(Batch<'_>) -> ControlFlow<()> + 's;
 
-/// Gives the number that stands for a string id in a batch.
+/// Gives the number that stands for a string id in a batch. A reader may use one answer for many rows with that id.
 pub type NumberOf<'a> = &'a dyn Fn(&str) -> u64;
 
 /// What the rows of a file are.

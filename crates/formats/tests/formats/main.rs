@@ -12,6 +12,7 @@ mod listing;
 mod matrix_market;
 mod output;
 mod parquet;
+mod parquet_encodings;
 mod random_tables;
 mod splits;
 mod strings;

@@ -1,0 +1,25 @@
+//! The encodings of integers that the pages of all types of column share.
+//!
+//! A decoder goes through its page a part at a time, and allocates nothing by the counts that it finds there.
+//! It returns `None` if the page is too short or impossible, and must then be dropped.
+
+mod deltas;
+mod packed;
+mod runs;
+
+use bytes::{Buf, Bytes};
+
+pub(super) use self::deltas::Deltas;
+pub(super) use self::runs::Runs;
+
+/// Takes the first `count` bytes of `input`.
+pub(super) fn take(input: &mut Bytes, count: usize) -> Option<Bytes> {
+    (count <= input.len()).then(|| input.split_to(count))
+}
+
+fn take_varint(input: &mut Bytes) -> Option<u64> {
+    let mut rest = &input[..];
+    let number = lockstep_graph::bytes::take_count(&mut rest)?;
+    input.advance(input.len() - rest.len());
+    Some(number)
+}
