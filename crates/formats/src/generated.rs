@@ -44,15 +44,14 @@ pub(crate) fn lifted(
     sink: &mut Sink<'_>,
     read_base: impl FnOnce(&mut Sink<'_>) -> Result<()>,
 ) -> Result<()> {
-    let (mut own, mut arrivals, mut too_large) = (Vec::new(), Vec::new(), None);
+    let (mut own, mut arrivals, mut checked) = (Vec::new(), Vec::new(), Ok(()));
     read_base(&mut |batch| {
         let (sources, targets) = match batch {
             Batch::Edges { sources, targets, .. } => (sources, targets),
             Batch::Vertices(ids) => (ids, &[][..]),
         };
-        let ids = sources.iter().chain(targets).copied();
-        if ids.clone().fold(0, |bits, id| bits | id) >= lift.span() {
-            too_large = ids.max();
+        checked = check_ids(lift, sources.iter().chain(targets).copied());
+        if checked.is_err() {
             return ControlFlow::Break(());
         }
         own.clear();
@@ -65,14 +64,20 @@ pub(crate) fn lifted(
             Batch::Vertices(_) => Batch::Vertices(&own),
         })
     })?;
-    too_large.map_or(Ok(()), |id| {
-        let span = lift.span();
-        Err(Error::BadInput(match id.cast_signed() {
-            ..0 => format!(
-                "the base has an id that is negative or 2^63 or more; number it from 0 to {}",
-                span - 1
-            ),
-            _ => format!("the base has the id {id}, but its copies are {span} apart; raise the scale"),
-        }))
-    })
+    checked
+}
+
+/// Fails if one of these ids of the base would reach into the next copy.
+pub(crate) fn check_ids(lift: Lift, ids: impl Iterator<Item = u64> + Clone) -> Result<()> {
+    let span = lift.span();
+    if ids.clone().fold(0, |bits, id| bits | id) < span {
+        return Ok(());
+    }
+    let id = ids.max().expect("one is too large");
+    Err(Error::BadInput(match id.cast_signed() {
+        ..0 => {
+            format!("the base has an id that is negative or 2^63 or more; number it from 0 to {}", span - 1)
+        }
+        _ => format!("the base has the id {id}, but its copies are {span} apart; raise the scale"),
+    }))
 }

@@ -59,6 +59,12 @@ fn a_bucket_is_read_like_a_folder_and_an_outage_is_not_bad_input() {
         }
     }
 
+    let base = input("web/crawl.graph").edges;
+    assert_eq!(lockstep_formats::declared_scale(&base), Ok(Some(13)));
+    let copies =
+        InputSpec { edges: format!("generated:files?scale=13&copies=3&base={base}"), ..InputSpec::default() };
+    assert!(edges(&copies).iter().map(|edge| (edge.0 % 8192, edge.1 % 8192)).eq(links.repeat(3)));
+
     for (path, _) in files {
         let listing = Listing::list(&input(path)).unwrap();
         let reader = Reader::new(&listing, &input(path), Weights::Any).unwrap();

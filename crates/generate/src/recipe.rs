@@ -27,7 +27,7 @@ pub struct Recipe {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Base {
     Generated(GraphSpec),
-    /// Edge files whose ids are below 2^scale.
+    /// A graph in files, whose ids are below 2^scale.
     Files {
         url: String,
         scale: u32,
@@ -45,7 +45,15 @@ impl Recipe {
 
     /// `None` for the URL of ordinary files.
     pub fn from_url(url: &str) -> Result<Option<Recipe>, BadSpec> {
-        url.strip_prefix(SCHEME).map(parse).transpose()
+        Recipe::from_url_with(url, |_| Ok(None))
+    }
+
+    /// If the URL gives no scale for a base in files, this asks `find_scale` for it, with the base's URL.
+    pub fn from_url_with<E: From<BadSpec>>(
+        url: &str,
+        find_scale: impl FnOnce(&str) -> Result<Option<u32>, E>,
+    ) -> Result<Option<Recipe>, E> {
+        url.strip_prefix(SCHEME).map(|text| parse(text, find_scale)).transpose()
     }
 
     pub fn base(&self) -> &Base {
@@ -114,15 +122,20 @@ impl fmt::Display for Recipe {
     }
 }
 
-fn parse(text: &str) -> Result<Recipe, BadSpec> {
+fn parse<E: From<BadSpec>>(
+    text: &str,
+    find_scale: impl FnOnce(&str) -> Result<Option<u32>, E>,
+) -> Result<Recipe, E> {
     let (kind, query) = text.split_once('?').unwrap_or((text, ""));
     let mut options = Options::parse(query)?;
-    let no_scale = || BadSpec("give the size of the graph, as in generated:web?scale=24".into());
     let base = if kind == FILES {
         let url =
             options.take("base").ok_or_else(|| BadSpec("end the URL with base=URL-OF-THE-FILES".into()))?;
-        Base::Files { url: url.into(), scale: options.number("scale")?.ok_or_else(no_scale)? }
+        let scale = options.number("scale")?.map_or_else(|| find_scale(url), |scale| Ok(Some(scale)))?;
+        let no_scale = || BadSpec("give a scale such that the ids of the base are below 2^scale".into());
+        Base::Files { url: url.into(), scale: scale.ok_or_else(no_scale)? }
     } else {
+        let no_scale = || BadSpec("give the size of the graph, as in generated:web?scale=24".into());
         let kind = named(Kind::NAMES, kind)?;
         let (side, length) = (options.number("side")?, options.number("length")?);
         let scale =
@@ -146,9 +159,10 @@ fn parse(text: &str) -> Result<Recipe, BadSpec> {
     let copies = options.number("copies")?.unwrap_or(1);
     match options.0.keys().next() {
         Some(name) => {
-            Err(BadSpec(format!("{name:?} is not an option of this graph; see lockstep generate --help")))
+            Err(BadSpec(format!("{name:?} is not an option of this graph; see lockstep generate --help"))
+                .into())
         }
-        None => Recipe::new(base, copies),
+        None => Ok(Recipe::new(base, copies)?),
     }
 }
 

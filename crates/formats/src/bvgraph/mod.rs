@@ -35,6 +35,18 @@ pub(crate) struct BvGraph {
 impl BvGraph {
     /// The graph among the files `found` at a URL, or the one whose `NAME` that URL is.
     pub(crate) fn among(found: &FileSet) -> Result<Option<BvGraph>> {
+        let Some((name, graph, properties)) = BvGraph::locate(found)? else { return Ok(None) };
+        BvGraph::list(graph, properties, one_file(&name, ".offsets")?).map(Some)
+    }
+
+    /// The number of vertices of the graph that [`Self::among`] would give. This reads only its properties.
+    pub(crate) fn nodes_among(found: &FileSet) -> Result<Option<u64>> {
+        let Some((_, _, properties)) = BvGraph::locate(found)? else { return Ok(None) };
+        Ok(Some(Properties::read(&open(&properties)?)?.nodes))
+    }
+
+    /// The graph's `NAME`, its graph file and its properties.
+    fn locate(found: &FileSet) -> Result<Option<(String, FileSet, FileSet)>> {
         let urls = found.files.iter().map(|file| found.url_of(file));
         let mut names: Vec<String> =
             urls.clone().filter_map(|url| Some(url.strip_suffix(GRAPH_SUFFIX)?.into())).collect();
@@ -62,7 +74,7 @@ impl BvGraph {
                 found.url, graph.url
             )));
         }
-        BvGraph::list(graph, properties, one_file(name, ".offsets")?).map(Some)
+        Ok(Some((name.clone(), graph, properties)))
     }
 
     fn list(graph_set: FileSet, properties_set: FileSet, offsets_set: Option<FileSet>) -> Result<BvGraph> {
@@ -90,8 +102,11 @@ impl BvGraph {
         self.properties.arcs
     }
 
-    pub(crate) fn check_edge_count(&self, found: u64) -> Result<()> {
-        self.properties.check_arcs(found, &self.sets[0].url)
+    /// `found` is for all `copies` together.
+    pub(crate) fn check_edge_count(&self, found: u64, copies: u64) -> Result<()> {
+        // Rounding both ways leaves no other total that passes.
+        let of_a_copy = [found / copies, found.div_ceil(copies)];
+        of_a_copy.into_iter().try_for_each(|arcs| self.properties.check_arcs(arcs, &self.sets[0].url))
     }
 }
 

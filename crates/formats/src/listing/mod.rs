@@ -66,10 +66,6 @@ impl Listing {
                 )));
             }
         }
-        if let (Edges::BvGraph(graph), Some(_)) = (&edges, &recipe) {
-            let url = &graph.sets[0].url;
-            return Err(Error::BadInput(format!("{url} is in WebGraph's format; a base must be edge files")));
-        }
         let may_hold_strings = recipe.is_none() && matches!(&edges, Edges::Files(_));
         if input.ids == Ids::String && !may_hold_strings {
             let url = &input.edges;
@@ -144,7 +140,7 @@ impl Listing {
     /// Whoever has read all splits must call this with the edges that they gave, since no one split can
     /// tell whether the input has as many as it declares.
     pub fn check_edge_count(&self, found: u64) -> Result<()> {
-        self.bv_graph().map_or(Ok(()), |graph| graph.check_edge_count(found))
+        self.bv_graph().map_or(Ok(()), |graph| graph.check_edge_count(found, self.copies()))
     }
 
     /// Fails if a listed file now has another version. One that is gone matters only if it is read again.
@@ -227,6 +223,13 @@ impl Listing {
         };
         edges.into_iter().chain(self.vertices.iter().map(|set| (Content::Vertices, set)))
     }
+}
+
+/// The least scale that has room for the ids of the base at `url`. `None` unless that is a graph in WebGraph's format,
+/// which declares its ids without being read.
+pub fn declared_scale(url: &str) -> Result<Option<u32>> {
+    let nodes = BvGraph::nodes_among(&FileSet::find(url)?)?;
+    Ok(nodes.map(|nodes| nodes.next_power_of_two().ilog2()))
 }
 
 fn find_edges(url: &str, input: &InputSpec) -> Result<Edges> {

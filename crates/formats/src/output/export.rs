@@ -2,27 +2,35 @@
 //!
 //! What a file holds depends only on the recipe, the number of files and its own number. In the order of
 //! their names, the files hold copy after copy, each with its edges in the order of the base.
+//!
+//! A vertex that is in no edge takes a share of the rank, so a lift without it would be another graph. Such vertices
+//! go to a folder of their own, and a base that has any is refused without one.
 
-use std::io;
+use std::io::{self, Write};
 use std::ops::{ControlFlow, Range};
 
-use lockstep_generate::Recipe;
+use lockstep_generate::{Base, Recipe};
 use lockstep_protocol::{InputSpec, OutputFormat};
 use lockstep_store::Store;
 use lockstep_store::outputs::check_outside;
 use rayon::prelude::*;
 
+use super::isolated::isolated_vertices;
+use crate::generated::check_ids;
 use crate::{Batch, EdgeWriter, Listing, Reader, Split, Weights};
 
 /// Splits end where a base's files do, so they are uneven. Runs of this many are not.
 const SPLITS_PER_FILE: usize = 16;
+const VERTICES_NAME: &str = "part-00000.tsv";
 
 #[derive(Clone, Copy, Debug)]
-pub struct Files {
+pub struct Files<'a> {
     pub count: u32,
     pub format: OutputFormat,
     /// `None` for all of them.
     pub share: Option<Share>,
+    /// The folder for the vertices that are in no edge. The first share writes them all.
+    pub vertices_url: Option<&'a str>,
 }
 
 /// One of some equal runs of the files.
@@ -56,6 +64,13 @@ impl Share {
 pub enum ExportError {
     #[error("{0} is not empty; choose another folder, or empty this one")]
     FolderInUse(String),
+    #[error(
+        "the base has {count} vertices that are in no edge, such as {first}, and edge files cannot hold those; pass \
+         --vertices-output FOLDER, and give that folder to the job as --vertices"
+    )]
+    IsolatedVertices { count: usize, first: u64 },
+    #[error("{0} would be read as edges; choose a folder for the vertices outside that of the edges")]
+    VerticesAmongEdges(String),
     #[error(transparent)]
     Base(#[from] crate::Error),
     #[error(transparent)]
@@ -68,25 +83,37 @@ pub enum ExportError {
 ///
 /// The folder must be new or empty, since whatever else is in it would be read as part of the graph. A
 /// share allows the files of any share there, and replaces its own, so one that failed can be run again.
-pub fn export(recipe: &Recipe, folder_url: &str, files: Files) -> Result<u64, ExportError> {
+pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64, ExportError> {
     let names: Vec<String> = (0..files.count)
         .map(|file| {
             format!("part-{file:0digits$}.{}", files.format.extension(), digits = digits(files.count))
         })
         .collect();
-    let folder = Store::open(folder_url)?;
-    let is_expected = |name: &String| files.share.is_some() && names.binary_search(name).is_ok();
-    if !folder.list("")?.iter().all(|object| is_expected(&object.path)) {
-        return Err(ExportError::FolderInUse(folder_url.into()));
-    }
-
-    check_outside("the folder", folder_url)?;
+    let folder = open_unused(folder_url, &names, files.share)?;
+    let vertices_folder = match files.vertices_url {
+        Some(url) if format!("{url}/").starts_with(&format!("{}/", folder_url.trim_end_matches('/'))) => {
+            return Err(ExportError::VerticesAmongEdges(url.into()));
+        }
+        url => url.map(|url| open_unused(url, &[VERTICES_NAME.to_owned()], files.share)).transpose()?,
+    };
 
     let input = InputSpec { edges: recipe.to_string(), ..InputSpec::default() };
     let listing = Listing::list(&input)?;
     let is_weighted = recipe.graph().is_some_and(|graph| graph.is_weighted());
     let reader = Reader::new(&listing, &input, if is_weighted { Weights::Any } else { Weights::Ignored })?;
     let splits = listing.splits(names.len() * SPLITS_PER_FILE);
+
+    let isolated = match recipe.base() {
+        Base::Files { url, .. } => isolated_vertices(url)?,
+        Base::Generated(_) => Vec::new(),
+    };
+    match (vertices_folder, isolated.first()) {
+        (None, Some(&first)) => return Err(ExportError::IsolatedVertices { count: isolated.len(), first }),
+        (Some(folder), _) if files.share.is_none_or(|share| share.index == 0) => {
+            write_vertices(recipe, &isolated, &folder)?
+        }
+        _ => {}
+    }
 
     let write_file = |file: usize| {
         let mut writer = EdgeWriter::new(files.format, is_weighted, folder.writer(&names[file])?)?;
@@ -98,6 +125,34 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files) -> Result<u64, Ex
     };
     let own = files.share.map_or(0..names.len(), |share| share.of(names.len()));
     own.into_par_iter().with_max_len(1).map(write_file).sum()
+}
+
+/// The folder may hold nothing, or for a share, nothing but `names`, which are in order.
+fn open_unused(url: &str, names: &[String], share: Option<Share>) -> Result<Store, ExportError> {
+    let folder = Store::open(url)?;
+    let is_expected = |name: &String| share.is_some() && names.binary_search(name).is_ok();
+    if !folder.list("")?.iter().all(|object| is_expected(&object.path)) {
+        return Err(ExportError::FolderInUse(url.into()));
+    }
+    check_outside("the folder", url)?;
+    Ok(folder)
+}
+
+/// Writes every copy of the base's `vertices`.
+fn write_vertices(recipe: &Recipe, vertices: &[u64], folder: &Store) -> Result<(), ExportError> {
+    let mut file = io::BufWriter::new(folder.writer(VERTICES_NAME)?);
+    writeln!(file, "id")?;
+    match recipe.lift() {
+        None => vertices.iter().try_for_each(|id| writeln!(file, "{id}"))?,
+        Some(lift) => {
+            check_ids(lift, vertices.iter().copied())?;
+            for copy in 0..lift.copies() {
+                vertices.iter().try_for_each(|&vertex| writeln!(file, "{}", lift.id(copy, vertex)))?;
+            }
+        }
+    }
+    file.into_inner().map_err(io::IntoInnerError::into_error)?.finish()?;
+    Ok(())
 }
 
 /// Enough for the names to sort as the numbers do.

@@ -4,6 +4,7 @@
 
 mod delimited;
 pub(crate) mod export;
+mod isolated;
 mod read_back;
 mod row_groups;
 

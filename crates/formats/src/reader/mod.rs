@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use lockstep_generate::{Graph, Lift};
 use lockstep_protocol::InputSpec;
-use lockstep_store::Store;
+use lockstep_store::{Object, Store};
+use rayon::prelude::*;
 
 use self::batch::{Batch, Content, NumberOf, Sink, Weights};
 use self::columns::{Choice, Request, Table};
@@ -125,6 +126,25 @@ impl Reader {
         sink: &mut dyn FnMut(Batch<'_>) -> ControlFlow<()>,
     ) -> Result<()> {
         self.read_base(split, Some(number_of), sink)
+    }
+
+    /// Whether a split of the edges can give vertices too. This reads the start of each file.
+    pub(crate) fn edge_files_list_vertices(&self) -> Result<bool> {
+        let Source { store, set, .. } = match &self.edges {
+            EdgeSource::Files(source) => source,
+            EdgeSource::Generated(..) => return Ok(false),
+            EdgeSource::BvGraph(..) | EdgeSource::Prepared(..) => return Ok(true),
+        };
+        let lists_vertices = |object: &Object| {
+            let file = InputFile {
+                store: store.clone(),
+                url: set.url_of(object),
+                object: object.clone(),
+                is_glance: true,
+            };
+            Ok(matches!(Opened::read(&file, false)?, Opened::Text { format: Format::Declared(_), .. }))
+        };
+        set.files.par_iter().map(lists_vertices).try_reduce(|| false, |one, other| Ok(one || other))
     }
 
     /// The columns that were chosen in the first file of this content that has been read.

@@ -16,8 +16,8 @@ fn recipe(input: &InputSpec) -> Recipe {
     Recipe::from_url(&input.edges).unwrap().unwrap()
 }
 
-fn files(count: u32, format: OutputFormat) -> Files {
-    Files { count, format, share: None }
+fn files(count: u32, format: OutputFormat) -> Files<'static> {
+    Files { count, format, share: None, vertices_url: None }
 }
 
 #[test]
@@ -92,6 +92,29 @@ fn shares_make_up_the_graph_in_any_order_and_may_be_repeated() {
     let written = BTreeSet::from([2, 0, 3, 2, 1].map(write));
     assert_eq!(written.iter().map(|(_, edges)| edges).sum::<u64>(), edges(&input).len() as u64);
     assert!(edges(&output) == edges(&input));
+}
+
+#[test]
+fn vertices_in_no_edge_are_written_apart_or_else_refused() {
+    let folder = Folder::new();
+    // The first has the vertex 4 in no edge, and 2 only as a target.
+    for (name, text, isolated) in
+        [("gap.gr", "p sp 4 2\na 1 2 1\na 3 1 1\n", &[4, 12][..]), ("full.gr", "p sp 2 1\na 1 2 1\n", &[])]
+    {
+        let input = generated(&format!("files?scale=3&copies=2&base={}", folder.write(name, text).edges));
+        let [alone, output, vertices] =
+            ["alone", "out", "ids"].map(|it| folder.input(&format!("{name}-{it}")));
+        let outcome = export(&recipe(&input), &alone.edges, files(2, OutputFormat::Tsv));
+        assert_eq!(
+            matches!(outcome, Err(ExportError::IsolatedVertices { count: 1, first: 4 })),
+            name == "gap.gr"
+        );
+
+        let files = Files { vertices_url: Some(&vertices.edges), ..files(2, OutputFormat::Tsv) };
+        export(&recipe(&input), &output.edges, files).unwrap();
+        let written = read(&InputSpec { vertices: Some(vertices.edges), ..output }, Weights::Any, 3).unwrap();
+        assert_eq!((written.edges, &written.vertices[..]), (edges(&input), isolated));
+    }
 }
 
 #[test]

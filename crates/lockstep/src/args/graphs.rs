@@ -3,12 +3,14 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use lockstep_formats::Share;
+use lockstep_formats::{Share, declared_scale};
 use lockstep_generate::{Base, GraphSpec, Ids, Kind, Recipe, StreetWeights, Streets};
 use lockstep_protocol::OutputFormat;
 
 use super::values::{self, one_of};
 use super::{InputArgs, ProgramArgs, UsageError};
+
+const DEFAULT_SCALE: u32 = 20;
 
 #[derive(Args)]
 pub struct GenerateArgs {
@@ -16,15 +18,18 @@ pub struct GenerateArgs {
     #[arg(value_parser = one_of(Kind::NAMES), required_unless_present = "base")]
     kind: Option<Kind>,
     /// In place of a kind: take copies of the graph in these files, whose ids are below 2^SCALE
-    #[arg(long, value_name = "URL", value_parser = values::url, requires = "scale")]
+    #[arg(long, value_name = "URL", value_parser = values::url)]
     #[arg(conflicts_with_all = ["kind", "seed", "ids", "directory_links", "side", "weights", "one_way", "length"])]
     base: Option<String>,
     /// The folder for the edge files; it must be new or empty
     #[arg(long, value_name = "URL", value_parser = values::url)]
     pub output: String,
-    /// Make about 2^SCALE vertices
-    #[arg(long, default_value_t = 20)]
-    scale: u32,
+    /// The folder for vertices of the base that are in no edge, which a job then takes as --vertices
+    #[arg(long, value_name = "URL", value_parser = values::url, conflicts_with = "kind")]
+    pub vertices_output: Option<String>,
+    /// Make about 2^SCALE vertices [default: 20, or as many as a base in WebGraph's format declares]
+    #[arg(long)]
+    scale: Option<u32>,
     /// The same seed gives the same graph, on any machine
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -61,16 +66,23 @@ pub struct GenerateArgs {
 }
 
 impl GenerateArgs {
-    pub fn to_recipe(&self) -> Result<Recipe, UsageError> {
+    pub fn to_recipe(&self) -> anyhow::Result<Recipe> {
         let GenerateArgs { scale, seed, ids, directory_links, side, length, .. } = *self;
         let streets = Streets { weights: self.weights, one_way_percent: self.one_way };
         let base = match self.kind {
             Some(kind) => {
+                let scale = scale.unwrap_or(DEFAULT_SCALE);
                 Base::Generated(GraphSpec { kind, scale, seed, ids, directory_links, side, streets, length })
             }
-            None => Base::Files { url: self.base.clone().expect("it is required without a kind"), scale },
+            None => {
+                let url = self.base.clone().expect("it is required without a kind");
+                let scale = scale.map_or_else(|| declared_scale(&url), |scale| Ok(Some(scale)))?;
+                let no_scale =
+                    || UsageError("pass a --scale such that the ids of the base are below 2^SCALE".into());
+                Base::Files { url, scale: scale.ok_or_else(no_scale)? }
+            }
         };
-        Recipe::new(base, self.copies).map_err(|error| UsageError(error.to_string()))
+        Ok(Recipe::new(base, self.copies).map_err(|error| UsageError(error.to_string()))?)
     }
 }
 

@@ -160,7 +160,8 @@ const GENERATE_EXAMPLES: &str = "\
 Examples:
   lockstep generate web --scale 24 --output links/
   lockstep generate road --scale 20 --ids scrambled --format parquet --output s3://maps/roads
-  lockstep generate --base links/ --scale 24 --copies 17 --share 3/64 --format parquet --output s3://crawl/big";
+  lockstep generate --base links/ --scale 24 --copies 17 --share 3/64 --format parquet --output s3://crawl/big
+  lockstep generate --base crawls/cnr-2000.graph --copies 83 --output cnr83/";
 
 const VERIFY_EXAMPLES: &str = "\
 Examples:

@@ -15,7 +15,8 @@ pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
 
 /// A recipe is spelled out in full, so that two spellings of one graph are the same input.
 pub fn input_url(text: &str) -> anyhow::Result<String> {
-    let Some(recipe) = Recipe::from_url(text)? else { return Ok(url(text)?) };
+    let find_scale = |base: &str| anyhow::Ok(lockstep_formats::declared_scale(&url(base)?)?);
+    let Some(recipe) = Recipe::from_url_with(text, find_scale)? else { return Ok(url(text)?) };
     let base = match recipe.base().clone() {
         Base::Files { url: files, scale } => Base::Files { url: url(&files)?, scale },
         generated => generated,

@@ -30,7 +30,7 @@ pub fn demo() -> Result<()> {
     let spec =
         JobSpec { workers: Some(WORKERS), ..JobSpec::new(ProgramSpec::named("pagerank"), input, output) };
 
-    let files = Files { count: WORKERS, format: OutputFormat::Tsv, share: None };
+    let files = Files { count: WORKERS, format: OutputFormat::Tsv, share: None, vertices_url: None };
     let links = lockstep_formats::export(&Recipe::new(Base::Generated(CRAWL), 1)?, &spec.input.edges, files)?;
     display::note(format_args!("Ranking a made-up web of {} links on {WORKERS} workers.", HumanCount(links)));
     job::conclude(&runner.run(Submission { id: None, spec: spec.clone(), code: None }), None)?;

@@ -15,7 +15,12 @@ const VERTICES_PER_FILE: u64 = 1 << 18;
 pub fn generate(args: GenerateArgs) -> Result<()> {
     let recipe = args.to_recipe()?;
     let count = args.files.unwrap_or(recipe.positions().div_ceil(VERTICES_PER_FILE).try_into()?);
-    let files = Files { count, format: args.format, share: args.share };
+    let files = Files {
+        count,
+        format: args.format,
+        share: args.share,
+        vertices_url: args.vertices_output.as_deref(),
+    };
     let edges = lockstep_formats::export(&recipe, &args.output, files)?;
     let source = recipe.graph().map(|graph| graph.source());
     display::result(json!({ "edges": edges, "files": count, "source": source, "input": recipe.to_string() }))

@@ -22,7 +22,7 @@ impl Case {
     pub(super) fn generated(program: &str, url: &str) -> (Case, Rows) {
         let mut case = Case::new(program, "");
         let written = InputSpec { edges: case.url("written"), ..InputSpec::default() };
-        let files = Files { count: 2, format: OutputFormat::Tsv, share: None };
+        let files = Files { count: 2, format: OutputFormat::Tsv, share: None, vertices_url: None };
         export(&Recipe::from_url(url).unwrap().unwrap(), &written.edges, files).unwrap();
         let answer = Answer::compute(&Program::parse(&case.program).unwrap(), &written, false).unwrap();
         case.input.edges = url.into();
