@@ -13,26 +13,28 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 
 
-def option_parser(description, scale=24, trials=3):
+def option_parser(description, scale=24, trials=3, has_one_graph=True):
     """A parser with the options that choose the graph, the binary and the number of trials."""
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("--kind", default="web", choices=["web", "power-law", "road"], help="the graph (web)")
+    if has_one_graph:
+        add("--kind", default="web", choices=["web", "power-law", "road"], help="the graph (web)")
+        add("--input", help="use these edges instead of generating a graph")
     add("--scale", type=int, default=scale, help="about 2^SCALE vertices (%(default)s)")
     add("--seed", type=int, default=1, help="the graph's seed (1)")
-    add("--input", help="use these edges instead of generating a graph")
     add("--trials", type=positive, default=trials, help="how often to run the job (%(default)s)")
     add("--binary", help="time this `lockstep` instead of building one")
     add("--folder", help="where the graph and all that is written go (the temporary folder)")
     return parser
 
 
-def add_job_options(parser):
+def add_job_options(parser, has_one_graph=True):
     """For the benchmarks that run Lockstep alone."""
     add = parser.add_argument
-    add("--ids", default="natural", choices=["natural", "scrambled", "random"], help="(natural)")
+    if has_one_graph:
+        add("--ids", default="natural", choices=["natural", "scrambled", "random"], help="(natural)")
     add("--workers", type=int, default=16, help="worker processes (16)")
     add("--threads", type=int, default=1, help="for each worker (1)")
     add("--pin", action="store_true", help="confine the cluster to workers x threads cores")

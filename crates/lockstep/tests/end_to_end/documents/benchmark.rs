@@ -1,4 +1,4 @@
-//! `bench/main-job`, `bench/query` and `bench/machines`, run small. No time is asserted.
+//! `bench/main-job`, `bench/traffic`, `bench/query` and `bench/machines`, run small. No time is asserted.
 
 use std::net::IpAddr;
 
@@ -28,6 +28,20 @@ fn every_trial_is_reported_with_its_phases_and_memory() {
     for trial in trials {
         assert_eq!(trial["edges"], 16 << 10);
         for figure in ["load", "compute", "write", "total", "command", "bytes_an_edge"] {
+            assert!(trial[figure].as_f64() > Some(0.0), "{trial}");
+        }
+    }
+}
+
+#[test]
+fn the_traffic_of_generated_and_of_named_graphs_is_reported() {
+    let small = "--workers 3 --trials 1 --iterations 5 --short-iterations 2";
+    let generated = trials("traffic", &format!("{small} --scale 14"));
+    assert!(generated.iter().map(|trial| &trial["graph"]).eq(["web14", "scrambled14", "kron14"]));
+    let named = trials("traffic", &format!("{small} --graph copies=generated:web?scale=10&copies=3"));
+    assert_eq!((named.len(), &named[0]["graph"]), (1, &Value::from("copies")));
+    for trial in generated.iter().chain(&named) {
+        for figure in ["bytes_an_edge_and_iteration", "load", "total"] {
             assert!(trial[figure].as_f64() > Some(0.0), "{trial}");
         }
     }
