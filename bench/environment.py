@@ -1,4 +1,4 @@
-"""The virtual environment in target/ that holds the other engines and the plotting library."""
+"""The other engines and the plotting library, in target/: a virtual environment, and the programs of one crate."""
 
 import shutil
 import sys
@@ -9,6 +9,8 @@ ENGINES = ROOT / "bench" / "engines"
 FOLDER = ROOT / "target" / "bench-venv"
 PYTHON = FOLDER / "bin" / "python"
 REQUIREMENTS = ENGINES / "requirements.txt"
+WEBGRAPH_VERSION = "0.5.0"
+WEBGRAPH_FOLDER = ROOT / "target" / "bench-webgraph"
 
 
 def install():
@@ -21,6 +23,13 @@ def install():
     call(sys.executable, "-m", "venv", "--clear", FOLDER)
     call(PYTHON, "-m", "pip", "install", "--requirement", REQUIREMENTS)
     shutil.copy(REQUIREMENTS, installed)
+
+
+def install_webgraph():
+    """Returns the folder of webgraph-cli's programs. Cargo builds nothing if the pinned version is there already."""
+    print(f"Installing webgraph-cli {WEBGRAPH_VERSION} into {WEBGRAPH_FOLDER}, unless it is there", file=sys.stderr)
+    call("cargo", "install", "webgraph-cli", "--version", WEBGRAPH_VERSION, "--locked", "--root", WEBGRAPH_FOLDER)
+    return WEBGRAPH_FOLDER / "bin"
 
 
 def version(package):
