@@ -14,11 +14,25 @@ seconds and memory say more than the clock does.
   works on any files. At scale 24 it is 65,536, the largest site of `web24`. A fixed distance would have left the
   copies of a small test graph unconnected.
 - **The span is 2^scale, and the user gives it.** Finding the largest id would take a pass over the base before a
-  job could be listed. An id that is too large is an error when it is read.
+  job could be listed. An id that is too large is an error when it is read. Only a BVGraph declares its ids, so for one the
+  command works the scale out, and spells it into the URL that the job gets.
 - **The lift happens in the reader.** A split is a copy and a split of the base, so the executor does not know of
   it, and `lockstep generate` is only a reader joined to a writer. The reference therefore shares the lift with the
   workers. As a second opinion, an unrelated C++ program read 17 copies of `web18` as text, and agreed with the
   engine's `pagerank`, `checksum` and `wcc` on the same graph read in place.
+
+## Vertices in no edge
+
+A BVGraph, a DIMACS file and a Matrix Market file list their vertices, and one that is in no edge still takes a share of the rank.
+A `generated:` URL copies those with the edges. `lockstep generate` used to drop them in silence, so a job on its files ranked
+another graph than the URL that it printed. There were three ways out:
+
+- Refuse such a base. That would rule out a crawl for the sake of one page.
+- Write them to a hidden folder among the edges. A user who did not read the note would still rank another graph.
+- **Write them to `--vertices-output`, and refuse the base without that option.** This was chosen, since nobody can then miss them.
+
+Finding them takes two passes over the base, so it is done only for those three formats. With it, writing 83 copies of cnr-2000,
+which has none, took 1.3 s.
 
 ## Files
 

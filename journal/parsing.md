@@ -52,7 +52,7 @@ gzip costs 52 and zstd 28 on `kron24`, and neither can be split.
 
 We wanted Parquet to be no slower than text. That holds uncompressed, and for random 64-bit ids from DuckDB
 (5.2-6.3), but not for the usual snappy files: decompression is 35% to 70% of their profiles. pyarrow's
-reader does no better, so we kept the library's decoder.
+reader does no better, so we kept the library's decoder, until [other encodings](parquet-encodings.md) proved slow.
 
 A new buffer for each page cost page faults. Reading a small row group once, into a buffer that is reused,
 took DuckDB's `kron24` from 24 to 17 and the random ids from 13.5 to 5.2.

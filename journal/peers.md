@@ -29,3 +29,14 @@ That `scores(asarray=True)` gives a NumPy array. It gives a memory view, which P
 so our first measurement charged NetworKit 2.8 s for writing `web24`. With `numpy.asarray` it takes 0.16 s.
 NetworKit was measured again, and the first trials are under `superseded` in the results file. Spark's were not
 affected and were not repeated, which is why the table shows Lockstep at two commits.
+
+## webgraph-cli
+
+What it computes was read from the source of `webgraph-cli` 0.5.0 and `webgraph-algo` 0.7.0; [the differences](../docs/performance.md#webgraph-cli) are with the results.
+
+- It ranks the transpose. Swapping the columns for `from arcs` gives that in one sort, where `transform transpose` would be a second.
+- After the same iterations its ranks are not Lockstep's: on cnr-2000, which has no repeated edges, a vertex differed by 11% after 20.
+  So the check is of the limits, and of each timed run against the bound that the tool reports.
+- Its ids are not renumbered. That would be work of ours on its behalf, and `--labels` does it through a hash table of strings on one
+  thread. The price is 16M empty lists in each iteration on `cnr83`.
+- Its phases come from the times in its log. Logging its memory costs it about 20 ms an iteration, which matters only on small graphs.
