@@ -1,8 +1,8 @@
 # Parquet's other encodings
 
 Parquet with delta or byte-stream-split encodings and zstd should load no slower than text. Spark's version 2 pages, DuckDB's
-`PARQUET_VERSION v2` and `lockstep generate` write the first, and pyarrow writes either on request. All were read correctly already,
-by the `parquet` crate's decoders, but some took twice as long as text.
+`PARQUET_VERSION v2` and `lockstep generate` write the first, and pyarrow writes either on request. The `parquet` crate's decoders
+read all of them already, but some took twice as long as text.
 
 Files were written by pyarrow 27, DuckDB 2.0.1, Polars 2.2 and Spark 4.3, all with zstd. *Sorted* rows are `web24`'s own, and
 *shuffled* rows are drawn from the whole graph in no order. String ids are URLs of about 37 bytes that were made from its numbers.
@@ -25,8 +25,9 @@ The machine, an AMD EPYC, was busy with other work: one file's time on one threa
 | **Decoding values ourselves, from the pages that the library has checked and decompressed** | Kept. One cursor over the pages serves numbers and strings, and writes straight into the batch. |
 
 Our own decoders can also ask for a string's number once for each dictionary entry, and once for a run of equal sources.
-Outputs are still read back with the library's decoders. Definition levels in the deprecated `BIT_PACKED` encoding, which none of
-the four writers uses, are no longer read: such a file is refused.
+The library still decodes outputs that are read back, and floats in `ALP`, which the first version of this change refused by oversight.
+A nullable column whose definition levels are in the deprecated `BIT_PACKED` encoding is now refused. None of the four writers makes one.
+parquet-mr declares that encoding only for required columns, which have no levels and are read as before.
 
 ## One thread
 
@@ -82,6 +83,13 @@ Two of Spark's sorted files look slower than before. Timed again by themselves, 
 With numbers for ids, deltas and shuffled byte streams are within about 3% of text. **Sorted byte streams miss by 12%, and dictionaries by 23% to 36%.** What is left
 of both is mostly zstd itself. In the profile of the sorted load, its sequence decoder alone took 1.0 s of processor time for byte streams and
 1.9 s for dictionaries, where parsing the text took 0.9 s. Joining the byte streams now takes 0.3 s.
+
+## How the decoders were checked
+
+Beyond the tests, 5,460 random files from pyarrow, DuckDB and Polars were read whole and in seven splits, and every id and weight equalled what
+had been written. They varied the integer type, extreme values, nulls, encoding, codec, page version and page size. The flat columns of the
+Parquet project's own sample files, where we accept them, gave what pyarrow reads. Of 120 of the random files, the library's decoders refused three
+that DuckDB had written with deltas. Ours read them correctly.
 
 ## A wrong guess
 

@@ -1,7 +1,8 @@
 //! One flat column of one row group, as a 64-bit word for each row.
 //!
 //! The Parquet library finds the pages, verifies their checksums and decompresses them. Their values are decoded
-//! here, straight into the batch, because the library's decoders are slower than parsing text (`journal/parquet-encodings.md`).
+//! here, straight into the batch, because several of the library's decoders are slower than parsing text
+//! (`journal/parquet-encodings.md`).
 
 use std::sync::Arc;
 
@@ -52,7 +53,7 @@ pub(super) trait Values {
     fn skip(&mut self, scratch: &mut [u64]) -> Option<()>;
 }
 
-/// What becomes of a row that is null.
+/// Says what becomes of a row that is null.
 #[derive(Clone, Copy)]
 pub(super) enum Nulls {
     Refused,
@@ -66,7 +67,7 @@ pub(super) struct Column<V> {
     left_in_page: usize,
     /// The page's definition levels, if the column allows nulls: 0 for a null, and 1 for a value.
     page_levels: Option<Runs>,
-    /// The levels of the rows that were last looked at, if some may be null.
+    /// This holds the levels of the latest rows, unless one run showed that none of them is null.
     levels: Vec<u64>,
     words: Vec<u64>,
 }
@@ -113,7 +114,7 @@ impl<V: Values> Column<V> {
         Ok(())
     }
 
-    /// The next `rows`, which must not be more than a batch has.
+    /// Returns the next `rows`, which must not be more than a batch has.
     pub(super) fn next(&mut self, rows: usize, nulls: Nulls) -> Result<&[u64], Fault> {
         let mut done = 0;
         while done < rows {
@@ -169,9 +170,14 @@ impl<V: Values> Column<V> {
     fn begin_page(&mut self, page: Page) -> Option<()> {
         let (mut input, encoding, rows) = (page.buffer().clone(), page.encoding(), page.num_values());
         let levels = match page {
-            Page::DictionaryPage { encoding: Encoding::PLAIN | Encoding::PLAIN_DICTIONARY, .. } => {
+            // A dictionary's entries are plain, under whichever of these names its writer declares them.
+            Page::DictionaryPage {
+                encoding: Encoding::PLAIN | Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY,
+                ..
+            } => {
                 return self.values.set_dictionary(input, rows as usize);
             }
+            // Such a page has no levels, although parquet-mr declares the deprecated `BIT_PACKED` for them.
             Page::DataPage { .. } if !self.allows_nulls => Bytes::new(),
             Page::DataPage { def_level_encoding: Encoding::RLE, .. } => {
                 let bytes = input.try_get_u32_le().ok()?;

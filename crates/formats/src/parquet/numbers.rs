@@ -3,10 +3,11 @@
 use bytes::{Buf, Bytes};
 use multiversion::multiversion;
 use parquet::basic::{ConvertedType, Encoding, LogicalType, Type};
+use parquet::data_type::{DoubleType, FloatType};
 use parquet::schema::types::ColumnDescriptor;
 
 use super::column::{Fault, Values};
-use super::encodings::{Deltas, Runs};
+use super::encodings::{Alp, Deltas, Runs};
 use crate::Integer;
 use crate::reader::batch::{Weights, check_weight};
 
@@ -53,7 +54,7 @@ pub(crate) fn integer_of(column: &ColumnDescriptor) -> Option<Integer> {
 /// Gives an id modulo 2^64, and a weight as the bits of an `f64`.
 pub(super) struct Numbers {
     number: Number,
-    /// Of a value as it is stored: 4 or 8.
+    /// A stored value takes 4 or 8 bytes.
     value_bytes: usize,
     are_weights: bool,
     /// The stored bits of each entry.
@@ -65,6 +66,8 @@ enum Encoded {
     Plain(Bytes),
     Indices(Runs),
     Deltas(Deltas),
+    AlpFloats(Box<Alp<FloatType>>),
+    AlpDoubles(Box<Alp<DoubleType>>),
     /// The first bytes of all values, then their second bytes, and so on.
     ByteStreams {
         streams: Bytes,
@@ -92,6 +95,8 @@ impl Numbers {
         match &mut self.page {
             Encoded::Plain(input) => read_plain(input, self.value_bytes, into),
             Encoded::Deltas(deltas) => deltas.read(into),
+            Encoded::AlpFloats(floats) => floats.read(into, |float| float.to_bits().into()),
+            Encoded::AlpDoubles(doubles) => doubles.read(into, |double| double.to_bits()),
             Encoded::Indices(indices) => {
                 indices.read(into)?;
                 let dictionary = &self.dictionary[..];
@@ -125,6 +130,10 @@ impl Values for Numbers {
             Encoding::DELTA_BINARY_PACKED if self.number != Number::Float => {
                 Encoded::Deltas(Deltas::new(page).filter(|deltas| deltas.left() <= rows)?)
             }
+            Encoding::ALP if self.number == Number::Float => match self.value_bytes {
+                4 => Encoded::AlpFloats(Alp::new(page, rows)?),
+                _ => Encoded::AlpDoubles(Alp::new(page, rows)?),
+            },
             Encoding::BYTE_STREAM_SPLIT
                 if page.len().is_multiple_of(self.value_bytes) && page.len() / self.value_bytes <= rows =>
             {

@@ -1,11 +1,17 @@
-//! Each of Parquet's encodings, as pyarrow, DuckDB and Polars write it.
+//! Each of Parquet's encodings, as pyarrow, DuckDB, Polars and the `parquet` crate write it.
 
 use std::fs;
+use std::sync::Arc;
 
 use lockstep_formats::{Error, Weights};
 use lockstep_protocol::InputSpec;
+use parquet::basic::Encoding;
+use parquet::data_type::{DataType, DoubleType, FloatType, Int64Type};
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
+use parquet::schema::parser::parse_message_type;
 
-use crate::support::{Folder, assert_bad_input, edges, read, string_edges};
+use crate::support::{Folder, assert_bad_input, edges, read, string_edges, with_columns};
 
 /// `write_all` writes a table as `NAME/text.tsv`, and beside that in each of the `encodings`, which are those of the
 /// ids and of the weights: in both versions of data page, with columns that allow nulls and, if it has none, that do not.
@@ -86,6 +92,64 @@ table = pa.table(dict(
 write_all('urls', table, [(ids, 'PLAIN') for ids in [None, 'PLAIN', 'DELTA_BYTE_ARRAY', 'DELTA_LENGTH_BYTE_ARRAY']])"
     ));
     assert_all_agree(&folder, "urls", |input| string_edges(input).unwrap());
+}
+
+#[test]
+fn weights_in_alp_are_read_with_their_nulls_and_exceptions() {
+    fn put<T: DataType>(
+        group: &mut SerializedRowGroupWriter<Vec<u8>>,
+        values: &[T::T],
+        levels: Option<&[i16]>,
+    ) {
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<T>().write_batch(values, levels, None).unwrap();
+        column.close().unwrap();
+    }
+    let ids = Vec::from_iter(0..20_000);
+    let is_present = |row: i64| !(4000..11_000).contains(&row) && row % 13 > 0;
+    let weight = |row: i64| if row % 50 == 0 { (row as f64).sqrt() } else { row as f64 / 100.0 };
+    let levels = Vec::from_iter(ids.iter().map(|&row| i16::from(is_present(row))));
+    let doubles = Vec::from_iter(ids.iter().copied().filter(|&row| is_present(row)).map(weight));
+    let floats = Vec::from_iter(ids.iter().map(|&row| weight(row) as f32));
+
+    let schema = "message edges { required int64 src; required int64 dst; optional double wide; required float narrow; }";
+    let properties = WriterProperties::builder()
+        .set_dictionary_enabled(false)
+        .set_data_page_row_count_limit(3000)
+        .set_column_encoding("wide".into(), Encoding::ALP)
+        .set_column_encoding("narrow".into(), Encoding::ALP);
+    let schema = Arc::new(parse_message_type(schema).unwrap());
+    let mut file = SerializedFileWriter::new(Vec::new(), schema, Arc::new(properties.build())).unwrap();
+    let mut group = file.next_row_group().unwrap();
+    put::<Int64Type>(&mut group, &ids, None);
+    put::<Int64Type>(&mut group, &ids, None);
+    put::<DoubleType>(&mut group, &doubles, Some(&levels));
+    put::<FloatType>(&mut group, &floats, None);
+    group.close().unwrap();
+
+    let folder = Folder::new();
+    let input = folder.write("alp.parquet", file.into_inner().unwrap());
+    let weights =
+        |name| edges(&with_columns(input.clone(), &["src", "dst", name])).into_iter().map(|edge| edge.2);
+    assert!(weights("wide").eq(ids.iter().map(|&row| if is_present(row) { weight(row) } else { 1.0 })));
+    assert!(weights("narrow").eq(floats.into_iter().map(f64::from)));
+}
+
+#[test]
+fn other_writers_names_for_absent_levels_and_for_a_dictionary_are_accepted() {
+    let folder = Folder::new();
+    // In a page's header, 0x15 starts the next integer field, and the byte after it is twice the encoding's number.
+    folder.python(
+        r"schema = pa.schema([pa.field(name, pa.int64(), nullable=False) for name in ['src', 'dst']])
+pq.write_table(pa.table(dict(src=[1, 2, 2], dst=[7, 8, 7]), schema), 'usual', compression='none', data_page_version='1.0')
+for name, old, new in [('bit-packed', '1510 1506 1506', '1510 1508 1508'), ('rle-dictionary', '4c 1504 1500', '4c 1504 1510')]:
+    usual = open('usual', 'rb').read()
+    assert usual.count(bytes.fromhex(old)) == 2
+    open(name, 'wb').write(usual.replace(bytes.fromhex(old), bytes.fromhex(new)))",
+    );
+    for name in ["bit-packed", "rle-dictionary"] {
+        assert_eq!(edges(&folder.input(name)), [(1, 7, 1.0), (2, 8, 1.0), (2, 7, 1.0)], "{name}");
+    }
 }
 
 #[test]

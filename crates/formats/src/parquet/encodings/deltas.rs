@@ -1,8 +1,8 @@
 //! The encoding `DELTA_BINARY_PACKED`, which holds integers, and the lengths of strings.
 //!
 //! After a header with the first number come *blocks* of differences. A block has its least difference, the widths
-//! of its *miniblocks*, and then each miniblock's differences less that least one, packed. Sums wrap, so the
-//! lower half of a number that is decoded here is right for a column of 32 bits.
+//! of its *miniblocks*, and then each miniblock's differences less that least one, packed. Sums wrap at 64
+//! bits, so for a column of 32 bits only the lower half of each decoded number is its value.
 
 use bytes::Bytes;
 use lockstep_graph::bytes::{take_bytes, take_count};
@@ -82,7 +82,7 @@ impl Deltas {
         Some(())
     }
 
-    /// The input after all the numbers, of which none may have been read.
+    /// Returns the input that follows the numbers. It must be called before any of them is read.
     pub(crate) fn rest(&self) -> Option<Bytes> {
         let mut ahead = self.clone();
         for _ in 0..self.left.saturating_sub(1).div_ceil(self.numbers_in_a_miniblock) {
@@ -110,4 +110,57 @@ impl Deltas {
 
 fn take_zigzag(input: &mut &[u8]) -> Option<u64> {
     take_count(input).map(|zigzag| zigzag >> 1 ^ (zigzag & 1).wrapping_neg())
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_graph::bytes::put_count;
+
+    use super::*;
+
+    fn put_zigzag(out: &mut Vec<u8>, number: i64) {
+        put_count(out, (number << 1 ^ number >> 63).cast_unsigned());
+    }
+
+    /// Returns `count` numbers and their encoding. All padding is ones, as are the widths of unused miniblocks.
+    fn sample(block: usize, miniblocks: usize, width: usize, count: usize) -> (Vec<u64>, Vec<u8>) {
+        let (first, least, mut out) = (i64::MAX, i64::MIN + 3, Vec::new());
+        [block, miniblocks, count].into_iter().for_each(|size| put_count(&mut out, size as u64));
+        put_zigzag(&mut out, first);
+        let excess =
+            |row| (u128::from((row as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)) << width >> 64) as u64;
+        let (mut numbers, miniblock) = (vec![first.cast_unsigned()], block / miniblocks);
+        for excesses in Vec::from_iter((1..count).map(excess)).chunks(block) {
+            let used = excesses.len().div_ceil(miniblock);
+            put_zigzag(&mut out, least);
+            out.extend((0..miniblocks).map(|index| if index < used { width as u8 } else { 0xff }));
+            let bit = |at: usize| excesses.get(at / width).map_or(1, |it| (it >> (at % width) & 1) as u8);
+            let byte = |byte: usize| (0..8).map(|at| bit(8 * byte + at) << at).sum::<u8>();
+            out.extend((0..used * miniblock * width / 8).map(byte));
+            for &excess in excesses {
+                numbers.push(numbers[numbers.len() - 1].wrapping_add_signed(least).wrapping_add(excess));
+            }
+        }
+        (numbers, out)
+    }
+
+    #[test]
+    fn every_width_and_shape_of_block_is_read_in_parts_of_any_size() {
+        for (block, miniblocks) in [(128, 4), (128, 1), (384, 4)] {
+            for width in 0..=64 {
+                for (count, part) in [(1, 1), (2, 1), (33, 33), (129, 7), (130, 128), (500, 61)] {
+                    let (expected, encoded) = sample(block, miniblocks, width, count);
+                    let mut deltas = Deltas::new([&encoded[..], b"rest"].concat().into()).unwrap();
+                    assert_eq!(deltas.rest().unwrap(), "rest");
+                    let mut found = vec![0; count];
+                    found.chunks_mut(part).for_each(|part| deltas.read(part).unwrap());
+                    assert!(
+                        found == expected,
+                        "{count} of width {width} in blocks of {block} / {miniblocks}"
+                    );
+                    assert_eq!(deltas.read(&mut [0]), None);
+                }
+            }
+        }
+    }
 }

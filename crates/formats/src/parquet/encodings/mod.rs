@@ -1,14 +1,16 @@
-//! The encodings of integers that the pages of all types of column share.
+//! These decoders read the encodings of numbers, which also hold levels, dictionary indices and the lengths of strings.
 //!
 //! A decoder goes through its page a part at a time, and allocates nothing by the counts that it finds there.
 //! It returns `None` if the page is too short or impossible, and must then be dropped.
 
+mod alp;
 mod deltas;
 mod packed;
 mod runs;
 
 use bytes::{Buf, Bytes};
 
+pub(super) use self::alp::Alp;
 pub(super) use self::deltas::Deltas;
 pub(super) use self::runs::Runs;
 

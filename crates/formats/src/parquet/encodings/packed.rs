@@ -1,6 +1,6 @@
 //! Numbers of one width in bits, packed from the lowest bit of each byte up.
 
-/// So many numbers fill whole bytes, whatever their width.
+/// This many numbers fill whole bytes, whatever their width.
 const GROUP: usize = 8;
 
 /// Fills `into` with what `map` makes of the numbers that start at `first_bit` of `packed`.
@@ -15,7 +15,7 @@ pub(super) fn unpack(
     if width > 64 || first_bit + into.len() * width > 8 * packed.len() {
         return None;
     }
-    // Singly up to the start of a byte, then in groups, and what is left singly again.
+    // Numbers are unpacked singly up to the start of a byte, then in groups, and the remainder singly again.
     let unaligned =
         (0..into.len()).take_while(|index| !(first_bit + index * width).is_multiple_of(8)).count();
     let (first, rest) = into.split_at_mut(unaligned);
