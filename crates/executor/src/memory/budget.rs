@@ -29,7 +29,7 @@ const BUCKET_READERS_A_THREAD: u64 = 4;
 const LINK_SHARE_OF_SPARE: u64 = 16;
 const LEAST_MESSAGE_BYTES: u64 = 8 * MIB;
 /// A builder's working memory for each edge or listed vertex of its partition, at worst; weights take two more copies.
-const BUILDER_BYTES: u64 = 68;
+const BUILDER_BYTES: u64 = 76;
 
 /// For each vertex of a job that settles: up to two entries in the queue.
 const QUEUE_BYTES: u64 = 24;
@@ -62,6 +62,16 @@ pub struct Budget {
     uploads: bool,
     value_bytes: u64,
     message_bytes: u64,
+}
+
+/// What a survey leaves room for.
+pub struct LoadingRoom {
+    /// For each thread of the shuffle.
+    pub router_bytes: usize,
+    /// What all routers together take beyond the least, which leaves that much less for the edges that come in.
+    pub lent_bytes: u64,
+    /// How many partitions can be built at once.
+    pub builders: usize,
 }
 
 /// What a plan leaves room for.
@@ -198,15 +208,17 @@ impl Budget {
         self.admit(assignment, self.computing(sizes, self.needs_index())).map(drop)
     }
 
-    /// Before the shuffle. Gives how many partitions can be built at once.
-    pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<usize> {
+    /// Before the shuffle.
+    pub fn admit_surveyed(&self, assignment: &Assignment, survey: &Survey) -> Result<LoadingRoom> {
         let (cuts, owned) = (&survey.cuts, assignment.partitions().count() as u64);
         let sizes = self.estimate(assignment, cuts);
         let computing = self.computing(sizes, self.needs_index());
         let largest = cuts.edges().iter().chain(cuts.vertices()).max().expect("there is a partition");
         let builder_bytes = (largest * (BUILDER_BYTES + 2 * self.weight_bytes)).max(1);
         let chunk_bytes = survey.chunk_bytes / cuts.partitions() as u64;
-        let thread_bytes = THREAD_BYTES.max(2 * Router::heap_bytes(cuts.partitions()) as u64);
+        let (least_router_bytes, most_router_bytes) = Router::heap_bytes(cuts).into_inner();
+        let (least_router_bytes, most_router_bytes) = (least_router_bytes as u64, most_router_bytes as u64);
+        let thread_bytes = THREAD_BYTES.max(2 * least_router_bytes);
         // A tenth more, as the cuts come from a sample.
         let loading = Footprint {
             fixed_bytes: BASE_BYTES + self.threads * thread_bytes + builder_bytes + sizes.hubs * HUB_BYTES,
@@ -214,13 +226,21 @@ impl Budget {
         };
         self.admit(assignment, std::cmp::max_by_key(loading, computing, |&it| need_bytes(it, owned)))?;
         let spare_bytes = lend_to_links(assignment, self.limit_bytes - need_bytes(loading, owned));
-        Ok(1 + (spare_bytes / builder_bytes) as usize)
+        // No builder is at work during the shuffle, but the tables of a renumbering are still held. Routers get half
+        // of what is free, and the other half is for edges that take more bytes than in the spools.
+        let free_bytes = (builder_bytes + spare_bytes).saturating_sub(private_resident_bytes());
+        let more_bytes = (free_bytes / 2 / self.threads).min(most_router_bytes - least_router_bytes);
+        Ok(LoadingRoom {
+            router_bytes: (least_router_bytes + more_bytes) as usize,
+            lent_bytes: more_bytes * self.threads,
+            builders: 1 + (spare_bytes / builder_bytes) as usize,
+        })
     }
 
     /// For this member's edges as they travel: before a fine sample, which is large only if they are,
-    /// and during the shuffle, in case they are far from what the sample promised.
-    pub fn admit_chunks(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
-        let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
+    /// and during the shuffle, in case they are far from what the sample promised. Routers hold `lent_bytes`.
+    pub fn admit_chunks(&self, assignment: &Assignment, bytes: u64, lent_bytes: u64) -> Result<()> {
+        let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES + lent_bytes;
         if fixed_bytes + bytes <= self.limit_bytes {
             return Ok(());
         }
