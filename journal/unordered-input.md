@@ -39,6 +39,10 @@ On loopback the coding is a cost, and a graph without locality gains nothing in 
 Its largest worker fell from 155 to 140 MiB. At `823afce`, with 16 workers, `web24` loaded in 1.27 s in place of 1.52, `cnr83` in 1.49 in place of 1.77, and `web24` with
 scrambled ids in 2.79 in place of 2.56. We kept one coding for all links.
 
+Giving the router its least memory when all workers share a machine does not remove that cost. In three runs of each on a crowded host, a job of one
+iteration took 37 to 41 s of user time on `kron24` with the least and 36 to 39 s with the most, against 32 to 34 s before. On scrambled `web24` it took 34 to 38 s
+and 34 to 36 s, against 30 to 32 s. In a profile of `kron24`, the sort has 7% of the samples and the coding 6%.
+
 **The builder** used to unpack a whole partition into 64-bit arrays, and number all its targets together. It now decodes one chunk at a time, and
 places an id of the partition's own range by subtraction, so only the far targets are numbered. For a partition of the full-size graph,
 that went from 44 to 25 ns an edge on the crowded host. The partitions are the same, byte for byte.
