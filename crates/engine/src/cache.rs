@@ -1,5 +1,6 @@
 //! Waiting less for memory.
 
+pub use lockstep_graph::prefetch_past;
 use rustix::mm::{Advice, madvise};
 
 pub const LINE_BYTES: usize = 64;
@@ -18,18 +19,6 @@ pub fn scattered<T: Clone>(item: T, len: usize) -> Vec<T> {
     let _not_supported = unsafe { madvise(start.cast(), bytes, Advice::LinuxHugepage) };
     array.resize(len, item);
     array
-}
-
-/// The line that is `bytes` past `item`, whether or not there is anything there. The processor's own
-/// prefetching stops at every page.
-#[inline(always)]
-pub fn prefetch_past<T: ?Sized>(item: &T, bytes: usize) {
-    let _address = std::ptr::from_ref(item).cast::<u8>().wrapping_add(bytes);
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is only a hint, and faults on no address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
-    }
 }
 
 /// Prefetches as many lines as the `items` take up, from so many `bytes` past their start.

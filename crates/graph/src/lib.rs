@@ -8,6 +8,7 @@ mod alone;
 mod compact;
 mod cut;
 mod layout;
+mod prefetch;
 mod route;
 
 pub use alone::Alone;
@@ -25,6 +26,7 @@ pub use layout::build::{BuildError, Builder};
 pub use layout::by_sender::OutEdges;
 pub use layout::names::{Names, Renumbering};
 pub use layout::partition::Partition;
+pub use prefetch::prefetch_past;
 pub use route::chunk::Chunk;
 pub use route::router::{Bin, Emit, Router};
 pub use route::spooling::SpoolCoder;

@@ -8,6 +8,8 @@
 
 use multiversion::multiversion;
 
+use crate::prefetch::{ITEMS_AHEAD, prefetch_past};
+
 /// Its buffers are reused from call to call, as fresh memory costs more than the work itself.
 #[derive(Default)]
 pub struct Numbering {
@@ -121,7 +123,16 @@ impl Numbering {
         self.bitmap.clear();
         self.bitmap.resize(((most - least) / 64) as usize + 1, Word::default());
         let (words, numbers) = (&mut self.bitmap[..], &mut self.numbers[..]);
+        let prefetch = |words: &[Word], later: Option<Entry>| {
+            if let Some(Entry { id, .. }) = later {
+                prefetch_past(words, ((id - least) / 64) as usize * size_of::<Word>());
+            }
+        };
+        let mut later = entries.clone();
+        later.nth(ITEMS_AHEAD);
+        let mut later_again = later.clone();
         for Entry { id, .. } in entries.clone() {
+            prefetch(words, later.next());
             words[((id - least) / 64) as usize].bits |= 1 << ((id - least) % 64);
         }
         let count = count_bits(words, self.distinct.len() as u32);
@@ -142,6 +153,7 @@ impl Numbering {
         }
         self.distinct.truncate(count as usize);
         for Entry { id, place } in entries {
+            prefetch(words, later_again.next());
             numbers[place as usize] = words[((id - least) / 64) as usize].number((id - least) % 64);
         }
     }
