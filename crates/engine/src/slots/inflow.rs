@@ -8,7 +8,7 @@ use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
 use crate::bits::Set;
-use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
+use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 use crate::coding::{History, open_body};
 use crate::frames::Parcel;
 
@@ -80,15 +80,7 @@ impl Inflows {
             let (mut history, counts) = (history.lock(), (parcel.entries, places.len()));
             let mut input = open_body::<P::Message>(&frame[parcel.body], counts, &mut history, &mut scratch)?;
             if parcel.entries == places.len() {
-                let is_sparse = places.len() * 4 < combined.len();
-                let mut later = places.chunks(32).skip(1);
                 for places in places.chunks(32) {
-                    if is_sparse {
-                        let later = later.next().unwrap_or_default();
-                        later.iter().for_each(|&place| {
-                            prefetch_past(combined, place as usize * size_of::<P::Message>())
-                        });
-                    }
                     prefetch_all(places, STREAM_AHEAD_BYTES);
                     prefetch_all(&input[..input.len().min(32 * size_of::<P::Message>())], STREAM_AHEAD_BYTES);
                     for &place in places {

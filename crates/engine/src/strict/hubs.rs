@@ -42,31 +42,21 @@ impl<M: Datum> FromHubs<M> {
             let (hub, message) = <(u32, M)>::decode(&mut input)
                 .filter(|(hub, _)| (*hub as usize) < self.hubs)
                 .ok_or_else(Error::malformed_frame)?;
-            let (hub, layer) = (hub as usize, self.free_layer(hub as usize));
-            (layer.messages[hub], layer.mask[hub]) = (message, true);
-            layer.senders.insert(hub);
+            self.add(hub as usize, message);
         }
         self.layers.iter_mut().for_each(|layer| layer.senders.sort());
         Ok(())
     }
 
-    /// Returns the first layer that has no message of this hub. Few hubs send more than one.
-    #[inline]
-    fn free_layer(&mut self, hub: usize) -> &mut Broadcast<M> {
-        if self.layers.first().is_some_and(|first| !first.mask[hub]) {
-            return &mut self.layers[0];
-        }
-        self.later_free_layer(hub)
-    }
-
-    #[cold]
-    fn later_free_layer(&mut self, hub: usize) -> &mut Broadcast<M> {
+    fn add(&mut self, hub: usize, message: M) {
         let layer = self.layers.partition_point(|layer| layer.mask[hub]);
         if layer == self.layers.len() {
             self.layers
                 .push(Broadcast { mask: vec![false; self.hubs], ..Broadcast::new(self.hubs, self.hubs) });
         }
-        &mut self.layers[layer]
+        let layer = &mut self.layers[layer];
+        (layer.messages[hub], layer.mask[hub]) = (message, true);
+        layer.senders.insert(hub);
     }
 
     fn layers_for(&self, shard: &Shard) -> impl Iterator<Item = &Broadcast<M>> {

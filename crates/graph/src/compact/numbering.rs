@@ -8,7 +8,7 @@
 
 use multiversion::multiversion;
 
-use crate::prefetch::{ITEMS_AHEAD, prefetch_past};
+use crate::prefetch::{ITEMS_AHEAD, prefetch_at};
 
 /// Its buffers are reused from call to call, as fresh memory costs more than the work itself.
 #[derive(Default)]
@@ -125,7 +125,7 @@ impl Numbering {
         let (words, numbers) = (&mut self.bitmap[..], &mut self.numbers[..]);
         let prefetch = |words: &[Word], later: Option<Entry>| {
             if let Some(Entry { id, .. }) = later {
-                prefetch_past(words, ((id - least) / 64) as usize * size_of::<Word>());
+                prefetch_at(words, ((id - least) / 64) as usize);
             }
         };
         let mut later = entries.clone();

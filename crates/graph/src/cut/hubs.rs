@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 use multiversion::multiversion;
 
 use crate::compact::numbering::Word;
-use crate::prefetch::{ITEMS_AHEAD, prefetch_past};
+use crate::prefetch::{ITEMS_AHEAD, prefetch_at};
 
 /// Ascending. A hub's number is its index.
 #[derive(Clone, Debug, PartialEq)]
@@ -66,7 +66,7 @@ impl Hubs {
 fn by_bitmap(least: u64, words: &[Word], ids: &[u64], numbers: &mut [u32]) {
     for (index, (number, id)) in numbers.iter_mut().zip(ids).enumerate() {
         if let Some(later) = ids.get(index + ITEMS_AHEAD) {
-            prefetch_past(&words[((later.wrapping_sub(least) / 64) as usize).min(words.len() - 1)], 0);
+            prefetch_at(words, ((later.wrapping_sub(least) / 64) as usize).min(words.len() - 1));
         }
         let offset = id.wrapping_sub(least);
         let word = words[((offset / 64) as usize).min(words.len() - 1)];

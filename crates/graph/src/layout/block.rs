@@ -12,6 +12,7 @@ use multiversion::multiversion;
 use super::by_sender::Index;
 use crate::Packed;
 use crate::bytes::{put_array, take_array};
+use crate::prefetch::{ITEMS_AHEAD, prefetch_at, prefetch_for_sort};
 
 pub const BLOCK_SENDERS: usize = 1 << 16;
 
@@ -112,7 +113,13 @@ impl Block {
         assert!(degrees.len() <= BLOCK_SENDERS);
         cursors.clear();
         cursors.resize(targets.len(), 0);
-        numbers.iter().for_each(|&number| cursors[number as usize] += 1);
+        let cursors = &mut cursors[..];
+        for (edge, &number) in numbers.iter().enumerate() {
+            if let Some(&later) = numbers.get(edge + ITEMS_AHEAD) {
+                prefetch_at(cursors, later as usize);
+            }
+            cursors[number as usize] += 1;
+        }
 
         // Most of a partition's targets have no edge from any one block, and no pattern says which. They are listed
         // without a branch, by overwriting those that have none.
@@ -147,6 +154,7 @@ impl Block {
         let mut edge = 0;
         for (sender, &degree) in degrees.iter().enumerate() {
             for &number in &numbers[edge..edge + degree as usize] {
+                prefetch_for_sort(numbers, edge, cursors, &senders);
                 let cursor = &mut cursors[number as usize];
                 senders[*cursor as usize] = sender as u16;
                 if let Some(&weight) = weights.get(edge) {

@@ -8,6 +8,7 @@ use std::ops::Range;
 use super::block;
 use super::partition::bounds_of;
 use super::places::Places;
+use crate::prefetch::prefetch_for_sort;
 use crate::route::coding;
 use crate::{BLOCK_SENDERS, Block, Chunk, Cuts, Numbering, Packed, Partition};
 
@@ -155,7 +156,8 @@ impl Builder {
         let (cursors, targets, weights) =
             (&mut self.cursors[..], &mut self.grouped_targets[..], &mut self.grouped_weights[..]);
         let (ungrouped, mut edge) = (&self.targets.places[..], 0);
-        for (&sender, &length) in self.senders.places.iter().zip(&self.run_lengths) {
+        for (run, (&sender, &length)) in self.senders.places.iter().zip(&self.run_lengths).enumerate() {
+            prefetch_for_sort(&self.senders.places, run, cursors, targets);
             let first = cursors[sender as usize];
             cursors[sender as usize] += length;
             let (first, length) = (first as usize, length as usize);

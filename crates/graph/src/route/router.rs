@@ -13,7 +13,8 @@ use lockstep_protocol::PartitionId;
 use super::coding::{Encoder, distance};
 use crate::compact::ascending::Scale;
 use crate::cut::ranges::Ranges;
-use crate::{Chunk, Cuts, Hubs, prefetch_past};
+use crate::prefetch::prefetch_at;
+use crate::{Chunk, Cuts, Hubs};
 
 /// The cache and the address translation keep up with writing to this many places in turn.
 const MOST_GROUPS: usize = 256;
@@ -186,8 +187,8 @@ impl<'a> Router<'a> {
             let group = 2 * self.coarse_ranges.of(holder) + usize::from(hub != Hubs::NONE);
             let filled = &mut self.filled[group];
             let place = group * self.group_edges + *filled as usize;
-            // The processor's own prefetching cannot follow so many groups.
-            prefetch_past(&self.waiting[place], 128);
+            // The processor's own prefetching cannot follow so many groups. This is two cache lines ahead.
+            prefetch_at(&self.waiting, place + 8);
             self.waiting[place] = [holder, other_end];
             if let Some(&weight) = input.weights.get(index) {
                 self.weights[place] = weight;

@@ -143,9 +143,7 @@ impl Transport {
     /// Returns how often the links should be polled while they are busy.
     pub fn polling_period(&self) -> Duration {
         let has_local_links = self.remote_links < self.peers.len();
-        static X: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var("XPOLL").map_or(1, |it| it.parse().unwrap()));
-        if has_local_links { LOCAL_POLLING_PERIOD * *X } else { self.budget(true).polling_period() }
+        if has_local_links { LOCAL_POLLING_PERIOD } else { self.budget(true).polling_period() }
     }
 
     fn budget(&self, is_remote: bool) -> Budget {
