@@ -98,7 +98,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 ## Measuring
 
 - [baseline](baseline.md): Later versions are timed in turn with `d119af3`, through the public commands alone.
-- [profile](profile.md): Later work had cost the main job no time in the clear, so only loading and shutting down were made quicker.
+- [profile](profile.md): Later work had cost the main job no time in the clear, so only loading and shutting down were made quicker. A second profile led to prefetching while loading.
 - [peers](peers.md): Each other engine runs its own PageRank, in the fastest ordinary set-up that we found.
 - [benchmarks-on-machines](benchmarks-on-machines.md): The store is SeaweedFS on many machines, and each victim deals its own fault.
 - [bad-network-benchmark](bad-network-benchmark.md): Each worker has a network namespace, and a lossy link drops whole bursts, which is the harder loss.

@@ -42,6 +42,7 @@ scrambled ids in 2.79 in place of 2.56. We kept one coding for all links.
 Giving the router its least memory when all workers share a machine does not remove that cost. In three runs of each on a crowded host, a job of one
 iteration took 37 to 41 s of user time on `kron24` with the least and 36 to 39 s with the most, against 32 to 34 s before. On scrambled `web24` it took 34 to 38 s
 and 34 to 36 s, against 30 to 32 s. In a profile of `kron24`, the sort has 7% of the samples and the coding 6%.
+[Prefetching](profile.md#a-second-profile-after-propagation-blocking) later saved about as much time elsewhere in loading.
 
 **The builder** used to unpack a whole partition into 64-bit arrays, and number all its targets together. It now decodes one chunk at a time, and
 places an id of the partition's own range by subtraction, so only the far targets are numbered. For a partition of the full-size graph,
