@@ -1,12 +1,15 @@
-//! The examples of the README and of `docs/prepare.md`, run as they are written but for their bucket and ports.
+//! The examples of the README and of two other pages, run as they are written but for their bucket and ports.
 
 use lockstep_testkit::S3Server;
 
 use crate::support::scripts::shell;
 use crate::support::{Process, Site, graphs};
 
-const PAGES: [&str; 2] =
-    [include_str!("../../../../../README.md"), include_str!("../../../../../docs/prepare.md")];
+const PAGES: [&str; 3] = [
+    include_str!("../../../../../README.md"),
+    include_str!("../../../../../docs/prepare.md"),
+    include_str!("../../../../../docs/compression.md"),
+];
 
 /// The lines of the first fenced block that has `phrase`.
 fn example(phrase: &str) -> impl Iterator<Item = &'static str> {
@@ -23,6 +26,11 @@ fn a_graph_is_generated_ranked_and_verified() {
     let site = Site::new();
     shell(&site, &example("lockstep run").collect::<Vec<_>>().join("\n")).finish().succeeded();
     assert!(site.names_in("ranks").contains(&"_SUCCESS".into()));
+}
+
+#[test]
+fn a_graph_is_ranked_with_compression_and_verified() {
+    shell(&Site::new(), &example("--compress").collect::<Vec<_>>().join("\n")).finish().succeeded();
 }
 
 #[test]
