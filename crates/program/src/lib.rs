@@ -150,11 +150,6 @@ pub trait Program: Sized + Send + Sync + 'static {
         Precision::Exact
     }
 
-    /// Whether a message of this superstep to a vertex without out-edges may go to any other such vertex instead.
-    fn pools_sinks(&self, _superstep: u64) -> bool {
-        false
-    }
-
     /// How many supersteps the job will take, if that is known. The engine shows progress by it, and spreads the error
     /// that [`Self::precision`] allows over them. A wrong number costs time, and never accuracy.
     fn supersteps(&self) -> Option<u64> {

@@ -108,11 +108,6 @@ impl Program for PageRank {
         }
     }
 
-    /// Until the last update, the ranks of dangling pages matter only as a sum.
-    fn pools_sinks(&self, superstep: u64) -> bool {
-        self.tolerance == 0.0 && superstep + 1 < self.iterations
-    }
-
     fn supersteps(&self) -> Option<u64> {
         (self.tolerance == 0.0).then_some(self.iterations.saturating_add(1))
     }

@@ -90,7 +90,6 @@ impl Policy {
             when: self.when,
             // With several machines, it is the links between them that the supersteps have timed.
             is_machine_slow: self.slow_supersteps == SLOW_SUPERSTEPS && routes.is_one_machine(),
-            pools: false,
             dropped_bits: budget.map_or(0, |budget| budget.dropped_bits(superstep)),
         }
     }
@@ -113,9 +112,6 @@ pub(crate) struct SenderState(Mutex<Sent>);
 #[derive(Default)]
 struct Sent {
     history: History,
-    /// By slot, whether its vertex has no out-edges.
-    sinks: Vec<bool>,
-    pooled: History,
     /// Whether the history is of the parcel just before, so that the next one is a fair trial of coding.
     is_recent: bool,
     /// How many more parcels go plain before coding is tried again.
@@ -129,26 +125,8 @@ pub(crate) struct Encoder<'a> {
     own: Rank,
     when: Compress,
     is_machine_slow: bool,
-    pub pools: bool,
     dropped_bits: u32,
 }
-
-impl SenderState {
-    pub fn set_sinks(&self, sinks: Vec<bool>) {
-        self.0.lock().sinks = sinks;
-    }
-}
-
-/// What the receiver keeps for one run of slots.
-#[derive(Default)]
-pub(crate) struct ReceiverState {
-    history: History,
-    pub sinks: Vec<bool>,
-    pooled: History,
-}
-
-/// All sinks' sums travel as one, after those of the other slots, and arrive at the first sink.
-const POOLED: u8 = 2;
 
 /// The first byte of a parcel's body.
 const PLAIN: u8 = 0;
@@ -167,22 +145,7 @@ impl Encoder<'_> {
         if self.codes_for(to) {
             let mut encoded = Vec::new();
             M::encode_all(messages, &mut encoded);
-            let mut sent = state.0.lock();
-            if self.pools && filled.listed.is_empty() && sent.sinks.len() == filled.slots {
-                let (mut kept, mut count, mut pool) = (vec![0.0; filled.slots + 1], 0, 0.0);
-                for (&bytes, &is_sink) in encoded.as_chunks().0.iter().zip(&sent.sinks) {
-                    kept[count] = f64::from_le_bytes(bytes);
-                    pool += kept[count] * f64::from(u8::from(is_sink));
-                    count += usize::from(!is_sink);
-                }
-                kept[count] = pool;
-                let (kept, filled) =
-                    (bytemuck::cast_slice(&kept[..=count]), Filled { slots: count + 1, listed: &[] });
-                out.push(POOLED);
-                sent.pooled.encode(filled, kept, 8, self.dropped_bits_for(kept)?, out);
-                return Ok(());
-            }
-            if self.try_coding(&mut sent, filled, &encoded, history_bytes(size_of::<M>()), out)? {
+            if self.try_coding(&mut state.0.lock(), filled, &encoded, history_bytes(size_of::<M>()), out)? {
                 return Ok(());
             }
         }
@@ -247,27 +210,12 @@ impl Encoder<'_> {
 pub(crate) fn open_body<'a, M>(
     body: &'a [u8],
     (entries, slots): (usize, usize),
-    ReceiverState { history, sinks, pooled }: &'a mut ReceiverState,
+    history: &'a mut History,
     scratch: &'a mut Vec<u8>,
 ) -> Option<&'a [u8]> {
     match body.split_first()? {
         (&PLAIN, plain) => Some(plain),
         (&CODED, coded) => history.decode(coded, (entries, slots), history_bytes(size_of::<M>()), scratch),
-        (&POOLED, coded) => {
-            let (count, mut unused) = (sinks.iter().filter(|&&is_sink| !is_sink).count(), Vec::new());
-            let kept: &[[u8; 8]] =
-                pooled.decode(coded, (count + 1, count + 1), 8, &mut unused)?.as_chunks().0;
-            scratch.resize(slots * 8, 0);
-            let (all, mut next) = (scratch.as_chunks_mut::<8>().0, 0);
-            for (slot, &is_sink) in all.iter_mut().zip(&*sinks) {
-                *slot = (u64::from_le_bytes(kept[next]) * u64::from(!is_sink)).to_le_bytes();
-                next += usize::from(!is_sink);
-            }
-            if let Some(first) = sinks.iter().position(|&is_sink| is_sink) {
-                all[first] = kept[count];
-            }
-            Some(scratch)
-        }
         _ => None,
     }
 }
@@ -312,7 +260,7 @@ mod tests {
     #[test]
     fn auto_rests_while_values_do_not_compress_and_goes_on_once_they_do() {
         let (routes, state, mut receiver) =
-            (Routes::new([0, 1].into(), 1), SenderState::default(), ReceiverState::default());
+            (Routes::new([0, 1].into(), 1), SenderState::default(), History::default());
         let mut is_coded = |seed: u64| {
             let messages =
                 Vec::from_iter((0..64u8).map(|slot| xxhash_rust::xxh3::xxh3_64_with_seed(&[slot], seed)));

@@ -131,34 +131,6 @@ impl Plan {
         all.filter(|&(peer, _)| counts(peer)).map(|(_, slots)| slots as u64).sum()
     }
 
-    /// Owners tell the members that send to them which slots lead to vertices without out-edges.
-    pub(crate) fn share_sinks(&self, mesh: &Mesh) -> Result<()> {
-        let outflows = self.stripes.iter().flat_map(Stripe::by_relay).flat_map(|(_, outflows)| outflows);
-        let mut states = BTreeMap::from_iter(outflows.map(|outflow| (outflow.partition, &outflow.coding)));
-        states.extend(self.junctions.coding());
-        let take = |mut input: &[u8]| {
-            let (partition, slots) =
-                (PartitionId(take_count(&mut input)? as u32), take_count(&mut input)? as usize);
-            let sinks = (0..slots).map(|slot| Some(input.get(slot / 8)? >> (slot % 8) & 1 == 1));
-            states.get(&partition)?.set_sinks(sinks.collect::<Option<_>>()?);
-            Some(())
-        };
-        let receive = |_, _, frame: Vec<u8>| take(&frame).ok_or_else(Error::malformed_frame);
-        let round = mesh.round(&receive);
-        for shard in &self.shards {
-            for (to, sinks) in shard.inflows.find_sinks(|vertex| shard.outlets[vertex as usize].degree == 0) {
-                let mut frame = Vec::new();
-                put_count(&mut frame, shard.id.0.into());
-                put_count(&mut frame, sinks.len() as u64);
-                frame.extend(
-                    sinks.chunks(8).map(|eight| eight.iter().rfold(0, |byte, &it| byte << 1 | u8::from(it))),
-                );
-                round.send(to, 1, frame)?;
-            }
-        }
-        round.finish()
-    }
-
     fn inflows(&self) -> impl Iterator<Item = (Rank, usize)> {
         self.shards.iter().flat_map(|shard| shard.inflows.slots()).chain(self.junctions.inflow_slots())
     }

@@ -8,7 +8,7 @@ use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
 use crate::bits::Set;
-use crate::coding::{ReceiverState, open_body};
+use crate::coding::{History, open_body};
 use crate::frames::Parcel;
 
 /// The ids that members' slots in one partition stand for, as they come in while a plan is made.
@@ -22,7 +22,7 @@ struct Inflow {
     from: Rank,
     /// One for each slot, ascending: a shard's vertex, or a relay's own slot.
     places: Vec<u32>,
-    history: Mutex<ReceiverState>,
+    history: Mutex<History>,
 }
 
 /// One superstep's, for one partition.
@@ -52,15 +52,6 @@ impl Inflows {
     /// Whether there are as many `parcels` as can come in one superstep: one from each member that has slots here.
     pub fn are_all_in(&self, parcels: &Parcels) -> bool {
         parcels.0.len() == self.0.len()
-    }
-
-    /// Notes which slots lead to sinks, and returns that for each member.
-    pub fn find_sinks(&self, is_sink: impl Fn(u32) -> bool) -> impl Iterator<Item = (Rank, Vec<bool>)> {
-        self.0.iter().map(move |inflow| {
-            let sinks = Vec::from_iter(inflow.places.iter().map(|&place| is_sink(place)));
-            inflow.history.lock().sinks = sinks.clone();
-            (inflow.from, sinks)
-        })
     }
 
     /// Returns each member that has slots here, with their number.

@@ -71,10 +71,6 @@ impl Junctions {
         self.0.iter().flat_map(|junction| junction.inflows.slots())
     }
 
-    pub fn coding(&self) -> impl Iterator<Item = (PartitionId, &SenderState)> {
-        self.0.iter().map(|junction| (junction.key.1, &junction.coding))
-    }
-
     /// Returns the receiver and the length of each junction's own slots.
     pub fn outflow_slots(&self) -> impl Iterator<Item = (Rank, usize)> {
         self.0.iter().map(|junction| (junction.key.0, junction.slots))

@@ -37,7 +37,7 @@ pub(crate) struct Outflow {
     pub partition: PartitionId,
     pub slots: Range<usize>,
     edges: u64,
-    pub coding: SenderState,
+    coding: SenderState,
 }
 
 /// When a partition's slots are sent. All members of a row agree on the turns of other rows' partitions, so each

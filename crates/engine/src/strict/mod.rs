@@ -60,7 +60,6 @@ pub(crate) struct Strict<P: Program> {
     from_hubs: FromHubs<P::Message>,
     trays: Trays<P::Message>,
     coding: Policy,
-    knows_sinks: bool,
 }
 
 /// What becomes of a message or a request for an id that is no vertex.
@@ -86,12 +85,7 @@ impl<P: Program> Engine<P> for Strict<P> {
             true => UnknownIds::Drop,
             false => UnknownIds::Fail { superstep: tally.position.superstep },
         };
-        let mut encoder = self.coding.encoder(mesh.routes(), mesh.rank(), tally.position.superstep);
-        encoder.pools =
-            self.settings.compression.may_round && self.program.pools_sinks(tally.position.superstep);
-        if encoder.pools && !std::mem::replace(&mut self.knows_sinks, true) {
-            plan.share_sinks(mesh)?;
-        }
+        let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), tally.position.superstep);
         let arrivals = Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder);
         let receive =
             |from, messages, frame, forward: Forward| arrivals.receive::<P>(from, messages, frame, forward);
@@ -148,7 +142,6 @@ impl<P: Program> Strict<P> {
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
         Strict {
             coding: Policy::new(&*program, settings.compression),
-            knows_sinks: false,
             program,
             from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),
             plan,
