@@ -4,8 +4,10 @@
 
 mod delimited;
 pub(crate) mod export;
+mod isolated;
 mod read_back;
 mod row_groups;
+mod shuffled;
 
 use std::io::{self, Write};
 use std::ops::Range;
