@@ -23,6 +23,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 
 - [placement](placement.md): Partitions are ranges of ids, an edge lies with its source unless that is a hub, and the sender combines.
 - [edge-layout](edge-layout.md): Edges are rows of 16-bit senders, and slots are planned once an attempt, so a superstep ships bare values.
+- [compression](compression.md): A slot's value travels as its change, and is rounded if the program declares an error. Pooling dangling pages was tried and not kept.
 - [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.
 - [relays](relays.md): Above 64 workers, frames go by row and column, and relays combine them again.
 - [links](links.md): A link numbers its bytes and outlives its TCP connections, and the receiver grants what is in flight. QUIC was tried and not kept.
