@@ -33,6 +33,7 @@ travels as runs.
 **Overlap.** A relay used to fold only after its whole row had ended the first leg, so nothing crossed the network while a machine computed. Now a
 junction leaves with its last parcel. That needs all workers of a row to serve the other rows in one order. Stripes were left as they were:
 each has about 160,000 slots at most, or one partition, so a row holds back about 1.3 MB for each worker however large the graph is.
+[Propagation blocking](propagation-blocking.md) later made stripes smaller.
 
 **Which workers.** A job that needs only some of the workers takes one machine if that is enough, and otherwise about as many from each. This was
 reasoned and not measured: each link then carries less, and each machine keeps spares, which keep PageRank's bits. Filling whole machines would

@@ -8,7 +8,7 @@ fetched the same lines again. The larger the worker, the worse it was: a superst
 **Choice.** Propagation blocking for sparse rows only. A block is sparse in a stripe if it has fewer rows there than it
 has senders. Such a block writes those rows' totals to [bins](../crates/engine/src/slots/bins.rs) in order, and the stripe reads them
 in order. Other rows are folded directly, as before. The stripes are done in waves that share one array of bins, so its size
-is bounded, and the network starts before all rows are binned. A slot receives the same totals in the same order either way,
+is bounded. No slot is sent before the first wave's bins are written, and the stripes keep their order after that. A slot receives the same totals in the same order either way,
 so a worker with little memory takes smaller waves or none, and computes the same bits.
 
 ## The result
@@ -82,6 +82,9 @@ as much. Most of those prefetches seem to be dropped.
 out-degree again. PageRank now multiplies by `1 - min(degree, 1)`.
 
 ## What is left
+
+The cost of that wait for the first wave was not measured on a real network. A program that never sends to all neighbours, or whose messages
+own memory, still has memory set aside for bins that it does not allocate.
 
 No part stands out. Of `web24`'s 40 ms, direct rows take 9.5, writing bins 7, the per-vertex loop 6.6, folding what arrives 4, reading bins 4,
 and frames and sockets 9. On loopback, more than a third of `seconds.compute` is now sending and waiting for the slowest worker.

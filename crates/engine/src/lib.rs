@@ -35,7 +35,7 @@ pub use parallel::{parallel_map, parallel_map_on};
 pub use plan::Plan;
 pub use plan::shard::Shard;
 pub use settle::settling_pays;
-pub use slots::bins::useful_bin_bytes;
+pub use slots::bins::{span_bytes, useful_bin_bytes};
 pub use snapshot::{ReadPieces, Snapshot};
 pub use spill::scratch::{Extent, Scratch};
 pub use spill::sorter::Spill;

@@ -86,13 +86,14 @@ impl<'a, P: Program> Call<'a, P> {
         }
     }
 
-    /// For a vertex whose messages are combined in a `total`. Unless it has `any`, that must be the combiner's identity.
+    /// Calls the program for a vertex whose messages are combined in a `total`. Unless the vertex has `any` messages,
+    /// the total must be the combiner's identity.
     #[inline(always)]
     pub fn run_combined(self, program: &P, total: P::Message, any: bool) -> Outcome<P::Message> {
         self.run(program, Unread::Combined { total, any })
     }
 
-    /// For a vertex that reads its `messages` one by one.
+    /// Calls the program for a vertex that reads its `messages` one by one.
     #[inline(always)]
     pub fn run_singly(
         self,

@@ -20,7 +20,7 @@ use super::totals::Pass;
 use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 use crate::{Plan, Result, Shard, parallel_map};
 
-/// A wave has up to so many bins for each of the member's senders. Each wave reads all messages once more, which at
+/// A wave has up to this many bins for each of the member's senders. Each wave reads all messages once more, which at
 /// this size costs little beside writing and reading the bins.
 const BINS_A_SENDER: u64 = 4;
 /// A wave may always have this many, since small ones cut the blocks' rows into runs that are slow to start.
@@ -39,33 +39,34 @@ pub(crate) struct Wave {
     runs: Vec<Piece>,
 }
 
-/// Returns the most memory that a member can put to use for bins, with messages of this size.
-pub fn useful_bin_bytes(plan: &Plan, message_bytes: u64) -> u64 {
-    useful_bins(plan) * bytes_of_a_bin(message_bytes)
+/// Returns the most memory that the spans of the plan's stripes take, with what waves record about each.
+pub fn span_bytes(plan: &Plan) -> u64 {
+    let spans: usize = plan.stripes.iter().map(|stripe| stripe.rows.spans().len()).sum();
+    (spans * size_of::<(Span, Option<u32>, Piece)>()) as u64
 }
 
-fn useful_bins(plan: &Plan) -> u64 {
+/// Returns how much of the `available_bytes` a member will use for bins, with messages of this size.
+pub fn useful_bin_bytes(plan: &Plan, message_bytes: u64, available_bytes: u64) -> u64 {
+    // In a masked pass a bin holds a count too.
+    let bytes_each = message_bytes.next_multiple_of(8) + 8;
+    useful_bins(plan, available_bytes / bytes_each) * bytes_each
+}
+
+/// Returns how many bins a wave may have, if there is memory for `allowed` of them.
+fn useful_bins(plan: &Plan, allowed: u64) -> u64 {
+    let senders: u64 = plan.shards.iter().map(|shard| shard.partition.senders.len() as u64).sum();
     let rows: u64 = plan.stripes.iter().map(|stripe| stripe.rows.rows()).sum();
-    (senders(plan) * BINS_A_SENDER).clamp(SMALL_WAVE_BINS, u32::MAX.into()).min(rows)
-}
-
-/// In a masked pass a bin holds a count too.
-fn bytes_of_a_bin(message_bytes: u64) -> u64 {
-    message_bytes.next_multiple_of(8) + 8
-}
-
-fn senders(plan: &Plan) -> u64 {
-    plan.shards.iter().map(|shard| shard.partition.senders.len() as u64).sum()
+    let most = (senders * BINS_A_SENDER).clamp(SMALL_WAVE_BINS, u32::MAX.into()).min(rows);
+    // With fewer bins than senders, reading the messages for each wave would cost more than it saves.
+    if allowed < senders.min(most) { 0 } else { allowed.min(most) }
 }
 
 impl Wave {
     /// Divides the plan's stripes into waves whose bins fit in `bin_bytes`.
     pub fn all<M>(plan: &Plan, bin_bytes: u64) -> Vec<Wave> {
-        let (allowed, useful) = (bin_bytes / bytes_of_a_bin(size_of::<M>() as u64), useful_bins(plan));
-        // With fewer bins than senders, reading the messages for each wave would cost more than it saves. Messages that
-        // own memory are never binned, since that memory is not counted.
-        let pays = allowed >= senders(plan).min(useful) && !needs_drop::<M>();
-        Wave::divide(plan, if pays { allowed.min(useful) as usize } else { 0 })
+        // Messages that own memory are never binned, since that memory is not counted.
+        let allowed = if needs_drop::<M>() { 0 } else { bin_bytes / size_of::<(M, u64)>() as u64 };
+        Wave::divide(plan, useful_bins(plan, allowed) as usize)
     }
 
     fn divide(plan: &Plan, most_bins: usize) -> Vec<Wave> {
@@ -102,11 +103,12 @@ impl Wave {
         Wave { stripes, first_bins, runs }
     }
 
-    /// Folds each of the wave's stripes into its slots' totals, and hands those to `send`. `bins` is working memory.
+    /// Folds each of the wave's stripes into its slots' totals, and hands those to `send`. `bins` is working memory, and
+    /// comes from [`Bins`].
     pub fn run<P: Program, K: Pass<P>>(
         &self,
         sending: &Sending<P>,
-        bins: &mut Vec<K::Total>,
+        bins: &mut [K::Total],
         send: impl Fn(&Stripe, &mut [K::Total]) -> Result<()> + Sync,
     ) -> Result<()> {
         self.fill::<P, K>(sending, bins)?;
@@ -120,17 +122,10 @@ impl Wave {
         .map(drop)
     }
 
-    fn fill<P: Program, K: Pass<P>>(&self, sending: &Sending<P>, bins: &mut Vec<K::Total>) -> Result<()> {
-        let count = |runs: &[Piece]| runs.iter().map(Piece::len).sum::<usize>();
-        if bins.len() < count(&self.runs) {
-            // The old ones go first, so that both are never held at once.
-            *bins = Vec::new();
-            *bins = vec![K::Total::default(); count(&self.runs)];
-        }
-        let mut rest = &mut bins[..];
+    fn fill<P: Program, K: Pass<P>>(&self, sending: &Sending<P>, mut bins: &mut [K::Total]) -> Result<()> {
         let blocks = self.runs.chunk_by(Piece::has_block_of);
         let blocks =
-            blocks.map(|runs| (runs, rest.split_off_mut(..count(runs)).expect("a bin for each row")));
+            blocks.map(|runs| (runs, bins.split_off_mut(..rows_in(runs)).expect("a bin for each row")));
         parallel_map(blocks.filter(|(runs, _)| sending.includes::<K>(&runs[0])), |(), (runs, mut bins)| {
             let source = sending.source(&runs[0]);
             source.load_for(runs.iter().map(|run| run.rows));
@@ -143,6 +138,10 @@ impl Wave {
         })
         .map(drop)
     }
+}
+
+fn rows_in(runs: &[Piece]) -> usize {
+    runs.iter().map(Piece::len).sum()
 }
 
 /// Returns the number and piece of each span whose block is sparse in this stripe, and the sum of their rows.
@@ -204,21 +203,29 @@ fn fold<P: Program, K: Pass<P>>(
     }
 }
 
-/// The bins' memory, which lasts from one superstep to the next. Only one kind is held at a time.
-#[derive(Default)]
+/// The bins' memory, which lasts from one superstep to the next. Only one kind is held at a time. It is allocated for the
+/// largest wave at its first use, because the allocator might keep each smaller array that it replaced.
 pub(crate) struct Bins<M> {
+    count: usize,
     plain: Vec<M>,
     counted: Vec<(M, u64)>,
 }
 
 impl<M: Datum> Bins<M> {
-    pub fn plain(&mut self) -> &mut Vec<M> {
+    pub fn new(waves: &[Wave]) -> Self {
+        let count = waves.iter().map(|wave| rows_in(&wave.runs)).max().unwrap_or(0);
+        Bins { count, plain: Vec::new(), counted: Vec::new() }
+    }
+
+    pub fn plain(&mut self) -> &mut [M] {
         self.counted = Vec::new();
+        self.plain.resize_with(self.count, Default::default);
         &mut self.plain
     }
 
-    pub fn counted(&mut self) -> &mut Vec<(M, u64)> {
+    pub fn counted(&mut self) -> &mut [(M, u64)] {
         self.plain = Vec::new();
+        self.counted.resize_with(self.count, Default::default);
         &mut self.counted
     }
 }

@@ -215,7 +215,7 @@ impl<'a, P: Program> Sending<'a, P> {
         Source::new(&self.plan.shards[shard].partition.blocks, piece.block, &self.broadcasts[shard])
     }
 
-    /// Whether a pass of this kind goes over the piece.
+    /// Returns whether a pass of this kind goes over the piece.
     pub fn includes<K: Pass<P>>(&self, piece: &Piece) -> bool {
         K::includes(&self.broadcasts[piece.shard as usize])
     }

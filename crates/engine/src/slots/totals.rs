@@ -13,9 +13,9 @@ use lockstep_program::{Combiner, Datum, Fold, Program, Weights};
 use super::rows::Broadcast;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
 
-/// A block with what its senders sent.
+/// A block with what its senders sent. The fields are private because unchecked indexing relies on their agreeing.
 pub struct Source<'a, M> {
-    pub block: &'a Block,
+    block: &'a Block,
     /// There are exactly [`Block::sender_count`] of these.
     messages: &'a [M],
     /// This is as long as `messages`, or empty if the broadcast has no mask.
@@ -48,12 +48,12 @@ impl<'a, M: Clone> Source<'a, M> {
     }
 }
 
-/// One of the two kinds of pass over rows.
+/// A pass over rows is of one of two kinds, [`All`] or [`Masked`].
 pub trait Pass<P: Program> {
     type Total: Datum;
     type Combiner: Combiner<Self::Total>;
 
-    /// Whether the edges of the broadcast's senders carry anything. If not, they must be skipped.
+    /// Returns whether the edges of the broadcast's senders carry anything. If not, they must be skipped.
     fn includes(broadcast: &Broadcast<P::Message>) -> bool;
 
     /// Writes the total of each of the `rows` to `out`.

@@ -144,10 +144,11 @@ impl<P: Program> Strict<P> {
             Ok((State::new(shard, settings.combine), Broadcast::new(shard.ids.len(), shard.outlet_places())))
         });
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
+        let waves = Wave::all::<P::Message>(&plan, settings.bin_bytes);
         Strict {
             coding: Policy::new(&*program, settings.compression),
-            waves: Wave::all::<P::Message>(&plan, settings.bin_bytes),
-            bins: Bins::default(),
+            bins: Bins::new(&waves),
+            waves,
             program,
             from_hubs: FromHubs::new(plan.cuts.hubs().ids().len(), settings.index.is_ok()),
             plan,

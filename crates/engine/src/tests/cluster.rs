@@ -64,7 +64,7 @@ pub struct Outcome {
     pub work: Vec<u64>,
     /// Of the member whose plan has the most.
     pub arrivals: u64,
-    /// Of the member that has the most, if its messages have 8 bytes.
+    /// This is the most waves that any member has, if its messages have 8 bytes.
     pub waves: usize,
 }
 

@@ -5,7 +5,7 @@
 //! supersteps, and then to addressed messages, which can go to disk.
 
 use lockstep_engine::{
-    Compression, Error, InitialValues, Plan, Result, Traits, history_bytes, useful_bin_bytes,
+    Compression, Error, InitialValues, Plan, Result, Traits, history_bytes, span_bytes, useful_bin_bytes,
 };
 use lockstep_graph::{Cuts, Partition, Router};
 use lockstep_program::{Edges, Weights};
@@ -96,6 +96,8 @@ struct Sizes {
     rows: u64,
     hub_rows: u64,
     inflow_slots: u64,
+    /// This grows with the number of blocks times the number of stripes. It is unknown before the plan.
+    span_bytes: u64,
     /// The slots, inwards and outwards, whose last message is kept for compression. Unknown before the plan.
     coded_slots: u64,
     /// Of a job that settles: the targets of edges that leave a district, and the messages that can come
@@ -275,6 +277,7 @@ impl Budget {
         let sizes = Sizes::of(&plan.cuts, plan.shards.iter().map(|shard| &*shard.partition));
         let sizes = Sizes { vertices: plan.own_vertices(), inflow_slots: plan.inflow_slots(), ..sizes };
         let sizes = Sizes { exits: plan.most_exits(), arrivals: plan.arrivals, ..sizes };
+        let sizes = Sizes { span_bytes: span_bytes(plan), ..sizes };
         let (mesh, routes) = (&assignment.mesh, assignment.mesh.routes());
         let coded_slots = plan.slots_shared_with(|peer| wanted.may_code(routes, mesh.rank(), peer));
         let coded = Sizes { coded_slots, ..sizes };
@@ -297,7 +300,7 @@ impl Budget {
         let spare_bytes = spare_with(sizes, indexed).expect("these sizes were found to fit");
         let for_index = if indexed { Ok(()) } else { Err(self.computing(needed, true)) };
         // Bins leave at least half to the links and the messages, which lose more by having too little.
-        let bin_bytes = useful_bin_bytes(plan, self.message_bytes).min(spare_bytes / 2);
+        let bin_bytes = useful_bin_bytes(plan, self.message_bytes, spare_bytes / 2);
         // The quarter that is held back is for what the allocator cannot reuse.
         let spare_bytes = lend_to_links(assignment, spare_bytes - bin_bytes) / 4 * 3;
         Ok(Room {
@@ -347,6 +350,7 @@ impl Budget {
             sizes.edges * (4 + self.weight_bytes) + (sizes.vertices + hub_indexes * sizes.hubs) * 4;
         let bytes = sizes.partition_bytes
             + (sizes.rows + sizes.hub_rows) * 2
+            + sizes.span_bytes
             + sizes.vertices * vertex_bytes
             + combining_bytes
             + index_bytes * u64::from(indexed);
