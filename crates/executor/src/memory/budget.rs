@@ -280,7 +280,9 @@ impl Budget {
         let sizes = Sizes { span_bytes: span_bytes(plan), ..sizes };
         let (mesh, routes) = (&assignment.mesh, assignment.mesh.routes());
         let coded_slots = plan.slots_shared_with(|peer| wanted.may_code(routes, mesh.rank(), peer));
-        let coded = Sizes { coded_slots, ..sizes };
+        // Each thread also holds a plain copy of the parcel that it codes, which is for one partition.
+        let largest_parcel = plan.cuts.vertices().iter().copied().max().unwrap_or(0).min(coded_slots);
+        let coded = Sizes { coded_slots: coded_slots + self.threads * largest_parcel, ..sizes };
         let needed = if wanted.when == Compress::Always { coded } else { sizes };
         self.admit(assignment, self.computing(needed, self.needs_index()))?;
 
