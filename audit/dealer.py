@@ -24,8 +24,8 @@ class Busy(Exception):
 
 
 class Dealer:
-    def __init__(self, cluster, log, aims_at_commits):
-        self.cluster, self.log, self.aims_at_commits = cluster, log, aims_at_commits
+    def __init__(self, cluster, log, theme):
+        self.cluster, self.log, self.theme, self.seen_uploads = cluster, log, theme, set()
         self.busy, self.lock = set(), threading.Lock()
 
     def look(self):
@@ -60,6 +60,24 @@ class Dealer:
             time.sleep(0.002)
         return None
 
+    def aim_at_upload(self, random):
+        """At the moment that a job begins to upload a part. An output has the name of its first job."""
+        with contextlib.suppress(OSError):
+            for url in set(storage.list_uploads(self.cluster.root)) - self.seen_uploads:
+                self.seen_uploads.add(url)
+                job, (leader, view) = url.split("/")[-2], self.look()
+                if members := [it["name"] for it in view["workers"] if it["job"] == job]:
+                    return Aim(job, leader, random.sample(members, len(members)))
+        time.sleep(0.005)
+        return None
+
+    def take_aim(self, random):
+        if self.theme == "commit":
+            return self.aim_at_commit(random)
+        if self.theme == "uploads":
+            return self.aim_at_upload(random)
+        return self.aim(random, random.choice(PHASES))
+
     def outlast_timeout(self, random, times=1):
         time.sleep(self.cluster.failure_timeout_seconds * random.uniform(1.2, 2.5) * times)
 
@@ -89,11 +107,7 @@ class Dealer:
     def deal(self, faults, random, seconds):
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
-            if (
-                aim := self.aim_at_commit(random)
-                if self.aims_at_commits
-                else self.aim(random, random.choice(PHASES))
-            ):
+            if aim := self.take_aim(random):
                 with contextlib.suppress(Busy):
                     random.choice(faults)(self, aim, random)
                 time.sleep(random.uniform(0, 1))

@@ -232,6 +232,50 @@ def blame_a_freeze_before_the_job(cluster):
     cluster.jobs[wait["job"]].of("submit")[0]["asked"] = ended - 1
 
 
+def stray_as_heat(error, flags=""):
+    def lie(job):
+        having(job, "answer", program="pagerank").update(program="heat", worst_relative_error=error)
+        job.last("submit")["words"] = f"heat.py {flags}"
+
+    return lie
+
+
+def skip_the_search(job):
+    having(job, "wait", code=0)["report"]["phases"] = {"regions": 0}
+    job.last("submit")["words"] = "pagerank --input /inputs/crawl"
+    job.events[:] = [it for it in job.events if it["kind"] != "fault"]
+
+
+def add_unequal_twins(cluster):
+    for name in ["twin", "other twin"]:
+        facts = {"at": 0, "job": name}
+        cluster.events += [
+            {**facts, "kind": "submit", "words": "pagerank --repeatable --workers 1"},
+            {**facts, "kind": "status", "state": "running", "attempt": 1, "workers": ["w0"]},
+            {**facts, "kind": "wait", "report": {"attempt": 1}},
+            {**facts, "kind": "answer", "values": [name, "the reference's"]},
+        ]
+
+
+def leave_an_upload(what, is_a_member):
+    """The only fault is one that cannot excuse it."""
+
+    def lie(cluster):
+        wait = having(cluster, "wait", code=0)
+        members = with_field(cluster.jobs[wait["job"]], "status", "workers")["workers"]
+        fault = {
+            "at": 0,
+            "until": wait["at"],
+            "what": what,
+            "workers": members if is_a_member else ["another"],
+        }
+        cluster.events[:] = [it for it in cluster.events if it["kind"] != "fault"]
+        add_to("fault", **fault)(cluster)
+        add_to("uploads", shows_canary=True, left={"s3://audit/part-1": [wait["job"]]})(cluster)
+
+    return lie
+
+
 LIES = {
     "it finishes": [lambda job: job.last("wait").update(code=None)],
     "a job that must fail says why": [
@@ -245,7 +289,10 @@ LIES = {
         lambda job: having(job, "answer")["ids"].append("another"),
         lambda job: having(job, "answer", program="pagerank").update(worst_relative_error=2e-9),
         lambda job: having(job, "answer", program="pagerank").update(sum=1 - 2e-9),
+        stray_as_heat(2e-6),
+        stray_as_heat(2e-13, "--repeatable"),
     ],
+    "a scrambled crawl is searched for communities": [skip_the_search],
     "no message is lost or doubled": [lose_a_message],
     "done means written": [mark_late, lambda job: having(job, "http", state="done").update(files=[])],
     "the output only grows, until _SUCCESS": [add_a_late_part],
@@ -329,5 +376,11 @@ LIES = {
         blame_a_freeze(is_wide=True, is_long_over=True),
         blame_a_freeze(is_wide=False, is_long_over=False),
         blame_a_freeze_before_the_job,
+    ],
+    "repeatable jobs give the same bits": [add_unequal_twins],
+    "no upload is left behind": [
+        leave_an_upload("SIGTERM", is_a_member=True),
+        leave_an_upload("kill", is_a_member=False),
+        add_to("uploads", shows_canary=False, left={}),
     ],
 }

@@ -85,3 +85,17 @@ class Load:
         cluster = (insist(lambda: self.client.ask_leader("/api/cluster")) or [0, None])[1] or {"jobs": []}
         kept = [name for name in files if not name.startswith("log/")]
         self.log.note("end", asked=asked, store=kept, jobs=[job["job"] for job in cluster["jobs"]])
+        if self.options.data.startswith("s3://"):
+            self.look_at_uploads()
+
+    def look_at_uploads(self):
+        """The recorder begins one of its own, to show that the listing would have found others."""
+        canary = f"{self.options.data}/outputs/canary-{self.options.seed}/part-0"
+        insist(lambda: storage.begin_upload(canary) or True)
+        uploads = insist(lambda: storage.list_uploads(canary)) or []
+        left = {
+            url: [it.job for it in self.recorders() if url.startswith(f"{it.output}/")]
+            for url in uploads
+            if url.startswith(f"{self.options.data}/outputs/") and "/canary-" not in url
+        }
+        self.log.note("uploads", shows_canary=canary in uploads, left=left)

@@ -10,7 +10,7 @@ import pyarrow.parquet
 import reference
 import storage
 
-STIR = str(Path(__file__).resolve().parent / "programs" / "stir.py")
+STIR, HEAT = (str(Path(__file__).resolve().parent / "programs" / it) for it in ["stir.py", "heat.py"])
 # With leading zeros, strings sort as their numbers do.
 STRING_ID = "page/{:020}"
 
@@ -30,6 +30,9 @@ class Question:
     def is_doomed(self):
         return "--doom" in self.words
 
+    def has_text(self):
+        return any(name.endswith(".tsv") for name in self.files)
+
     def measure(self, output):
         """Facts about an output, for the checker to judge."""
         parts = [name for name in storage.describe_files(output) if name.startswith("part-")]
@@ -39,7 +42,7 @@ class Question:
         facts = {"program": self.program, "vertices": len(self.ids), "edges": self.edges}
         facts["ids"] = [storage.digest(it.tobytes()) for it in (ids, self.ids)]
         facts["values"] = [storage.digest(it.tobytes()) for it in (values, self.values)]
-        if self.program in ["pagerank", "katz"] and len(ids) == len(self.ids):
+        if self.program in ["pagerank", "katz", "heat"] and len(ids) == len(self.ids):
             facts["worst_relative_error"] = float(np.max(np.abs(values - self.values) / self.values))
             facts["sum"] = float(values.sum())
         return facts
@@ -72,12 +75,16 @@ def work_out():
         "ribbon": ribbon,
         "prepared": ribbon,
         "eightfold": reference.eightfold(5000),
+        "crawl": reference.crawl(2**16, 10 * 2**16),
     }
     files = {name: graphs[name].files("{}") for name in ["web", "ribbon", "eightfold"]}
-    files |= {"pages": web.files(STRING_ID), "prepared": {}}
+    files |= {"pages": web.files(STRING_ID), "prepared": {}, "crawl": graphs["crawl"].parquet_files()}
 
     def ask(program, name, *flags, **options):
-        graph, words = graphs[name], [*{"stir": [STIR], "katz": []}.get(program, [program]), *flags]
+        graph, words = (
+            graphs[name],
+            [*{"stir": [STIR], "heat": [HEAT], "katz": []}.get(program, [program]), *flags],
+        )
         words += [word for option, value in options.items() for word in (f"--{option}", value)]
         values = getattr(reference, program)(graph, **options)
         return Question(program, words, name, files[name], len(graph.sources), graph.ids, values)
@@ -103,6 +110,13 @@ def work_out():
         ask("stir", "web", "--vertex-timeout", "2s", rounds=200),
         ask("stir", "web", "--doom", 150, rounds=200),
         ask("stir", "web", "--doom", 50, "--hangs", 1, "--vertex-timeout", "2s", rounds=200),
+        ask("heat", "eightfold", rounds=300),
+        ask("heat", "eightfold", "--repeatable", rounds=300),
+        # Two such jobs must meet in one round before their bits can be compared.
+        *[ask("pagerank", "web", "--repeatable", iterations=200, damping=0.85)] * 3,
+        # These take enough supersteps to be renumbered, even on one machine.
+        ask("checksum", "crawl", iterations=100),
+        ask("pagerank", "crawl", iterations=100, damping=0.999),
     ]
 
 

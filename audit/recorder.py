@@ -15,6 +15,7 @@ from client import in_background, insist, now
 STATUS_FIELDS = ["state", "reason", "attempt", "superstep", "checkpoint_superstep"]
 REPORT_FIELDS = [*STATUS_FIELDS, "supersteps_redone", "vertices", "edges", "seconds"]
 REPORT_FIELDS += ["messages_sent", "messages_received", "submitted_unix_seconds", "ended_unix_seconds"]
+REPORT_FIELDS += ["phases", "network_bytes", "exchange"]
 LOOK_EVERY_SECONDS = 0.2
 SUBMIT_LIMIT_SECONDS = 300
 

@@ -1,12 +1,20 @@
 """Graphs, and each program's answer from its definition. Nothing here comes from the engine."""
 
 import heapq
+import io
 from collections import Counter
 from functools import cached_property
 
 import numpy as np
+import pyarrow.parquet
 
 FILES_A_GRAPH = 4
+PARQUET_STYLES = [
+    {"use_dictionary": True, "compression": "snappy"},
+    {"column_encoding": "PLAIN", "compression": "none"},
+    {"column_encoding": "DELTA_BINARY_PACKED", "compression": "zstd", "data_page_version": "2.0"},
+    {"column_encoding": "BYTE_STREAM_SPLIT", "compression": "zstd", "write_page_checksum": True},
+]
 
 
 class Graph:
@@ -32,6 +40,25 @@ class Graph:
         line = "\t".join([id_format, id_format, "{!r}"][: len(columns)]) + "\n"
         lines = [line.format(*row) for row in zip(*(it.tolist() for it in columns), strict=True)]
         return {f"edges-{n}.tsv": "".join(lines[n::FILES_A_GRAPH]).encode() for n in range(FILES_A_GRAPH)}
+
+    def parquet_files(self):
+        """Each file has another encoding, and the rows are in no order."""
+        order, files = np.random.default_rng(4).permutation(len(self.sources)), {}
+        for n, style in enumerate(PARQUET_STYLES):
+            rows, file = order[n :: len(PARQUET_STYLES)], io.BytesIO()
+            table = pyarrow.table({"src": self.ids[self.sources[rows]], "dst": self.ids[self.targets[rows]]})
+            pyarrow.parquet.write_table(table, file, 100_000, **{"use_dictionary": False} | style)
+            files[f"edges-{n}.parquet"] = file.getvalue()
+        return files
+
+
+def crawl(vertices, edges, pages_a_site=64):
+    """Nine links in ten stay within their site, but the ids are drawn from all 64 bits and do not show it."""
+    random = np.random.default_rng(5)
+    ids, sources = random.integers(0, 2**64, vertices, np.uint64), random.integers(0, vertices * 0.95, edges)
+    near = sources - sources % pages_a_site + (pages_a_site * random.random(edges) ** 2).astype(int)
+    far = (vertices * random.random(edges) ** 4).astype(int)
+    return Graph(ids[sources], ids[np.where(random.random(edges) < 0.9, near, far)])
 
 
 def web(vertices, edges):
@@ -131,6 +158,10 @@ def katz(graph, iterations, alpha):
     for _ in range(iterations):
         values = 1 + alpha * graph.sum_over_in_edges(values)
     return values
+
+
+def heat(graph, rounds):
+    return katz(graph, rounds, 1 / 8)
 
 
 def stir(graph, rounds):

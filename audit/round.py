@@ -31,6 +31,7 @@ THEMES = [
     "workers",
     "store",
     "mixed",
+    "uploads",
 ]
 WORKER_COUNT, WORKER_MEGABITS_PER_SECOND, WORKER_MEBIBYTES = 10, 20, 512
 # In these themes workers share machines, and jobs are wide enough to span several.
@@ -158,7 +159,7 @@ def draw_settings(seed, chosen_themes):
     return {
         "seed": seed,
         "theme": theme,
-        "has_bucket": random.random() < {"commit": 1, "store": 0.5}.get(theme, 0.25),
+        "has_bucket": random.random() < {"commit": 1, "uploads": 1, "store": 0.5}.get(theme, 0.25),
         "tls": random.choice(["always"] * 4 + ["auto", "never"]),
         "failure_timeout_seconds": 2,
         "retention_seconds": random.choice([5, 86400]),
@@ -193,12 +194,12 @@ def main(options, seed):
     recorder = subprocess.Popen(map(str, words), stdout=subprocess.PIPE)
     recorder.stdout.readline()
     dealer, deck = (
-        Dealer(cluster, log, settings["theme"] == "commit"),
+        Dealer(cluster, log, settings["theme"]),
         themes.decks(settings["has_bucket"])[settings["theme"]],
     )
     hands = [
         Random(f"{seed} hand {n}")
-        for n in range(1 if settings["theme"] in ["leaders", "store", "commit"] else 2)
+        for n in range(1 if settings["theme"] in ["leaders", "store", "commit", "uploads"] else 2)
     ]
     for hand in [in_background(dealer.deal, deck, it, options["seconds"]) for it in hands]:
         hand.join()

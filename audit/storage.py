@@ -68,6 +68,17 @@ def describe_folder(folder):
     return {str(file.relative_to(folder)): [len(it), digest(it)] for file, it in sorted(contents.items())}
 
 
+def begin_upload(url):
+    s3("POST", f"{url}?uploads")
+
+
+def list_uploads(url):
+    """The URLs of the incomplete multipart uploads in the bucket that holds this URL."""
+    bucket = url.removeprefix("s3://").partition("/")[0]
+    page = ElementTree.fromstring(s3("GET", f"{bucket}?uploads"))
+    return [f"s3://{bucket}/{it.findtext('{*}Key').lstrip('/')}" for it in page.iterfind("{*}Upload")]
+
+
 def describe_objects(url):
     bucket, _, folder = url.removeprefix("s3://").partition("/")
     query, files = {"list-type": 2, "prefix": f"{folder}/"}, {}

@@ -5,6 +5,9 @@ import math
 import re
 from collections import Counter
 
+from promises.cluster import twins
+from promises.outcome import UNROUNDED_BOUND
+
 
 def count(clusters):
     def tally(name, things):
@@ -31,6 +34,13 @@ def count(clusters):
     yield tally(
         "  hits by the job's state", (job.status_at(it["at"])["state"] for job in hit for it in job.hits())
     )
+    rounded = [job for job in hit if job.last("answer").get("worst_relative_error", 0) > UNROUNDED_BOUND]
+    yield tally("  with an error that shows rounding", map(program, rounded))
+    compared = [job for cluster in clusters for group in twins(cluster) for job in group]
+    yield tally(
+        "repeatable jobs with a twin", (f"attempt {it.last('status')['attempt']}:" for it in compared)
+    )
+    yield f"uploads left in buckets: {sum(len(it['left']) for it in every('uploads'))}"
     yield tally("faults", (fault["what"] for fault in every("fault")))
     yield tally("statuses by command", (status["state"] for status in every("status")))
     yield tally("submissions by exit code", (str(submit["code"]) for submit in every("submit")))

@@ -97,6 +97,7 @@ def decks(has_bucket):
     kinds["network"], kinds["store"] = PARTITIONS, BUCKET if has_bucket else FOLDER
     mixed = [fault for faults in kinds.values() for fault in faults] + 2 * each(ACTS, CROWDS)
     kinds["connections"] = kinds["bulk"] = CONNECTIONS
+    kinds["uploads"] = each(ACTS, WORKERS | LEADER | CROWDS)
     kinds["links"] = BAD_LINKS
     kinds["machines"] = CONNECTIONS * 2 + BAD_LINKS * 2 + WHOLE_MACHINES * 3 + PARTITIONS + kinds["workers"]
     kinds["machines"] += kinds["leaders"]

@@ -22,7 +22,12 @@ class User:
         random, options, job = self.random, self.options, f"{self.name}-{len(self.recorders) + 1}"
         recorder = Recorder(self.client, self.log, job, self.free_output or f"{options.data}/outputs/{job}")
         question, fate = random.choice(questions), random.choice(FATES)
-        if question.is_doomed() and fate != "cancelled" or fate == "input changed" and not question.files:
+        if (
+            question.is_doomed()
+            and fate != "cancelled"
+            or fate == "input changed"
+            and not question.has_text()
+        ):
             fate = "left alone"
         words, min_workers = self.draw_options()
         # This has a generator of its own, so that it changes nothing else that a seed draws.

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import re
 
 from records import VERDICT_TIMEOUTS
 
@@ -149,6 +150,51 @@ def ended_jobs_leave_the_store(cluster):
                 yield f"{name} left {file}"
 
 
+def way_of_summing(job):
+    """All that may change a repeatable job's bits, or None unless the record shows that it held."""
+    words, report = job.last("submit").get("words", ""), job.last("wait").get("report", {})
+    if "--repeatable" not in words or "values" not in job.last("answer"):
+        return None
+    count = int(re.search(r"--workers (\d+)", words)[1])
+    working = [it for it in job.of("status") if it["state"] in ["loading", "running", "writing"]]
+    if len({it["attempt"] for it in working}) < report["attempt"]:
+        return None
+    sizes = job.last("settings").get("machine_sizes", [])
+    machines = {f"w{n}": it for n, it in enumerate(m for m, size in enumerate(sizes) for _ in range(size))}
+    if any(len({machines.get(name, name) for name in it["workers"]}) != count for it in working):
+        return None
+    return words.partition(" --workers")[0], count, report.get("exchange")
+
+
+def twins(cluster):
+    """The groups of repeatable jobs that must agree in every bit."""
+    groups = {}
+    for job in cluster.jobs.values():
+        groups.setdefault(way_of_summing(job), []).append(job)
+    return [jobs for way, jobs in groups.items() if way and len(jobs) > 1]
+
+
+def repeatable_jobs_agree(cluster):
+    for jobs in twins(cluster):
+        bits = {job.name: job.last("answer")["values"][0] for job in jobs}
+        yield from [f"their values hash to {bits}"] * (len(set(bits.values())) > 1)
+
+
+def may_leave_an_upload(job):
+    """Only a member that is killed or frozen may have begun one without recording it."""
+    members = {worker for status in job.of("status") for worker in status["workers"]}
+    faults = job.faults_in(job.of("submit")[0]["asked"], job.last("wait").get("at", math.inf), 0)
+    return any(it["what"].startswith(("kill", "freeze")) and members & set(it["workers"]) for it in faults)
+
+
+def uploads_are_freed(cluster):
+    for uploads in cluster.of("uploads"):
+        yield from ["the listing of uploads missed the recorder's own"] * (not uploads["shows_canary"])
+        for url, names in uploads["left"].items():
+            if not any(may_leave_an_upload(cluster.jobs[name]) for name in names):
+                yield f"{url} was left by one of {names}"
+
+
 PROMISES = {
     "no process dies unasked": nothing_crashes,
     "no thread panics": nothing_panics,
@@ -165,4 +211,6 @@ PROMISES = {
     "a prepared graph stays as it is": prepared_graph_stays,
     "retention is kept": retention_is_kept,
     "an ended job leaves the store": ended_jobs_leave_the_store,
+    "repeatable jobs give the same bits": repeatable_jobs_agree,
+    "no upload is left behind": uploads_are_freed,
 }

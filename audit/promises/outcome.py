@@ -6,6 +6,8 @@ import re
 from records import SUCCESS, brief
 
 FLOAT_BOUND = 1e-9
+# What `heat` declares, and what ordinary arithmetic leaves of it if nothing is rounded.
+DECLARED_BOUND, UNROUNDED_BOUND = 1e-6, 1e-13
 QUEUE_IS_FULL = "the cluster is full, and so is its queue"
 
 
@@ -46,6 +48,12 @@ def notices_changed_input(job):
             yield f"it is done, though the input had changed before {brief(status)}"
 
 
+def float_bound(job, program):
+    if program != "heat":
+        return FLOAT_BOUND
+    return UNROUNDED_BOUND if "--repeatable" in job.last("submit")["words"] else DECLARED_BOUND
+
+
 def answer_is_right(job):
     if not (job.of("verify") or job.of("answer") or is_cancelled(job) or cause_of_failure(job)):
         yield "nobody looked at the answer"
@@ -56,12 +64,22 @@ def answer_is_right(job):
             yield f"the rows are not the vertices, once each: {answer}"
         elif (report["vertices"], report["edges"]) != (answer["vertices"], answer["edges"]):
             yield f"{report} is not of the graph of {answer}"
-        elif answer["program"] not in ["pagerank", "katz"]:
+        elif answer["program"] not in ["pagerank", "katz", "heat"]:
             yield from [f"the values differ: {answer}"] * (len(set(answer["values"])) > 1)
-        elif not answer["worst_relative_error"] <= FLOAT_BOUND:
+        elif not answer["worst_relative_error"] <= float_bound(job, answer["program"]):
             yield f"a value is too far out: {answer}"
         elif answer["program"] == "pagerank" and not abs(answer["sum"] - 1) <= FLOAT_BOUND:
             yield f"the ranks do not sum to 1: {answer}"
+
+
+def looks_for_communities(job):
+    """Otherwise right answers on the crawl say nothing of renumbering. A new leader may lack phases."""
+    report = job.last("wait").get("report", {})
+    if report.get("state") != "done" or "/inputs/crawl" not in job.last("submit")["words"]:
+        return
+    has_had_one_leader = not any(fault.get("is_wide") for fault in job.hits())
+    if has_had_one_leader and not report["phases"].get("regions"):
+        yield f"its phases were {report['phases']}"
 
 
 def messages_add_up(job):
@@ -71,7 +89,11 @@ def messages_add_up(job):
     report = job.last("wait").get("report", {})
     counts = [report.get("messages_sent"), report.get("messages_received")]
     words = job.last("submit").get("words", "")
-    if words.startswith(("pagerank", "checksum")) or job.last("answer").get("program") in ["katz", "stir"]:
+    if words.startswith(("pagerank", "checksum")) or job.last("answer").get("program") in [
+        "katz",
+        "stir",
+        "heat",
+    ]:
         counts.append((report.get("edges") or 0) * (report.get("superstep") or 0))
     if len(set(counts)) > 1:
         yield f"sent, received and due: {counts}"
@@ -174,6 +196,7 @@ PROMISES = {
     "it finishes": finishes,
     "a job that must fail says why": fails_clearly,
     "the answer is right": answer_is_right,
+    "a scrambled crawl is searched for communities": looks_for_communities,
     "no message is lost or doubled": messages_add_up,
     "done means written": done_means_written,
     "the output only grows, until _SUCCESS": output_only_grows,
