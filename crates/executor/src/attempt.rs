@@ -216,7 +216,6 @@ impl Executor {
             }
             false => IdWriter::agree_on_integers(&assignment.mesh, plan, computation, ids, id_columns)?,
         };
-        let format = self.job.spec.output_format;
-        output::write(assignment, &self.staging, format, plan, computation, &ids, room)
+        output::write(assignment, &self.staging, &self.job.spec, plan, computation, &ids, room)
     }
 }

@@ -1,4 +1,4 @@
-//! Writes this member's results to staging. Only the coordinator ever touches the output folder.
+//! Writes this member's results to staging. Only the coordinator ever makes anything appear in the output folder.
 
 use std::io;
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::ops::Range;
 use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
 use lockstep_formats::PartWriter;
 use lockstep_program::Column;
-use lockstep_protocol::OutputFormat;
+use lockstep_protocol::{JobSpec, OutputFormat};
 use lockstep_store::{Store, Writer};
 
 use crate::id_writer::IdWriter;
@@ -22,7 +22,7 @@ const BATCH_VERTICES: usize = 1 << 14;
 pub fn write(
     assignment: &Assignment,
     staging: &Store,
-    format: OutputFormat,
+    spec: &JobSpec,
     plan: &Plan,
     computation: &dyn Computation,
     id_writer: &IdWriter,
@@ -36,17 +36,18 @@ pub fn write(
     let shards = plan.shards.len();
     let parts = (plan.own_vertices().div_ceil(PART_VERTICES) as usize).max(threads).min(shards);
     let groups = (0..parts).map(|part| part * shards / parts..(part + 1) * shards / parts);
-    let groups = groups.filter(|group| plan.shards[group.clone()].iter().any(|shard| !shard.ids.is_empty()));
-    parallel_map_on(threads, groups, |(), group| {
+    let numbered = groups.filter_map(|group| Some((part_number(plan, group.clone())?, group)));
+    let (output, format) = (spec.output.trim_end_matches('/'), spec.output_format);
+    parallel_map_on(threads, numbered, |(), (number, group)| {
+        let destination = format!("{output}/part-{number:05}.{}", format.extension());
         let mut tries = 0;
         assignment.retry(Need::Essential, || {
             // A write that failed may still land, even after the staging is deleted. Under the committed
             // name, it would give a sleeping coordinator something to publish into a later job's output.
             tries += 1;
-            let (attempt, first) = (assignment.plan.attempt, plan.shards[group.start].id.0);
-            let name = format!("{attempt}-{tries}/part-{first:05}.{}", format.extension());
-            let mut sink =
-                Sink { writer: staging.writer(&name).map_err(failure::of_store)?, assignment, failure: None };
+            let folder = format!("{}-{tries}", assignment.plan.attempt);
+            let (name, writer) = staging.stage(&folder, &destination).map_err(failure::of_store)?;
+            let mut sink = Sink { writer, assignment, failure: None };
             let encoded = encode(format, plan, computation, id_writer, group.clone(), &mut sink);
             encoded.map_err(|error| {
                 sink.failure.take().unwrap_or_else(|| Error::fatal(format!("cannot encode {name}: {error}")))
@@ -55,6 +56,13 @@ pub fn write(
             Ok(name)
         })
     })
+}
+
+/// A part is numbered after its first partition that has a vertex, and shards without any make no part. The job's
+/// first part is always number 0, because that name decides between two jobs that publish into one folder.
+fn part_number(plan: &Plan, shards: Range<usize>) -> Option<u32> {
+    let first = plan.shards[shards].iter().find(|shard| !shard.ids.is_empty())?.id;
+    Some(if Some(first) == plan.first_occupied { 0 } else { first.0 })
 }
 
 fn encode(

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::url::{Location, join};
 use crate::{Object, Owned, Result};
 
 pub(crate) trait Backend: Send + Sync {
@@ -22,6 +23,10 @@ pub(crate) trait Backend: Send + Sync {
         self.put(path, content, Existing::Keep)
     }
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>>;
+    /// A hard link or a copy can be published anywhere, so by default the destination does not matter.
+    fn stage(&self, folder: &str, name: &str, _destination: &Location) -> Result<(String, Box<dyn Upload>)> {
+        Ok((join(folder, name), self.upload(&join(folder, name))?))
+    }
     fn publish(&self, from: &str, to: &str) -> Result<()>;
     fn delete(&self, path: &str) -> Result<()>;
     fn delete_folder(&self, folder: &str) -> Result<()>;

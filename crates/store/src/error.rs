@@ -9,7 +9,7 @@ pub enum Error {
     /// A create-only write found an object in place. After a lost reply, it may be the caller's own.
     #[error("{0}")]
     AlreadyExists(String),
-    /// A bundle is truncated, damaged, or was written under another path.
+    /// A bundle is truncated, damaged, or was written under another path; or a staged object's data is lost.
     #[error("{0}")]
     Corrupt(String),
     /// The object is no longer the version that the caller listed.

@@ -160,8 +160,20 @@ impl Store {
         self.backend.upload(self.checked(path)?).map(Writer::new)
     }
 
-    /// Makes `to` a copy of `from` in one create-only step: a hard link, or one server-side copy (of at
-    /// most 5 GiB on S3). No other name ever appears beside `to`.
+    /// Starts an object that will be published at the URL `destination`, and nowhere else. Gives the path to
+    /// publish it from, which lies under `folder` and ends in the destination's name.
+    ///
+    /// On S3 the data is uploaded to the destination, where it stays invisible, and only a record lies at that path.
+    /// So the object cannot be read until it is published, and must be deleted by [`Store::delete_folder`].
+    pub fn stage(&self, folder: &str, destination: &str) -> Result<(String, Writer)> {
+        let name = destination.rsplit_once('/').map_or(destination, |(_, name)| name);
+        let (path, upload) =
+            self.backend.stage(self.checked(folder)?, self.checked(name)?, &Location::parse(destination)?)?;
+        Ok((path, Writer::new(upload)))
+    }
+
+    /// Makes `to` a copy of `from` in one create-only step: a hard link, the completion of an upload that
+    /// [`Store::stage`] began, or one server-side copy (of at most 5 GiB on S3). No other name ever appears beside `to`.
     ///
     /// It succeeds too if `to` already is a copy of this very object, so it is safe to repeat. Any other
     /// object at `to` gives [`Error::AlreadyExists`], whatever its size. Telling them apart reads neither,
@@ -169,6 +181,9 @@ impl Store {
     ///
     /// Once `from` is deleted, the answer is [`Error::NotFound`] and nothing is created, however long
     /// the caller slept within this call. Only a copy that a server has already begun may still complete.
+    ///
+    /// An upload can be completed only once. If it was aborted, or `to` has been deleted since, the answer is
+    /// [`Error::Corrupt`].
     pub fn publish(&self, from: &str, to: &str) -> Result<()> {
         self.backend.publish(self.checked(from)?, self.checked(to)?)
     }
@@ -178,7 +193,8 @@ impl Store {
         self.backend.delete(self.checked(path)?)
     }
 
-    /// Deletes everything under a folder. On a disk that includes unfinished files and the folder itself.
+    /// Deletes everything under a folder. That includes the data of staged objects, and on a disk
+    /// unfinished files and the folder itself.
     pub fn delete_folder(&self, folder: &str) -> Result<()> {
         self.backend.delete_folder(self.checked(folder)?)
     }

@@ -1,7 +1,8 @@
 //! Publishing a committed job's files, `_SUCCESS` last.
 //!
 //! Any number of coordinators may run this for one commit, at once or long after: each copy is
-//! create-only, and finds nothing to copy once the staging is deleted.
+//! create-only, and finds nothing to copy once the staging is deleted. A copy here is whatever
+//! [`Store::publish`](lockstep_store::Store::publish) does, which on a disk and for parts on S3 moves no data.
 //!
 //! Two jobs may also publish into one folder, if it has two names or somebody removed a claim. So the first
 //! part is published alone, under the name that every job of its format begins with, and only the job whose
@@ -18,7 +19,9 @@ use super::Output;
 use crate::io::{Io, Pending};
 use crate::ledger::Commit;
 
-const MOST_COPIES_AT_ONCE: usize = 64;
+/// A copy takes a few round trips or more, and its coordinator a thread and a connection or two. S3 allows 3,500
+/// writes a second under one prefix.
+const MOST_COPIES_AT_ONCE: usize = 256;
 
 /// Stages the file that will become `_SUCCESS`, and gives its name for the commit entry.
 ///
@@ -78,13 +81,6 @@ impl<'a> Publication<'a> {
         let part = |staged: &String| copy(staged, staged.rsplit_once('/').map_or(staged, |(_, name)| name));
         let mut parts: Vec<Copy> = commit.parts.iter().map(part).collect();
         parts.sort_by(|a, b| a.to.cmp(&b.to));
-        // A part is numbered after its first partition, and the partitions before that may have no vertices.
-        if let Some(first) = parts.first_mut()
-            && let Some((_, extension)) =
-                first.to.strip_prefix(&to("part-")).and_then(|it| it.split_once('.'))
-        {
-            first.to = to(&format!("part-00000.{extension}"));
-        }
         let marker = copy(&commit.marker, SUCCESS);
         Publication { io, output, staging, parts, marker }
     }
@@ -131,15 +127,13 @@ impl<'a> Publication<'a> {
             {
                 return Err(self.intrusion(&copy.to));
             }
+            if let Some((copy, _)) = failed.iter().find(|(_, error)| matches!(error, Error::Corrupt(_))) {
+                return Err(self.loss(copy));
+            }
             if failed.iter().any(|(_, error)| matches!(error, Error::NotFound(_))) {
                 let staged = self.list(&self.staging).await;
                 if let Some((copy, _)) = failed.iter().find(|(copy, _)| !staged.contains(&copy.from)) {
-                    return Err(Error::Refused(format!(
-                        "{} was removed before it was published, so the output is incomplete; empty {} and \
-                         run again",
-                        self.output.url_of(&copy.from),
-                        self.output.url
-                    )));
+                    return Err(self.loss(copy));
                 }
             }
             retries.after(error).await;
@@ -161,6 +155,14 @@ impl<'a> Publication<'a> {
             in_flight.extend(waiting.next().map(start));
         }
         failed
+    }
+
+    fn loss(&self, copy: &Copy) -> Error {
+        Error::Refused(format!(
+            "{} was removed before it was published, so the output is incomplete; empty {} and run again",
+            self.output.url_of(&copy.from),
+            self.output.url
+        ))
     }
 
     fn intrusion(&self, path: &str) -> Error {

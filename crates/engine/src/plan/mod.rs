@@ -42,6 +42,8 @@ pub struct Plan {
     /// Of the whole graph.
     pub vertices: u64,
     pub edges: u64,
+    /// The first partition that has a vertex.
+    pub first_occupied: Option<PartitionId>,
     /// Errors name vertices by this. It is unsigned until the caller sets it.
     pub signedness: Signedness,
 }
@@ -102,10 +104,13 @@ impl Plan {
             arrivals,
             vertices: 0,
             edges: 0,
+            first_occupied: None,
             signedness: Signedness::Unsigned,
         };
-        (plan.vertices, plan.edges) =
-            mesh.all_reduce((plan.own_vertices(), plan.own_edges()), |a, b| (a.0 + b.0, a.1 + b.1))?;
+        let first_occupied = plan.shards.iter().find(|shard| !shard.ids.is_empty()).map(|shard| shard.id);
+        let own = (plan.own_vertices(), plan.own_edges(), first_occupied);
+        (plan.vertices, plan.edges, plan.first_occupied) =
+            mesh.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2.into_iter().chain(b.2).min()))?;
         Ok(plan)
     }
 

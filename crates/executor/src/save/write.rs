@@ -93,16 +93,21 @@ impl Uploads {
     }
 
     fn save_snapshots(&self, snapshots: Receiver<Taken>) -> Result<()> {
-        while let Ok(taken) = snapshots.recv() {
-            // Only the last snapshot of a job can overtake another.
-            let Taken { id, snapshot, cost } = snapshots.try_iter().last().unwrap_or(taken);
+        let mut newer = None;
+        while let Some(Taken { id, snapshot, cost }) = newer.take().or_else(|| snapshots.recv().ok()) {
             let partitions: Vec<PartitionId> = snapshot.partitions().collect();
             let path = format!("{}/{}", id.folder(&self.job_folder), self.assignment.mesh.rank());
             let work_time = || thread_cpu_time() + self.store.background_time();
             let began = work_time();
-            let file = self.upload(path, &snapshot.header, partitions.clone(), |nth, append| {
-                snapshot.read(partitions[nth], append)
-            })?;
+            let uploaded = self.upload(path, &snapshot.header, partitions.clone(), |nth, append| {
+                // Only the last snapshot of a job can overtake another. Writing waits for it, so it does not queue.
+                newer = snapshots.try_recv().ok();
+                if newer.is_some() { Err(Error::Interrupted) } else { snapshot.read(partitions[nth], append) }
+            });
+            if newer.is_some() {
+                continue;
+            }
+            let file = uploaded?;
             let part = CheckpointPart {
                 superstep: id.superstep,
                 file,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::str::FromStr;
 use std::sync::{Arc, Weak};
 
-use object_store::aws::{AmazonS3Builder, S3CopyIfNotExists};
+use object_store::aws::{AmazonS3, AmazonS3Builder, S3CopyIfNotExists};
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
@@ -24,6 +24,8 @@ static OPEN: Mutex<BTreeMap<Identity, Weak<Client>>> = Mutex::new(BTreeMap::new(
 
 pub(super) struct Client {
     pub api: Box<dyn ObjectStore>,
+    /// The same client, if the provider is S3. Only its uploads can be left [pending](super::pending).
+    pub s3: Option<AmazonS3>,
     pub manners: Manners,
 }
 
@@ -36,8 +38,7 @@ pub(super) fn shared(
     if let Some(client) = open.get(&identity).and_then(Weak::upgrade) {
         return Ok(client);
     }
-    let manners = Manners::new();
-    let client = Arc::new(Client { api: build(provider, bucket_url, overrides, manners.clone())?, manners });
+    let client = Arc::new(build(provider, bucket_url, overrides)?);
     open.retain(|_, client| client.strong_count() > 0);
     open.insert(identity, Arc::downgrade(&client));
     Ok(client)
@@ -47,8 +48,7 @@ fn build(
     provider: Provider,
     bucket_url: &str,
     overrides: &[(String, String)],
-    manners: Manners,
-) -> object_store::Result<Box<dyn ObjectStore>> {
+) -> object_store::Result<Client> {
     // A limit on a whole request would cut off slow transfers, so `remote` does the timing instead.
     // Plain HTTP is only ever used for an endpoint that the user has spelled that way.
     let options = ClientOptions::new()
@@ -58,33 +58,30 @@ fn build(
     // Enough to step over a stale connection or a stray 500. Outages are the caller's to ride out.
     let retry = RetryConfig { max_retries: 2, retry_timeout: RETRY_LIMIT, ..Default::default() };
 
-    Ok(match provider {
+    let (manners, mut s3) = (Manners::new(), None);
+    let api: Box<dyn ObjectStore> = match provider {
         Provider::Amazon => {
             let builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "AWS_", overrides, AmazonS3Builder::with_config);
             // One request. The library's other way, a multipart copy, reads the source in one request and
             // commits in another, so a process that slept between them could publish a deleted source.
             let one_request = S3CopyIfNotExists::Header("if-none-match".to_owned(), "*".to_owned());
-            Box::new(
-                builder
-                    .with_copy_if_not_exists(one_request)
-                    .with_http_connector(manners)
-                    .with_url(bucket_url)
-                    .build()?,
-            )
+            let builder = builder.with_copy_if_not_exists(one_request).with_http_connector(manners.clone());
+            Box::new(s3.insert(builder.with_url(bucket_url).build()?).clone())
         }
         Provider::Google => {
             let builder =
                 GoogleCloudStorageBuilder::from_env().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "GOOGLE_", overrides, GoogleCloudStorageBuilder::with_config);
-            Box::new(builder.with_http_connector(manners).with_url(bucket_url).build()?)
+            Box::new(builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?)
         }
         Provider::Azure => {
             let builder = MicrosoftAzureBuilder::from_env().with_client_options(options).with_retry(retry);
             let builder = configure(builder, "AZURE_", overrides, MicrosoftAzureBuilder::with_config);
-            Box::new(builder.with_http_connector(manners).with_url(bucket_url).build()?)
+            Box::new(builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?)
         }
-    })
+    };
+    Ok(Client { api, s3, manners })
 }
 
 /// Applies the provider's environment variables, then the overrides, on top of our defaults.

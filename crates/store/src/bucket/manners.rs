@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
+use object_store::{ClientOptions, HeaderValue};
 use parking_lot::Mutex;
 
 /// No request is sent again after this long. With the last pause, that is within the limit on silence.
@@ -20,6 +20,16 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 /// "Too Many Requests", and "Service Unavailable", which is S3's "SlowDown".
 const BUSY_STATUSES: [u16; 2] = [429, 503];
+
+tokio::task_local! {
+    static COMPLETES_ONLY_IF_ABSENT: ();
+}
+
+/// Makes the completion of an S3 upload in `request` create-only. The library has no option for that, so its
+/// header is added here, beneath it.
+pub(super) async fn completing_only_if_absent<T>(request: impl Future<Output = T>) -> T {
+    COMPLETES_ONLY_IF_ABSENT.scope((), request).await
+}
 
 /// Clones share what they have heard.
 #[derive(Clone, Debug)]
@@ -53,7 +63,12 @@ struct Polite {
 
 #[async_trait]
 impl HttpService for Polite {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        // The same task may also ask for fresh credentials.
+        let names_upload = request.uri().query().is_some_and(|query| query.contains("uploadId="));
+        if names_upload && COMPLETES_ONLY_IF_ABSENT.try_get().is_ok() {
+            request.headers_mut().insert("if-none-match", HeaderValue::from_static("*"));
+        }
         let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
         loop {
             let reply = self.http.execute(request.clone()).await?;

@@ -6,6 +6,7 @@
 mod client;
 mod errors;
 mod manners;
+mod pending;
 mod remote;
 mod upload;
 
@@ -16,12 +17,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{GetOptions, GetResult, ObjectMeta, ObjectStoreExt};
+use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
 use tokio::runtime::Runtime;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
-use crate::url::{Provider, join};
+use crate::url::{Location, Provider, join};
 use crate::{Error, Object, Owned, Result};
+use pending::PendingUpload;
 use remote::{Remote, Work, write_id};
 pub use upload::BUCKET_WRITER_BYTES;
 use upload::BucketUpload;
@@ -30,6 +32,7 @@ use upload::BucketUpload;
 /// would outlast the limit on silence.
 const DELETE_BATCH_KEYS: usize = 32;
 const DELETE_BATCHES_AT_ONCE: usize = 16;
+const ABORTS_AT_ONCE: usize = 128;
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
@@ -62,6 +65,19 @@ impl Bucket {
         Ok(Remote { client: self.root.client.clone(), key, url })
     }
 
+    /// An object that is in the same bucket, though perhaps outside this store.
+    fn beside(&self, location: &Location) -> Result<Remote> {
+        let url = location.url();
+        let key = match location {
+            Location::Bucket { root, prefix, .. } if join(root, self.root.key.as_ref()) == self.root.url => {
+                Path::parse(prefix).ok()
+            }
+            _ => None,
+        };
+        let refusal = || Error::Refused(format!("{url} names no object in the bucket of {}", self.root.url));
+        Ok(Remote { client: self.root.client.clone(), key: key.ok_or_else(refusal)?, url })
+    }
+
     /// The server sends a listing in pages, and no page is asked for once there are `most` objects.
     fn list_at_most(&self, folder: &str, most: usize) -> Result<Vec<Object>> {
         let remote = self.remote(folder)?;
@@ -81,10 +97,20 @@ impl Bucket {
         })
     }
 
+    /// Aborts the pending uploads whose records are among `objects`.
+    fn abort_uploads(&self, objects: &[Object]) -> Result<()> {
+        let Some(s3) = &self.root.client.s3 else { return Ok(()) };
+        let records = objects.iter().filter(|it| pending::is_record(&it.path));
+        let records = stream::iter(records.map(|record| self.remote(&record.path)));
+        let abort = async |record: Remote| pending::abort(s3, &record).await;
+        RUNTIME.block_on(records.try_for_each_concurrent(ABORTS_AT_ONCE, abort))
+    }
+
     /// `is_doomed` is given paths that are relative to the folder.
     fn delete_under(&self, folder: &str, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
         let (remote, mut objects) = (self.remote(folder)?, self.list(folder)?);
         objects.retain(|object| is_doomed(object.path[folder.len()..].trim_start_matches('/')));
+        self.abort_uploads(&objects)?;
         let keys = objects.iter().map(|object| Ok(self.remote(&object.path)?.key));
         let keys = keys.collect::<Result<Vec<Path>>>()?;
         let delete = async |batch: &[Path]| {
@@ -109,13 +135,7 @@ impl Backend for Bucket {
     }
 
     fn get(&self, path: &str) -> Result<Bytes> {
-        let remote = self.remote(path)?;
-        RUNTIME.block_on(async {
-            let reply = remote.ask("read", remote.client.api.get(&remote.key)).await?;
-            let mut content = Vec::with_capacity(reply.meta.size as usize);
-            append_body(&remote, reply, &mut content).await?;
-            Ok(content.into())
-        })
+        RUNTIME.block_on(self.remote(path)?.get())
     }
 
     fn head(&self, path: &str) -> Result<Object> {
@@ -130,7 +150,7 @@ impl Backend for Bucket {
             if version(&reply.meta) != object.version {
                 return Err(Error::changed(&remote.url));
             }
-            append_body(&remote, reply, into).await
+            remote.append_body(reply, into).await
         })
     }
 
@@ -150,11 +170,22 @@ impl Backend for Bucket {
     }
 
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
-        Ok(Box::new(BucketUpload::new(self.remote(path)?)))
+        Ok(Box::new(BucketUpload::new(self.remote(path)?, None)))
+    }
+
+    fn stage(&self, folder: &str, name: &str, destination: &Location) -> Result<(String, Box<dyn Upload>)> {
+        let target = self.beside(destination)?;
+        match RUNTIME.block_on(PendingUpload::begin(self, folder, name, &target))? {
+            Some((path, upload)) => Ok((path, Box::new(BucketUpload::new(target, Some(Box::new(upload)))))),
+            None => Ok((join(folder, name), self.upload(&join(folder, name))?)),
+        }
     }
 
     fn publish(&self, from: &str, to: &str) -> Result<()> {
         let (source, target) = (self.remote(from)?, self.remote(to)?);
+        if let Some(s3) = source.client.s3.as_ref().filter(|_| pending::is_record(from)) {
+            return RUNTIME.block_on(pending::publish(s3, &source, &target));
+        }
         // This gives whether the target is now a copy of the source, or `None` if the server cannot say.
         let copy = async {
             // Looking first guards the target on a server that ignores the condition on a copy.
@@ -199,15 +230,6 @@ impl Backend for Bucket {
     fn remove_folder_if_empty(&self, _folder: &str) -> Result<()> {
         Ok(())
     }
-}
-
-/// The wait is bounded for each chunk, so a download may be as slow as it likes while it moves.
-async fn append_body(remote: &Remote, reply: GetResult, into: &mut Vec<u8>) -> Result<()> {
-    let mut chunks = reply.into_stream();
-    while let Some(chunk) = remote.ask("read", chunks.try_next()).await? {
-        into.extend_from_slice(&chunk);
-    }
-    Ok(())
 }
 
 fn ignore_absence(outcome: Result<()>) -> Result<()> {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use object_store::path::Path;
 use object_store::{
     Attribute, Attributes, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
@@ -32,10 +33,14 @@ const SLOWEST_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
 /// from its source's. Azure allows only names that are identifiers.
 const WRITE_ID: Attribute = Attribute::Metadata(Cow::Borrowed("lockstepwrite"));
 
-/// The metadata for a new object.
-pub(super) fn new_write_id() -> Attributes {
+pub(super) fn new_write_id() -> String {
     let random = || RandomState::new().hash_one((std::process::id(), SystemTime::now()));
-    Attributes::from_iter([(WRITE_ID, format!("{:016x}{:016x}", random(), random()))])
+    format!("{:016x}{:016x}", random(), random())
+}
+
+/// The metadata for a new object.
+pub(super) fn with_write_id(id: &str) -> Attributes {
+    Attributes::from_iter([(WRITE_ID, id.to_owned())])
 }
 
 pub(super) fn write_id(reply: &GetResult) -> Option<&str> {
@@ -67,13 +72,30 @@ impl Remote {
         }
     }
 
+    pub async fn get(&self) -> Result<Bytes> {
+        let reply = self.ask("read", self.client.api.get(&self.key)).await?;
+        let mut content = Vec::with_capacity(reply.meta.size as usize);
+        self.append_body(reply, &mut content).await?;
+        Ok(content.into())
+    }
+
+    /// The wait is bounded for each chunk, so a download may be as slow as it likes while it moves.
+    pub async fn append_body(&self, reply: GetResult, into: &mut Vec<u8>) -> Result<()> {
+        let mut chunks = reply.into_stream();
+        while let Some(chunk) = self.ask("read", chunks.try_next()).await? {
+            into.extend_from_slice(&chunk);
+        }
+        Ok(())
+    }
+
     pub async fn put(&self, content: Bytes, existing: Existing) -> Result<()> {
         let work = Work::Upload { bytes: content.len() as u64 };
         let mode = match existing {
             Existing::Replace => PutMode::Overwrite,
             Existing::Keep => PutMode::Create,
         };
-        let options = PutOptions { mode, attributes: new_write_id(), ..PutOptions::default() };
+        let options =
+            PutOptions { mode, attributes: with_write_id(&new_write_id()), ..PutOptions::default() };
         let put = self.client.api.put_opts(&self.key, content.into(), options);
         self.ask_for(work, "write", put).await.map(drop)
     }

@@ -8,7 +8,7 @@ use object_store::{MultipartUpload, ObjectStore};
 use tokio::task::JoinSet;
 
 use super::RUNTIME;
-use super::remote::{Remote, Work, new_write_id};
+use super::remote::{Remote, Work, new_write_id, with_write_id};
 use crate::backend::{Existing, Upload};
 use crate::{Error, Result};
 
@@ -23,13 +23,14 @@ pub(super) struct BucketUpload {
     part: Vec<u8>,
     sent_bytes: u64,
     in_flight: JoinSet<Result<()>>,
-    /// From the first full part until the upload is complete.
+    /// From the first full part, at the latest, until the upload is complete.
     multipart: Option<Box<dyn MultipartUpload>>,
 }
 
 impl BucketUpload {
-    pub fn new(remote: Remote) -> BucketUpload {
-        BucketUpload { remote, part: Vec::new(), sent_bytes: 0, in_flight: JoinSet::new(), multipart: None }
+    /// Sends everything to `multipart`, if that has been begun already.
+    pub fn new(remote: Remote, multipart: Option<Box<dyn MultipartUpload>>) -> BucketUpload {
+        BucketUpload { remote, part: Vec::new(), sent_bytes: 0, in_flight: JoinSet::new(), multipart }
     }
 
     async fn send_part(&mut self) -> Result<()> {
@@ -38,7 +39,8 @@ impl BucketUpload {
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
             none => {
-                let started = remote.client.api.put_multipart_opts(&remote.key, new_write_id().into());
+                let metadata = with_write_id(&new_write_id());
+                let started = remote.client.api.put_multipart_opts(&remote.key, metadata.into());
                 none.insert(remote.ask("write", started).await?)
             }
         };

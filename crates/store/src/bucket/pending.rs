@@ -1,0 +1,212 @@
+//! Staging an object on S3 as a multipart upload that is left incomplete, so that publishing it moves no data.
+//! Hadoop's S3A "magic" committer works the same way.
+//!
+//! The upload is begun under the object's final key, where nobody can see it. What lies in the staging folder is
+//! only a small [`Record`], in a folder named [`RECORDS`]:
+//!
+//! ```text
+//! staging/1-1/lockstep-uploads/begun-<write id>      written before any data, so that the upload can be aborted
+//! staging/1-1/lockstep-uploads/part-00007.parquet    takes its place once all the data is durable
+//! ```
+//!
+//! Invariant: a record is deleted with its folder only after its upload has been completed or aborted. A server
+//! accepts neither kind again, so a process that read the record and then slept has nothing left to publish.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use object_store::aws::AmazonS3;
+use object_store::multipart::{MultipartStore, PartId};
+use object_store::path::Path;
+use object_store::{MultipartUpload, ObjectStoreExt, PutPayload, PutResult, UploadPart};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::manners::completing_only_if_absent;
+use super::remote::{Remote, Work, new_write_id, with_write_id, write_id};
+use super::{Bucket, RUNTIME, ignore_absence};
+use crate::backend::Existing;
+use crate::url::join;
+use crate::{Error, Result};
+
+/// A record is known by this folder, not by metadata, because a record that was taken for data would be copied.
+const RECORDS: &str = "lockstep-uploads";
+
+/// A server also denies knowing an upload while another request is completing it. So an upload counts as lost only
+/// if that is still the answer, and the object is still absent, after each of these pauses.
+const PAUSES_BEFORE_LOSS: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_secs(1), Duration::from_secs(3)];
+/// After these replies, S3 requires the object to be uploaded again.
+const UNUSABLE: [&str; 2] = ["InvalidPart", "ConditionalRequestConflict"];
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    /// The object's final key in the bucket.
+    key: String,
+    upload_id: String,
+    /// The finished object has this in its metadata, which tells it from any other at its key.
+    write_id: String,
+    bytes: u64,
+    /// The server's receipts for the upload's parts, in order.
+    parts: Vec<String>,
+}
+
+impl Record {
+    async fn read(place: &Remote) -> Result<Record> {
+        serde_json::from_slice(&place.get().await?)
+            .map_err(|error| Error::Corrupt(format!("{} is not the record of an upload: {error}", place.url)))
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("a record is plain data")
+    }
+
+    /// Gives whether the object at `target` is this upload's, or `None` if there is no object.
+    async fn is_published(&self, target: &Remote) -> Result<Option<bool>> {
+        match target.head().await {
+            Err(Error::NotFound(_)) => Ok(None),
+            found => Ok(Some(write_id(&found?) == Some(&self.write_id))),
+        }
+    }
+}
+
+pub(super) fn is_record(path: &str) -> bool {
+    path.rsplit('/').nth(1) == Some(RECORDS)
+}
+
+/// Completing this writes the upload's record, and leaves the upload itself incomplete.
+pub(super) struct PendingUpload {
+    s3: AmazonS3,
+    key: Path,
+    record: Record,
+    parts_sent: usize,
+    receipts: Arc<Mutex<BTreeMap<usize, PartId>>>,
+    begun: Remote,
+    finished: Remote,
+}
+
+impl PendingUpload {
+    /// Gives the upload with the path that its record will have, or `None` if this server needs a copy instead.
+    pub async fn begin(
+        bucket: &Bucket,
+        folder: &str,
+        name: &str,
+        target: &Remote,
+    ) -> Result<Option<(String, PendingUpload)>> {
+        let Some(s3) = target.client.s3.clone() else { return Ok(None) };
+        if std::env::var_os("LOCKSTEP_PUBLISH_BY_COPY").is_some() {
+            return Ok(None);
+        }
+        let (id, records) = (new_write_id(), join(folder, RECORDS));
+        let path = join(&records, name);
+        let (begun, finished) = (bucket.remote(&format!("{records}/begun-{id}"))?, bucket.remote(&path)?);
+        let key = target.key.clone();
+        let upload_id =
+            target.ask("write", s3.create_multipart_opts(&key, with_write_id(&id).into())).await?;
+        let record = Record { key: key.to_string(), upload_id, write_id: id, bytes: 0, parts: Vec::new() };
+        let mut upload =
+            PendingUpload { s3, key, record, parts_sent: 0, receipts: Arc::default(), begun, finished };
+        // Without metadata, a new leader could not recognise a part that the last one had published.
+        let keeps_metadata = async {
+            upload.begun.put(upload.record.to_bytes().into(), Existing::Replace).await?;
+            Ok(write_id(&upload.begun.head().await?).is_some())
+        };
+        match keeps_metadata.await {
+            Ok(true) => Ok(Some((path, upload))),
+            outcome => {
+                let _holds_no_data = target.ask("abandon", upload.abort()).await;
+                outcome.map(|_| None)
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl MultipartUpload for PendingUpload {
+    fn put_part(&mut self, data: PutPayload) -> UploadPart {
+        let (s3, key, upload_id) = (self.s3.clone(), self.key.clone(), self.record.upload_id.clone());
+        let (index, receipts) = (self.parts_sent, self.receipts.clone());
+        self.parts_sent += 1;
+        self.record.bytes += data.content_length() as u64;
+        Box::pin(async move {
+            let receipt = s3.put_part(&key, &upload_id, index, data).await?;
+            receipts.lock().insert(index, receipt);
+            Ok(())
+        })
+    }
+
+    async fn complete(&mut self) -> object_store::Result<PutResult> {
+        self.record.parts = self.receipts.lock().values().map(|part| part.content_id.clone()).collect();
+        assert_eq!(self.record.parts.len(), self.parts_sent, "every part has been answered");
+        let written = self.s3.put(&self.finished.key, self.record.to_bytes().into()).await?;
+        // This only spares the folder's deletion some work, so nobody waits for it.
+        let begun = self.begun.clone();
+        RUNTIME.spawn(async move { begun.ask("delete", begun.client.api.delete(&begun.key)).await });
+        Ok(written)
+    }
+
+    async fn abort(&mut self) -> object_store::Result<()> {
+        self.s3.abort_multipart(&self.key, &self.record.upload_id).await
+    }
+}
+
+impl std::fmt::Debug for PendingUpload {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("PendingUpload").field(&self.finished.url).finish()
+    }
+}
+
+/// Completes the upload whose record is at `source`, unless there is an object at `target`.
+pub(super) async fn publish(s3: &AmazonS3, source: &Remote, target: &Remote) -> Result<()> {
+    let mut pauses = PAUSES_BEFORE_LOSS.into_iter();
+    let record = Record::read(source).await?;
+    if record.key != target.key.as_ref() {
+        return Err(Error::Corrupt(format!("{} was not staged to become {}", source.url, target.url)));
+    }
+    loop {
+        // Looking first guards the target on a server that ignores the condition.
+        match record.is_published(target).await? {
+            Some(true) => return Ok(()),
+            Some(false) => return Err(Error::already_exists(&target.url)),
+            None => {}
+        }
+        let parts = record.parts.iter().map(|receipt| PartId { content_id: receipt.clone() }).collect();
+        let complete =
+            completing_only_if_absent(s3.complete_multipart(&target.key, &record.upload_id, parts));
+        let verdict = match target.ask_for(Work::OnServer { bytes: record.bytes }, "publish", complete).await
+        {
+            Err(Error::AlreadyExists(why)) => Error::Unavailable(format!("{why}, but cannot be found")),
+            Err(error) if is_unusable(&error) => Error::Corrupt(format!(
+                "the upload that {} stands for is gone, and is not at {}",
+                source.url, target.url
+            )),
+            outcome => return outcome.map(drop),
+        };
+        source.head().await?;
+        match pauses.next() {
+            Some(pause) => tokio::time::sleep(pause).await,
+            None => return Err(verdict),
+        }
+    }
+}
+
+fn is_unusable(error: &Error) -> bool {
+    matches!(error, Error::NotFound(_)) || UNUSABLE.iter().any(|code| error.to_string().contains(code))
+}
+
+/// Makes sure that the upload whose record is at `place` can never be completed from now on.
+pub(super) async fn abort(s3: &AmazonS3, place: &Remote) -> Result<()> {
+    let record = match Record::read(place).await {
+        Err(Error::NotFound(_) | Error::Corrupt(_)) => return Ok(()),
+        record => record?,
+    };
+    let Ok(key) = Path::parse(&record.key) else { return Ok(()) };
+    let target = Remote { key, url: format!("the upload of {}", place.url), client: place.client.clone() };
+    // A server that crashed while it completed the upload may still know it, and would free the object's data.
+    if record.is_published(&target).await? == Some(true) {
+        return Ok(());
+    }
+    ignore_absence(target.ask("abort", s3.abort_multipart(&target.key, &record.upload_id)).await)
+}
