@@ -16,6 +16,8 @@ use crate::storage::failure;
 
 /// Keeps a part far below the 5 GiB that a bucket copies in one request.
 const PART_VERTICES: u64 = 1 << 23;
+/// A bucket copies so many ranks in about the time of any other request.
+const QUICKLY_COPIED_VERTICES: u64 = 1 << 18;
 const BATCH_VERTICES: usize = 1 << 14;
 
 /// Gives the names of the parts in the staging folder, once all are durable.
@@ -33,20 +35,29 @@ pub fn write(
         memory::free_eagerly();
         threads = threads.min(room.uploads);
     }
-    let shards = plan.shards.len();
-    let parts = (plan.own_vertices().div_ceil(PART_VERTICES) as usize).max(threads).min(shards);
-    let groups = (0..parts).map(|part| part * shards / parts..(part + 1) * shards / parts);
-    let numbered = groups.filter_map(|group| Some((part_number(plan, group.clone())?, group)));
+    let vertices = Vec::from_iter(plan.shards.iter().map(|shard| shard.ids.len() as u64));
+    let leading_shard = plan.shards.iter().position(|shard| Some(shard.id) == plan.first_occupied);
+    let groups = group_shards(&vertices, threads, leading_shard.filter(|_| !staging.is_local()));
     let (output, format) = (spec.output.trim_end_matches('/'), spec.output_format);
-    parallel_map_on(threads, numbered, |(), (number, group)| {
-        let destination = format!("{output}/part-{number:05}.{}", format.extension());
+    parallel_map_on(threads, groups, |(), group| {
+        // The job's first part decides between two jobs that publish into one folder. So it has the same name in
+        // every job, and is staged as a plain object, for which publishing has only one winner.
+        let is_first = Some(group.start) == leading_shard;
+        let number = if is_first { 0 } else { plan.shards[group.start].id.0 };
+        let file = format!("part-{number:05}.{}", format.extension());
         let mut tries = 0;
         assignment.retry(Need::Essential, || {
             // A write that failed may still land, even after the staging is deleted. Under the committed
             // name, it would give a sleeping coordinator something to publish into a later job's output.
             tries += 1;
             let folder = format!("{}-{tries}", assignment.plan.attempt);
-            let (name, writer) = staging.stage(&folder, &destination).map_err(failure::of_store)?;
+            let (name, writer) = if is_first {
+                let name = format!("{folder}/{file}");
+                staging.writer(&name).map(|writer| (name, writer))
+            } else {
+                staging.stage(&folder, &format!("{output}/{file}"))
+            }
+            .map_err(failure::of_store)?;
             let mut sink = Sink { writer, assignment, failure: None };
             let encoded = encode(format, plan, computation, id_writer, group.clone(), &mut sink);
             encoded.map_err(|error| {
@@ -58,11 +69,19 @@ pub fn write(
     })
 }
 
-/// A part is numbered after its first partition that has a vertex, and shards without any make no part. The job's
-/// first part is always number 0, because that name decides between two jobs that publish into one folder.
-fn part_number(plan: &Plan, shards: Range<usize>) -> Option<u32> {
-    let first = plan.shards[shards].iter().find(|shard| !shard.ids.is_empty())?.id;
-    Some(if Some(first) == plan.first_occupied { 0 } else { first.0 })
+/// Divides shards that have so many `vertices` into parts, each of which begins with a shard that has some.
+/// The shard `copied` begins a part that the coordinator will copy while all others wait, so that part is kept small.
+fn group_shards(vertices: &[u64], threads: usize, copied: Option<usize>) -> Vec<Range<usize>> {
+    let (shards, total) = (vertices.len(), vertices.iter().sum::<u64>());
+    let parts = (total.div_ceil(PART_VERTICES) as usize).max(threads).min(shards);
+    let mut bounds = Vec::from_iter((0..parts).map(|part| part * shards / parts));
+    if let Some(copied) = copied.filter(|_| total > parts as u64 * QUICKLY_COPIED_VERTICES) {
+        bounds.push(copied + 1);
+    }
+    bounds.push(shards);
+    bounds.sort_unstable();
+    let occupied = |ends: &[usize]| Some((ends[0]..ends[1]).find(|&shard| vertices[shard] > 0)?..ends[1]);
+    bounds.windows(2).filter_map(occupied).collect()
 }
 
 fn encode(
@@ -114,5 +133,20 @@ impl io::Write for Sink<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_part_is_empty_and_a_large_first_part_is_cut_to_one_shard() {
+        assert_eq!(group_shards(&[0, 0, 0, 5, 0, 5], 3, None), [3..4, 5..6]);
+        assert_eq!(group_shards(&[5, 5, 5, 5], 2, Some(0)), [0..2, 2..4]);
+        let large = QUICKLY_COPIED_VERTICES;
+        assert_eq!(group_shards(&[large; 4], 2, None), [0..2, 2..4]);
+        assert_eq!(group_shards(&[large; 4], 2, Some(0)), [0..1, 1..2, 2..4]);
+        assert_eq!(group_shards(&[0, large, large, large], 2, Some(1)), [1..2, 2..4]);
     }
 }

@@ -165,6 +165,9 @@ impl Store {
     ///
     /// On S3 the data is uploaded to the destination, where it stays invisible, and only a record lies at that path.
     /// So the object cannot be read until it is published, and must be deleted by [`Store::delete_folder`].
+    ///
+    /// Publishing it replaces no object that was there before, but it cannot decide a race: SeaweedFS lets two uploads
+    /// to one key both succeed if they are completed at the same moment. Use [`Store::writer`] for a contested name.
     pub fn stage(&self, folder: &str, destination: &str) -> Result<(String, Writer)> {
         let name = destination.rsplit_once('/').map_or(destination, |(_, name)| name);
         let (path, upload) =

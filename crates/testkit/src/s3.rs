@@ -95,6 +95,14 @@ impl S3Server {
         format!("s3://{name}")
     }
 
+    /// Counts the multipart uploads that are neither completed nor aborted, in the whole bucket of an `s3://` URL.
+    pub fn incomplete_uploads(&self, url: &str) -> usize {
+        let bucket = url.split('/').nth(2).expect("the URL names a bucket");
+        let listing =
+            self.request("GET", &format!("{bucket}?uploads"), "").expect("the server lists uploads");
+        listing.matches("<UploadId>").count()
+    }
+
     /// The variables that lead a child process, or `Store::open_with`, to this server.
     pub fn env(&self) -> Vec<(String, String)> {
         self.env_through(self.address)
@@ -148,14 +156,18 @@ impl S3Server {
     }
 
     fn put(&self, path: &str, body: &str) -> io::Result<()> {
+        self.request("PUT", path, body).map(drop)
+    }
+
+    fn request(&self, method: &str, path: &str, body: &str) -> io::Result<String> {
         let mut stream = TcpStream::connect(self.address)?;
         stream.set_read_timeout(Some(START_LIMIT))?;
         let head =
-            format!("PUT /{path} HTTP/1.0\r\nHost: {}\r\nContent-Length: {}", self.address, body.len());
+            format!("{method} /{path} HTTP/1.0\r\nHost: {}\r\nContent-Length: {}", self.address, body.len());
         stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes())?;
         let mut reply = String::new();
         stream.read_to_string(&mut reply)?;
-        if reply.starts_with("HTTP/1.0 200") { Ok(()) } else { Err(io::Error::other(reply)) }
+        if reply.starts_with("HTTP/1.0 200") { Ok(reply) } else { Err(io::Error::other(reply)) }
     }
 }
 

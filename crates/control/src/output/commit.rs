@@ -6,7 +6,8 @@
 //!
 //! Two jobs may also publish into one folder, if it has two names or somebody removed a claim. So the first
 //! part is published alone, under the name that every job of its format begins with, and only the job whose
-//! copy that is goes on. The folder is listed between the steps, which stops a job of another format, and
+//! copy that is goes on. That part is always a true copy or link, since completing an upload may not decide a
+//! race. The folder is listed between the steps, which stops a job of another format, and
 //! the marker follows only if the folder holds this job's parts and no other visible file.
 
 use std::collections::BTreeSet;

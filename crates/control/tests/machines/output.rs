@@ -82,6 +82,17 @@ fn a_staged_part_that_vanishes_leaves_no_marker() {
 }
 
 #[test]
+fn a_staged_part_whose_upload_is_aborted_leaves_no_marker() {
+    let mut world = World::running(2, spec("out", 2));
+    (0..2).for_each(|worker| world.write_part(worker));
+    let staged = world.storage.objects.keys().find(|url| url.ends_with("part-00001.tsv")).unwrap().clone();
+    world.storage.aborted_uploads.insert(staged);
+    world.run(SECOND);
+    world.assert_job(Failed, 1, "was removed before it was published");
+    assert_eq!(world.storage.under("/data"), ["out/part-00000.tsv"]);
+}
+
+#[test]
 fn a_leader_frozen_at_any_operation_cannot_touch_the_folder_once_a_later_job_has_it() {
     for operations in 0.. {
         let mut world = World::with_workers(2);

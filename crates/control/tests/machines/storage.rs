@@ -28,6 +28,8 @@ pub struct Storage {
     pub published: Vec<String>,
     /// Where each of those was last copied from.
     sources: BTreeMap<String, String>,
+    /// Staged parts whose upload somebody has aborted, so that only their records are left.
+    pub aborted_uploads: BTreeSet<String>,
     /// A link and the folder that it leads to.
     pub link: Option<(&'static str, &'static str)>,
 }
@@ -108,6 +110,9 @@ impl Storage {
                 self.objects.insert(url, content);
             }
             StoreCall::Create(content) => return self.create(url, content),
+            StoreCall::Publish { .. } if self.aborted_uploads.contains(&url) => {
+                return Err(Error::Corrupt(url));
+            }
             StoreCall::Publish { to } => {
                 let to = self.real(format!("{root}/{to}"));
                 if content.is_ok() && self.objects.contains_key(&to) && self.sources.get(&to) == Some(&url) {

@@ -5,7 +5,7 @@
 //! [`Ailment`] a failed write may have happened, or may yet happen long after.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -48,6 +48,8 @@ pub enum Symptom {
 #[derive(Default)]
 pub struct Storage {
     objects: RefCell<BTreeMap<String, Stored>>,
+    /// The staged files whose upload, if they stand for one, has been completed or aborted.
+    spent_uploads: RefCell<BTreeSet<String>>,
     pub ailments: RefCell<Vec<Ailment>>,
     server: RefCell<Option<Rc<Process>>>,
 }
@@ -245,15 +247,47 @@ impl Request {
             StoreCall::Publish { to } => {
                 let (bytes, to) = (existing()?, real_path(&format!("{url}/{to}")));
                 if storage.objects.borrow().get(&to).is_none_or(|it| it.source.as_deref() != Some(path)) {
-                    self.create(&to, bytes, Some(path))?;
+                    match self.is_upload(path) {
+                        true => self.complete(path, &to, bytes).await?,
+                        false => self.create(&to, bytes, Some(path))?,
+                    }
                 }
             }
             StoreCall::Delete => self.change(path, None, None),
-            StoreCall::DeleteFolder => self.delete_under(path, |_| true).await,
+            StoreCall::DeleteFolder => {
+                storage
+                    .spent_uploads
+                    .borrow_mut()
+                    .extend(storage.list(path).into_iter().map(|(file, _)| file));
+                self.delete_under(path, |_| true).await;
+            }
             StoreCall::DeleteOwn(owned) => self.delete_under(path, |file| owned.has_file(file)).await,
             StoreCall::RemoveFolderIfEmpty => {}
         }
         Ok(Answer::Done)
+    }
+
+    /// In a bucket, every part but the first is staged as an incomplete upload.
+    fn is_upload(&self, path: &str) -> bool {
+        self.caller.world.scenario.stores_are_remote
+            && path.contains("/part-")
+            && !path.contains("/part-00000")
+    }
+
+    /// An upload is completed or aborted only once. As on SeaweedFS, the look at the target and the write are two steps.
+    async fn complete(&self, path: &str, to: &str, bytes: Bytes) -> Result<(), Error> {
+        let (world, storage) = (&self.caller.world, &self.caller.world.storage);
+        if storage.get(to).is_some() {
+            return Err(Error::AlreadyExists(format!("{to} already exists")));
+        }
+        self.runner.sleep(self.delay()).await;
+        if storage.spent_uploads.borrow_mut().insert(path.to_owned()) {
+            self.change(to, Some(bytes), Some(path));
+        } else if storage.objects.borrow().get(to).is_none_or(|it| it.source.as_deref() != Some(path)) {
+            world.see(Seen::UploadWasSpent);
+            return Err(Error::Corrupt(format!("the upload of {path} is gone")));
+        }
+        Ok(())
     }
 
     async fn delete_under(&self, folder: &str, is_doomed: impl Fn(&str) -> bool) {

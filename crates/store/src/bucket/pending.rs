@@ -96,9 +96,6 @@ impl PendingUpload {
         target: &Remote,
     ) -> Result<Option<(String, PendingUpload)>> {
         let Some(s3) = target.client.s3.clone() else { return Ok(None) };
-        if std::env::var_os("LOCKSTEP_PUBLISH_BY_COPY").is_some() {
-            return Ok(None);
-        }
         let (id, records) = (new_write_id(), join(folder, RECORDS));
         let path = join(&records, name);
         let (begun, finished) = (bucket.remote(&format!("{records}/begun-{id}"))?, bucket.remote(&path)?);

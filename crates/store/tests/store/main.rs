@@ -17,4 +17,5 @@ mod contract;
 mod faults;
 mod fixtures;
 mod folders;
+mod staging;
 mod urls;

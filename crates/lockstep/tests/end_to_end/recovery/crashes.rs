@@ -3,6 +3,7 @@
 use std::fs;
 
 use lockstep_protocol::{Attempt, JobState};
+use lockstep_testkit::S3Server;
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use crate::support::Storage::{Bucket, Folder};
@@ -134,6 +135,26 @@ fn a_loss_while_writing_repeats_no_superstep_once_the_last_is_saved() {
     rig.kill("w1", Target::Both);
     let report = job.finish();
     assert_eq!((report.attempt, report.supersteps_redone), (Attempt(2), 0));
+}
+
+#[test]
+fn the_uploads_of_an_attempt_that_is_lost_while_writing_are_freed() {
+    let mut rig = NetworkRig::start(Bucket, 3);
+    rig.hold_writes("w1", "partNumber=");
+    let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
+    rig.network().set_gate_open(true);
+    rig.await_write("w1", "partNumber=");
+    let url = rig.place.store("out").url().to_owned();
+    let incomplete_uploads = || S3Server::shared().incomplete_uploads(&url);
+    assert_eq!(incomplete_uploads(), 1);
+    assert!(job.output.now().is_empty());
+    rig.kill("w1", Target::Both);
+    assert_eq!(job.finish().attempt, Attempt(2));
+    assert_eq!(incomplete_uploads(), 0);
+    // Only a copy can decide between two jobs, so the first part is not published like the others.
+    assert_eq!(rig.count_writes("c0", "/out/part-00000"), 1);
+    assert_eq!(rig.count_writes("c0", "/out/part-"), 1 + rig.count_writes("c0", "uploadId="));
+    assert_eq!(rig.count_writes("c0", "uploadId="), 1);
 }
 
 #[test]

@@ -124,8 +124,9 @@ fn a_part_that_arrives_after_success_is_not_published() {
 
 #[test]
 fn a_coordinator_that_wakes_to_find_the_folder_reused_leaves_it_alone() {
-    // With a bucket it falls asleep in the middle of publishing, and its copies arrive as it wakes.
-    side_by_side([(Folder, None), (Bucket, Some("/out/part-")), (Bucket, Some("/out/_SUCCESS"))], |case| {
+    // With a bucket it falls asleep in the middle of publishing, and its copies or completions arrive as it wakes.
+    let in_a_bucket = ["/out/part-", "uploadId=", "/out/_SUCCESS"].map(|held| (Bucket, Some(held)));
+    side_by_side([(Folder, None)].into_iter().chain(in_a_bucket), |case| {
         let (storage, held) = case;
         let mut rig = NetworkRig::start(storage, 2);
         rig.add_standby();

@@ -66,7 +66,7 @@ impl Tap {
 
     /// Replaces any other hold.
     pub fn hold_writes(&self, fragment: &str) {
-        self.hold("hold-writes", &["PUT"], fragment);
+        self.hold("hold-writes", &["PUT", "POST"], fragment);
     }
 
     fn hold(&self, fault: &str, methods: &'static [&str], fragment: &str) {
@@ -113,7 +113,8 @@ impl Tap {
                 Some((_, name)) => STAGING.to_owned() + name.split_once("/part-").unwrap_or_default().1,
                 None => line.to_owned(),
             };
-            line.starts_with("PUT") && struck.lock().insert(write)
+            let is_completion = line.starts_with("POST") && line.contains("uploadId=");
+            (line.starts_with("PUT") || is_completion) && struck.lock().insert(write)
         });
     }
 

@@ -1,0 +1,168 @@
+//! Objects that are staged for one destination, which on S3 are uploads that publishing completes.
+
+use std::thread;
+use std::time::Duration;
+
+use lockstep_store::{Result, Store};
+use lockstep_testkit::S3Server;
+
+use crate::fixtures::{MIB, Proxied, assert_fails, bucket, paths, pattern, proxied_bucket};
+
+on_every_backend!(
+    a_staged_object_shows_only_once_published_and_outlives_its_staging,
+    only_the_object_that_was_published_may_be_published_again,
+    deleted_staging_publishes_nothing,
+    leaders_that_publish_one_object_at_once_all_succeed,
+);
+
+fn stage(store: &Store, folder: &str, destination: &str, content: &[u8]) -> String {
+    let (path, mut writer) = store.stage(folder, &format!("{}/{destination}", store.url())).unwrap();
+    writer.write(content).unwrap();
+    writer.finish().unwrap();
+    path
+}
+
+fn incomplete_uploads(store: &Store) -> usize {
+    S3Server::shared().incomplete_uploads(store.url())
+}
+
+fn is_completion(request_line: &str) -> bool {
+    request_line.starts_with("POST") && request_line.contains("uploadId=")
+}
+
+fn a_staged_object_shows_only_once_published_and_outlives_its_staging(store: &Store) {
+    for bytes in [0, 10, 17 * MIB] {
+        let (folder, content) = (format!("out-{bytes}"), pattern(bytes));
+        let part = format!("{folder}/part");
+        stage(store, "staging/abandoned", &part, b"other");
+        let staged = stage(store, "staging/chosen", &part, &content);
+        assert!(staged.starts_with("staging/chosen/") && staged.ends_with("/part"), "{staged}");
+        assert!(paths(store, &folder).is_empty());
+        store.publish(&staged, &part).unwrap();
+        store.delete_folder("staging").unwrap();
+        assert!(store.get(&part).unwrap() == content, "{bytes} bytes came back wrong");
+        assert_eq!((paths(store, &folder), paths(store, "staging")), (vec![part], vec![]));
+    }
+}
+
+fn only_the_object_that_was_published_may_be_published_again(store: &Store) {
+    let [ours, theirs] = ["ours", "else"].map(|name| stage(store, name, "out/part", name.as_bytes()));
+    store.publish(&ours, "out/part").unwrap();
+    store.publish(&ours, "out/part").unwrap();
+    assert_fails!(store.publish(&theirs, "out/part"), AlreadyExists);
+    assert_eq!(store.get("out/part").unwrap(), "ours");
+}
+
+fn deleted_staging_publishes_nothing(store: &Store) {
+    let staged = stage(store, "staging", "out/part", b"part");
+    store.delete_folder("staging").unwrap();
+    assert_fails!(store.publish(&staged, "out/part"), NotFound, "staging");
+    assert!(paths(store, "").is_empty());
+}
+
+fn leaders_that_publish_one_object_at_once_all_succeed(store: &Store) {
+    let content = pattern(9 * MIB);
+    let staged = stage(store, "staging", "out/part", &content);
+    thread::scope(|scope| {
+        (0..4).for_each(|_| drop(scope.spawn(|| store.publish(&staged, "out/part").unwrap())))
+    });
+    store.delete_folder("staging").unwrap();
+    assert!(store.get("out/part").unwrap() == content);
+}
+
+/// Stages `out/part` and publishes it, with `meanwhile` between the last look and the completion.
+fn publish_with_a_pause(meanwhile: impl FnOnce(&Store, &str)) -> (Result<()>, Store) {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    let staged = stage(&direct, "staging", "out/part", b"part");
+    proxy.hold_requests(is_completion);
+    let outcome = thread::scope(|scope| {
+        let sleeper = scope.spawn(|| store.publish(&staged, "out/part"));
+        while !proxy.requests().iter().any(|line| is_completion(line)) {
+            assert!(!sleeper.is_finished(), "the completion was never sent");
+            thread::sleep(Duration::from_millis(1));
+        }
+        meanwhile(&direct, &staged);
+        proxy.heal();
+        sleeper.join().unwrap()
+    });
+    (outcome, direct)
+}
+
+#[test]
+fn a_completion_that_arrives_after_the_staging_was_deleted_publishes_nothing() {
+    let (outcome, store) = publish_with_a_pause(|store, _| store.delete_folder("staging").unwrap());
+    assert_fails!(outcome, NotFound, "staging");
+    assert!(paths(&store, "").is_empty());
+}
+
+#[test]
+fn a_completion_that_arrives_after_the_output_was_published_and_emptied_publishes_nothing() {
+    let (outcome, store) = publish_with_a_pause(|store, staged| {
+        store.publish(staged, "out/part").unwrap();
+        ["staging", "out"].iter().for_each(|folder| store.delete_folder(folder).unwrap());
+    });
+    assert_fails!(outcome, NotFound, "staging");
+    assert!(paths(&store, "").is_empty());
+}
+
+#[test]
+fn a_completion_that_arrives_after_its_target_was_written_replaces_nothing() {
+    for rival in ["rival", ""] {
+        let (outcome, store) = publish_with_a_pause(|store, _| store.put("out/part", rival.into()).unwrap());
+        assert_fails!(outcome, AlreadyExists);
+        store.delete_folder("staging").unwrap();
+        assert_eq!(store.get("out/part").unwrap(), rival);
+        assert_eq!(incomplete_uploads(&store), 0);
+    }
+}
+
+#[test]
+fn a_completion_that_another_leader_overtakes_succeeds_too() {
+    let (outcome, store) = publish_with_a_pause(|store, staged| store.publish(staged, "out/part").unwrap());
+    outcome.unwrap();
+    assert_eq!(store.get("out/part").unwrap(), "part");
+}
+
+#[test]
+fn a_completion_whose_reply_is_lost_is_recognised_and_moves_no_data() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    let staged = stage(&direct, "staging", "out/part", b"part");
+    proxy.swallow_replies(1, is_completion);
+    store.publish(&staged, "out/part").or_else(|_| store.publish(&staged, "out/part")).unwrap();
+    assert_eq!(proxy.replies_left_to_swallow(), 0);
+    assert_eq!(direct.get("out/part").unwrap(), "part");
+    assert_eq!(proxy.requests().into_iter().find(|line| line.starts_with("PUT")), None);
+}
+
+#[test]
+fn a_completion_does_not_replace_even_if_the_condition_is_ignored() {
+    let Proxied { proxy, store, direct } = proxied_bucket();
+    let staged = stage(&direct, "staging", "out/part", b"new");
+    direct.put("out/part", "old".into()).unwrap();
+    proxy.strip_if_none_match();
+    assert_fails!(store.publish(&staged, "out/part"), AlreadyExists);
+    assert_eq!(direct.get("out/part").unwrap(), "old");
+}
+
+#[test]
+fn an_upload_is_published_only_once_and_only_at_its_destination() {
+    let store = bucket();
+    let staged = stage(&store, "staging", "out/part", b"part");
+    assert_fails!(store.publish(&staged, "out/other"), Corrupt, "was not staged to become");
+    store.publish(&staged, "out/part").unwrap();
+    store.delete("out/part").unwrap();
+    assert_fails!(store.publish(&staged, "out/part"), Corrupt, "is gone");
+    assert!(paths(&store, "out").is_empty());
+}
+
+#[test]
+fn deleting_the_staging_frees_finished_uploads_and_those_of_writers_that_died() {
+    let store = bucket();
+    stage(&store, "staging/1", "out/finished", b"part");
+    let (_, mut writer) = store.stage("staging/1", &format!("{}/out/halfway", store.url())).unwrap();
+    writer.write(&pattern(9 * MIB)).unwrap();
+    std::mem::forget(writer);
+    assert_eq!(incomplete_uploads(&store), 2);
+    store.delete_folder("staging").unwrap();
+    assert_eq!((incomplete_uploads(&store), paths(&store, "")), (0, vec![]));
+}
