@@ -35,7 +35,7 @@ sightings! {
     StaleFrameInItsRound, SleeperLeftFile,
     // Other answers and ends.
     SubmitRetried, QueueFull, OutputRefused, Stopping, Cancelled, CancelCameTooLate, LostRaceForOutput,
-    LostRaceToPublish, UploadWasSpent,
+    LostRaceToPublish, UploadRecordRead, UploadWasSpent,
     FailedOnChangedInput, FailedForMemory, FailedForWorkers, FailedOnBreakdowns,
 }
 

@@ -2,6 +2,7 @@
 
 use super::{MOMENTS, Saboteur, await_moment};
 use crate::coverage::Seen;
+use crate::node::Node;
 use crate::scenario::{OUTPUTS, STORES};
 use crate::world::storage::{Ailment, Symptom};
 use crate::world::{millis, seconds};
@@ -15,11 +16,26 @@ impl Saboteur {
             let saboteur = self.clone();
             self.process.spawn(async move { saboteur.afflict_outputs().await });
         }
+        if world.scenario.stores_are_remote && dice.one_in(2) {
+            let saboteur = self.clone();
+            self.process.spawn(async move { saboteur.freeze_leader_before_completion().await });
+        }
         let last = MOMENTS.iter().position(|it| *it == Seen::Success).expect("a moment");
         let moment = dice.pick(&MOMENTS[dice.pick(&[0, last - 4])..=last]);
         world.await_seeing(&self.process, moment, seconds(20)).await;
         self.process.sleep(dice.at_any_scale(2 * world.scenario.store_delay)).await;
         let victim = if dice.one_in(3) { self.worker() } else { self.leader() };
+        self.freeze_until_next_job(&victim).await;
+    }
+
+    /// The leader has read an upload's record, and so needs nothing more from the staging to publish it.
+    async fn freeze_leader_before_completion(&self) {
+        self.world().await_seeing(&self.process, Seen::UploadRecordRead, seconds(20)).await;
+        self.freeze_until_next_job(&self.leader()).await;
+    }
+
+    async fn freeze_until_next_job(&self, victim: &Node) {
+        let (world, dice) = (self.world(), self.dice());
         let sleepers = victim.freeze();
         victim.start_at_new_port();
         if world.times_seen(Seen::OutputEmptied) == 0 {

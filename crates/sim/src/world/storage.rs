@@ -280,6 +280,7 @@ impl Request {
         if storage.get(to).is_some() {
             return Err(Error::AlreadyExists(format!("{to} already exists")));
         }
+        world.see(Seen::UploadRecordRead);
         self.runner.sleep(self.delay()).await;
         if storage.spent_uploads.borrow_mut().insert(path.to_owned()) {
             self.change(to, Some(bytes), Some(path));

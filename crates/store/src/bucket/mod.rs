@@ -29,9 +29,9 @@ pub use upload::BUCKET_WRITER_BYTES;
 use upload::BucketUpload;
 
 /// A server may delete a request's keys one by one. At SeaweedFS's 15 to 30 ms each, the 1,000 that S3 allows
-/// would outlast the limit on silence.
-const DELETE_BATCH_KEYS: usize = 32;
-const DELETE_BATCHES_AT_ONCE: usize = 16;
+/// would outlast the limit on silence. A job is done only once its staging is deleted, so many small batches go at once.
+const DELETE_BATCH_KEYS: usize = 16;
+const DELETE_BATCHES_AT_ONCE: usize = 64;
 const ABORTS_AT_ONCE: usize = 128;
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {

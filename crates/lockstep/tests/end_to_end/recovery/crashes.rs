@@ -7,6 +7,7 @@ use lockstep_testkit::S3Server;
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use crate::support::Storage::{Bucket, Folder};
+use crate::support::eventually;
 use crate::support::network_rig::{
     CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, NetworkRig, OFTEN, PAGERANK, SSSP, SUPERSTEPS, Target,
     WCC,
@@ -146,7 +147,7 @@ fn the_uploads_of_an_attempt_that_is_lost_while_writing_are_freed() {
     rig.await_write("w1", "partNumber=");
     let url = rig.place.store("out").url().to_owned();
     let incomplete_uploads = || S3Server::shared().incomplete_uploads(&url);
-    assert_eq!(incomplete_uploads(), 1);
+    eventually(|| (incomplete_uploads() == 2).then_some(()).ok_or("the last member has yet to begin".into()));
     assert!(job.output.now().is_empty());
     rig.kill("w1", Target::Both);
     assert_eq!(job.finish().attempt, Attempt(2));
