@@ -1,5 +1,7 @@
 //! Faults that a job must finish in spite of, since they outlast it.
 
+use std::rc::Rc;
+
 use super::{MOMENTS, Saboteur, await_moment};
 use crate::coverage::Seen;
 use crate::node::Node;
@@ -34,7 +36,7 @@ impl Saboteur {
         self.freeze_until_next_job(&self.leader()).await;
     }
 
-    async fn freeze_until_next_job(&self, victim: &Node) {
+    async fn freeze_until_next_job(&self, victim: &Rc<Node>) {
         let (world, dice) = (self.world(), self.dice());
         let sleepers = victim.freeze();
         victim.start_at_new_port();
