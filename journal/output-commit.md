@@ -15,6 +15,7 @@ and their empty folder, and the ended entry. `_SUCCESS` appears with the third. 
 parts, `seconds.write` was 5 to 7 ms for 16 workers and 0.23 to 0.47 s for 1,000. It has not been timed on a bucket.
 
 [A later change](output-names.md) publishes the first part alone, and lists the folder three times.
+[Another](finishing.md) replaces the copies of the other parts on S3.
 
 **The claim** is written under the job's key, and then all claims are listed. One create-only claim object
 would pick a winner at once, but a sleeper's delete of it would release another job's. When two racers see each
