@@ -46,7 +46,7 @@ completion against an abort, each gave a whole object or none in 80 of 80 tries.
 
 - There are two ways to publish. The copy remains for the marker, the first part, prepared graphs, Google's and Azure's buckets, and servers that drop metadata.
 - A part takes about twice as many requests. On 600 workers with parts of 56 KB, publishing took 1.4 to 2.6 s in six runs against 1.2 s in two, and
-  the job was `done` about a second later still, since each record is read before it is deleted. Copying small parts would avoid that, but then nearly no test,
+  the job was `done` half a second later still, since each record is read before it is deleted. Copying small parts would avoid that, but then nearly no test,
   campaign or audit would ever complete an upload.
 - An upload can be completed only once. If somebody deletes a part from the output between its publication and `_SUCCESS`, the job
   now fails, where it used to copy the part again.
@@ -57,8 +57,8 @@ In return the uploads of a worker that is killed while it writes are now freed, 
 ## The final checkpoint
 
 It stays, and staging still waits for it. For a loss at a random moment it does not pay, since it takes at least as long as the staging that it
-protects. But the main job loses a worker while it writes, and that would then repeat every superstep since the checkpoint before: 8 and 14 in the two
-runs above, or 12 to 25 s. [Taking it alongside the staging](recovery.md) has the same flaw. A member could stage as soon as its own file is durable, but
+protects. But the main job loses a worker while it writes, and that would then repeat every superstep since the checkpoint before: 9 and 15 in the two
+runs above, or about 15 to 25 s. [Taking it alongside the staging](recovery.md) has the same flaw. A member could stage as soon as its own file is durable, but
 an attempt would then have to outlive a lost member until the other files are in, to gain at most half of the staging's second. We did not build that.
 
 One thing changed. The final snapshot used to queue behind the upload of an earlier one, which for PageRank is twice as large. That upload is now
