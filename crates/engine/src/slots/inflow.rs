@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lockstep_graph::Packed;
+use lockstep_graph::Ascending;
 use lockstep_program::{Combiner, Datum, Program};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use crate::coding::{History, open_body};
 use crate::frames::Parcel;
 
 /// The ids that members' slots in one partition stand for, as they come in while a plan is made.
-pub(crate) type SlotLists = Vec<(Rank, Packed)>;
+pub(crate) type SlotLists = Vec<(Rank, Ascending)>;
 
 /// What the slots of each member stand for, by rank.
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl Inflows {
     /// `places` has one for each id of the `lists`, which are in the order of ranks.
     pub fn new(lists: &SlotLists, mut places: &[u32]) -> Inflows {
         let mut next = |count| places.split_off(..count).expect("a place for each id").to_vec();
-        let inflow = |(from, ids): &(Rank, Packed)| Inflow {
+        let inflow = |(from, ids): &(Rank, Ascending)| Inflow {
             from: *from,
             places: next(ids.len()),
             history: Mutex::default(),
