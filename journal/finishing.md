@@ -51,6 +51,9 @@ completion against an abort, each gave a whole object or none in 80 of 80 tries.
 - An upload can be completed only once. If somebody deletes a part from the output between its publication and `_SUCCESS`, the job
   now fails, where it used to copy the part again.
 - Coordinators need the right to abort uploads.
+- Deleting a staging folder by hand no longer stops a sleeper, yet a refusal advised just that for a cluster that is gone. On S3 it now advises
+  [marking the claim as abandoned](../docs/operations.md#abandoned-claims), so that the next job releases it. Having each job abort every upload under its output
+  would also cover an operator who ignores the advice. But our library cannot list uploads, and it would need one more right and one more step in each commit.
 
 In return the uploads of a worker that is killed while it writes are now freed, which they never were.
 

@@ -60,6 +60,8 @@ impl Owned {
                 ".result.lockstep/claim-%",
                 ".result.lockstep/staging-%/success-%",
                 ".result.lockstep/staging-%/#-#/part-*",
+                ".result.lockstep/staging-%/#-#/lockstep-uploads/begun-%%",
+                ".result.lockstep/staging-%/#-#/lockstep-uploads/part-*",
             ],
             Owned::Beacons => &["%"],
         }

@@ -164,7 +164,7 @@ impl Store {
     /// publish it from, which lies under `folder` and ends in the destination's name.
     ///
     /// On S3 the data is uploaded to the destination, where it stays invisible, and only a record lies at that path.
-    /// So the object cannot be read until it is published, and must be deleted by [`Store::delete_folder`].
+    /// So the object cannot be read until it is published, and must be deleted with its folder, not by [`Store::delete`].
     ///
     /// Publishing it replaces no object that was there before, but it cannot decide a race: SeaweedFS lets two uploads
     /// to one key both succeed if they are completed at the same moment. Use [`Store::writer`] for a contested name.

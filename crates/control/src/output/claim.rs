@@ -25,6 +25,9 @@ const RACE_RECHECK: Duration = Duration::from_millis(100);
 /// How long a claimant's store may be down before its claim is taken to stand.
 const CLAIMANT_PATIENCE: Duration = Duration::from_secs(75);
 
+/// An operator writes this in place of a claim whose cluster is gone, and the next job then releases it.
+const ABANDONED: &str = "abandoned";
+
 /// Stored as JSON, for whoever finds one and wonders.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Claim {
@@ -46,12 +49,17 @@ impl Rival {
             true => "is in use: it is claimed".to_owned(),
             false => format!("lies in {}, which is claimed as an output", claimed.url),
         };
+        // Removing the staging by hand would abort no upload, and a sleeper could still complete one.
+        let remedy = match claimed.url.starts_with("s3://") {
+            true => {
+                format!("overwrite {} with the word {ABANDONED}", claimed.url_of(&claimed.claim(self.key)))
+            }
+            false => format!("remove {}", claimed.url_of(&claimed.claims())),
+        };
         Error::Refused(format!(
             "the output {} {trouble} by {}; wait for that job, cancel it, or choose another folder. If its \
-             cluster is gone for good, remove {}",
-            output.url,
-            self.holder,
-            claimed.url_of(&claimed.claims())
+             cluster is gone for good, {remedy}",
+            output.url, self.holder
         ))
     }
 }
@@ -141,6 +149,11 @@ async fn first_rival(io: &Io, output: &Output, own: Option<JobKey>) -> Result<Op
         let Some(key) = output.claimant(&object.path).filter(|key| Some(*key) != own) else { continue };
         let claim = match io.persist(|| store.get(&object.path)).await {
             Err(Error::NotFound(_)) => continue,
+            Ok(content) if content.trim_ascii() == ABANDONED.as_bytes() => {
+                tracing::info!("breaking an abandoned claim on {}", output.url);
+                release(io, output, key).await?;
+                continue;
+            }
             content => serde_json::from_slice::<Claim>(&content?).ok(),
         };
         let holder = match claim {

@@ -167,6 +167,21 @@ fn a_claim_is_broken_only_when_its_job_has_ended_or_its_passing_cluster_is_gone(
 }
 
 #[test]
+fn a_claim_that_an_operator_marks_as_abandoned_is_released_with_its_staging() {
+    let mut world = World::running(2, spec("out", 2));
+    world.write_part(0);
+    world.kill_coordinator(0);
+    add_other_cluster(&mut world);
+    let claim = world.storage.objects.keys().find(|url| url.contains("/claim-")).unwrap().clone();
+    world.storage.objects.insert(claim.clone(), "".into());
+    assert_refused(world.submit("later", spec("out", 1)), "an unknown job");
+    world.storage.objects.insert(claim.clone(), "abandoned\n".into());
+    assert_eq!(world.submit("later", spec("out", 1)), Reply::Submitted);
+    assert!(!world.storage.objects.contains_key(&claim));
+    assert_eq!(world.storage.under("/data").len(), 1, "only the new claim is left");
+}
+
+#[test]
 fn a_stale_claim_is_broken_even_if_its_clusters_store_is_down_at_first() {
     let mut world = World::running(2, spec("out", 2));
     let with_claim = world.storage.objects.clone();

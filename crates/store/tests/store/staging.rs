@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use lockstep_store::{Result, Store};
+use lockstep_store::{Owned, Result, Store};
 use lockstep_testkit::S3Server;
 
 use crate::fixtures::{MIB, Proxied, assert_fails, bucket, paths, pattern, proxied_bucket};
@@ -164,5 +164,17 @@ fn deleting_the_staging_frees_finished_uploads_and_those_of_writers_that_died() 
     std::mem::forget(writer);
     assert_eq!(incomplete_uploads(&store), 2);
     store.delete_folder("staging").unwrap();
+    assert_eq!((incomplete_uploads(&store), paths(&store, "")), (0, vec![]));
+}
+
+#[test]
+fn sweeping_a_clients_folder_frees_the_uploads_of_its_result() {
+    let store = bucket();
+    let folder = "clients/a/.result.lockstep/staging-0123456789abcdef/1-1";
+    stage(&store, folder, "clients/a/result/part-00001.parquet", b"part");
+    let halfway = format!("{}/clients/a/result/part-00002.parquet", store.url());
+    std::mem::forget(store.stage(folder, &halfway).unwrap());
+    assert_eq!(incomplete_uploads(&store), 2);
+    store.delete_own("clients/a", Owned::Client).unwrap();
     assert_eq!((incomplete_uploads(&store), paths(&store, "")), (0, vec![]));
 }

@@ -109,17 +109,20 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
 
 #[test]
 fn a_part_that_arrives_after_success_is_not_published() {
-    let rig = NetworkRig::start(Bucket, 3);
-    rig.hold_writes("w1", "/staging-");
-    let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
-    rig.network().set_gate_open(true);
-    rig.await_write("w1", "/staging-");
-    freeze(&rig, "w1", Target::Both);
-    assert!(job.finish().attempt > Attempt(1));
-    rig.store_proxy("w1").heal();
-    wake(&rig, "w1");
-    rig.await_workers(3);
-    job.output.assert_sound();
+    // What arrives late is the record that an upload has begun, its data, or the record that it is whole.
+    side_by_side(["/staging-", "partNumber=", "/lockstep-uploads/part-"], |held| {
+        let rig = NetworkRig::start(Bucket, 3);
+        rig.hold_writes("w1", held);
+        let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
+        rig.network().set_gate_open(true);
+        rig.await_write("w1", held);
+        freeze(&rig, "w1", Target::Both);
+        assert!(job.finish().attempt > Attempt(1));
+        rig.store_proxy("w1").heal();
+        wake(&rig, "w1");
+        rig.await_workers(3);
+        job.output.assert_sound();
+    });
 }
 
 #[test]
