@@ -23,6 +23,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 
 - [placement](placement.md): Partitions are ranges of ids, an edge lies with its source unless that is a hub, and the sender combines.
 - [edge-layout](edge-layout.md): Edges are rows of 16-bit senders, and slots are planned once an attempt, so a superstep ships bare values.
+- [propagation-blocking](propagation-blocking.md): The totals of sparse rows go through bins, in waves of bounded memory, and dense rows are folded directly.
 - [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.
 - [relays](relays.md): Above 64 workers, frames go by row and column, and relays combine them again.
 - [links](links.md): A link numbers its bytes and outlives its TCP connections, and the receiver grants what is in flight. QUIC was tried and not kept.

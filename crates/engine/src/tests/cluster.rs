@@ -10,6 +10,7 @@ use lockstep_net::Mesh;
 use lockstep_program::{Column, Edges, Number, Program, Weights};
 use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
 
+use crate::slots::bins::Wave;
 use crate::{
     AnyProgram, Compression, InitialValues, Plan, Result, Settings, Shard, Snapshot, Spill, Traits, erase,
 };
@@ -27,6 +28,7 @@ pub struct Cluster<'a> {
     pub strict: bool,
     pub compression: Compression,
     pub index: Result<(), Footprint>,
+    pub bin_bytes: u64,
     pub allowance_bytes: usize,
     pub stop_at: Option<u64>,
     pub initial: fn(u64) -> Option<Number>,
@@ -43,6 +45,7 @@ pub const THREE: Cluster = Cluster {
     strict: true,
     compression: Compression::NONE,
     index: Ok(()),
+    bin_bytes: 1 << 30,
     allowance_bytes: 1 << 30,
     stop_at: None,
     initial: |_| None,
@@ -61,6 +64,8 @@ pub struct Outcome {
     pub work: Vec<u64>,
     /// Of the member whose plan has the most.
     pub arrivals: u64,
+    /// This is the most waves that any member has, if its messages have 8 bytes.
+    pub waves: usize,
 }
 
 impl Cluster<'_> {
@@ -93,6 +98,7 @@ impl Cluster<'_> {
                     combine,
                     compression: self.compression,
                     index: self.index,
+                    bin_bytes: self.bin_bytes,
                     spill,
                     initial,
                 },
@@ -121,6 +127,7 @@ impl Cluster<'_> {
                 snapshots: vec![snapshot],
                 work,
                 arrivals: plan.arrivals,
+                waves: Wave::all::<u64>(&plan, self.bin_bytes).len(),
             })
         };
 
@@ -138,6 +145,7 @@ impl Cluster<'_> {
             let outcome = result?;
             all.values.extend(outcome.values);
             all.arrivals = all.arrivals.max(outcome.arrivals);
+            all.waves = all.waves.max(outcome.waves);
             all.snapshots.extend(outcome.snapshots);
             all.work.resize(outcome.work.len(), 0);
             all.work.iter_mut().zip(outcome.work).for_each(|(all, own)| *all += own);
