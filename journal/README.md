@@ -23,6 +23,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 
 - [placement](placement.md): Partitions are ranges of ids, an edge lies with its source unless that is a hub, and the sender combines.
 - [edge-layout](edge-layout.md): Edges are rows of 16-bit senders, and slots are planned once an attempt, so a superstep ships bare values.
+- [compression](compression.md): A slot's value travels as its change, and is rounded if the program declares an error. Pooling dangling pages was tried and not kept.
 - [propagation-blocking](propagation-blocking.md): The totals of sparse rows go through bins, in waves of bounded memory, and dense rows are folded directly.
 - [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.
 - [relays](relays.md): Above 64 workers, frames go by row and column, and relays combine them again.
@@ -99,7 +100,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 ## Measuring
 
 - [baseline](baseline.md): Later versions are timed in turn with `d119af3`, through the public commands alone.
-- [profile](profile.md): Later work had cost the main job no time in the clear, so only loading and shutting down were made quicker.
+- [profile](profile.md): Later work had cost the main job no time in the clear, so only loading and shutting down were made quicker. A second profile led to prefetching while loading.
 - [peers](peers.md): Each other engine runs its own PageRank, in the fastest ordinary set-up that we found.
 - [benchmarks-on-machines](benchmarks-on-machines.md): The store is SeaweedFS on many machines, and each victim deals its own fault.
 - [bad-network-benchmark](bad-network-benchmark.md): Each worker has a network namespace, and a lossy link drops whole bursts, which is the harder loss.
