@@ -21,7 +21,7 @@ const MEMBERS: usize = 4;
 const TESTED: Rank = Rank(0);
 const HEADER_BYTES: usize = 33;
 const LENGTH_AT: usize = 21;
-const SEGMENT_HEADER_BYTES: usize = 37;
+const SEGMENT_HEADER_BYTES: usize = 45;
 const SEGMENT_LENGTH_AT: usize = 32;
 
 type Member<'a> = &'a (dyn Fn(&Mesh) -> Result<()> + Sync);
@@ -92,7 +92,7 @@ fn wrap_in_a_segment(stream: &[u8]) -> Vec<u8> {
     last[1..9].copy_from_slice([1, u32::MAX].map(u32::to_le_bytes).as_flattened());
     let body = whole_frames(stream).chain([&last[..]]).collect::<Vec<_>>().concat();
     let offsets = [0, body.len() as u64, 0, u64::MAX].map(u64::to_le_bytes);
-    [offsets.as_flattened(), &(body.len() as u32).to_le_bytes(), &[0], &body].concat()
+    [offsets.as_flattened(), &(body.len() as u32).to_le_bytes(), &[0; 9], &body].concat()
 }
 
 /// Runs the tested member on links that hold these streams of frames.

@@ -81,7 +81,8 @@ pub struct Transit {
     /// The bytes that are known to have arrived.
     pub bytes: u64,
     /// The time during which the sender had bytes that the receiver had made room for, and these had not arrived.
-    /// It leaves out all time in which either end held the other up, so it measures the path between them.
+    /// It leaves out the time in which either end held the other up or did not attend to its links, so it measures the
+    /// path between them. A peer that is absent now can only say so later, and that time is then left out of later traffic.
     pub micros: u64,
 }
 

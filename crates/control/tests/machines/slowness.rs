@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState::{Recovering, Running};
-use lockstep_protocol::{JobSpec, Phase, Rank, Trouble, Wait};
+use lockstep_protocol::{JobSpec, LinkUse, Phase, Rank, Transit, Trouble, Wait};
 
 use crate::world::*;
 
@@ -140,6 +140,34 @@ fn a_machine_whose_link_is_silent_for_a_moment_stays() {
     assert_eq!(job.run(4), None);
     job.hosts[3] = HOST;
     assert_eq!(job.run(20), None);
+}
+
+/// For four seconds, the links to the worker `w03` always have bytes in transit, and deliver `bytes` every tenth of a
+/// second. So do those to the other worker on its machine, if `is_shared`. All other links are fast.
+fn keeps_the_machine_of_a_late_worker(bytes: u64, is_shared: bool) -> bool {
+    let mut world = World::on_machines(8, 16, spec("out", 16));
+    world.run(SECOND);
+    let ranks = Vec::from_iter(world.executors.iter().map(|(&worker, it)| (worker, it.rank)));
+    for tenth in 1..=40 {
+        for (own, executor) in &mut world.executors {
+            let link = |&(worker, peer): &(usize, Rank)| {
+                let is_late = worker == 3 || (is_shared && worker == 11);
+                let (bytes, micros) = if is_late { (bytes, 100_000) } else { (100_000, 1_000) };
+                let transit = Transit { bytes: bytes * tenth, micros: micros * tenth };
+                LinkUse { peer, to_peer: transit, from_peer: transit, packets: Default::default() }
+            };
+            executor.progress.links = ranks.iter().filter(|it| it.0 % 8 != own % 8).map(link).collect();
+            executor.progress.wait = Some(Wait { peers: Vec::new(), lasted: SECOND / 10 * tenth as u32 });
+        }
+        world.run(SECOND / 10);
+    }
+    world.plan().members == 16
+}
+
+#[test]
+fn a_worker_that_is_silent_while_another_on_its_machine_is_heard_is_not_taken_for_a_slow_link() {
+    assert!(keeps_the_machine_of_a_late_worker(0, false));
+    assert!(!keeps_the_machine_of_a_late_worker(100_000, true));
 }
 
 #[test]

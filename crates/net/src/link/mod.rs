@@ -16,6 +16,7 @@ mod dialler;
 mod incoming;
 mod outgoing;
 mod segment;
+mod stopwatch;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +31,7 @@ pub use self::dialler::Dialler;
 use self::incoming::{Incoming, Reading};
 use self::outgoing::Outgoing;
 use self::segment::Segment;
+use self::stopwatch::Stopwatch;
 use crate::Frame;
 use crate::frame::{Header, Path};
 
@@ -99,8 +101,11 @@ pub struct Link {
     /// How many connections have been made since bytes were last carried or none were due, and when the first was.
     useless_connections: Option<(u32, Duration)>,
     measured_at: Duration,
-    to_peer: Duration,
-    from_peer: Duration,
+    to_peer: Stopwatch,
+    from_peer: Stopwatch,
+    /// For how long each end has not attended to its links, in all.
+    own_absence: Duration,
+    peer_absence: Duration,
 }
 
 impl Link {
@@ -124,9 +129,19 @@ impl Link {
             unacknowledged_since: None,
             useless_connections: None,
             measured_at: now,
-            to_peer: Duration::ZERO,
-            from_peer: Duration::ZERO,
+            to_peer: Stopwatch::default(),
+            from_peer: Stopwatch::default(),
+            own_absence: Duration::ZERO,
+            peer_absence: Duration::ZERO,
         }
+    }
+
+    /// Tells the link for how long this member has not attended to its links up to `now`, in all. Neither end counts
+    /// that as time in transit.
+    pub fn set_absence(&mut self, now: Duration, absence: Duration) {
+        let more = absence.saturating_sub(self.own_absence);
+        self.own_absence += more;
+        self.measured_at += more.min(now.saturating_sub(self.measured_at));
     }
 
     /// Moves the link to a new connection. The one before must not be read or written again.
@@ -200,6 +215,10 @@ impl Link {
         self.unacknowledged_since.take_if(|&mut (_, sent)| segment.received >= sent);
         self.outgoing.acknowledge(segment.received, segment.granted);
         self.wanted = self.wanted.max(segment.queued);
+        let absence = Duration::from_micros(segment.absent_micros).saturating_sub(self.peer_absence);
+        self.peer_absence += absence;
+        self.to_peer.excuse(absence);
+        self.from_peer.excuse(absence);
         segment.is_ping || segment.length > 0
     }
 
@@ -231,6 +250,7 @@ impl Link {
             granted: self.granted,
             length: self.outgoing.next_length(),
             is_ping: self.told.is_none() || now >= self.spoke_at + self.timers.ping_interval(),
+            absent_micros: self.own_absence.as_micros() as u64,
         };
         let is_due = self.reply_due_at.is_some_and(|due_at| now >= due_at);
         if segment.length == 0 && !segment.is_ping && !is_due && !self.is_peer_held_up(segment) {
@@ -270,13 +290,13 @@ impl Link {
         let elapsed = now.saturating_sub(self.measured_at);
         self.measured_at += elapsed;
         if self.demand().in_flight_bytes > 0 {
-            self.from_peer += elapsed;
+            self.from_peer.count(elapsed);
         }
         // A peer delays the acknowledgement of a few bytes on purpose, so those count only once it is overdue.
         if self.outgoing.in_flight_bytes() > 2 * self.acknowledge_bytes {
-            self.to_peer += elapsed;
+            self.to_peer.count(elapsed);
         } else if let Some((since, _)) = self.unacknowledged_since {
-            self.to_peer += now.saturating_sub(since + self.timers.reply_delay() * 5 / 2).min(elapsed);
+            self.to_peer.count(now.saturating_sub(since + self.timers.reply_delay() * 5 / 2).min(elapsed));
         }
     }
 
@@ -351,7 +371,7 @@ impl Link {
     /// Returns the traffic to the peer and from it, so far.
     pub fn transit(&mut self, now: Duration) -> [Transit; 2] {
         self.measure(now);
-        [(self.outgoing.acknowledged, self.to_peer), (self.incoming.received, self.from_peer)]
+        [(self.outgoing.acknowledged, self.to_peer.read()), (self.incoming.received, self.from_peer.read())]
             .map(|(bytes, time)| Transit { bytes, micros: time.as_micros() as u64 })
     }
 }

@@ -2,7 +2,7 @@
 
 /// The header of a segment. It is followed by `length` bytes of the sender's stream.
 ///
-/// Every field but the last two is an offset in one of the link's two streams. Each header repeats all that
+/// Each of the first four fields is an offset in one of the link's two streams. Each header repeats all that
 /// its sender knows, so a header that is lost with its connection never needs to be sent again.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Segment {
@@ -17,9 +17,11 @@ pub(super) struct Segment {
     pub length: u32,
     /// A ping asks for a segment in reply, although it has no bytes to acknowledge.
     pub is_ping: bool,
+    /// For how long the sender has not attended to its links, in all.
+    pub absent_micros: u64,
 }
 
-pub(super) const SEGMENT_HEADER_BYTES: usize = 37;
+pub(super) const SEGMENT_HEADER_BYTES: usize = 45;
 
 impl Segment {
     pub fn encode(self) -> [u8; SEGMENT_HEADER_BYTES] {
@@ -29,6 +31,7 @@ impl Segment {
             *place = offset.to_le_bytes();
         }
         bytes[32..36].copy_from_slice(&self.length.to_le_bytes());
+        bytes[37..].copy_from_slice(&self.absent_micros.to_le_bytes());
         bytes
     }
 
@@ -36,6 +39,7 @@ impl Segment {
         let [offset, queued, received, granted] =
             std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
         let length = u32::from_le_bytes(bytes[32..36].try_into().expect("4 bytes"));
-        Segment { offset, queued, received, granted, length, is_ping: bytes[36] != 0 }
+        let absent_micros = u64::from_le_bytes(bytes[37..].try_into().expect("8 bytes"));
+        Segment { offset, queued, received, granted, length, is_ping: bytes[36] != 0, absent_micros }
     }
 }

@@ -287,3 +287,33 @@ fn both_ends_keep_the_same_connection_in_whichever_order_their_calls_complete() 
     }
     assert!(ends[0].would_accept(u64::MAX) && ends[0].next_number() == u64::MAX);
 }
+
+/// Sends a frame in each of ten spells of silence, and returns the time in transit that each end has measured. The
+/// member at `absent_end`, if there is one, is the cause of the silence. Otherwise the path is.
+fn transit_through_silences(silence: Duration, absent_end: Option<usize>) -> [Duration; 2] {
+    let (mut links, mut ends, mut now) = ([link(), link()], connection(), Duration::ZERO);
+    for spell in 1..=10 {
+        links[0].push(now, HEADER, PATH, Arc::new(vec![1; 100_000]));
+        exchange(&mut links, &mut ends, now);
+        links[1].grant(now, links[1].demand().ungranted_bytes);
+        links[1].write(now, &mut ends[1]).unwrap();
+        links[0].read(now, &mut ends[0]).unwrap();
+        now += silence;
+        if let Some(end) = absent_end {
+            links[end].set_absence(now, silence * spell);
+        }
+        // These reports are made before either end has heard from the other.
+        links.iter_mut().for_each(|link| _ = link.transit(now));
+        (0..3).for_each(|_| exchange(&mut links, &mut ends, now));
+        assert!(links[1].take(now).is_some());
+    }
+    [links[0].transit(now)[0], links[1].transit(now)[1]].map(|it| Duration::from_micros(it.micros))
+}
+
+#[test]
+fn a_stalled_path_counts_as_time_in_transit_but_the_pauses_of_a_member_add_no_more_than_one_of_them() {
+    let silence = 300 * MILLISECOND;
+    assert_eq!(transit_through_silences(silence, None), [10 * silence; 2]);
+    assert_eq!(transit_through_silences(silence, Some(0)), [Duration::ZERO, silence]);
+    assert_eq!(transit_through_silences(silence, Some(1)), [silence, Duration::ZERO]);
+}

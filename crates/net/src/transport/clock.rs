@@ -1,4 +1,7 @@
 //! A clock that stands still while the process does, so that a process that was paused accuses nobody of silence.
+//!
+//! It also adds up the member's absence, which is the time by which its polls were late. That is so while it is paused
+//! or waits for a core, and while it computes and polls seldom because its links were idle.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -8,21 +11,52 @@ use parking_lot::Mutex;
 pub(super) struct Clock {
     /// The clock is read more often than this while the process runs.
     longest_gap: Duration,
-    last_reading: Mutex<(Instant, Duration)>,
+    state: Mutex<State>,
     polled_at_nanos: AtomicU64,
+}
+
+struct State {
+    read_at: Instant,
+    reading: Reading,
+    /// The member is absent from this moment on, unless it polls again before.
+    poll_due_at: Instant,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reading {
+    pub now: Duration,
+    /// This counts a pause in full, since that is how long the peers waited.
+    pub absence: Duration,
 }
 
 impl Clock {
     pub fn new(longest_gap: Duration) -> Clock {
-        let last_reading = Mutex::new((Instant::now(), Duration::ZERO));
-        Clock { longest_gap, last_reading, polled_at_nanos: AtomicU64::new(0) }
+        let read_at = Instant::now();
+        let state = Mutex::new(State { read_at, reading: Reading::default(), poll_due_at: read_at });
+        Clock { longest_gap, state, polled_at_nanos: AtomicU64::new(0) }
     }
 
     pub fn now(&self) -> Duration {
-        let (read_at, time) = &mut *self.last_reading.lock();
-        let before = std::mem::replace(read_at, Instant::now());
-        *time += (*read_at - before).min(self.longest_gap);
-        *time
+        self.read().now
+    }
+
+    pub fn read(&self) -> Reading {
+        self.advance(&mut self.state.lock())
+    }
+
+    /// Notes that the member attends to its links now, and should do so again within `period`. Returns the time.
+    pub fn attend(&self, period: Duration) -> Duration {
+        let mut state = self.state.lock();
+        let now = self.advance(&mut state).now;
+        state.poll_due_at = state.read_at + period;
+        now
+    }
+
+    fn advance(&self, state: &mut State) -> Reading {
+        let before = std::mem::replace(&mut state.read_at, Instant::now());
+        state.reading.now += (state.read_at - before).min(self.longest_gap);
+        state.reading.absence += state.read_at.saturating_duration_since(state.poll_due_at.max(before));
+        state.reading
     }
 
     /// Returns the last time by which all that had arrived has been read. Silence is measured up to this time rather

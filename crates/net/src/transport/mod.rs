@@ -25,7 +25,7 @@ use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use socket2::SockRef;
 
-use self::clock::Clock;
+use self::clock::{Clock, Reading};
 use self::connection::{Connection, MOST_RECORD_BYTES};
 use crate::frame::Path;
 use crate::link::{Budget, Dialler, Link, Timers, Wire};
@@ -40,6 +40,8 @@ const LINK_UNACKNOWLEDGED_BYTES: u64 = 64 << 10;
 pub(crate) const LEAST_BUFFER_BYTES: u64 = 2 << 20;
 /// A peer on the same machine that waits for credit leaves a core idle, and polling its link costs little.
 const LOCAL_POLLING_PERIOD: Duration = Duration::from_millis(1);
+/// A thread that waits for frames wakes this often, because it could not otherwise tell whether it was kept from running.
+const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 const INTERRUPT: u64 = u64::MAX;
 
 pub(crate) struct Transport {
@@ -264,10 +266,17 @@ impl Transport {
         if !timeout.is_zero() {
             self.grant(wanting);
         }
-        let began = self.clock.now();
-        let timespec = Timespec::try_from(timeout).ok();
-        let _only_interrupted = epoll::wait(&self.epoll, spare_capacity(&mut events), timespec.as_ref());
-        let (elapsed, was_ready) = (self.clock.now() - began, !events.is_empty());
+        let next_poll_within = 2 * self.polling_period().max(LONGEST_SLEEP);
+        let (began, mut elapsed) = (self.clock.attend(next_poll_within), Duration::ZERO);
+        loop {
+            let sleep = Timespec::try_from((timeout - elapsed).min(LONGEST_SLEEP)).ok();
+            let _only_interrupted = epoll::wait(&self.epoll, spare_capacity(&mut events), sleep.as_ref());
+            elapsed = self.clock.attend(next_poll_within) - began;
+            if !events.is_empty() || elapsed >= timeout {
+                break;
+            }
+        }
+        let was_ready = !events.is_empty();
         for Event { flags, data, .. } in events.into_iter().filter(|event| event.data.u64() != INTERRUPT) {
             let index = data.u64() as usize;
             let wants_credit = self.with_state(index, |state, now| {
@@ -336,7 +345,9 @@ impl Transport {
         let measure = |peer: &Peer| {
             let mut state = peer.state.lock();
             let State { link, connection, earlier_packets, .. } = state.as_mut()?;
-            let [to_peer, from_peer] = link.transit(self.clock.now());
+            let Reading { now, absence } = self.clock.read();
+            link.set_absence(now, absence);
+            let [to_peer, from_peer] = link.transit(now);
             let packets = *earlier_packets + connection.as_ref().map(Connection::packets).unwrap_or_default();
             Some(LinkUse { peer: peer.rank, to_peer, from_peer, packets })
         };
@@ -346,7 +357,8 @@ impl Transport {
     /// Returns `None` if the link has not had its first connection.
     fn with_state<T>(&self, index: usize, change: impl FnOnce(&mut State, Duration) -> T) -> Option<T> {
         let peer = &self.peers[index];
-        let (mut state, now) = (peer.state.lock(), self.clock.now());
+        let (mut state, Reading { now, absence }) = (peer.state.lock(), self.clock.read());
+        state.as_mut()?.link.set_absence(now, absence);
         let result = change(state.as_mut()?, now);
         peer.summary.copy(state.as_ref()?, self.clock.polled_at());
         Some(result)

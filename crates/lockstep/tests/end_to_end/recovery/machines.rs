@@ -108,3 +108,23 @@ fn a_spare_on_the_same_machine_takes_over_and_pagerank_keeps_its_bits() {
     };
     assert!(parts("calm") == parts("troubled"));
 }
+
+#[test]
+fn a_worker_that_runs_only_in_short_spells_is_not_taken_for_a_slow_link() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::random(5_000, 40_000).tsv());
+    let cluster = start(&site, "store", &[2, 2, 2]);
+    // The job needs all its workers, so a false verdict stays in its status.
+    let question = "checksum --iterations 1000000 --input edges.tsv --output out";
+    let job = cluster.submit(&format!("{question} --workers 6 --min-workers 6"));
+    cluster.await_status(&job, |status| status.superstep >= 10);
+    let victim = &cluster.workers["b1"];
+    for _ in 0..12 {
+        victim.signal_group(Signal::STOP);
+        thread::sleep(Duration::from_millis(450));
+        victim.signal_group(Signal::CONT);
+        let reason = cluster.status(&job).reason.unwrap_or_default();
+        assert!(!reason.contains("network link"), "{reason}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}

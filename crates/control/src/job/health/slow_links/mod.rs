@@ -8,13 +8,13 @@
 mod inquiry;
 pub(super) mod testimony;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{LinkUse, Rank, Transit};
 
 use self::inquiry::{Circumstances, Finding, Inquiry};
-use self::testimony::{Machine, Path, Testimony};
+use self::testimony::{Flow, Machine, Path, Testimony};
 use super::Verdict;
 use super::cost::{Rollback, are_few};
 use crate::Tick;
@@ -146,26 +146,57 @@ impl SlowLinks {
     /// Gives the traffic that members have reported since the last call.
     fn take_testimony(&mut self, attempt: &LiveAttempt, length: Duration) -> Testimony {
         let mut testimony = Testimony { seconds: length.as_secs_f64(), ..Testimony::default() };
-        let machines = attempt.machines();
+        let (machines, mut links) = (attempt.machines(), Vec::new());
         for (rank, work) in attempt.reports() {
             let witness = machines[rank.index()];
             for link in &work.progress.links {
-                let Some(&subject) = machines.get(link.peer.index()).filter(|&&it| it != witness) else {
+                if machines.get(link.peer.index()).is_none_or(|&it| it == witness) {
                     continue;
-                };
+                }
                 let before = self.counters.insert((rank, link.peer), *link);
                 let before = before.map_or([Transit::default(); 2], |it| [it.to_peer, it.from_peer]);
-                for (is_outbound, now, before) in
-                    [(true, link.to_peer, before[0]), (false, link.from_peer, before[1])]
-                {
-                    let flow = testimony.flows.entry(Path { witness, is_outbound, subject }).or_default();
-                    flow.bytes += now.bytes.saturating_sub(before.bytes) as f64;
-                    flow.seconds = flow.seconds.max(now.micros.saturating_sub(before.micros) as f64 / 1e6);
+                let flows =
+                    [(link.to_peer, before[0]), (link.from_peer, before[1])].map(|(now, before)| Flow {
+                        bytes: now.bytes.saturating_sub(before.bytes) as f64,
+                        seconds: now.micros.saturating_sub(before.micros) as f64 / 1e6,
+                    });
+                links.push(LinkTraffic { witness, peer: link.peer, flows });
+            }
+        }
+        let is_paused = paused_members(&links, machines);
+        for LinkTraffic { witness, peer, flows } in links {
+            for (is_outbound, flow) in [true, false].into_iter().zip(flows) {
+                let path = Path { witness, is_outbound, subject: machines[peer.index()] };
+                let sum = testimony.flows.entry(path).or_default();
+                sum.bytes += flow.bytes;
+                if !is_paused[peer.index()] {
+                    sum.seconds = sum.seconds.max(flow.seconds);
                 }
             }
         }
         testimony
     }
+}
+
+/// What a member on the machine `witness` has measured on one link in one window, to the peer and from it.
+struct LinkTraffic {
+    witness: Machine,
+    peer: Rank,
+    flows: [Flow; 2],
+}
+
+/// Says by rank which members are silent to most of their peers while another on the same machine is not. They share
+/// its link, so the fault is their own. Links leave a peer's absence out, but learn of it only once it is over.
+fn paused_members(links: &[LinkTraffic], machines: &[Machine]) -> Vec<bool> {
+    let mut majorities = vec![0; machines.len()];
+    for LinkTraffic { peer, flows, .. } in links {
+        let is_silent = flows.iter().all(|it| it.bytes == 0.0) && flows.iter().any(|it| it.seconds > 0.0);
+        majorities[peer.index()] += if is_silent { 1 } else { -1 };
+    }
+    let members = || machines.iter().zip(&majorities).map(|(machine, &majority)| (machine, majority > 0));
+    let heard =
+        BTreeSet::from_iter(members().filter(|(_, is_silent)| !is_silent).map(|(machine, _)| machine));
+    members().map(|(machine, is_silent)| is_silent && heard.contains(machine)).collect()
 }
 
 /// Gives all the traffic that members have reported in this attempt, as if it had taken `length`.
