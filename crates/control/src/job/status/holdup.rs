@@ -122,7 +122,10 @@ fn cause(
         }
         (None, _) => match those(&all, &|rank| attempt.wait(rank).is_none()) {
             Some(working) => working,
-            None => return "the network links between the workers".to_owned(),
+            // No link has been measured as busy, and one of these members may have stopped since it last reported.
+            None => {
+                return "its exchange of messages, in which every worker was last seen waiting".to_owned();
+            }
         },
     };
     // A member that computes saves in the background, so only one that loads can be waiting for the store.

@@ -31,7 +31,8 @@ struct EdgeFiles {
 /// answer from a prepared graph is compared with one that owes it nothing.
 pub fn rehearse(place: &Place, most_threads: u32, jobs: &[PlannedJob]) -> Vec<Errand> {
     let mut prepared = None::<(EdgeFiles, String)>;
-    let rehearse = |PlannedJob { input, order, sources, .. }: &PlannedJob| {
+    let rehearse = |job: &PlannedJob| {
+        let PlannedJob { input, order, sources, .. } = job;
         let url = place.url(&format!("edges-{}", order.id));
         let (files, input_url) = match input {
             Input::Generated(graph) => (generate(place, graph, &url), url),
@@ -46,13 +47,10 @@ pub fn rehearse(place: &Place, most_threads: u32, jobs: &[PlannedJob]) -> Vec<Er
         let on =
             |url: &str| Order { question: format!("{question}{sources} --input {url}"), ..order.clone() };
         let clean = (!order.prepares()).then(|| on(&files.url).run_clean(place));
-        // How rows are divided into parts depends on the threads, and on a prepared graph's partitions.
-        let has_clean_parts = most_threads == 1 && clean.is_some() && input_url == files.url;
-        let must_keep_bits = has_clean_parts && order.min_workers == order.workers;
         if order.prepares() {
             prepared = Some((files, place.url(&order.output)));
         }
-        Errand { order: on(&input_url), clean, must_keep_bits }
+        Errand { order: on(&input_url), clean, must_keep_bits: job.must_keep_bits(most_threads) }
     };
     jobs.iter().map(rehearse).collect()
 }

@@ -48,6 +48,16 @@ pub struct PlannedJob {
     pub faults: Vec<(Trigger, Fault)>,
 }
 
+impl PlannedJob {
+    /// Whether its output must have the very bytes of a run without faults. How rows are divided into parts depends on
+    /// the threads, and on a prepared graph's partitions.
+    pub fn must_keep_bits(&self, most_threads: u32) -> bool {
+        let has_clean_parts =
+            most_threads == 1 && !self.order.prepares() && !matches!(self.input, Input::Prepared);
+        has_clean_parts && self.order.min_workers == self.order.workers
+    }
+}
+
 pub enum Input {
     /// The arguments of `lockstep generate`.
     Generated(String),
@@ -93,12 +103,13 @@ impl Plan {
         let mut plan = Plan::draw_jobs(suite, seed);
         // This has a generator of its own, so that it changes nothing else that a seed draws.
         let mut rng = Rng::with_seed(!seed);
-        for PlannedJob { order, .. } in plan.clients.iter_mut().flatten().filter(|it| !it.order.prepares()) {
+        for job in plan.clients.iter_mut().flatten().filter(|it| !it.order.prepares()) {
             if rng.u8(0..3) == 0 {
-                order.how += " --compress always";
-            } else if plan.is_heavy {
+                job.order.how += " --compress always";
+            } else if plan.is_heavy && job.must_keep_bits(plan.most_threads) {
                 // Its links may prove slow, and the superstep from which it would then round depends on timing.
-                order.how += " --repeatable";
+                // The other heavy jobs keep the default options, so that faults also strike around that superstep.
+                job.order.how += " --repeatable";
             }
         }
         plan

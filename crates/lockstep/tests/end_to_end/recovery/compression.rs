@@ -57,3 +57,27 @@ fn compressed_values_stay_right_through_relays_when_connections_are_replaced_and
         assert_eq!(report.exchange, Some(Exchange::Relayed));
     });
 }
+
+#[test]
+fn a_job_that_begins_to_round_when_its_links_prove_slow_stays_right_through_a_rollback() {
+    let mut rig = NetworkRig::with_timeout(Folder, 3, FAILURE_TIMEOUT);
+    // Each member sends enough to time its links, and the network's gate makes them slow.
+    rig.put_edges(graphs::random(80_000, 640_000).tsv());
+    let (site, input) = (&rig.place.site, rig.place.url("edges"));
+    let how = "--workers 3 --threads 1 --compress never --report plain.json";
+    site.lockstep(&format!("run pagerank --iterations 10 --input {input} --output plain {how}")).succeeded();
+    let plain_bytes = site.report("plain.json").network_bytes / 10;
+    let advance_until_compressed = |job: &Job, superstep: u64| {
+        let first = job.advance_until(|status| status.superstep >= superstep + 10);
+        let last = job.advance_until(|status| status.superstep >= first.superstep + 10);
+        let bytes = (last.network_bytes - first.network_bytes) / (last.superstep - first.superstep);
+        assert!(bytes < plain_bytes / 2, "{bytes} of {plain_bytes} bytes in a superstep");
+        last
+    };
+    let mut job = rig.submit("job", PAGERANK, [3, 3], OFTEN);
+    let saved = job.advance_past_checkpoint(advance_until_compressed(&job, 0).superstep);
+    rig.kill("w1", Target::Both);
+    rig.launch("w1");
+    advance_until_compressed(&job, job.await_recovery(&saved).superstep);
+    assert_eq!(job.finish().attempt, Attempt(2));
+}
