@@ -58,3 +58,42 @@ No worker was evicted in nine jobs of 200 workers. But in several of them the st
 two fifths of the job, while supersteps took less than three times their median. Requiring proof before the status names a machine did not end that.
 We did not find out whether those machines shared a congested host. Their evidence reached the strength that an eviction needs, so the margin against
 evicting them is thinner than the model suggested.
+
+## A worker that does not run is not a slow link
+
+**Problem.** A fault test stops and continues one worker. On a host with a load above 100, that worker's whole machine was evicted for a slow link. A link counted
+all the time until its bytes were acknowledged, and a process that is not running acknowledges nothing. The rule for silence did not help, because the worker ran for
+a moment in every window. Machines that are short of processor time are the likely cause of the names above too, but we have not run on them again.
+
+| Option | Outcome |
+|---|---|
+| Ask the kernel whether the peer's kernel has acknowledged the bytes | Not built. A narrow proxy would look like a paused process, and a host that stops a whole virtual machine stops its kernel too |
+| Judge a machine by its median worker, or without its slowest | Not built. Loss stalls one connection at a time, so this hides evidence, and it does nothing when the whole machine is starved |
+| Each member tells the coordinator how long it was absent | Not built. A paused member's reports are late, but so are those from behind a lossy link |
+| Each member tells its peers, in every segment's header | Chosen. It costs 8 bytes a segment, and a blocked thread wakes every 5 ms |
+
+A member is *absent* for the time by which a poll of its links is late. Both ends leave that time out. A peer learns of it only afterwards, so it counts the time
+at once and takes it back, and all pauses together then add no more than the longest. For one long pause, the coordinator leaves out a worker that is silent to most
+of its peers while another on its machine is not.
+
+**Result.** PageRank ran on six machines of two workers, and both workers of one machine were stopped again and again for 15 s. The table counts the statuses,
+of about 71, that named a slow link.
+
+| Stopped, running | `--compress` | Before | After |
+|---|---|---|---|
+| 40 ms, 60 ms | `auto` | 0 | 0 |
+| 100 ms, 20 ms | `auto` | 58 | 0 |
+| 100 ms, 20 ms | `never` | 58 | 0 |
+| 300 ms, 50 ms | `auto` | 58 | 0 |
+
+Compression made no difference in the one case that compares it. Real faults are found as soon as before. These are the seconds from the fault to the eviction
+in `bench/bad-network` with 200 iterations of PageRank, which takes 15.6 to 17.4 s without faults in a debug build:
+
+| Fault | Before | After |
+|---|---|---|
+| Two workers lose 20% | 2.5, 2.6, 3.0, 3.5, 7.7 | 2.6, 2.8, 2.9, 3.1, 5.2 |
+| One link at 60 Mbit/s | 2.6, 3.0 | 2.5, 2.6 |
+
+One run on cores that compilers also used found the same machines, but missed both targets, with 51 and 53 s against 43 s. A machine that is both starved and slow
+has part of its delay excused, so it may be found later. A machine that is only starved is left to the rule for stragglers. The first 10 ms of each pause still count
+against the link, or up to 34 ms where a machine has one worker.
