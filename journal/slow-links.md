@@ -26,6 +26,8 @@ slow machine accuses nobody. A machine with k times the bytes is allowed k² tim
   8 s late, and the job took 37 s against 18.4 s without faults. The estimate is now scaled down by the machine's slowdown.
 - *A machine with several workers at fault for broken links always goes whole.* In 5 of the simulator's 10,000 runs the job then never ended, and in the two that
   I traced too few workers were left each time. Once a job has had to take such a machine back, it evicts single workers until it advances.
+- *Two workers at fault are enough to evict their machine.* In the simulator's seed 5639, two workers of one machine each lost one link, and the third went with them.
+  A machine that has a sound member now goes only for three broken links or more.
 - *The same proof is enough on any network.* The test of an evenly lossy network took no checkpoints, so it was the cost of a rollback that kept its
   machines. With a checkpoint every 2 s, a run of bad luck evicted a machine in 86 of 160 runs of two minutes on the fluid model. The proof now grows
   with the time for which the other links stall the job. With the two changes below that left 17 runs, all with a fifth of the transfers stalling, and 16 of them on three or four machines.

@@ -234,6 +234,13 @@ fn one_worker_that_is_cut_off_does_not_take_its_machine_with_it() {
 }
 
 #[test]
+fn two_workers_with_a_broken_link_each_do_not_take_their_machine_with_them() {
+    let mut world = World::on_machines(4, 12, spec("out", 12));
+    break_links(&mut world, [(3, 0), (7, 1)]);
+    assert_eq!((world.plan().members, world.executors.contains_key(&11)), (10, true));
+}
+
+#[test]
 fn of_a_broken_links_two_ends_the_one_on_a_slow_machine_goes_unless_that_is_long_over() {
     for (complaint, sound_seconds, evicted) in [((0, 3), 0, 3), ((3, 0), 0, 3), ((0, 3), 30, 0)] {
         // The job is too near its end to leave the machine out for its slowness alone.

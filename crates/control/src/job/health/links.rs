@@ -16,6 +16,9 @@ use crate::job::staffing::Bars;
 
 const MOST_RETRIES: u32 = 2;
 
+/// So many broken links may be on one machine by chance, so they do not count against its other workers.
+const MOST_COINCIDING_LINKS: usize = 2;
+
 /// From the member that complained to the one that it named.
 pub(super) type Complaint = (Rank, Rank);
 
@@ -98,7 +101,8 @@ impl BrokenLinks {
         }));
         self.needs_every_machine |=
             attempt.seats().iter().any(|seat| self.evicted_machines.contains(&seat.worker.machine));
-        let machines = if self.needs_every_machine { Vec::new() } else { faulty_machines(&self.lasting) };
+        let machines =
+            if self.needs_every_machine { Vec::new() } else { faulty_machines(&self.lasting, attempt) };
         self.evicted_machines.extend(machines.iter().map(|&machine| machine.to_owned()));
         let is_on_those = |end: &End| machines.contains(&&*end.machine);
         let unexplained = self.lasting.iter().filter(|(a, b)| !is_on_those(a) && !is_on_those(b));
@@ -138,13 +142,17 @@ fn witnesses(
     (BTreeSet::from_iter(alike.map(|link| machine(link.0))).len(), machines - 1)
 }
 
-/// The machines that explain the links which cross the network, and that have several workers at fault.
-fn faulty_machines(links: &BTreeSet<(End, End)>) -> Vec<&str> {
+/// The machines that explain the links which cross the network, and that have several workers at fault. If those have
+/// very few broken links, they must be all of the machine's members.
+fn faulty_machines<'a>(links: &'a BTreeSet<(End, End)>, attempt: &LiveAttempt) -> Vec<&'a str> {
     let crossing = || links.iter().filter(|(a, b)| a.machine != b.machine);
     let mut machines = vertex_cover(crossing().map(|(a, b)| (&*a.machine, &*b.machine)).collect());
     machines.retain(|machine| {
-        let at_fault = crossing().filter(|(_, end)| end.machine == *machine);
-        BTreeSet::from_iter(at_fault.map(|(_, end)| end.worker)).len() > 1
+        let broken = Vec::from_iter(crossing().filter(|(_, end)| end.machine == *machine));
+        let at_fault = BTreeSet::from_iter(broken.iter().map(|(_, end)| end.worker));
+        let mut members = attempt.seats().iter().map(|seat| &seat.worker).filter(|it| it.machine == *machine);
+        at_fault.len() > 1
+            && (broken.len() > MOST_COINCIDING_LINKS || members.all(|it| at_fault.contains(&it.incarnation)))
     });
     machines
 }
