@@ -70,4 +70,4 @@ EPYC nine tenths of the samples in the loop for rows of one edge fall on one loa
 first to touch most lines of each block's messages, and there they come from memory or a shared cache.
 
 **What is left.** That fetch: 16 to 22 ms of a `web24` superstep on the EPYC, and 19 to 32 of `kron24`'s.
-Only fewer rows would cure it, which is a matter of placement.
+[Propagation blocking](propagation-blocking.md) later cured it, and changed the size of a stripe.
