@@ -41,6 +41,7 @@ pub(crate) const LEAST_BUFFER_BYTES: u64 = 2 << 20;
 /// A peer on the same machine that waits for credit leaves a core idle, and polling its link costs little.
 const LOCAL_POLLING_PERIOD: Duration = Duration::from_millis(1);
 /// A thread that waits for frames wakes this often, because it could not otherwise tell whether it was kept from running.
+/// Only links between machines are measured, so a member that has none sleeps undisturbed.
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 const INTERRUPT: u64 = u64::MAX;
 
@@ -266,10 +267,11 @@ impl Transport {
         if !timeout.is_zero() {
             self.grant(wanting);
         }
+        let longest_sleep = if self.remote_links > 0 { LONGEST_SLEEP } else { timeout };
         let next_poll_within = 2 * self.polling_period().max(LONGEST_SLEEP);
         let (began, mut elapsed) = (self.clock.attend(next_poll_within), Duration::ZERO);
         loop {
-            let sleep = Timespec::try_from((timeout - elapsed).min(LONGEST_SLEEP)).ok();
+            let sleep = Timespec::try_from((timeout - elapsed).min(longest_sleep)).ok();
             let _only_interrupted = epoll::wait(&self.epoll, spare_capacity(&mut events), sleep.as_ref());
             elapsed = self.clock.attend(next_poll_within) - began;
             if !events.is_empty() || elapsed >= timeout {
