@@ -118,6 +118,35 @@ impl Wire for Connection {
     }
 }
 
+/// A connection that has nothing more to read once `left_bytes` or more have been read.
+pub(super) struct Portion<'a> {
+    pub connection: &'a mut Connection,
+    pub left_bytes: usize,
+}
+
+impl Wire for Portion<'_> {
+    fn read_onto(&mut self, buffer: &mut Vec<u8>, most_bytes: usize) -> io::Result<usize> {
+        if self.left_bytes == 0 {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let bytes = self.connection.read_onto(buffer, most_bytes)?;
+        self.left_bytes = self.left_bytes.saturating_sub(bytes);
+        Ok(bytes)
+    }
+
+    fn is_ahead(&self) -> bool {
+        self.connection.is_ahead()
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.connection.write_vectored(slices)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.connection.flush()
+    }
+}
+
 impl Records {
     /// Makes the first record readable if all of it is here. Otherwise returns how many more bytes to read, which
     /// reach to the end of the header after it.

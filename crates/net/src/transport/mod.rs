@@ -19,14 +19,14 @@ use std::time::Duration;
 
 use lockstep_protocol::{LinkUse, Packets, Rank};
 use lockstep_security::Stream;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use socket2::SockRef;
 
 use self::clock::{Clock, Reading};
-use self::connection::{Connection, MOST_RECORD_BYTES};
+use self::connection::{Connection, MOST_RECORD_BYTES, Portion};
 use crate::frame::Path;
 use crate::link::{Budget, Dialler, Link, Timers, Wire};
 use crate::{Frame, Header, Interrupt};
@@ -43,6 +43,8 @@ const LOCAL_POLLING_PERIOD: Duration = Duration::from_millis(1);
 /// A thread that waits for frames wakes this often, because it could not otherwise tell whether it was kept from running.
 /// Only links between machines are measured, so a member that has none sleeps undisturbed.
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
+/// A thread that reads looks at the clock after about this many bytes.
+const PORTION_BYTES: usize = 64 << 10;
 const INTERRUPT: u64 = u64::MAX;
 
 pub(crate) struct Transport {
@@ -282,7 +284,7 @@ impl Transport {
         for Event { flags, data, .. } in events.into_iter().filter(|event| event.data.u64() != INTERRUPT) {
             let index = data.u64() as usize;
             let wants_credit = self.with_state(index, |state, now| {
-                self.read(index, state, now, flags != EventFlags::OUT);
+                let now = self.read(index, state, now, flags != EventFlags::OUT);
                 self.write(index, state, now);
                 state.link.demand().ungranted_bytes > 0
             });
@@ -318,11 +320,12 @@ impl Transport {
 
     /// Sends the pings and acknowledgements that are due, and calls `redial` for each peer whose connection should be
     /// replaced. That returns false if it cannot dial now. This must be called once in each [`Timers::reply_delay`].
+    /// It passes over a link that another thread is using, because waiting for that would leave all the others silent.
     pub fn tick(&self, mut redial: impl FnMut(usize) -> bool) {
         let first = self.last_dialled.load(Relaxed) + 1;
         for index in (first..first + self.peers.len()).map(|index| index % self.peers.len()) {
             let dial = || redial(index).then(|| self.last_dialled.store(index, Relaxed)).is_some();
-            self.with_state(index, |state, now| {
+            self.with_state_if_free(index, |state, now| {
                 self.write(index, state, now);
                 let is_in_doubt = state.is_in_doubt(self.clock.polled_at());
                 self.peers[index].dialler.lock().tick(now, self.timers, is_in_doubt, dial);
@@ -358,21 +361,51 @@ impl Transport {
 
     /// Returns `None` if the link has not had its first connection.
     fn with_state<T>(&self, index: usize, change: impl FnOnce(&mut State, Duration) -> T) -> Option<T> {
-        let peer = &self.peers[index];
-        let (mut state, Reading { now, absence }) = (peer.state.lock(), self.clock.read());
+        self.change_state(index, self.peers[index].state.lock(), change)
+    }
+
+    /// This never waits, so it may be called with another link's lock held.
+    fn with_state_if_free(&self, index: usize, change: impl FnOnce(&mut State, Duration)) {
+        if let Some(state) = self.peers[index].state.try_lock() {
+            self.change_state(index, state, change);
+        }
+    }
+
+    fn change_state<T>(
+        &self,
+        index: usize,
+        mut state: MutexGuard<Option<State>>,
+        change: impl FnOnce(&mut State, Duration) -> T,
+    ) -> Option<T> {
+        let Reading { now, absence } = self.clock.read();
         state.as_mut()?.link.set_absence(now, absence);
         let result = change(state.as_mut()?, now);
-        peer.summary.copy(state.as_ref()?, self.clock.polled_at());
+        self.peers[index].summary.copy(state.as_ref()?, self.clock.polled_at());
         Some(result)
     }
 
-    fn read(&self, index: usize, state: &mut State, now: Duration, is_readable: bool) {
-        if let Some(connection) = state.connection.as_mut().filter(|it| is_readable || it.is_ahead())
-            && let Err(error) = state.link.read(now, connection)
-        {
-            tracing::debug!("the connection to member {} broke: {error}", self.peers[index].rank);
-            self.disconnect(state);
+    /// Reads all that has arrived, and returns the time that the link was last given. A thread that is short of
+    /// processor time may take longer over that than the failure timeout, so it sends what falls due meanwhile.
+    fn read(&self, index: usize, state: &mut State, mut now: Duration, is_readable: bool) -> Duration {
+        while let Some(connection) = state.connection.as_mut().filter(|it| is_readable || it.is_ahead()) {
+            let mut portion = Portion { connection, left_bytes: PORTION_BYTES };
+            if let Err(error) = state.link.read(now, &mut portion) {
+                tracing::debug!("the connection to member {} broke: {error}", self.peers[index].rank);
+                self.disconnect(state);
+            } else if portion.left_bytes > 0 {
+                break;
+            }
+            let reading = self.clock.read();
+            if reading.now >= now + self.timers.reply_delay() {
+                now = reading.now;
+                state.link.set_absence(now, reading.absence);
+                self.write(index, state, now);
+                for other in (0..self.peers.len()).filter(|&other| other != index) {
+                    self.with_state_if_free(other, |state, now| self.write(other, state, now));
+                }
+            }
         }
+        now
     }
 
     /// A connection that cannot be written may still have bytes to read, so only a failed read ends it.
