@@ -60,6 +60,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [log-integrity](log-integrity.md): The log is a versioned hash chain in CBOR, which coordinators scrub and which clients read when nobody answers.
 - [earlier-jobs](earlier-jobs.md): The coordinator compares a finished job's files with fingerprints in the log before any command reports success.
 - [output-commit](output-commit.md): The output is published only by create-only copies from staging, which is deleted before the job ends.
+- [finishing](finishing.md): On S3 a part is published by completing its upload, except the first, and the final checkpoint stays.
 - [output-names](output-names.md): A job claims its folder's real name, and the commit is safe even if two jobs hold one folder.
 - [own-files](own-files.md): The cluster deletes files by the names that it writes, and never a folder of its store whole.
 - [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.
@@ -99,7 +100,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 ## Measuring
 
 - [baseline](baseline.md): Later versions are timed in turn with `d119af3`, through the public commands alone.
-- [profile](profile.md): Later work had cost the main job no time in the clear, so only loading and shutting down were made quicker.
+- [profile](profile.md): Later work had cost the main job no time in the clear, so only loading and shutting down were made quicker. A second profile led to prefetching while loading.
 - [peers](peers.md): Each other engine runs its own PageRank, in the fastest ordinary set-up that we found.
 - [benchmarks-on-machines](benchmarks-on-machines.md): The store is SeaweedFS on many machines, and each victim deals its own fault.
 - [bad-network-benchmark](bad-network-benchmark.md): Each worker has a network namespace, and a lossy link drops whole bursts, which is the harder loss.

@@ -109,23 +109,27 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
 
 #[test]
 fn a_part_that_arrives_after_success_is_not_published() {
-    let rig = NetworkRig::start(Bucket, 3);
-    rig.hold_writes("w1", "/staging-");
-    let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
-    rig.network().set_gate_open(true);
-    rig.await_write("w1", "/staging-");
-    freeze(&rig, "w1", Target::Both);
-    assert!(job.finish().attempt > Attempt(1));
-    rig.store_proxy("w1").heal();
-    wake(&rig, "w1");
-    rig.await_workers(3);
-    job.output.assert_sound();
+    // What arrives late is the record that an upload has begun, its data, or the record that it is whole.
+    side_by_side(["/staging-", "partNumber=", "/lockstep-uploads/part-"], |held| {
+        let rig = NetworkRig::start(Bucket, 3);
+        rig.hold_writes("w1", held);
+        let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
+        rig.network().set_gate_open(true);
+        rig.await_write("w1", held);
+        freeze(&rig, "w1", Target::Both);
+        assert!(job.finish().attempt > Attempt(1));
+        rig.store_proxy("w1").heal();
+        wake(&rig, "w1");
+        rig.await_workers(3);
+        job.output.assert_sound();
+    });
 }
 
 #[test]
 fn a_coordinator_that_wakes_to_find_the_folder_reused_leaves_it_alone() {
-    // With a bucket it falls asleep in the middle of publishing, and its copies arrive as it wakes.
-    side_by_side([(Folder, None), (Bucket, Some("/out/part-")), (Bucket, Some("/out/_SUCCESS"))], |case| {
+    // With a bucket it falls asleep in the middle of publishing, and its copies or completions arrive as it wakes.
+    let in_a_bucket = ["/out/part-", "uploadId=", "/out/_SUCCESS"].map(|held| (Bucket, Some(held)));
+    side_by_side([(Folder, None)].into_iter().chain(in_a_bucket), |case| {
         let (storage, held) = case;
         let mut rig = NetworkRig::start(storage, 2);
         rig.add_standby();
