@@ -72,7 +72,7 @@ a moment in every window. Machines that are short of processor time are the like
 | Ask the kernel whether the peer's kernel has acknowledged the bytes | Not built. A narrow proxy would look like a paused process, and a host that stops a whole virtual machine stops its kernel too |
 | Judge a machine by its median worker, or without its slowest | Not built. Loss stalls one connection at a time, so this hides evidence, and it does nothing when the whole machine is starved |
 | Each member tells the coordinator how long it was absent | Not built. A paused member's reports are late, but so are those from behind a lossy link |
-| Each member tells its peers, in every segment's header | Chosen. It costs 8 bytes a segment, and a blocked thread wakes every 5 ms |
+| Each member tells its peers, in every segment's header | Chosen. It costs 8 bytes a segment, and a blocked thread wakes every 5 ms if its member has links to other machines |
 
 A member is *absent* for the time by which a poll of its links is late. Both ends leave that time out. A peer learns of it only afterwards, so it counts the time
 at once and takes it back, and all pauses together then add no more than the longest. For one long pause, the coordinator leaves out a worker that is silent to most
