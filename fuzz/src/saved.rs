@@ -152,7 +152,7 @@ pub fn prepared_seeds() -> Seeds {
     files.push(draft.write_partitions(&[(PartitionId(0), &job.partitions[0])]).unwrap());
     let graph = PreparedGraph {
         partitions: 1,
-        layout: Layout { both_ways: false, split_hubs: true, regions: false },
+        layout: Layout { both_ways: false, split_hubs: true, regions: false, communities: false },
         has_hubs: true,
         is_renumbered: false,
         is_undirected: false,

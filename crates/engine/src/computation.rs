@@ -13,6 +13,9 @@ use crate::strict::Strict;
 use crate::supersteps::{Engine, Supersteps};
 use crate::{InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
 
+/// Finding communities takes about as long as it saves in this many busy supersteps.
+const SUPERSTEPS_TO_PAY_FOR_COMMUNITIES: u64 = 25;
+
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
 
@@ -76,6 +79,8 @@ impl Traits {
             both_ways: self.edges == Edges::Both || spec.input.undirected,
             split_hubs: self.edges != Edges::Own,
             regions: self.may_settle(spec),
+            communities: self.allows_renumbering()
+                && self.supersteps.is_some_and(|count| count >= SUPERSTEPS_TO_PAY_FOR_COMMUNITIES),
         }
     }
 }

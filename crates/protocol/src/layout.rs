@@ -11,6 +11,8 @@ pub struct Layout {
     pub split_hubs: bool,
     /// If the ids have no locality, vertices are renumbered into compact regions.
     pub regions: bool,
+    /// Failing that, if the ids hide communities, vertices are renumbered so that each is a run of ids.
+    pub communities: bool,
 }
 
 /// What the coordinator and executors must know of a graph that `lockstep prepare` has saved, to tell

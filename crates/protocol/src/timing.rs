@@ -42,7 +42,7 @@ pub struct Phases {
     /// The input.
     pub read: f64,
     pub survey: f64,
-    /// Finding them and renumbering the vertices, if the ids have no locality.
+    /// Finding them, or communities, and renumbering the vertices, if the ids have no locality.
     pub regions: f64,
     pub shuffle: f64,
     pub build: f64,

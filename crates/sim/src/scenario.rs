@@ -307,7 +307,7 @@ fn plain_spec(input: usize, output: usize) -> JobSpec {
 fn prepared_graph(dice: &Dice) -> PreparedGraph {
     PreparedGraph {
         partitions: dice.pick(&[2, 7, 16, 32]),
-        layout: Layout { both_ways: dice.one_in(4), split_hubs: true, regions: false },
+        layout: Layout { both_ways: dice.one_in(4), split_hubs: true, regions: false, communities: false },
         has_hubs: false,
         is_renumbered: false,
         is_undirected: false,

@@ -2,7 +2,7 @@
 //! or prepared graph, or the input by way of its peers' spools.
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
-//! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber.rs`,
+//! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber/`,
 //! `shuffle.rs` and `build.rs`.
 //!
 //! Invariant: a member's partitions are all of its survey's renumbering, or lack of one, and once they
@@ -14,7 +14,6 @@ mod inventory;
 mod prepared;
 mod progress;
 mod read;
-mod regions;
 mod renumber;
 mod share;
 mod shuffle;
@@ -35,7 +34,7 @@ use parking_lot::Mutex;
 use self::build::UsersIds;
 use self::inventory::Inventory;
 use self::read::{Spools, StringNumbers};
-use self::regions::Renumbered;
+use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
 pub use self::survey::Survey;
 use self::survey::Surveyor;
@@ -203,20 +202,21 @@ impl Loader {
         inventories: &[Inventory],
     ) -> Result<(Survey, Option<Renumbered<'a>>, BTreeMap<PartitionId, Names>)> {
         let (mesh, share) = (&surveyor.assignment.mesh, surveyor.share);
-        let (survey, needs_regions) = match inventory::survey_holder(inventories) {
+        let (survey, grouping) = match inventory::survey_holder(inventories) {
             Some(holder) => {
                 let survey = survey::of_holder(mesh, holder, self.survey.as_deref())?;
-                let is_renumbered = survey.renumbering.is_some();
-                (survey, is_renumbered)
+                let grouping = survey.grouping;
+                (survey, grouping)
             }
             None => {
                 let (survey, sample) = surveyor.of_input()?;
-                let would_pay =
-                    self.layout.regions && regions::would_pay(mesh, &survey.cuts, &sample, share)?;
-                (survey, would_pay)
+                let grouping = renumber::prospect(mesh, self.layout, &survey.cuts, &sample, share)?;
+                (survey, grouping)
             }
         };
-        if needs_regions && let Some(outcome) = renumber::run(surveyor, &survey)? {
+        if let Some(grouping) = grouping
+            && let Some(outcome) = renumber::run(surveyor, &survey, grouping)?
+        {
             return Ok((outcome.survey, Some(outcome.share), outcome.names));
         }
         let survey = if survey.renumbering.is_some() { surveyor.of_input()?.0 } else { survey };

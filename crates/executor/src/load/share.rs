@@ -1,4 +1,4 @@
-//! What the stages after reading work from, whether its ids are the input's, strings' numbers or regions'.
+//! What the stages after reading work from, whether its ids are the input's, strings' numbers or new ones.
 
 use lockstep_engine::Result;
 use lockstep_graph::Chunk;

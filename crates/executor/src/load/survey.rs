@@ -8,8 +8,8 @@ use lockstep_graph::{Cuts, Renumbering, Resample, Sample, Sampler, Team};
 use lockstep_net::Mesh;
 use lockstep_protocol::{JobSetup, Layout, Rank};
 use parking_lot::Mutex;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::Share;
 use super::read::{Counts, Spools};
@@ -24,20 +24,29 @@ pub struct Survey {
     pub chunk_bytes: u64,
     /// Set if the cuts, and all partitions, are of other ids than the user's.
     pub renumbering: Option<Renumbering>,
+    /// Set along with `renumbering`, so that the same ids can be found again.
+    pub grouping: Option<Grouping>,
     /// It is saved with the graph, because a later attempt may read none of the input.
     pub ids: IdType,
 }
 
+/// What the runs of new ids in a renumbered graph stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Grouping {
+    Regions,
+    Communities,
+}
+
 impl Survey {
     pub fn to_bytes(&self) -> Vec<u8> {
-        let head =
-            postcard::to_stdvec(&(self.chunk_bytes, self.renumbering, self.ids)).expect("plain numbers");
+        let head = postcard::to_stdvec(&(self.chunk_bytes, self.renumbering, self.grouping, self.ids))
+            .expect("plain numbers");
         [head, self.cuts.to_bytes()].concat()
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Survey> {
-        let ((chunk_bytes, renumbering, ids), cuts) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), chunk_bytes, renumbering, ids })
+        let ((chunk_bytes, renumbering, grouping, ids), cuts) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), chunk_bytes, renumbering, grouping, ids })
     }
 }
 
@@ -77,11 +86,22 @@ impl Surveyor<'_> {
         Ok((self.cut(all, ids, self.share, &sample, stride)?, sample))
     }
 
-    pub fn of_renumbered(&self, share: Share, renumbering: Renumbering) -> Result<Survey> {
+    pub fn of_renumbered(
+        &self,
+        share: Share,
+        renumbering: Renumbering,
+        grouping: Grouping,
+    ) -> Result<Survey> {
         let (all, ids) = self.count()?;
         let stride = Sample::stride(all.edges + all.listed, self.job.partitions);
         let sample = sample_each(share, |split| self.replay(share, split, Sampler::new(stride, split)))?;
-        Ok(Survey { renumbering: Some(renumbering), ..self.cut(all, ids, share, &sample, stride)? })
+        let survey = self.cut(all, ids, share, &sample, stride)?;
+        Ok(Survey { renumbering: Some(renumbering), grouping: Some(grouping), ..survey })
+    }
+
+    /// Exactly, whereas the cuts only estimate it.
+    pub fn edges(&self) -> Result<u64> {
+        Ok(self.count()?.0.edges)
     }
 
     fn replay(&self, share: Share, split: usize, mut sampler: Sampler) -> Result<Sample> {
@@ -108,7 +128,13 @@ impl Surveyor<'_> {
         let (team, resample) = (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));
         let cuts = Cuts::choose(&team, sample, stride, self.job.partitions, resample)?;
         let cuts = if self.layout.regions { cuts.woven() } else { cuts };
-        Ok(Survey { cuts: Arc::new(cuts), chunk_bytes: all.chunk_bytes, renumbering: None, ids })
+        Ok(Survey {
+            cuts: Arc::new(cuts),
+            chunk_bytes: all.chunk_bytes,
+            renumbering: None,
+            grouping: None,
+            ids,
+        })
     }
 }
 

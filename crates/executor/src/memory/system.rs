@@ -43,7 +43,7 @@ pub fn free_eagerly() {
     tune_allocator(512 << 10, 4 << 20);
 }
 
-/// For supersteps, which each allocate the same frames again: fresh pages would cost a fault apiece.
+/// For supersteps and the steps of renumbering, which each allocate much the same again: fresh pages would cost a fault apiece.
 pub fn keep_freed_memory() {
     tune_allocator(32 << 20, i32::MAX);
 }

@@ -202,6 +202,14 @@ impl<'a, const K: usize> Outbox<'a, K> {
         if *filled == self.bin_records { self.empty_bin(home) } else { Ok(()) }
     }
 
+    /// Sends records that are together already, ahead of any that wait.
+    pub fn send_columns(&mut self, home: usize, columns: [&[u64]; K]) -> Result<()> {
+        self.parcel.clear();
+        parcels::pack_columns(self.label, columns, &mut self.parcel);
+        let count = columns[0].len() as u64;
+        self.frames.add(self.post.owners[home], &[home as u64, count], &self.parcel, count)
+    }
+
     /// For all that is sent from now on.
     pub fn set_label(&mut self, label: u64) -> Result<()> {
         self.empty_bins()?;

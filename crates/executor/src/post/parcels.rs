@@ -21,6 +21,12 @@ pub fn pack<const K: usize>(label: u64, records: &[[u64; K]], column: &mut Vec<u
     }
 }
 
+/// As [`pack`], for `columns` of equal length.
+pub fn pack_columns<const K: usize>(label: u64, columns: [&[u64]; K], out: &mut Vec<u8>) {
+    put_count(out, label);
+    columns.iter().for_each(|column| Packed::put_ids(column, out));
+}
+
 impl<const K: usize> Parcels<K> {
     pub fn records(&self) -> u64 {
         self.records
@@ -29,6 +35,11 @@ impl<const K: usize> Parcels<K> {
     pub fn add(&mut self, records: &[[u64; K]]) {
         pack(0, records, &mut Vec::new(), &mut self.bytes);
         self.records += records.len() as u64;
+    }
+
+    pub fn add_columns(&mut self, label: u64, columns: [&[u64]; K]) {
+        pack_columns(label, columns, &mut self.bytes);
+        self.records += columns[0].len() as u64;
     }
 
     pub fn add_packed(&mut self, parcel: &[u8], records: u64) {
@@ -42,11 +53,22 @@ impl<const K: usize> Parcels<K> {
         &self,
         mut take: impl FnMut(u64, [u64; K]) -> Result<(), E>,
     ) -> Result<(), E> {
+        self.for_each_parcel(|label, columns| {
+            (0..columns[0].len())
+                .try_for_each(|nth| take(label, std::array::from_fn(|field| columns[field][nth])))
+        })
+    }
+
+    /// As [`Self::for_each`], but hands over a parcel's records together, by column.
+    #[inline]
+    pub fn for_each_parcel<E: From<Error>>(
+        &self,
+        mut take: impl FnMut(u64, &[Vec<u64>; K]) -> Result<(), E>,
+    ) -> Result<(), E> {
         let (mut input, mut columns) = (&self.bytes[..], [const { Vec::new() }; K]);
         while !input.is_empty() {
             let label = unpack(&mut input, &mut columns).ok_or_else(Error::malformed_frame)?;
-            (0..columns[0].len())
-                .try_for_each(|nth| take(label, std::array::from_fn(|field| columns[field][nth])))?;
+            take(label, &columns)?;
         }
         Ok(())
     }

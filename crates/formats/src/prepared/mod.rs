@@ -28,7 +28,7 @@ use crate::{Error, IdType, Result};
 
 /// Must rise with any change to what the bytes of a manifest, a survey, a partition or a chunk mean. The
 /// command's tests keep a graph in this format.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const EXTENSION: &str = ".prepared";
 const MANIFEST: &str = "manifest.prepared";
 const FORMAT_KEY: u64 = 0;
@@ -202,7 +202,7 @@ mod tests {
         let is_sound = |partitions, rows| {
             let graph = PreparedGraph {
                 partitions,
-                layout: Layout { both_ways: false, split_hubs: false, regions: false },
+                layout: Layout { both_ways: false, split_hubs: false, regions: false, communities: false },
                 has_hubs: false,
                 is_renumbered: false,
                 is_undirected: false,

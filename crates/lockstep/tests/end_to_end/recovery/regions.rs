@@ -9,13 +9,13 @@ use crate::support::{Cluster, Site, side_by_side};
 
 const SSSP: (&str, &str) = ("sssp --source 0", "");
 
-fn start(graph: &Graph, workers: usize) -> NetworkRig {
+pub fn start(graph: &Graph, workers: usize) -> NetworkRig {
     let rig = NetworkRig::with_timeout(Folder, workers, FAILURE_TIMEOUT);
     rig.put_edges(graph.tsv());
     rig
 }
 
-fn delete_saved_graph(rig: &NetworkRig, files: usize) {
+pub fn delete_saved_graph(rig: &NetworkRig, files: usize) {
     let store = rig.place.site.store("store");
     store
         .list("jobs/job/graph")

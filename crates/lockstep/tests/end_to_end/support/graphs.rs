@@ -59,6 +59,16 @@ pub fn grid(columns: u64, rows: u64) -> Graph {
     Graph(across.chain((columns..columns * rows).map(|id| (id - columns, id))).collect())
 }
 
+/// Sites of 25 pages. Three pages in four have five links within their site, one to any page, and one to page 0.
+pub fn crawl(pages: u64) -> Graph {
+    let draw = |page: u64, link| xxh3_64_with_seed(&page.to_le_bytes(), link);
+    let links = |page: u64| {
+        let within = (0..5).map(move |link| page / 25 * 25 + draw(page, link) % (5 + 5 * link));
+        within.chain([draw(page, 5) % pages, 0]).map(move |target| (page, target))
+    };
+    Graph((0..pages).filter(|page| page % 4 < 3).flat_map(links).collect())
+}
+
 pub fn self_loops(vertices: u64) -> Graph {
     Graph((0..vertices).map(|vertex| (vertex, vertex)).collect())
 }

@@ -7,7 +7,7 @@
 
 use lockstep_engine::Error;
 
-use super::level::{Level, Links, Nodes};
+use crate::load::renumber::level::{Cells, Level, Links, Nodes};
 use crate::post::{Outbox, Parcels, Post, Stop, draw};
 
 /// Far enough that on a plane hardly any node is out of reach of the first seeds.
@@ -16,16 +16,6 @@ const LATER_WAVE_ROUNDS: u8 = 4;
 /// Each wave is 2 to this power times as dense as the last.
 const WAVE_BITS: u32 = 2;
 const FREE: u8 = 0;
-
-/// What makes the next level, by home.
-pub struct Cells {
-    /// `[cell, cell]`.
-    pub links: Vec<Parcels<2>>,
-    pub members: Vec<Members>,
-}
-
-/// `[cell, the round in which a node joined it, that node, its vertices]`.
-pub type Members = Parcels<4>;
 
 /// At one home.
 struct Growth<'a> {

@@ -11,8 +11,9 @@ use lockstep_graph::{Cuts, Sample};
 use lockstep_net::Mesh;
 use parking_lot::Mutex;
 
-use super::MOST_NEIGHBOURS;
 use crate::load::Share;
+use crate::load::renumber::filter::Filter;
+use crate::load::renumber::level::MOST_NEIGHBOURS;
 use crate::post::hash;
 
 const LEAST_VERTICES: u64 = 8192;
@@ -27,7 +28,6 @@ const HOPS: usize = 4;
 /// Short cuts are passed over, unless more than one vertex in this many of a ring is one.
 const VERTICES_A_SHORT_CUT: usize = 32;
 const START_SALT: u64 = 3;
-const FILTER_BITS: u32 = 18;
 
 /// All members call this together, each with its `sample` and `share` of the graph, and get the same answer.
 pub fn would_pay(mesh: &Mesh, cuts: &Cuts, sample: &Sample, share: Share) -> Result<bool> {
@@ -80,15 +80,12 @@ fn add(neighbours: &mut Neighbours, near: u64, far: u64) {
 
 /// By one pass over all members' edges.
 fn neighbours(mesh: &Mesh, share: Share, ring: &BTreeSet<u64>) -> Result<Neighbours> {
-    let place = |id: u64| (id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - FILTER_BITS)) as usize;
-    let mut may_be_in_ring = vec![false; 1 << FILTER_BITS];
-    ring.iter().for_each(|&id| may_be_in_ring[place(id)] = true);
-    let is_in_ring = |id| may_be_in_ring[place(id)] && ring.contains(&id);
+    let filter = Filter::new(ring.iter().copied());
     let own = Mutex::new(Neighbours::new());
     parallel_map(share.splits, |(), &split| {
         (share.replay)(split, &mut |chunk| {
             for (near, far) in [(&chunk.sources, &chunk.targets), (&chunk.targets, &chunk.sources)] {
-                for (&near, &far) in near.iter().zip(far).filter(|&(&near, _)| is_in_ring(near)) {
+                for (near, far) in filter.select(near, far).filter(|(near, _)| ring.contains(near)) {
                     add(&mut own.lock(), near, far);
                 }
             }

@@ -2,25 +2,18 @@
 //! new ids, from 0 up, so that each region is a run of them.
 //!
 //! Vertices are grouped in cells around random seeds, direction ignored (`cells.rs`). The cells are the
-//! nodes of the next, far smaller graph (`level.rs`), and so on until they are as large as a region should
+//! nodes of the next, far smaller graph (`../level.rs`), and so on until they are as large as a region should
 //! be. Ids are then handed down: a run to each region, a part of that to each of its cells, and one to
 //! each vertex. So vertices that are close mostly have close ids, and regions follow each other at random,
 //! which spreads a moving front over all workers. The rounds grow with the logarithm of the graph.
-//!
-//! Invariant: the new ids depend on the edges and the number of partitions alone, not on members, threads,
-//! timing, or who has which edges. So they can be found again when a partition is lost.
 
 mod cells;
-mod directory;
-mod index;
-mod level;
 mod prospect;
 
-use self::directory::Directory;
-pub use self::directory::Renumbered;
-use self::level::Level;
 pub use self::prospect::would_pay;
-use super::Share;
+use super::directory::{Directory, Questions};
+use super::level::Level;
+use crate::load::Share;
 use crate::post::{Post, Stop};
 
 /// Or one for each partition, if that is more. On a plane, a shortest path crosses a few times the square
@@ -29,14 +22,11 @@ const REGIONS: u64 = 1024;
 const LEAST_REGION_VERTICES: u64 = 256;
 /// Up to 2 to this power of nodes make a cell. More would take more rounds, and fewer make borders ragged.
 const LEVEL_BITS: u32 = 7;
-/// A node with more neighbours, such as a depot, is a short cut between places that are far apart. No cell
-/// grows through it.
-const MOST_NEIGHBOURS: usize = 64;
 /// Even a chain, whose cells grow the slowest, needs fewer.
 const MOST_LEVELS: usize = 12;
 
 /// All members call this together.
-pub fn find(post: &Post, share: Share) -> Result<Directory, Stop> {
+pub fn find(post: &Post, share: Share) -> Result<(Directory, Questions), Stop> {
     let (mut level, mut links) = Level::of_vertices(post, share)?;
     let regions = REGIONS.max(post.homes() as u64);
     let region_vertices = (level.census.vertices / regions).max(LEAST_REGION_VERTICES);
@@ -55,7 +45,13 @@ pub fn find(post: &Post, share: Share) -> Result<Directory, Stop> {
     while let Some(lower) = below.pop() {
         first_ids = std::mem::replace(&mut level, lower).hand_down(post, first_ids)?;
     }
-    Directory::new(post, level, first_ids)
+    let mut indexes = Vec::from_iter(level.nodes.into_iter().map(|nodes| nodes.index));
+    let ids = post.map(indexes.iter().zip(first_ids), |(index, ids)| {
+        post.admit(index.ids().len() as u64 * 8)?;
+        Ok(index.by_number(&ids)?)
+    })?;
+    let questions = Questions::ask(post, share, &mut indexes)?;
+    Ok((Directory::new(post, indexes, ids)?, questions))
 }
 
 /// How large the cells of `level`'s nodes should be, to reach a region's size by even steps. Nodes
@@ -68,6 +64,3 @@ fn next_cell_vertices(level: &Level, region_vertices: u64) -> Option<u64> {
         levels => node_vertices << bits.div_ceil(levels),
     })
 }
-
-#[cfg(test)]
-mod tests;

@@ -1,4 +1,5 @@
-//! A graph whose nodes are the vertices, or the cells of the level below. A cell has the id of its seed.
+//! A graph whose nodes are the vertices, or the cells of the level below. A cell has the id of its seed,
+//! or of its label.
 //!
 //! Links run both ways, but for those to a node with too many. Each node is kept at its id's home.
 
@@ -6,12 +7,13 @@ use lockstep_engine::{Error, Result};
 use lockstep_graph::Packed;
 use serde::{Deserialize, Serialize};
 
-use super::MOST_NEIGHBOURS;
-use super::cells::{Cells, Members};
 use super::index::Index;
 use crate::load::Share;
 use crate::post::{Parcels, Post, Stop};
 
+/// A node with more neighbours, such as a depot, is a short cut between places that are far apart. No cell
+/// grows through it.
+pub const MOST_NEIGHBOURS: usize = 64;
 /// For each link that arrives, at worst: two copies of it, and a node with its growing index.
 const LINK_BYTES: u64 = 64;
 
@@ -34,6 +36,16 @@ pub struct Links {
     bounds: Vec<u32>,
     neighbours: Packed,
 }
+
+/// What makes the next level, by home.
+pub struct Cells {
+    /// `[cell, cell]`.
+    pub links: Vec<Parcels<2>>,
+    pub members: Vec<Members>,
+}
+
+/// `[cell, the round in which a node joined it, that node, its vertices]`.
+pub type Members = Parcels<4>;
 
 /// Of all homes together.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -64,13 +76,27 @@ impl Level {
         Level::new(post, links, members)
     }
 
+    /// A top level, whose cells are only to be lined up.
+    pub fn of_unlinked_cells(post: &Post, members: Vec<Members>) -> Result<Level, Stop> {
+        let links = post.map(&members, |members| {
+            post.admit(members.records() * 16)?;
+            let mut links = Parcels::default();
+            members.for_each_parcel(|_, [cells, ..]| {
+                links.add_columns(0, [cells, cells]);
+                Ok::<_, Error>(())
+            })?;
+            Ok(links)
+        })?;
+        Ok(Level::new(post, links, members)?.0)
+    }
+
     /// A link from a node to itself only says that there is such a node.
     fn new(post: &Post, links: Vec<Parcels<2>>, members: Vec<Members>) -> Result<(Level, Vec<Links>), Stop> {
         let homes = post.map(links.into_iter().zip(members), |(links, members)| {
             post.admit(links.records() * LINK_BYTES)?;
             u32::try_from(links.records())
                 .map_err(|_| Error::fatal("a partition has 2^32 edges or more; use more workers"))?;
-            let (index, links) = Links::new(links)?;
+            let (index, links) = Links::new(post, links)?;
             let mut vertices = vec![0; if members.records() > 0 { index.ids().len() } else { 0 }];
             members
                 .for_each(|_, [node, _, _, more]| index.number(node).map(|node| vertices[node] += more))?;
@@ -80,7 +106,7 @@ impl Level {
             (0..nodes.len()).map(|node| Census::of(nodes.vertices(node), links.of(node).len() > 0))
         });
         let census = post.mesh.all_reduce(each_node.fold(Census::default(), Census::add), Census::add)?;
-        tracing::debug!(?census, "a level of regions");
+        tracing::debug!(?census, "a level of cells");
         let (nodes, links) = homes.into_iter().unzip();
         Ok((Level { nodes, census }, links))
     }
@@ -110,7 +136,7 @@ impl Level {
     pub fn hand_down(self, post: &Post, first_ids: FirstIds) -> Result<FirstIds, Stop> {
         let step = post.step(self.nodes.into_iter().zip(first_ids), |(nodes, first_ids), outbox| {
             post.admit(nodes.members.records() * 40)?;
-            let mut next_ids = nodes.by_node(&first_ids)?;
+            let mut next_ids = nodes.index.by_number(&first_ids)?;
             for [node, _, member, vertices] in nodes.members.sorted()? {
                 let next_id = &mut next_ids[nodes.index.number(node)?];
                 outbox.send([member, *next_id])?;
@@ -130,22 +156,17 @@ impl Nodes {
     pub fn vertices(&self, node: usize) -> u64 {
         self.vertices.get(node).copied().unwrap_or(1)
     }
-
-    /// Of `[node, value]` for each node.
-    pub fn by_node(&self, records: &Parcels<2>) -> Result<Vec<u64>> {
-        let mut values = vec![0; self.len()];
-        records.for_each(|_, [node, value]| self.index.number(node).map(|node| values[node] = value))?;
-        Ok(values)
-    }
 }
 
 impl Links {
     /// Groups `[node, neighbour]` by node, each neighbour once. A node with too many keeps none.
-    fn new(links: Parcels<2>) -> Result<(Index, Links)> {
+    fn new(post: &Post, links: Parcels<2>) -> Result<(Index, Links), Stop> {
         let (mut index, mut numbered) = (Index::default(), Vec::with_capacity(links.records() as usize));
-        links.for_each(|_, [id, neighbour]| {
-            numbered.push((index.add(id), neighbour));
-            Ok::<_, Error>(())
+        let mut numbers = Vec::new();
+        links.for_each_parcel(|_, [ids, neighbours]| {
+            index.add(post, ids, &mut numbers)?;
+            numbered.extend(numbers.iter().copied().zip(neighbours.iter().copied()));
+            Ok::<_, Stop>(())
         })?;
         drop(links);
         let mut bounds = vec![0u32; index.ids().len() + 1];

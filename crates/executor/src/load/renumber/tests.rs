@@ -3,10 +3,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use lockstep_graph::{Alone, Chunk, Renumbering, Sampler};
-use lockstep_net::Mesh;
 use lockstep_protocol::Exchange::{self, Direct, Relayed};
 use lockstep_protocol::Rank;
 
+use super::Grouping::{Communities, Regions};
 use super::*;
 use crate::post::{draw, hash};
 
@@ -30,6 +30,37 @@ fn with_depot(mut edges: Edges) -> Edges {
     let depot = edges.iter().map(|&(source, target)| source.max(target) + 1).max().unwrap();
     edges.extend((0..depot).step_by(7).map(|id| (depot, id)));
     edges.extend((0..depot).step_by(5).map(|id| (id, depot)));
+    edges
+}
+
+/// Sites of 20 to 400 pages, one after another. Three pages in four have 24 links, of which 16 stay within the
+/// site, 4 lead to any page, and 4 to one of two hubs.
+fn crawl(pages: u64) -> Edges {
+    let (mut edges, mut site) = (Edges::new(), 0..0);
+    for page in 0..pages {
+        if !site.contains(&page) {
+            site = page..pages.min(page + 20 + draw(page, 1, 380));
+        }
+        let target = |link: u64| match link % 6 {
+            0 => draw(page, 10 + link, pages),
+            1 => draw(page, 10 + link, 2),
+            _ => site.start + draw(page, 10 + link, 1 + draw(page, 40 + link, site.end - site.start)),
+        };
+        edges.extend((0..24).filter(|_| draw(page, 2, 4) > 0).map(|link| (page, target(link))));
+    }
+    edges
+}
+
+/// Each bit of an edge's two ends is drawn by itself, with the chances of Graph500.
+fn kronecker(scale: u64, edges: u64) -> Edges {
+    let add_bit = |(source, target): (u64, u64), chance: u64| {
+        (2 * source + u64::from(chance >= 76), 2 * target + u64::from(matches!(chance, 57..76 | 95..)))
+    };
+    (0..edges).map(|edge| (0..scale).map(|bit| draw(edge, bit, 100)).fold((0, 0), add_bit)).collect()
+}
+
+fn shuffled(mut edges: Edges) -> Edges {
+    fastrand::Rng::with_seed(1).shuffle(&mut edges);
     edges
 }
 
@@ -65,9 +96,11 @@ struct Team {
     members: usize,
     exchange: Exchange,
     threads: usize,
+    grouping: Grouping,
 }
 
-const THREE: Team = Team { members: 3, exchange: Direct, threads: 1 };
+const THREE: Team = Team { members: 3, exchange: Direct, threads: 1, grouping: Regions };
+const THREE_FOR_COMMUNITIES: Team = Team { grouping: Communities, ..THREE };
 
 #[derive(Debug, Default, PartialEq)]
 struct Found {
@@ -102,7 +135,7 @@ impl Team {
         let (owners, steps) = (self.owners(), AtomicU64::new(0));
         let count_step = |_| _ = steps.fetch_add(1, Ordering::Relaxed);
         let parts = self.run(splits, |mesh, share| {
-            renumber(&Post::new(mesh, &owners, &|_| true, &count_step), share).unwrap()
+            renumber(&Post::new(mesh, &owners, &|_| true, &count_step), share, self.grouping, splits).unwrap()
         });
         let (mut all, mut names) = (Found::default(), BTreeMap::new());
         for (part, part_names) in parts {
@@ -120,7 +153,9 @@ impl Team {
             let mut sampler = Sampler::new(4, 0);
             let mut observe = |chunk: &Chunk| Ok(_ = sampler.observe(chunk));
             share.splits.iter().try_for_each(|&split| (share.replay)(split, &mut observe)).unwrap();
-            would_pay(mesh, &cuts, &sampler.finish(), share).unwrap()
+            let (regions, communities) = (self.grouping == Regions, self.grouping == Communities);
+            let layout = Layout { both_ways: false, split_hubs: true, regions, communities };
+            prospect(mesh, layout, &cuts, &sampler.finish(), share).unwrap() == Some(self.grouping)
         });
         assert!(answers.iter().all(|&answer| answer == answers[0]));
         answers[0]
@@ -128,9 +163,15 @@ impl Team {
 }
 
 /// One member's part, with its names by the first id of their range.
-fn renumber(post: &Post, share: Share) -> Result<(Found, BTreeMap<u64, Vec<u64>>), Stop> {
-    let directory = find(post, share)?;
-    let renumbered = directory.renumber(post, share)?;
+fn renumber(
+    post: &Post,
+    share: Share,
+    grouping: Grouping,
+    all_splits: &[Chunk],
+) -> Result<(Found, BTreeMap<u64, Vec<u64>>), Stop> {
+    let edges = all_splits.iter().map(|split| split.sources.len() as u64).sum();
+    let (directory, questions) = find(post, share, grouping, edges)?;
+    let renumbered = directory.renumber(post, share, questions)?;
     let mut found = Found { renumberings: [directory.renumbering].into(), ..Found::default() };
     for &split in share.splits {
         renumbered.replay(split, &mut |chunk| Ok(_ = found.splits.insert(split, chunk.clone())))?;
@@ -142,17 +183,19 @@ fn renumber(post: &Post, share: Share) -> Result<(Found, BTreeMap<u64, Vec<u64>>
 
 #[test]
 fn every_vertex_gets_one_id_and_its_name_leads_back() {
-    let splits = mixture();
-    let (found, _) = THREE.renumber(&splits);
-    assert_eq!(found.names.len(), 10_001 + 3000 + 2000 + 1 + 2);
-    let names = |ids: &[u64]| ids.iter().map(|&id| found.names[id as usize]).collect();
-    let named = found.splits.values().map(|split| Chunk {
-        sources: names(&split.sources),
-        targets: names(&split.targets),
-        vertices: names(&split.vertices),
-        ..Chunk::default()
-    });
-    assert!(named.eq(splits));
+    for team in [THREE, THREE_FOR_COMMUNITIES] {
+        let splits = mixture();
+        let (found, _) = team.renumber(&splits);
+        assert_eq!(found.names.len(), 10_001 + 3000 + 2000 + 1 + 2);
+        let names = |ids: &[u64]| ids.iter().map(|&id| found.names[id as usize]).collect();
+        let named = found.splits.values().map(|split| Chunk {
+            sources: names(&split.sources),
+            targets: names(&split.targets),
+            vertices: names(&split.vertices),
+            ..Chunk::default()
+        });
+        assert!(named.eq(splits));
+    }
 }
 
 #[test]
@@ -161,12 +204,58 @@ fn the_ids_do_not_depend_on_members_routes_threads_or_splits() {
     let (expected, _) = THREE.renumber(&splits);
     assert_eq!(expected.renumberings.len(), 1);
     for (members, exchange, threads) in [(1, Direct, 1), (2, Direct, 3), (11, Relayed, 2)] {
-        assert!(Team { members, exchange, threads }.renumber(&splits).0 == expected, "{members} members");
+        assert!(
+            Team { members, exchange, threads, ..THREE }.renumber(&splits).0 == expected,
+            "{members} members"
+        );
     }
     splits.reverse();
     assert_eq!(THREE.renumber(&splits).0.names, expected.names);
     splits.pop();
     assert_ne!(THREE.renumber(&splits).0.renumberings, expected.renumberings);
+}
+
+#[test]
+fn communities_do_not_depend_on_members_routes_threads_or_the_order_of_edges() {
+    let edges = scrambled(crawl(12_000));
+    let splits = splits_of(&edges);
+    let (expected, _) = THREE_FOR_COMMUNITIES.renumber(&splits);
+    assert_eq!(expected.renumberings.len(), 1);
+    for (members, exchange, threads) in [(1, Direct, 1), (2, Direct, 3), (11, Relayed, 2)] {
+        let team = Team { members, exchange, threads, grouping: Communities };
+        assert!(team.renumber(&splits).0 == expected, "{members} members");
+    }
+    assert!(THREE_FOR_COMMUNITIES.renumber(&splits_of(&shuffled(edges))).0.names == expected.names);
+}
+
+#[test]
+fn the_links_within_a_site_come_to_join_close_ids() {
+    let close_links = |splits: Vec<Chunk>| {
+        let ends = splits.iter().flat_map(|split| split.sources.iter().zip(&split.targets));
+        ends.filter(|&(source, &target)| source.abs_diff(target) < 400).count()
+    };
+    let (found, _) = THREE_FOR_COMMUNITIES.renumber(&splits_of(&scrambled(crawl(20_000))));
+    let (found, natural) =
+        (close_links(found.splits.into_values().collect()), close_links(splits_of(&crawl(20_000))));
+    assert!(found * 10 > natural * 9, "{found} of {natural}");
+}
+
+#[test]
+fn no_member_is_sent_much_more_than_another_for_a_hub_or_for_one_great_community() {
+    // Every leaf links to the hub, and to one of a few vertices that link to each other.
+    let leaves = (1000..150_000).flat_map(|leaf| [(leaf, 999), (999, leaf), (leaf, leaf % 997)]);
+    let core = (0..997).flat_map(|vertex| (0..5).map(move |target| (vertex, target)));
+    let splits = splits_of(&shuffled(scrambled(leaves.chain(core).collect())));
+    let team = Team { members: 8, ..THREE_FOR_COMMUNITIES };
+    let owners = team.owners();
+    let asked = team.run(&splits, |mesh, share| {
+        let bytes = AtomicU64::new(0);
+        let has_room = |more| bytes.fetch_add(more, Ordering::Relaxed) < u64::MAX;
+        let edges = splits.iter().map(|split| split.len() as u64).sum();
+        find(&Post::new(mesh, &owners, &has_room, &drop), share, Communities, edges).unwrap();
+        bytes.into_inner()
+    });
+    assert!(*asked.iter().max().unwrap() < asked.iter().min().unwrap() * 3 / 2, "{asked:?}");
 }
 
 #[test]
@@ -183,14 +272,20 @@ fn few_edges_leave_a_partition_and_few_steps_are_taken() {
 
 #[test]
 fn whenever_one_member_lacks_room_all_stop_and_the_mesh_stays_in_order() {
+    refuse_room_ever_later(grid(150), Regions);
+    refuse_room_ever_later(crawl(16_000), Communities);
+}
+
+fn refuse_room_ever_later(edges: Edges, grouping: Grouping) {
     let (splits, team) =
-        (splits_of(&scrambled(grid(150))), Team { members: 5, exchange: Relayed, threads: 2 });
+        (splits_of(&scrambled(edges)), Team { members: 5, exchange: Relayed, threads: 2, grouping });
     let owners = team.owners();
     for granted in 0.. {
         let asked = AtomicU64::new(0);
         let outcomes = team.run(&splits, |mesh, share| {
             let has_room = |_| mesh.rank() != Rank(3) || asked.fetch_add(1, Ordering::Relaxed) < granted;
-            let outcome = renumber(&Post::new(mesh, &owners, &has_room, &drop), share).map(drop);
+            let outcome =
+                renumber(&Post::new(mesh, &owners, &has_room, &drop), share, grouping, &splits).map(drop);
             assert_eq!(mesh.all_reduce(1, |a, b| a + b), Ok(5));
             outcome
         });
@@ -215,5 +310,16 @@ fn regions_are_sought_only_where_there_are_some_and_the_ids_hide_them() {
         [grid(150), chain(20_000), scrambled(grid(50))].into_iter().chain(hopeless).enumerate()
     {
         assert!(!THREE.would_pay(edges), "graph {nth}");
+    }
+}
+
+#[test]
+fn communities_are_sought_only_where_there_are_some_and_the_ids_hide_them() {
+    let random = (0..300_000).map(|nth| (draw(nth, 1, 40_000), draw(nth, 2, 40_000))).collect();
+    assert!(THREE_FOR_COMMUNITIES.would_pay(scrambled(crawl(40_000))));
+    assert!(THREE_FOR_COMMUNITIES.would_pay(shuffled(scrambled(crawl(40_000)))));
+    let hopeless = [crawl(5000), random, kronecker(16, 600_000), grid(200)].map(scrambled);
+    for (nth, edges) in [crawl(40_000)].into_iter().chain(hopeless).enumerate() {
+        assert!(!THREE_FOR_COMMUNITIES.would_pay(edges), "graph {nth}");
     }
 }

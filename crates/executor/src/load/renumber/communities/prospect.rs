@@ -1,0 +1,103 @@
+//! Whether to look for communities, decided for far less than finding them would cost.
+//!
+//! The survey alone rules out graphs that are small, or local already. For the rest, one pass over the edges
+//! shows how often the two ends of an edge link to a common vertex. In a crawl they often do. In a random or a
+//! Kronecker graph they do so no more often than the source of one edge and the target of another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_engine::{Result, parallel_map};
+use lockstep_graph::{Cuts, Sample};
+use lockstep_net::Mesh;
+use parking_lot::Mutex;
+
+use crate::load::Share;
+use crate::load::renumber::filter::Filter;
+use crate::post::hash;
+
+const LEAST_VERTICES: u64 = 1 << 15;
+/// Ids are local enough if one edge in this many stays within its partition.
+const EDGES_A_LOCAL_ONE: usize = 4;
+const TESTED_EDGES: usize = 1024;
+/// Beyond chance, the ends of at least one edge in this many must have a common target.
+const EDGES_A_SIMILAR_ONE: usize = 10;
+const SKETCH_TARGETS: usize = 32;
+/// A target that is in more than one sketch in this many says nothing of a community.
+const SKETCHES_A_COMMON_TARGET: usize = 32;
+const EDGE_SALT: u64 = 9;
+const TARGET_SALT: u64 = 10;
+
+/// The least hashes of one vertex's targets, ascending (a MinHash sketch).
+type Sketch = Vec<u32>;
+
+/// All members call this together, each with its `sample` and `share` of the graph, and get the same answer.
+pub fn would_pay(mesh: &Mesh, cuts: &Cuts, sample: &Sample, share: Share) -> Result<bool> {
+    if cuts.vertices().iter().sum::<u64>() < LEAST_VERTICES || is_local(mesh, cuts, sample)? {
+        return Ok(false);
+    }
+    let edges = tested_edges(mesh, sample)?;
+    let ends = BTreeSet::from_iter(edges.iter().flat_map(|&(source, target)| [source, target]));
+    let ends = Vec::from_iter(ends);
+    let sketches = without_common_targets(sketches(mesh, share, &ends)?);
+    let sketch = |id| &sketches[ends.binary_search(&id).expect("it is an end")];
+    let are_similar = |&(a, b): &(u64, u64)| sketch(a).iter().any(|hash| sketch(b).contains(hash));
+    let similar = edges.iter().copied().filter(are_similar).count();
+    let by_chance = edges.windows(2).map(|two| (two[0].0, two[1].1)).filter(are_similar).count();
+    tracing::debug!(edges = edges.len(), similar, by_chance, "tested the graph for communities");
+    Ok(similar.saturating_sub(by_chance) * EDGES_A_SIMILAR_ONE > edges.len())
+}
+
+fn is_local(mesh: &Mesh, cuts: &Cuts, sample: &Sample) -> Result<bool> {
+    let local =
+        sample.edges.iter().filter(|&&(source, target)| cuts.range_of(source) == cuts.range_of(target));
+    let (local, all) = mesh.all_reduce((local.count(), sample.edges.len()), |a, b| (a.0 + b.0, a.1 + b.1))?;
+    Ok(local * EDGES_A_LOCAL_ONE >= all)
+}
+
+/// Some of all members' sampled edges, in random order and without loops.
+fn tested_edges(mesh: &Mesh, sample: &Sample) -> Result<Vec<(u64, u64)>> {
+    let edges = sample.edges.iter().filter(|(source, target)| source != target);
+    let own = BTreeSet::from_iter(edges.map(|&edge| (hash(hash(edge.0, EDGE_SALT), edge.1), edge)));
+    let least = |a: BTreeSet<_>, b: BTreeSet<_>| a.union(&b).copied().take(TESTED_EDGES).collect();
+    Ok(mesh.all_reduce(least(own, BTreeSet::new()), least)?.into_iter().map(|(_, edge)| edge).collect())
+}
+
+/// Of each of the ascending `sources`, by one pass over all members' edges.
+fn sketches(mesh: &Mesh, share: Share, sources: &[u64]) -> Result<Vec<Sketch>> {
+    let (filter, all) =
+        (Filter::new(sources.iter().copied()), Mutex::new(vec![Sketch::new(); sources.len()]));
+    parallel_map(share.splits, |found: &mut Vec<(usize, u32)>, &split| {
+        (share.replay)(split, &mut |chunk| {
+            found.extend(filter.select(&chunk.sources, &chunk.targets).filter_map(|(source, target)| {
+                Some((sources.binary_search(&source).ok()?, hash(target, TARGET_SALT) as u32))
+            }));
+            let mut all = all.lock();
+            found.drain(..).for_each(|(source, hash)| add(&mut all[source], hash));
+            Ok(mesh.interrupt().check()?)
+        })
+    })?;
+    Ok(mesh.all_reduce(all.into_inner(), |mut all, more| {
+        all.iter_mut()
+            .zip(more)
+            .for_each(|(sketch, more)| more.into_iter().for_each(|hash| add(sketch, hash)));
+        all
+    })?)
+}
+
+#[inline]
+fn add(sketch: &mut Sketch, hash: u32) {
+    if sketch.get(SKETCH_TARGETS - 1).is_none_or(|&greatest| hash < greatest)
+        && let Err(place) = sketch.binary_search(&hash)
+    {
+        sketch.insert(place, hash);
+        sketch.truncate(SKETCH_TARGETS);
+    }
+}
+
+fn without_common_targets(mut sketches: Vec<Sketch>) -> Vec<Sketch> {
+    let mut counts = BTreeMap::<u32, usize>::new();
+    sketches.iter().flatten().for_each(|&hash| *counts.entry(hash).or_default() += 1);
+    let most = sketches.len() / SKETCHES_A_COMMON_TARGET;
+    sketches.iter_mut().for_each(|sketch| sketch.retain(|hash| counts[hash] <= most));
+    sketches
+}

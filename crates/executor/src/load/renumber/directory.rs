@@ -1,0 +1,181 @@
+//! Every vertex's new id, kept at the home of its name: the id that the user knows it by.
+
+use std::collections::BTreeMap;
+
+use lockstep_engine::{Error, Result};
+use lockstep_graph::{Chunk, Cuts, Names, Packed, Renumbering};
+use lockstep_protocol::PartitionId;
+
+use super::index::Index;
+use super::recent::Recent;
+use crate::load::{Share, TakeChunk};
+use crate::post::{Parcels, Post, Stop, hash};
+
+pub struct Directory {
+    /// By home: names, and the new id of each.
+    homes: Vec<(Index, Packed)>,
+    pub renumbering: Renumbering,
+}
+
+/// A member's share of the edges, under the new ids.
+pub struct Renumbered<'a> {
+    original: Share<'a>,
+    /// By split, the three lists of ids of each chunk, packed.
+    ids: BTreeMap<usize, Vec<u8>>,
+}
+
+/// By home, the numbers there of the names whose new ids the members want, labelled with where to answer.
+///
+/// A member deals its splits in lots, one for each of its homes, which is where the answers go. Those from any
+/// one home come in the order of the questions, so they need not repeat the names.
+pub struct Questions(Vec<Parcels<1>>);
+
+impl Questions {
+    /// Asks for every name in `share`, and adds to its home's index any that is not there yet.
+    pub fn ask(post: &Post, share: Share, indexes: &mut [Index]) -> Result<Questions, Stop> {
+        let names = post.step(post.own.iter().enumerate(), |(nth, &home), outbox| {
+            outbox.set_label(home as u64)?;
+            let mut recent = Recent::new();
+            let mut ask = |chunk: &Chunk| {
+                lists(chunk)
+                    .into_iter()
+                    .try_for_each(|names| recent.note(names).iter().try_for_each(|&name| outbox.send([name])))
+            };
+            Ok(lot(post, share, nth).try_for_each(|split| (share.replay)(split, &mut ask))?)
+        })?;
+        let numbers = post.map(indexes.iter_mut().zip(names.mail), |(index, names)| {
+            post.admit(names.records() * 4)?;
+            let (mut questions, mut numbers, mut column) = (Parcels::default(), Vec::new(), Vec::new());
+            names.for_each_parcel(|asker, [names]| {
+                index.add(post, names, &mut numbers)?;
+                column.clear();
+                column.extend(numbers.iter().map(|&number| u64::from(number)));
+                questions.add_columns(asker, [&column]);
+                Ok::<_, Stop>(())
+            })?;
+            Ok(questions)
+        })?;
+        Ok(Questions(numbers))
+    }
+}
+
+impl Directory {
+    /// `ids` are the new ones, by home and by number in that home's index.
+    pub fn new(post: &Post, indexes: Vec<Index>, ids: Vec<Vec<u64>>) -> Result<Directory, Stop> {
+        let homes = post.map(indexes.into_iter().zip(ids), |(index, ids)| {
+            post.admit(ids.len() as u64 * 8)?;
+            Ok((index, Packed::new(&ids)))
+        })?;
+        let own = homes.iter().flat_map(entries).map(|(name, id)| hash(hash(name, 0), id));
+        let sum = post.mesh.all_reduce(own.fold(0, u64::wrapping_add), u64::wrapping_add)?;
+        Ok(Directory { homes, renumbering: Renumbering(sum) })
+    }
+
+    /// Answers the `questions` that were asked for `share`.
+    pub fn renumber<'a>(
+        &self,
+        post: &Post,
+        share: Share<'a>,
+        Questions(questions): Questions,
+    ) -> Result<Renumbered<'a>, Stop> {
+        let asked = post.own.iter().zip(&self.homes).zip(questions);
+        let answers = post.step(asked, |((&home, (_, ids)), questions), outbox| {
+            outbox.set_label(home as u64)?;
+            let mut answers = Vec::new();
+            Ok(questions.for_each_parcel(|asker, [numbers]| {
+                answers.clear();
+                answers.extend(numbers.iter().map(|&number| ids.get(number as usize)));
+                outbox.send_columns(asker as usize, [&answers])
+            })?)
+        })?;
+
+        let lots = post.map(answers.mail.into_iter().enumerate(), |(nth, answers)| {
+            post.admit(answers.records() * 16)?;
+            let mut by_home = vec![Vec::<u64>::new(); post.homes()];
+            answers.for_each_parcel(|home, [more]| {
+                by_home.get_mut(home as usize).map(|ids| ids.extend(more)).ok_or_else(Error::malformed_frame)
+            })?;
+            drop(answers);
+            let mut by_home: Vec<_> = by_home.into_iter().map(Vec::into_iter).collect();
+            let answer = |name| by_home[post.home_of(name)].next().ok_or_else(changed_split);
+            pack_new_ids(post, share, lot(post, share, nth), answer)
+        })?;
+        Ok(Renumbered { original: share, ids: lots.into_iter().flatten().collect() })
+    }
+
+    /// Gives the names of the vertices of each of this member's partitions. `cuts` are of the new ids.
+    pub fn into_names(self, post: &Post, cuts: &Cuts) -> Result<BTreeMap<PartitionId, Names>, Stop> {
+        let sent = post.step(self.homes, |home, outbox| {
+            Ok(entries(&home)
+                .try_for_each(|(name, id)| outbox.send_to(cuts.partition_of(id).index(), [id, name]))?)
+        })?;
+        let names = post.map(post.own.iter().zip(sent.mail), |(&partition, entries)| {
+            post.admit(entries.records() * 32)?;
+            let names: Vec<u64> = entries.sorted()?.into_iter().map(|[_, name]| name).collect();
+            let names = Names { renumbering: self.renumbering, by_vertex: Packed::new(&names) };
+            Ok((PartitionId(partition as u32), names))
+        })?;
+        Ok(names.into_iter().collect())
+    }
+}
+
+impl Renumbered<'_> {
+    /// As [`Share::replay`].
+    pub fn replay(&self, split: usize, take: TakeChunk) -> Result<()> {
+        let (mut input, mut renumbered) = (&self.ids[&split][..], Chunk::default());
+        (self.original.replay)(split, &mut |chunk| {
+            renumbered.clear();
+            renumbered.weights.extend_from_slice(&chunk.weights);
+            let Chunk { sources, targets, vertices, .. } = &mut renumbered;
+            for (ids, names) in [sources, targets, vertices].into_iter().zip(lists(chunk)) {
+                Packed::take_ids(&mut input, ids)
+                    .filter(|()| ids.len() == names.len())
+                    .ok_or_else(changed_split)?;
+            }
+            take(&renumbered)
+        })
+    }
+}
+
+fn lot(post: &Post, share: Share, nth: usize) -> impl Iterator<Item = usize> {
+    share.splits.iter().copied().skip(nth).step_by(post.own.len())
+}
+
+/// Goes through a `lot` as [`Questions::ask`] did, and takes an `answer` wherever that asked a question.
+fn pack_new_ids(
+    post: &Post,
+    share: Share,
+    lot: impl Iterator<Item = usize>,
+    mut answer: impl FnMut(u64) -> Result<u64>,
+) -> Result<Vec<(usize, Vec<u8>)>, Stop> {
+    let (mut recent, mut answers, mut ids) = (Recent::new(), Vec::new(), Vec::new());
+    let mut has_room = true;
+    let pack_split = |split| {
+        let mut packed = Vec::new();
+        (share.replay)(split, &mut |chunk| {
+            has_room = has_room && post.admit(chunk.len() as u64 * 10).is_ok();
+            for names in lists(chunk).into_iter().filter(|_| has_room) {
+                answers.clear();
+                recent.note(names).iter().try_for_each(|&name| answer(name).map(|id| answers.push(id)))?;
+                recent.translate(names, &answers, &mut ids);
+                Packed::put_ids(&ids, &mut packed);
+            }
+            Ok(())
+        })?;
+        packed.shrink_to_fit();
+        has_room.then_some((split, packed)).ok_or(Stop::NoRoom)
+    };
+    lot.map(pack_split).collect()
+}
+
+fn entries((index, ids): &(Index, Packed)) -> impl Iterator<Item = (u64, u64)> {
+    index.ids().iter().copied().zip(ids.iter())
+}
+
+fn lists(chunk: &Chunk) -> [&[u64]; 3] {
+    [&chunk.sources, &chunk.targets, &chunk.vertices]
+}
+
+fn changed_split() -> Error {
+    Error::broken("a split of the input gave other edges when it was read again")
+}

@@ -1,0 +1,96 @@
+//! Dense numbers for the ids at one home.
+
+use lockstep_engine::{Error, Result};
+
+use crate::post::{Parcels, Post, Stop, hash};
+
+const TABLE_SALT: u64 = 2;
+const FREE: u32 = u32::MAX;
+const LEAST_PLACES: usize = 64;
+
+/// Ids are numbered as they come, so no result may depend on the numbers' order.
+#[derive(Default)]
+pub struct Index {
+    ids: Vec<u64>,
+    /// A hash table of numbers, with linear probing. It is at most half full.
+    table: Vec<u32>,
+}
+
+impl Index {
+    pub fn ids(&self) -> &[u64] {
+        &self.ids
+    }
+
+    /// Replaces `numbers` by those of `ids`, whether or not they are new.
+    ///
+    /// A lookup is two dependent loads that miss the cache. So all first loads are made together, and then all
+    /// second ones, and only the ids that are not in their first place are looked up singly.
+    pub fn add(&mut self, post: &Post, ids: &[u64], numbers: &mut Vec<u32>) -> Result<(), Stop> {
+        self.reserve(post, ids.len())?;
+        numbers.clear();
+        numbers.extend(ids.iter().map(|&id| self.table[self.first_place(id)]));
+        let last = self.ids.len().saturating_sub(1);
+        for (number, id) in numbers.iter_mut().zip(ids) {
+            let is_found = self.ids.get((*number as usize).min(last)) == Some(id);
+            *number = std::hint::select_unpredictable(is_found, *number, FREE);
+        }
+        for (number, &id) in numbers.iter_mut().zip(ids).filter(|(number, _)| **number == FREE) {
+            let place = self.place(id);
+            if self.table[place] == FREE {
+                self.table[place] = self.ids.len() as u32;
+                self.ids.push(id);
+            }
+            *number = self.table[place];
+        }
+        Ok(())
+    }
+
+    /// Of an id that must have been added.
+    #[inline]
+    pub fn number(&self, id: u64) -> Result<usize> {
+        let number = if self.table.is_empty() { FREE } else { self.table[self.place(id)] };
+        if number == FREE { Err(Error::malformed_frame()) } else { Ok(number as usize) }
+    }
+
+    /// Of `[id, value]` for some of the ids. The others get 0.
+    pub fn by_number(&self, records: &Parcels<2>) -> Result<Vec<u64>> {
+        let mut values = vec![0; self.ids.len()];
+        records.for_each(|_, [id, value]| self.number(id).map(|number| values[number] = value))?;
+        Ok(values)
+    }
+
+    fn reserve(&mut self, post: &Post, more: usize) -> Result<(), Stop> {
+        let places = (2 * (self.ids.len() + more)).next_power_of_two().max(LEAST_PLACES);
+        if places <= self.table.len() {
+            return Ok(());
+        }
+        u32::try_from(places).map_err(|_| Stop::NoRoom)?;
+        // The table, and the ids that will fill half of it.
+        post.admit(places as u64 * 8)?;
+        self.table = vec![FREE; places];
+        self.ids.reserve_exact(places / 2 - self.ids.len());
+        for (number, &id) in (0..).zip(&self.ids) {
+            let mut place = self.first_place(id);
+            while self.table[place] != FREE {
+                place = (place + 1) & (places - 1);
+            }
+            self.table[place] = number;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn first_place(&self, id: u64) -> usize {
+        hash(id, TABLE_SALT) as usize & (self.table.len() - 1)
+    }
+
+    /// Where `id` is, or else where it belongs.
+    #[inline]
+    fn place(&self, id: u64) -> usize {
+        let mut place = self.first_place(id);
+        while self.table[place] != FREE && self.ids[self.table[place] as usize] != id {
+            place = (place + 1) & (self.table.len() - 1);
+        }
+        place
+    }
+}

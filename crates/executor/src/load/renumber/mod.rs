@@ -1,0 +1,125 @@
+//! The stage of loading that gives vertices new ids, by [`regions`] or by [`communities`], and cuts the graph
+//! by those.
+//!
+//! Nothing of it is kept but the survey and the partitions' names. To build a lost partition again, all
+//! members go through it again, and come to the same ids.
+//!
+//! Invariant: the new ids depend on the edges and the number of partitions alone, not on members, threads,
+//! timing, or who has which edges.
+
+mod communities;
+mod directory;
+mod filter;
+mod index;
+mod level;
+mod recent;
+mod regions;
+
+use std::collections::BTreeMap;
+
+use lockstep_engine::Result;
+use lockstep_graph::{Cuts, Names, Sample};
+use lockstep_net::Mesh;
+use lockstep_protocol::{Activity, Layout, PartitionId};
+
+pub use self::directory::Renumbered;
+use self::directory::{Directory, Questions};
+use super::progress::{RENUMBERING, Stretch};
+use super::survey::{self, Grouping, Survey, Surveyor};
+use super::{Share, TakeChunk};
+use crate::memory::{self, Asker};
+use crate::post::{Post, Stop};
+
+pub struct Outcome<'a> {
+    pub survey: Survey,
+    pub share: Renumbered<'a>,
+    /// Of this member's partitions.
+    pub names: BTreeMap<PartitionId, Names>,
+}
+
+/// Which of the groupings that the `layout` allows is worth its cost, if any. All members call this together,
+/// each with its `sample` and `share` of the graph, and get the same answer.
+pub fn prospect(
+    mesh: &Mesh,
+    layout: Layout,
+    cuts: &Cuts,
+    sample: &Sample,
+    share: Share,
+) -> Result<Option<Grouping>> {
+    if layout.regions && regions::would_pay(mesh, cuts, sample, share)? {
+        return Ok(Some(Grouping::Regions));
+    }
+    let pays = layout.communities && communities::would_pay(mesh, cuts, sample, share)?;
+    Ok(pays.then_some(Grouping::Communities))
+}
+
+/// All members call this together. All get `None` if any has too little memory, unless that would cost a
+/// checkpoint. `earlier` is a survey of the same graph, under any ids.
+pub fn run<'a>(surveyor: &Surveyor<'a>, earlier: &Survey, grouping: Grouping) -> Result<Option<Outcome<'a>>> {
+    let Surveyor { assignment, budget, .. } = surveyor;
+    assignment.begin(Activity::Regions);
+    let [edges, vertices] = [earlier.cuts.edges(), earlier.cuts.vertices()].map(|it| it.iter().sum::<u64>());
+    // About how many records are sent in all, for the progress bar.
+    let (records, sought, cost) = match grouping {
+        Grouping::Regions => (8 * edges + 4 * vertices, "regions", "take many more supersteps"),
+        Grouping::Communities => (4 * edges + 4 * vertices, "communities", "have slower supersteps"),
+    };
+    let stretch = Stretch::new(assignment, RENUMBERING, records as usize);
+    let asker = Asker::new(budget, assignment);
+    let has_room = |bytes| asker.has_room(bytes);
+    let on_step = |records| stretch.advance(records as usize);
+    let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
+    // Each step frees about as much as the next takes, and fresh pages would cost a sixth of the time.
+    memory::keep_freed_memory();
+    let outcome = renumber(&post, surveyor, earlier, grouping);
+    memory::free_eagerly();
+    match outcome {
+        Ok(outcome) => Ok(Some(outcome)),
+        Err(Stop::Failed(error)) => Err(error),
+        // The checkpoint is of no use under other ids.
+        Err(Stop::NoRoom) if earlier.renumbering.is_some() && assignment.plan.restore.is_some() => {
+            Err(asker.give_up())
+        }
+        Err(Stop::NoRoom) => {
+            if assignment.mesh.rank().index() == 0 {
+                tracing::warn!(
+                    "there is too little memory to find {sought}, so the job may {cost}; \
+                     try more workers, or more --memory"
+                );
+            }
+            Ok(None)
+        }
+    }
+}
+
+fn find(post: &Post, share: Share, grouping: Grouping, edges: u64) -> Result<(Directory, Questions), Stop> {
+    match grouping {
+        Grouping::Regions => regions::find(post, share),
+        Grouping::Communities => communities::find(post, share, edges),
+    }
+}
+
+fn renumber<'a>(
+    post: &Post,
+    surveyor: &Surveyor<'a>,
+    earlier: &Survey,
+    grouping: Grouping,
+) -> Result<Outcome<'a>, Stop> {
+    let share = surveyor.share;
+    let (directory, questions) = find(post, share, grouping, surveyor.edges()?)?;
+    let renumbered = directory.renumber(post, share, questions)?;
+    let survey = match earlier.renumbering == Some(directory.renumbering) {
+        true => earlier.clone(),
+        false => {
+            let replay = |split, take: TakeChunk| renumbered.replay(split, take);
+            surveyor.of_renumbered(Share { replay: &replay, ..share }, directory.renumbering, grouping)?
+        }
+    };
+    let names = directory.into_names(post, &survey.cuts)?;
+    // The new ids are held until the shuffle is over.
+    post.admit_all(survey::own_chunk_bytes(surveyor.assignment, survey.chunk_bytes) / 10 * 11)?;
+    Ok(Outcome { survey, share: renumbered, names })
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,114 @@
+//! Crawls whose ids have no locality are renumbered by communities, which changes no answer whatever is lost.
+
+use lockstep_protocol::{JobState, JobStatus};
+
+use super::regions::{delete_saved_graph, start};
+use crate::support::graphs::{self, Graph, scramble};
+use crate::support::network_rig::{OFTEN, Target};
+use crate::support::{Cluster, Site, built_nothing, side_by_side};
+
+const PAGES: u64 = 40_000;
+const CHECKSUM: (&str, &str) = ("checksum --iterations 60", "");
+
+fn hashed_crawl() -> Graph {
+    graphs::crawl(PAGES).renamed(scramble)
+}
+
+#[test]
+fn only_a_long_job_on_ids_that_hide_communities_is_renumbered() {
+    let site = Site::new();
+    site.write("hashed.tsv", hashed_crawl().tsv());
+    site.write("ordered.tsv", graphs::crawl(PAGES).tsv());
+    site.write("random.tsv", graphs::random(PAGES, 5 * PAGES).tsv());
+    let cluster = Cluster::start(&site, 3);
+    let [long, short, ordered, random, _] = [
+        ("checksum --iterations 40 --input hashed.tsv", true),
+        ("checksum --iterations 5 --input hashed.tsv", false),
+        ("checksum --iterations 40 --input ordered.tsv", false),
+        ("checksum --iterations 40 --input random.tsv", false),
+        ("wcc --input hashed.tsv", false),
+    ]
+    .map(|(question, is_renumbered)| {
+        let report = cluster.check(question, "");
+        assert_eq!(report.phases.regions > 0.0, is_renumbered, "{question}");
+        report.network_bytes / report.superstep
+    });
+    assert!(2 * long < short && long < 2 * ordered && 2 * long < random, "{long} {short} {ordered} {random}");
+}
+
+#[test]
+fn renumbered_vertices_keep_their_ids_in_options_and_in_the_output() {
+    let site = Site::new();
+    let lines = |spell: fn(u64) -> String| {
+        String::from_iter(
+            hashed_crawl().0.iter().map(|&(from, to)| format!("{}\t{}\n", spell(from), spell(to))),
+        )
+    };
+    site.write("hashed.tsv", hashed_crawl().tsv());
+    site.write("signed.tsv", lines(|id| id.cast_signed().to_string()));
+    site.write("strings.tsv", lines(|id| format!("page-{id:x}")));
+    site.write("listed.txt", format!("5\n{}\n{}\n", u64::MAX, scramble(5)));
+    site.write(
+        "ranks.txt",
+        String::from_iter((100..PAGES).map(|id| format!("{} {}\n", scramble(id), id % 17))),
+    );
+    let (cluster, seed) = (Cluster::start(&site, 3), scramble(1));
+    assert!(seed.cast_signed() < 0);
+    // With this damping, the start still shows at the end.
+    let pagerank = "pagerank --iterations 40 --damping 0.99";
+    for (question, how) in [
+        (format!("{pagerank} --input hashed.tsv --initial ranks.txt --vertices listed.txt"), ""),
+        (format!("{pagerank} --input hashed.tsv --weighted --personalise {seed}"), "--exchange relayed"),
+        (format!("{pagerank} --input signed.tsv --personalise={}", seed.cast_signed()), "--workers 1"),
+        (format!("{pagerank} --input strings.tsv --ids string --personalise page-{seed:x}"), ""),
+        ("checksum --iterations 40 --input signed.tsv --undirected".into(), "--no-combiner"),
+    ] {
+        assert!(cluster.check(&question, how).phases.regions > 0.0, "{question}");
+    }
+}
+
+#[test]
+fn a_prepared_crawl_is_renumbered_once_and_serves_every_program() {
+    let site = Site::new();
+    site.write("edges.tsv", hashed_crawl().tsv());
+    let cluster = Cluster::start(&site, 3);
+    cluster.lockstep("prepare --input edges.tsv --output prepared --report report.json").succeeded();
+    assert!(site.report("report.json").phases.regions > 0.0);
+    for program in graphs::programs(scramble(1)) {
+        let report = cluster.check(&format!("{program} --input prepared"), "");
+        assert_eq!((built_nothing(&report), report.phases.regions), (program != "wcc", 0.0));
+    }
+}
+
+#[test]
+fn a_worker_may_be_lost_at_any_stage_of_finding_communities() {
+    type Moment = (&'static str, fn(&JobStatus) -> bool);
+    let moments: [Moment; 4] = [
+        ("sampling links", |status| status.phases.regions > 0.0),
+        ("propagating labels", |status| status.loaded_fraction > 0.42),
+        ("numbering", |status| status.loaded_fraction > 0.48),
+        ("shuffling", |status| status.phases.shuffle > 0.0),
+    ];
+    side_by_side(moments.into_iter().zip([3, 4].into_iter().cycle()), |((_, has_come), machines)| {
+        let mut rig = start(&hashed_crawl(), machines);
+        let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
+        let before = job.creep_until(|_| 4096, has_come);
+        assert_eq!(before.state, JobState::Loading);
+        rig.kill(&before.workers[1].name, Target::Both);
+        assert!(job.finish().phases.regions > before.phases.regions);
+    });
+}
+
+#[test]
+fn communities_are_found_again_to_fit_a_checkpoint_and_pagerank_keeps_its_bits() {
+    side_by_side([0, usize::MAX], |lost_files| {
+        let mut rig = start(&hashed_crawl(), 4);
+        let mut job = rig.submit("job", ("pagerank --iterations 60 --damping 0.99", ""), [3, 3], OFTEN);
+        let before = job.advance_past_checkpoint(10);
+        delete_saved_graph(&rig, lost_files);
+        rig.kill(&before.workers[1].name, Target::Both);
+        assert!(before.phases.regions > 0.0 && job.await_recovery(&before).superstep >= 10);
+        let report = job.finish_with_the_same_bits();
+        assert_eq!(report.phases.regions > before.phases.regions, lost_files > 0, "{report:?}");
+    });
+}
