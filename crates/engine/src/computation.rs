@@ -79,7 +79,9 @@ impl Traits {
             both_ways: self.edges == Edges::Both || spec.input.undirected,
             split_hubs: self.edges != Edges::Own,
             regions: self.may_settle(spec),
+            // Whether they are found depends on the memory at hand, and changes the order of sums.
             communities: self.allows_renumbering()
+                && !spec.repeatable
                 && self.supersteps.is_some_and(|count| count >= SUPERSTEPS_TO_PAY_FOR_COMMUNITIES),
         }
     }

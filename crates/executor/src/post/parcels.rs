@@ -4,10 +4,14 @@ use lockstep_engine::{Error, Result};
 use lockstep_graph::Packed;
 use lockstep_graph::bytes::{put_count, take_count};
 
+/// Pages double up to this size. Small ones of one size are never copied, and leave no holes when they are freed.
+const PAGE_BYTES: usize = 64 << 10;
+
 /// A series of parcels, each a label and some records.
 #[derive(Default)]
 pub struct Parcels<const K: usize> {
-    bytes: Vec<u8>,
+    /// Each holds whole parcels.
+    pages: Vec<Vec<u8>>,
     records: u64,
 }
 
@@ -33,18 +37,28 @@ impl<const K: usize> Parcels<K> {
     }
 
     pub fn add(&mut self, records: &[[u64; K]]) {
-        pack(0, records, &mut Vec::new(), &mut self.bytes);
-        self.records += records.len() as u64;
+        let mut parcel = Vec::new();
+        pack(0, records, &mut Vec::new(), &mut parcel);
+        self.add_packed(&parcel, records.len() as u64);
     }
 
     pub fn add_columns(&mut self, label: u64, columns: [&[u64]; K]) {
-        pack_columns(label, columns, &mut self.bytes);
+        // Each column has a short head, and its last id is written as a whole word.
+        pack_columns(label, columns, self.page_for(K * (8 * columns[0].len() + 40)));
         self.records += columns[0].len() as u64;
     }
 
     pub fn add_packed(&mut self, parcel: &[u8], records: u64) {
-        self.bytes.extend_from_slice(parcel);
+        self.page_for(parcel.len()).extend_from_slice(parcel);
         self.records += records;
+    }
+
+    fn page_for(&mut self, bytes: usize) -> &mut Vec<u8> {
+        if self.pages.last().is_none_or(|page| page.capacity() - page.len() < bytes) {
+            let last_bytes = self.pages.last().map_or(0, Vec::capacity);
+            self.pages.push(Vec::with_capacity((2 * last_bytes).min(PAGE_BYTES).max(bytes)));
+        }
+        self.pages.last_mut().expect("just made sure")
     }
 
     /// Hands `take` each record with its parcel's label, in the order in which they were added.
@@ -65,10 +79,12 @@ impl<const K: usize> Parcels<K> {
         &self,
         mut take: impl FnMut(u64, &[Vec<u64>; K]) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (mut input, mut columns) = (&self.bytes[..], [const { Vec::new() }; K]);
-        while !input.is_empty() {
-            let label = unpack(&mut input, &mut columns).ok_or_else(Error::malformed_frame)?;
-            take(label, &columns)?;
+        let mut columns = [const { Vec::new() }; K];
+        for mut input in self.pages.iter().map(Vec::as_slice) {
+            while !input.is_empty() {
+                let label = unpack(&mut input, &mut columns).ok_or_else(Error::malformed_frame)?;
+                take(label, &columns)?;
+            }
         }
         Ok(())
     }

@@ -20,8 +20,15 @@ pub struct Directory {
 /// A member's share of the edges, under the new ids.
 pub struct Renumbered<'a> {
     original: Share<'a>,
-    /// By split, the three lists of ids of each chunk, packed.
-    ids: BTreeMap<usize, Vec<u8>>,
+    splits: BTreeMap<usize, NewIds>,
+}
+
+/// Of one split.
+#[derive(Default)]
+struct NewIds {
+    /// For each chunk, its three lists of ids, packed.
+    chunks: Vec<Vec<u8>>,
+    has_weights: bool,
 }
 
 /// By home, the numbers there of the names whose new ids the members want, labelled with where to answer.
@@ -100,7 +107,7 @@ impl Directory {
             let answer = |name| by_home[post.home_of(name)].next().ok_or_else(changed_split);
             pack_new_ids(post, share, lot(post, share, nth), answer)
         })?;
-        Ok(Renumbered { original: share, ids: lots.into_iter().flatten().collect() })
+        Ok(Renumbered { original: share, splits: lots.into_iter().flatten().collect() })
     }
 
     /// Gives the names of the vertices of each of this member's partitions. `cuts` are of the new ids.
@@ -120,20 +127,30 @@ impl Directory {
 }
 
 impl Renumbered<'_> {
-    /// As [`Share::replay`].
+    /// As [`Share::replay`]. The original split is read only for its weights.
     pub fn replay(&self, split: usize, take: TakeChunk) -> Result<()> {
-        let (mut input, mut renumbered) = (&self.ids[&split][..], Chunk::default());
-        (self.original.replay)(split, &mut |chunk| {
+        let (NewIds { chunks, has_weights }, mut renumbered) = (&self.splits[&split], Chunk::default());
+        let mut hand_over = |mut packed: &[u8], original: Option<&Chunk>| {
             renumbered.clear();
-            renumbered.weights.extend_from_slice(&chunk.weights);
-            let Chunk { sources, targets, vertices, .. } = &mut renumbered;
-            for (ids, names) in [sources, targets, vertices].into_iter().zip(lists(chunk)) {
-                Packed::take_ids(&mut input, ids)
-                    .filter(|()| ids.len() == names.len())
-                    .ok_or_else(changed_split)?;
+            let Chunk { sources, targets, vertices, weights } = &mut renumbered;
+            for ids in [sources, targets, vertices] {
+                Packed::take_ids(&mut packed, ids).expect("they were packed here");
             }
-            take(&renumbered)
-        })
+            weights.extend_from_slice(original.map_or(&[], |chunk| &chunk.weights));
+            match original {
+                Some(chunk) if lists(chunk).map(<[_]>::len) != lists(&renumbered).map(<[_]>::len) => {
+                    Err(changed_split())
+                }
+                _ => take(&renumbered),
+            }
+        };
+        let mut chunks = chunks.iter();
+        match has_weights {
+            true => (self.original.replay)(split, &mut |chunk| {
+                hand_over(chunks.next().ok_or_else(changed_split)?, Some(chunk))
+            }),
+            false => chunks.try_for_each(|packed| hand_over(packed, None)),
+        }
     }
 }
 
@@ -147,11 +164,11 @@ fn pack_new_ids(
     share: Share,
     lot: impl Iterator<Item = usize>,
     mut answer: impl FnMut(u64) -> Result<u64>,
-) -> Result<Vec<(usize, Vec<u8>)>, Stop> {
+) -> Result<Vec<(usize, NewIds)>, Stop> {
     let (mut recent, mut answers, mut ids) = (Recent::new(), Vec::new(), Vec::new());
-    let mut has_room = true;
+    let (mut packed, mut has_room) = (Vec::new(), true);
     let pack_split = |split| {
-        let mut packed = Vec::new();
+        let mut new_ids = NewIds::default();
         (share.replay)(split, &mut |chunk| {
             has_room = has_room && post.admit(chunk.len() as u64 * 10).is_ok();
             for names in lists(chunk).into_iter().filter(|_| has_room) {
@@ -160,10 +177,12 @@ fn pack_new_ids(
                 recent.translate(names, &answers, &mut ids);
                 Packed::put_ids(&ids, &mut packed);
             }
+            new_ids.chunks.push(packed.clone());
+            new_ids.has_weights |= !chunk.weights.is_empty();
+            packed.clear();
             Ok(())
         })?;
-        packed.shrink_to_fit();
-        has_room.then_some((split, packed)).ok_or(Stop::NoRoom)
+        has_room.then_some((split, new_ids)).ok_or(Stop::NoRoom)
     };
     lot.map(pack_split).collect()
 }

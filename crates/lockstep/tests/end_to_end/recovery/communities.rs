@@ -21,16 +21,17 @@ fn only_a_long_job_on_ids_that_hide_communities_is_renumbered() {
     site.write("ordered.tsv", graphs::crawl(PAGES).tsv());
     site.write("random.tsv", graphs::random(PAGES, 5 * PAGES).tsv());
     let cluster = Cluster::start(&site, 3);
-    let [long, short, ordered, random, _] = [
-        ("checksum --iterations 40 --input hashed.tsv", true),
-        ("checksum --iterations 5 --input hashed.tsv", false),
-        ("checksum --iterations 40 --input ordered.tsv", false),
-        ("checksum --iterations 40 --input random.tsv", false),
-        ("wcc --input hashed.tsv", false),
+    let [long, short, ordered, random, ..] = [
+        ("checksum --iterations 40 --input hashed.tsv", "", true),
+        ("checksum --iterations 5 --input hashed.tsv", "", false),
+        ("checksum --iterations 40 --input ordered.tsv", "", false),
+        ("checksum --iterations 40 --input random.tsv", "", false),
+        ("checksum --iterations 40 --input hashed.tsv", "--repeatable", false),
+        ("wcc --input hashed.tsv", "", false),
     ]
-    .map(|(question, is_renumbered)| {
-        let report = cluster.check(question, "");
-        assert_eq!(report.phases.regions > 0.0, is_renumbered, "{question}");
+    .map(|(question, how, is_renumbered)| {
+        let report = cluster.check(question, how);
+        assert_eq!(report.phases.regions > 0.0, is_renumbered, "{question} {how}");
         report.network_bytes / report.superstep
     });
     assert!(2 * long < short && long < 2 * ordered && 2 * long < random, "{long} {short} {ordered} {random}");
@@ -58,7 +59,7 @@ fn renumbered_vertices_keep_their_ids_in_options_and_in_the_output() {
     let pagerank = "pagerank --iterations 40 --damping 0.99";
     for (question, how) in [
         (format!("{pagerank} --input hashed.tsv --initial ranks.txt --vertices listed.txt"), ""),
-        (format!("{pagerank} --input hashed.tsv --weighted --personalise {seed}"), "--exchange relayed"),
+        (format!("{pagerank} --input hashed.tsv --personalise {seed}"), "--exchange relayed"),
         (format!("{pagerank} --input signed.tsv --personalise={}", seed.cast_signed()), "--workers 1"),
         (format!("{pagerank} --input strings.tsv --ids string --personalise page-{seed:x}"), ""),
         ("checksum --iterations 40 --input signed.tsv --undirected".into(), "--no-combiner"),
