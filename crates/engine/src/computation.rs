@@ -14,7 +14,7 @@ use crate::supersteps::{Engine, Supersteps};
 use crate::{Compression, InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
 
 /// Finding communities takes about as long as it saves in this many busy supersteps.
-const SUPERSTEPS_TO_PAY_FOR_COMMUNITIES: u64 = 25;
+const SUPERSTEPS_TO_PAY_FOR_COMMUNITIES: u64 = 40;
 
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;

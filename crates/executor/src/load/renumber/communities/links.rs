@@ -4,6 +4,8 @@
 //! would all go to one home. Of the rest, a vertex keeps those with the least hashes (bottom-k sampling). That
 //! choice can be made on any part of its edges first, so it does not matter where they lie in the input.
 
+use std::hint::select_unpredictable;
+
 use lockstep_engine::Result;
 use lockstep_graph::Chunk;
 
@@ -75,11 +77,13 @@ impl Targets {
             self.count += 1;
             return;
         }
+        // No branch depends on a key, so that the cache misses of many offers overlap.
         let key = link_key(source);
-        let worst = self.ids.iter_mut().max_by_key(|id| key(**id)).expect("it is full");
-        if key(target) < key(*worst) {
-            *worst = target;
-        }
+        let keys = self.ids.map(&key);
+        let worst = keys.iter().fold(key(target), |worst, &key| worst.max(key));
+        let place =
+            (0..MOST_LINKS).fold(0, |found, place| select_unpredictable(keys[place] == worst, place, found));
+        self.ids[place] = select_unpredictable(keys[place] == worst, target, self.ids[place]);
     }
 }
 

@@ -16,6 +16,8 @@ use crate::load::renumber::filter::Filter;
 use crate::post::hash;
 
 const LEAST_VERTICES: u64 = 1 << 15;
+/// With fewer, most parcels are nearly empty, and the stage's 50 or so rounds cost more than it can save.
+const LEAST_EDGES_A_PAIR_OF_PARTITIONS: u64 = 32;
 /// Ids are local enough if one edge in this many stays within its partition.
 const EDGES_A_LOCAL_ONE: usize = 4;
 const TESTED_EDGES: usize = 1024;
@@ -32,7 +34,9 @@ type Sketch = Vec<u32>;
 
 /// All members call this together, each with its `sample` and `share` of the graph, and get the same answer.
 pub fn would_pay(mesh: &Mesh, cuts: &Cuts, sample: &Sample, share: Share) -> Result<bool> {
-    if cuts.vertices().iter().sum::<u64>() < LEAST_VERTICES || is_local(mesh, cuts, sample)? {
+    let [edges, vertices] = [cuts.edges(), cuts.vertices()].map(|counts| counts.iter().sum::<u64>());
+    let least_edges = LEAST_EDGES_A_PAIR_OF_PARTITIONS * (cuts.partitions() as u64).pow(2);
+    if vertices < LEAST_VERTICES || edges < least_edges || is_local(mesh, cuts, sample)? {
         return Ok(false);
     }
     let edges = tested_edges(mesh, sample)?;
