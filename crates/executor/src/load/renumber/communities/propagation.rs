@@ -1,13 +1,11 @@
 //! Label propagation: each vertex in turn takes the most frequent among its own label and its links' targets'.
 //!
 //! A vertex keeps those labels in a *ballot*. A target knows the places that it has in ballots, and sends its
-//! label to them only when it changes. A vertex without links, such as a dangling page, keeps its first label
-//! until the end. It then takes the most frequent label of a few of the vertices that link to it.
+//! label to them only when it changes. A vertex without links, such as a dangling page, is in no ballot. At the
+//! end it takes the most frequent label of the vertices that link to it.
 //!
 //! Invariant: a place in a ballot is written at most once between two turns of its home, and a vote does not
 //! depend on the order of the places. So the labels do not depend on the order in which anything arrives.
-
-use std::hint::select_unpredictable;
 
 use lockstep_engine::{Error, Result};
 use lockstep_graph::Packed;
@@ -21,7 +19,7 @@ use crate::post::{Outbox, Parcels, Post, Stop, hash};
 /// In a sweep, every vertex votes once.
 const MOST_SWEEPS: usize = 8;
 /// Labels have settled once a sweep changes fewer than one in this many of the places in use.
-const PLACES_A_CHANGE: u64 = 25;
+const PLACES_A_CHANGE: u64 = 20;
 /// The homes vote in this many turns, so that a label can travel several links in a sweep.
 const TURNS: usize = 4;
 const TIE_SALT: u64 = 8;
@@ -60,8 +58,11 @@ pub fn run(post: &Post, links: Vec<Parcels<2>>) -> Result<Vec<(Index, Vec<Label>
     let requests = post.step(homes.iter_mut().zip(subscriptions.mail), |(home, subscriptions), outbox| {
         home.enrol(post, subscriptions, outbox)
     })?;
+    post.map(homes.iter_mut().zip(&requests.mail), |(home, requests)| {
+        Ok(requests.for_each(|_, [place, _]| home.enter(place, BLANK))?)
+    })?;
 
-    let places = subscriptions.records_sent;
+    let places = subscriptions.records_sent - requests.records_sent;
     for sweep in 0..MOST_SWEEPS {
         // One order of ties for ever would let a few labels win everywhere.
         let (tie_salt, mut changes) = (hash(sweep as u64, TIE_SALT) as Label, 0);
@@ -113,8 +114,7 @@ impl Electorate {
         Ok(Electorate { home, index, ballots, listeners: Listeners::default(), changes: Vec::new() })
     }
 
-    /// Notes who listens to each voter. Any other vertex sends `[place, its number]` to those of its
-    /// listeners that are at the nearest home after its own, which is a choice that no order of arrival affects.
+    /// Notes who listens to each voter. Any other vertex sends `[place, its number]` to its listeners instead.
     fn enrol(&mut self, post: &Post, subscriptions: Parcels<2>, outbox: &mut Outbox<2>) -> Result<(), Stop> {
         let (voters, home_bits) = (self.ballots.len(), post.homes().next_power_of_two().ilog2());
         post.admit(subscriptions.records() * 32 + voters as u64 * 4)?;
@@ -138,24 +138,15 @@ impl Electorate {
         let mut addresses = vec![0; numbered.len()];
         for (&(vertex, address), nth) in numbered.iter().zip(0..) {
             bounds[group(vertex)] -= 1;
-            addresses[bounds[group(vertex)] as usize] =
-                select_unpredictable(group(vertex) < voters, address, nth);
+            addresses[bounds[group(vertex)] as usize] = if group(vertex) < voters { address } else { nth };
         }
         let (addresses, others) = addresses.split_at(bounds[voters] as usize);
         self.listeners = Listeners { bounds, addresses: Packed::new(addresses), home_bits };
-
-        let others = || others.iter().map(|&nth| numbered[nth as usize]);
-        let distance =
-            |address: u64| (address.wrapping_sub(self.home as u64) & ((1 << home_bits) - 1)) as u32;
-        let mut nearest = vec![u32::MAX; self.index.ids().len() - voters];
-        for (vertex, address) in others() {
-            let nearest = &mut nearest[vertex as usize - voters];
-            *nearest = distance(address).min(*nearest);
-        }
         outbox.set_label(self.home as u64)?;
-        Ok(others()
-            .filter(|&(vertex, address)| distance(address) == nearest[vertex as usize - voters])
-            .try_for_each(|(vertex, address)| self.listeners.send(address, vertex, outbox))?)
+        Ok(others.iter().try_for_each(|&nth| {
+            let (vertex, address) = numbered[nth as usize];
+            self.listeners.send(address, vertex, outbox)
+        })?)
     }
 
     #[inline]
@@ -198,7 +189,7 @@ fn count_votes(ballots: &mut [Ballot], tie_salt: Label) -> Vec<usize> {
         }
         let mut best = 0;
         for &label in &*ballot {
-            let votes = select_unpredictable(label == BLANK, 0, votes(label));
+            let votes = std::hint::select_unpredictable(label == BLANK, 0, votes(label));
             best = best.max(u64::from(votes) << Label::BITS | u64::from(label ^ tie_salt));
         }
         let winner = best as Label ^ tie_salt;
