@@ -151,7 +151,8 @@ pub trait Program: Sized + Send + Sync + 'static {
     }
 
     /// How many supersteps the job will take, if that is known. The engine shows progress by it, and spreads the error
-    /// that [`Self::precision`] allows over them. A wrong number costs time, and never accuracy.
+    /// that [`Self::precision`] allows over them. It also decides whether it pays to look for locality in the graph.
+    /// A wrong number costs time, and never accuracy.
     fn supersteps(&self) -> Option<u64> {
         None
     }
