@@ -1,0 +1,76 @@
+# Communities for crawls without locality
+
+**The problem.** With scrambled ids, `web24` has 101M slots for other workers instead of 15M, and 162M rows instead of 43M. On 16 workers of
+one thread it sent 6.5 times the bytes, and 50 iterations took 16.9 s instead of 5.1 s. [Regions](regions.md) do not help: cells grown by
+hops follow the third of the links that lead anywhere.
+
+Times are single runs on a machine that was busy with other work, with the variants alternating. They vary by a fifth. Counts repeat.
+
+## Which clustering
+
+A single-process prototype, which is not in the repository, ordered the vertices, cut the order for 16 workers, and counted the slots for other
+workers, in millions. `web22` is the yardstick's crawl. `generated` is this project's at the same scale, in which far links are twice as common. `cnr13` is 13
+joined copies of cnr-2000. Unless it says otherwise, a row has 16 out-links of each vertex, 8 sweeps of 4 turns, and no links to hubs.
+
+| Order | `web22` | `generated` | `cnr13` |
+|---|--:|--:|--:|
+| Natural | 4.2 | 8.1 | 0.6 |
+| Scrambled | 25.3 | 29.3 | 11.5 |
+| Label propagation, ties in one fixed order | 4.5 | 16.3 | 2.4 |
+| The same, without the vertex's own vote | 4.5 | 26.5 | 2.0 |
+| **A new order of ties in each sweep, with its own vote** | **4.3** | **11.4** | **2.3** |
+| The same after 5 sweeps | 5.0 | 16.2 | 2.5 |
+| A new order of ties, without its own vote | 4.4 | 9.9 | 2.1 |
+| The same with 8 links | 5.1 | 18.5 | 2.5 |
+| The same with 32 links | 4.5 | 9.0 | 1.9 |
+| 8 links, followed both ways, ties in a fixed order | | 21.7 | 3.9 |
+
+- With a fixed order of ties, one label took 42% of `generated`, and 84% without the own vote. That is also why I did not build an order by min-hash,
+  which is one sweep with nothing but ties.
+- Leaving out the own vote is a little better, but about twice as many labels change on `generated` and `cnr13`, and changes are what is sent.
+- Voting in four turns did in 5 sweeps what voting all at once did in 8.
+- Contracting the clusters and attaching each to its heaviest neighbour was tried on `web24` and `cnr83` with 8 links. It gave 63M for 67M and
+  14M for 19M, and needs a sort of all cut links, so it was dropped. At 800 workers the variants ranked much as at 16.
+
+I had guessed that 8 links and both directions would do. Both directions count a reciprocal link twice, and such pairs never change their label again.
+
+## The distributed form
+
+It uses the homes, the lining up and the directory of regions. A target sends its label only when it changes: on `web24` the sweeps sent 98M, 63M, 36M,
+15M and 6M records for 106M links that lead to voters. Sweeps end when fewer than a twentieth change. Labels have 32 bits. With 16, the labels that win ties would each collect
+many large sites among four billion pages.
+
+Three things keep a hub from swamping one home. Popular vertices are found from a hashed sample and take no part. A cache of recent names
+removes most repeated questions for new ids. Vertices go to their label's home only as counts.
+
+| Change | Seconds in the stage, scrambled `web24` | Peak, MiB |
+|---|--:|--:|
+| First version | 5.5 to 6.0 | 211 |
+| Lookups in batches, votes with vector instructions, an early end | 5.2 | 215 |
+| The allocator keeps freed memory | 4.5 | 278 |
+| Parcels in pages of 64 KiB, and no second reading of splits without weights | 4.3 to 4.4 | 227 |
+| Huge pages as well (not kept) | no gain | |
+| A dangling vertex asks only the listeners at one home (`7d41abf`, not kept) | 4.3 against 4.6, but 5.9 against 5.6 on `cnr83`; 8% more bytes | 232 |
+
+The profile is now flat: no function has more than a twelfth of the stage.
+
+## What it gains
+
+RESULTS
+
+## When to try
+
+The stage costs as much as it saves in about 25 supersteps with the edge loop that I began with, and in about 45 with the faster one, on loopback. On links of 200 Mbit/s
+it is about 20. The threshold is 40, since the jobs that matter cross a network. `prepare` always tries.
+
+A graph with a quarter of its sampled edges within partitions is ruled out at no cost, and so is a small one. Otherwise one pass compares the targets
+of the two ends of 1,024 edges. They had one in common for 298 edges of scrambled `web24` and 728 of `cnr83`, against 4 and 6 by chance. `kron24`
+fails this test, and pays 0.2 s of 8.7 s for it.
+
+## What is left
+
+- On one machine, smaller graphs and rows in no order gain nothing or lose, as the table shows. The decision looks at neither.
+- `cnr83` keeps four times its natural bytes. Probably most of that is pages that only long lists link to: the sample misses them, so they get no label.
+- A worker that is lost before the graph is saved costs the whole stage again.
+- Nothing was run on more than 64 workers, or on a social graph, which may pass the test and gain little.
+- Programs that read their own edges, such as weighted PageRank, are never renumbered.
