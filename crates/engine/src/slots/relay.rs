@@ -54,10 +54,10 @@ impl Junctions {
             let (ids, numbering): &mut (Vec<u64>, Numbering) = memory;
             lists.sort_by_key(|&(from, _)| from);
             ids.clear();
-            lists.iter().for_each(|(_, named)| ids.extend(named.iter()));
-            numbering.number(ids);
+            lists.iter().for_each(|(_, named)| named.append_to(ids));
+            numbering.number_mostly_distinct(ids);
             let (slots, mut frame) = (numbering.distinct.len(), Vec::new());
-            frames::put_slot_list(&mut frame, key.1, &numbering.distinct);
+            frames::put_slot_list(&mut frame, key.1, ids.len() as u32, &numbering.distinct);
             crossing.send(key.0, slots as u64, frame)?;
             let inflows = Inflows::new(&lists, &numbering.numbers);
             Ok(Junction { key, inflows, slots, coding: SenderState::default() })
@@ -209,7 +209,7 @@ impl Junction {
 mod tests {
     use std::cell::RefCell;
 
-    use lockstep_graph::Packed;
+    use lockstep_graph::Ascending;
     use lockstep_net::Routes;
     use lockstep_program::Parameters;
     use lockstep_programs::PageRank;
@@ -220,7 +220,7 @@ mod tests {
     #[test]
     fn a_junction_leaves_with_its_last_parcel_and_is_folded_by_rank() {
         let key = (Rank(7), PartitionId(9));
-        let lists = Vec::from_iter((0..3).map(|rank| (Rank(rank), Packed::new(&[5]))));
+        let lists = Vec::from_iter((0..3).map(|rank| (Rank(rank), Ascending::new(&[5]))));
         let (inflows, coding) = (Inflows::new(&lists, &[0; 3]), SenderState::default());
         let junctions = Junctions(vec![Junction { key, inflows, slots: 1, coding }]);
         let routes = Routes::new([0; 8].into(), 2);

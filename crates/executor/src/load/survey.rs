@@ -20,7 +20,7 @@ use crate::storage::failure;
 #[derive(Clone)]
 pub struct Survey {
     pub cuts: Arc<Cuts>,
-    /// Of all edges, as they travel in the shuffle.
+    /// Of all edges, as they are spooled. They seldom take as much in the shuffle.
     pub chunk_bytes: u64,
     /// Set if the cuts, and all partitions, are of other ids than the user's.
     pub renumbering: Option<Renumbering>,
@@ -122,7 +122,8 @@ impl Surveyor<'_> {
 
     fn cut(&self, all: Counts, ids: IdType, share: Share, sample: &Sample, stride: u64) -> Result<Survey> {
         let resample: Resample<Error> = &|stride| {
-            self.budget.admit_chunks(self.assignment, own_chunk_bytes(self.assignment, all.chunk_bytes))?;
+            let own_bytes = own_chunk_bytes(self.assignment, all.chunk_bytes);
+            self.budget.admit_chunks(self.assignment, own_bytes, 0)?;
             sample_each(share, |split| self.replay(share, split, Sampler::of_edges(stride, split)))
         };
         let (team, resample) = (Members(&self.assignment.mesh), self.layout.split_hubs.then_some(resample));

@@ -7,6 +7,7 @@ pub(crate) mod export;
 mod isolated;
 mod read_back;
 mod row_groups;
+mod shuffled;
 
 use std::io::{self, Write};
 use std::ops::Range;

@@ -19,6 +19,7 @@ pub fn generate(args: GenerateArgs) -> Result<()> {
         count,
         format: args.format,
         share: args.share,
+        is_shuffled: args.shuffle,
         vertices_url: args.vertices_output.as_deref(),
     };
     let edges = lockstep_formats::export(&recipe, &args.output, files)?;
