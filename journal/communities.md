@@ -56,12 +56,34 @@ The profile is now flat: no function has more than a twelfth of the stage.
 
 ## What it gains
 
-RESULTS
+Seconds for the whole job of 50 PageRank iterations, on 16 workers of one thread and loopback unless it says otherwise. The ids of `cnr83` are 64-bit hashes.
+The last column is with the first version of the faster edge loop for short rows, which was not merged yet.
+
+| Graph | Natural ids | Scrambled | With communities | The three with the faster loop |
+|---|--:|--:|--:|--:|
+| `web24`, three runs | 6.4, 6.3, 5.6 | 16.8, 16.7, 16.2 | 12.1, 11.7, 10.3 | 4.3, 9.9, 9.1 |
+| Its bytes an edge and superstep, not coded | 0.46 | 3.00 | 0.50 | |
+| Its largest worker, MiB | 175 | 289 | 203 | |
+| `cnr83` | 5.4 | 18.7 | 14.0, 12.9, and once 34 for no reason that I found | –, 11.9, 12.0 |
+| Its bytes | 0.13 | 2.21 | 0.52 | |
+| Its largest worker, MiB | 219 | 369 | 343 | |
+| `web24`, 2 workers of 8 threads | | 13.8 | 12.2 | |
+| `web24`, 1 worker of 16 threads | | 12.0 | 12.3 | |
+| `web22`, links of 200 Mbit/s, values coded | | 13.8 | 8.3 | |
+| `web22`, links of 1 Gbit/s, values coded | | 4.2 | 3.8 | |
+| `web22` | | 3.3 | 3.1 | –, 2.4, 2.5 |
+| `web22`, rows in no order | | 3.5 | 3.9 | –, 2.6, 3.3 |
+| `web22`, 2 workers of 8 threads | | 3.2 | 3.6 | |
+| `web22`, 64 workers on 16 cores | | 6.6 | 7.0 | |
+| `web18` | | 0.32 | 0.37 | |
+
+So scrambled `web24` takes 1.85 to 1.9 times as long as natural, where the aim was 2. With the faster loop it takes 2.15 times, and 2.3 without communities.
+The limited links are those of `bench/bad-network`, with PageRank in place of `checksum`. Regions on scrambled `road24`, which share the new index, took 5.2 and 2.8 s against 4.3 and 3.0 s before, in the same memory.
 
 ## When to try
 
 The stage costs as much as it saves in about 25 supersteps with the edge loop that I began with, and in about 45 with the faster one, on loopback. On links of 200 Mbit/s
-it is about 20. The threshold is 40, since the jobs that matter cross a network. `prepare` always tries.
+it is about 20, and at 1 Gbit/s about 40. The threshold is 40, since the jobs that matter cross a network. `prepare` always tries.
 
 A graph with a quarter of its sampled edges within partitions is ruled out at no cost, and so is a small one. Otherwise one pass compares the targets
 of the two ends of 1,024 edges. They had one in common for 298 edges of scrambled `web24` and 728 of `cnr83`, against 4 and 6 by chance. `kron24`
