@@ -13,9 +13,6 @@ use crate::strict::Strict;
 use crate::supersteps::{Engine, Supersteps};
 use crate::{Compression, InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
 
-/// Finding communities takes about as long as it saves in this many busy supersteps.
-const SUPERSTEPS_TO_PAY_FOR_COMMUNITIES: u64 = 40;
-
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
 
@@ -80,9 +77,7 @@ impl Traits {
             split_hubs: self.edges != Edges::Own,
             regions: self.may_settle(spec),
             // Whether they are found depends on the memory at hand, and changes the order of sums.
-            communities: self.allows_renumbering()
-                && !spec.repeatable
-                && self.supersteps.is_some_and(|count| count >= SUPERSTEPS_TO_PAY_FOR_COMMUNITIES),
+            communities: self.allows_renumbering() && !spec.repeatable,
         }
     }
 }

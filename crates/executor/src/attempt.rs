@@ -52,7 +52,9 @@ impl Executor {
         let uploads = !store.is_local() || !staging.is_local();
         let budget = Budget::new(&resources, &job.spec, &traits, combine, uploads);
         let (scratch, layout) = (resources.scratch.clone(), traits.layout(&job.spec));
-        let mut loader = Loader::new(job.clone(), store.clone(), scratch, layout, traits.weights, budget);
+        let supersteps = traits.supersteps.unwrap_or(0);
+        let mut loader =
+            Loader::new(job.clone(), store.clone(), scratch, layout, supersteps, traits.weights, budget);
         Ok(Executor {
             note: loader.consider_prepared(&traits),
             loader,

@@ -37,7 +37,9 @@ impl Preparer {
         let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
         let staging = Store::open(&job.staging_url).map_err(failure::of_store)?;
         let budget = Budget::for_preparing(&resources, !staging.is_local());
-        let loader = Loader::new(job.clone(), store, resources.scratch, layout, Weights::Any, budget);
+        // The graph is for any number of jobs, so whatever makes their supersteps faster will pay.
+        let loader =
+            Loader::new(job.clone(), store, resources.scratch, layout, u64::MAX, Weights::Any, budget);
         Ok(Preparer { job, staging, loader })
     }
 

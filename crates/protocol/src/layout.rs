@@ -11,7 +11,7 @@ pub struct Layout {
     pub split_hubs: bool,
     /// If the ids have no locality, vertices are renumbered into compact regions.
     pub regions: bool,
-    /// Failing that, if the ids hide communities, vertices are renumbered so that each is a run of ids.
+    /// Failing that, if the ids hide communities, vertices may be renumbered so that each is a run of ids.
     pub communities: bool,
 }
 

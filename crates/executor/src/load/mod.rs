@@ -49,6 +49,8 @@ pub struct Loader {
     store: Store,
     budget: Budget,
     layout: Layout,
+    /// How many the graph is known to be needed for.
+    supersteps: u64,
     /// Whether partitions come from the prepared input as they are, and none is ever built.
     uses_prepared: bool,
     spools: Spools,
@@ -68,6 +70,7 @@ impl Loader {
         store: Store,
         scratch: PathBuf,
         layout: Layout,
+        supersteps: u64,
         weights: Weights,
         budget: Budget,
     ) -> Loader {
@@ -78,6 +81,7 @@ impl Loader {
             store,
             budget,
             layout,
+            supersteps,
             uses_prepared: false,
             spools,
             survey: None,
@@ -217,7 +221,8 @@ impl Loader {
             }
             None => {
                 let (survey, sample) = surveyor.of_input()?;
-                let grouping = renumber::prospect(mesh, self.layout, &survey.cuts, &sample, share)?;
+                let grouping =
+                    renumber::prospect(mesh, self.layout, self.supersteps, &survey.cuts, &sample, share)?;
                 (survey, grouping)
             }
         };

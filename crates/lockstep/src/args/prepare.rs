@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use lockstep_protocol::{Ids, JobId, JobSpec, Layout, ProgramSpec, check_worker_counts};
+use lockstep_protocol::{Ids, JobId, JobSpec, ProgramSpec, check_worker_counts};
 
 use super::{InputArgs, PolicyArgs, ResourceArgs, UsageError, values};
 use crate::choice::builtin;
@@ -58,9 +58,7 @@ impl PrepareArgs {
                 "a prepared graph cannot hold string ids; run jobs on the edge files".into(),
             ));
         }
-        let traits = builtin::traits(&self.program).map_err(UsageError)?;
-        // A graph is prepared for many jobs, so communities pay however few supersteps each takes.
-        let layout = Layout { communities: traits.allows_renumbering(), ..traits.layout(&spec) };
+        let layout = builtin::traits(&self.program).map_err(UsageError)?.layout(&spec);
         Ok(JobSpec { prepare: Some(layout), ..spec })
     }
 }

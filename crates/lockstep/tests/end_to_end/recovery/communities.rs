@@ -14,19 +14,30 @@ fn hashed_crawl() -> Graph {
     graphs::crawl(PAGES).renamed(scramble)
 }
 
+fn on_three_machines(site: &Site) -> Cluster<'_> {
+    let mut cluster = Cluster::new(site, "store");
+    cluster.add_coordinator("");
+    ["a", "b", "c"]
+        .into_iter()
+        .for_each(|name| cluster.add_worker(name, &format!("--machine {name} --threads 1")));
+    cluster.await_workers(3);
+    cluster
+}
+
 #[test]
 fn only_a_long_job_on_ids_that_hide_communities_is_renumbered() {
     let site = Site::new();
     site.write("hashed.tsv", hashed_crawl().tsv());
     site.write("ordered.tsv", graphs::crawl(PAGES).tsv());
     site.write("random.tsv", graphs::random(PAGES, 5 * PAGES).tsv());
-    let cluster = Cluster::start(&site, 3);
+    let cluster = on_three_machines(&site);
     let [long, short, ordered, random, ..] = [
         ("checksum --iterations 40 --input hashed.tsv", "", true),
         ("checksum --iterations 5 --input hashed.tsv", "", false),
         ("checksum --iterations 40 --input ordered.tsv", "", false),
         ("checksum --iterations 40 --input random.tsv", "", false),
         ("checksum --iterations 40 --input hashed.tsv", "--repeatable", false),
+        ("checksum --iterations 40 --input hashed.tsv", "--workers 1", false),
         ("wcc --input hashed.tsv", "", false),
     ]
     .map(|(question, how, is_renumbered)| {
@@ -53,16 +64,18 @@ fn renumbered_vertices_keep_their_ids_in_options_and_in_the_output() {
         "ranks.txt",
         String::from_iter((100..PAGES).map(|id| format!("{} {}\n", scramble(id), id % 17))),
     );
-    let (cluster, seed) = (Cluster::start(&site, 3), scramble(1));
+    let (cluster, seed) = (on_three_machines(&site), scramble(1));
     assert!(seed.cast_signed() < 0);
     // With this damping, the start still shows at the end.
     let pagerank = "pagerank --iterations 40 --damping 0.99";
     for (question, how) in [
         (format!("{pagerank} --input hashed.tsv --initial ranks.txt --vertices listed.txt"), ""),
         (format!("{pagerank} --input hashed.tsv --personalise {seed}"), "--exchange relayed"),
-        (format!("{pagerank} --input signed.tsv --personalise={}", seed.cast_signed()), "--workers 1"),
+        (format!("{pagerank} --input signed.tsv --personalise={}", seed.cast_signed()), "--workers 2"),
         (format!("{pagerank} --input strings.tsv --ids string --personalise page-{seed:x}"), ""),
         ("checksum --iterations 40 --input signed.tsv --undirected".into(), "--no-combiner"),
+        ("checksum --iterations 60 --input hashed.tsv".into(), "--workers 1"),
+        ("cdlp --iterations 40 --input signed.tsv".into(), ""),
     ] {
         assert!(cluster.check(&question, how).phases.regions > 0.0, "{question}");
     }

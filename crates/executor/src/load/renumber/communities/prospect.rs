@@ -3,6 +3,8 @@
 //! The survey alone rules out graphs that are small, or local already. For the rest, one pass over the edges
 //! shows how often the two ends of an edge link to a common vertex. In a crawl they often do. In a random or a
 //! Kronecker graph they do so no more often than the source of one edge and the target of another.
+//!
+//! The job must also be long enough to earn back the cost, which takes longer if no message crosses a network.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,11 +17,19 @@ use crate::load::Share;
 use crate::load::renumber::filter::Filter;
 use crate::post::hash;
 
+/// Finding communities takes about as long as it saves in this many busy supersteps.
+const LEAST_SUPERSTEPS: u64 = 40;
+/// On one machine, only misses of the cache are saved, and a graph with fewer vertices has few of them.
+const VERTICES_BEYOND_THE_CACHE: u64 = 1 << 23;
+const LEAST_SUPERSTEPS_WITHIN_THE_CACHE: u64 = 60;
+/// On one machine, if the edges of a vertex are not together in the input. All must then be sent to be sampled.
+const LEAST_SUPERSTEPS_FOR_SCATTERED_EDGES: u64 = 100;
 const LEAST_VERTICES: u64 = 1 << 15;
 /// With fewer, most parcels are nearly empty, and the stage's 50 or so rounds cost more than it can save.
 const LEAST_EDGES_A_PAIR_OF_PARTITIONS: u64 = 32;
 /// Ids are local enough if one edge in this many stays within its partition.
 const EDGES_A_LOCAL_ONE: usize = 4;
+const SPLITS_A_TESTED_ONE: usize = 7;
 const TESTED_EDGES: usize = 1024;
 /// Beyond chance, the ends of at least one edge in this many must have a common target.
 const EDGES_A_SIMILAR_ONE: usize = 10;
@@ -33,10 +43,22 @@ const TARGET_SALT: u64 = 10;
 type Sketch = Vec<u32>;
 
 /// All members call this together, each with its `sample` and `share` of the graph, and get the same answer.
-pub fn would_pay(mesh: &Mesh, cuts: &Cuts, sample: &Sample, share: Share) -> Result<bool> {
+pub fn would_pay(mesh: &Mesh, supersteps: u64, cuts: &Cuts, sample: &Sample, share: Share) -> Result<bool> {
     let [edges, vertices] = [cuts.edges(), cuts.vertices()].map(|counts| counts.iter().sum::<u64>());
     let least_edges = LEAST_EDGES_A_PAIR_OF_PARTITIONS * (cuts.partitions() as u64).pow(2);
-    if vertices < LEAST_VERTICES || edges < least_edges || is_local(mesh, cuts, sample)? {
+    let is_one_machine = mesh.routes().is_one_machine();
+    let least_supersteps = match is_one_machine && vertices < VERTICES_BEYOND_THE_CACHE {
+        true => LEAST_SUPERSTEPS_WITHIN_THE_CACHE,
+        false => LEAST_SUPERSTEPS,
+    };
+    if supersteps < least_supersteps
+        || vertices < LEAST_VERTICES
+        || edges < least_edges
+        || is_local(mesh, cuts, sample)?
+    {
+        return Ok(false);
+    }
+    if is_one_machine && supersteps < LEAST_SUPERSTEPS_FOR_SCATTERED_EDGES && are_scattered(mesh, share)? {
         return Ok(false);
     }
     let edges = tested_edges(mesh, sample)?;
@@ -56,6 +78,27 @@ fn is_local(mesh: &Mesh, cuts: &Cuts, sample: &Sample) -> Result<bool> {
         sample.edges.iter().filter(|&&(source, target)| cuts.range_of(source) == cuts.range_of(target));
     let (local, all) = mesh.all_reduce((local.count(), sample.edges.len()), |a, b| (a.0 + b.0, a.1 + b.1))?;
     Ok(local * EDGES_A_LOCAL_ONE >= all)
+}
+
+/// Whether most edges have another source than the edge before them.
+///
+/// It reads only splits with certain numbers, so that the answer does not depend on who has which.
+fn are_scattered(mesh: &Mesh, share: Share) -> Result<bool> {
+    let counts = parallel_map(
+        share.splits.iter().filter(|&&split| split % SPLITS_A_TESTED_ONE == 0),
+        |(), &split| -> Result<_> {
+            let (mut changes, mut edges) = (0, 0);
+            (share.replay)(split, &mut |chunk| {
+                changes += chunk.sources.windows(2).filter(|two| two[0] != two[1]).count();
+                edges += chunk.sources.len();
+                Ok(mesh.interrupt().check()?)
+            })?;
+            Ok((changes, edges))
+        },
+    )?;
+    let add = |a: (usize, usize), b: (usize, usize)| (a.0 + b.0, a.1 + b.1);
+    let (changes, edges) = mesh.all_reduce(counts.into_iter().fold((0, 0), add), add)?;
+    Ok(2 * changes > edges)
 }
 
 /// Some of all members' sampled edges, in random order and without loops.
