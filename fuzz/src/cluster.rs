@@ -84,6 +84,7 @@ impl Job {
             combine,
             compression,
             index: Ok(()),
+            bin_bytes: 1 << 30,
             spill,
             initial: InitialValues::default(),
         };

@@ -168,6 +168,7 @@ impl Executor {
             combine: self.combine,
             compression: room.compression,
             index: room.for_index,
+            bin_bytes: room.bin_bytes,
             spill: self.spill.clone(),
             initial,
         };

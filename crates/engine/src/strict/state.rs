@@ -8,11 +8,14 @@ use super::inbox::{Inbox, Waiting};
 use super::outbox::Outbox;
 use super::requests::Responses;
 use crate::bits::Set;
-use crate::cache::prefetch_past;
+use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
 use crate::plan::shard::{HUB, Shard};
 use crate::slots::rows::Broadcast;
 use crate::spill::sorter::Merge;
 use crate::{Caller, Result, bits};
+
+/// If so many of a word's 64 vertices are active, those that follow are likely to be, and are prefetched.
+const DENSE_WORD_VERTICES: u32 = 8;
 
 /// All that a checkpoint holds of a shard.
 pub(super) struct State<P: Program> {
@@ -75,7 +78,7 @@ impl<P: Program> State<P> {
                     #[inline(always)]
                     move |program, call, has_mail| {
                         let message = std::mem::replace(&mut combined[call.vertex], P::Combiner::empty());
-                        call.run(program, has_mail.then_some(message), None)
+                        call.run_combined(program, message, has_mail)
                     },
                 ))
             }
@@ -84,7 +87,7 @@ impl<P: Program> State<P> {
                 let computed =
                     call_active(program, superstep, shard, vertices, outbox, |program, call, _| {
                         let mut messages = merge.messages_for(call.vertex as u32);
-                        let outcome = call.run(program, None, Some(&mut messages));
+                        let outcome = call.run_singly(program, &mut messages);
                         messages.for_each(drop);
                         outcome
                     });
@@ -125,19 +128,21 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
     for &(word, was_awake, mail) in active {
         let (mut aggregate, mut stays_awake, mut sent) = (P::Aggregator::identity(), 0, 0);
+        if (mail | was_awake).count_ones() >= DENSE_WORD_VERTICES {
+            let vertices = word * 64..values.len().min((word + 1) * 64);
+            prefetch_all(&values[vertices.clone()], STREAM_AHEAD_BYTES);
+            prefetch_all(&outlets[vertices], STREAM_AHEAD_BYTES);
+        }
         for bit in bits::ones(mail | was_awake) {
             let vertex = word * 64 + bit;
             caller.turn_to(vertex);
             let outlet = outlets[vertex];
             let (out_degree, block_degree) = match outlet.degree {
-                HUB => (shard.hub_at(outlet).degree, 0),
+                // The mask changes no degree. It lets a program convert one to a float in a single instruction.
+                HUB => (shard.hub_at(outlet).degree & i64::MAX as u64, 0),
                 degree => (degree.into(), degree.into()),
             };
             let value = &mut values[vertex];
-            if vertex % 8 == 0 {
-                prefetch_past(value, 2048);
-                prefetch_past(&outlets[vertex], 2048);
-            }
             let edge = &move |nth| {
                 let (target, weight) = shard.partition.out_edge(outlet.place as usize, nth as usize);
                 Edge { target, weight }
@@ -147,6 +152,8 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
             let outcome = run(program, call, mail >> bit & 1 == 1);
             stays_awake |= u64::from(!outcome.halted) << bit;
             if let Some(message) = outcome.to_neighbours {
+                // Senders of like degree have consecutive places, so the later ones' lines can be fetched early.
+                prefetch_past(&outgoing[outlet.place as usize], 4 * LINE_BYTES);
                 outgoing[outlet.place as usize] = message;
                 sent |= 1 << bit;
                 to_neighbours += block_degree;
