@@ -82,6 +82,17 @@ fn a_staged_part_that_vanishes_leaves_no_marker() {
 }
 
 #[test]
+fn a_staged_part_whose_upload_is_aborted_leaves_no_marker() {
+    let mut world = World::running(2, spec("out", 2));
+    (0..2).for_each(|worker| world.write_part(worker));
+    let staged = world.storage.objects.keys().find(|url| url.ends_with("part-00001.tsv")).unwrap().clone();
+    world.storage.aborted_uploads.insert(staged);
+    world.run(SECOND);
+    world.assert_job(Failed, 1, "was removed before it was published");
+    assert_eq!(world.storage.under("/data"), ["out/part-00000.tsv"]);
+}
+
+#[test]
 fn a_leader_frozen_at_any_operation_cannot_touch_the_folder_once_a_later_job_has_it() {
     for operations in 0.. {
         let mut world = World::with_workers(2);
@@ -153,6 +164,21 @@ fn a_claim_is_broken_only_when_its_job_has_ended_or_its_passing_cluster_is_gone(
     assert_eq!(world.submit("b", spec("second", 1)), Reply::Submitted);
     assert_eq!([world.status_of("a").state, world.status_of("b").state], [Running, Running]);
     assert_eq!(world.storage.under("/data").len(), 2, "only the two new claims are left");
+}
+
+#[test]
+fn a_claim_that_an_operator_marks_as_abandoned_is_released_with_its_staging() {
+    let mut world = World::running(2, spec("out", 2));
+    world.write_part(0);
+    world.kill_coordinator(0);
+    add_other_cluster(&mut world);
+    let claim = world.storage.objects.keys().find(|url| url.contains("/claim-")).unwrap().clone();
+    world.storage.objects.insert(claim.clone(), "".into());
+    assert_refused(world.submit("later", spec("out", 1)), "an unknown job");
+    world.storage.objects.insert(claim.clone(), "abandoned\n".into());
+    assert_eq!(world.submit("later", spec("out", 1)), Reply::Submitted);
+    assert!(!world.storage.objects.contains_key(&claim));
+    assert_eq!(world.storage.under("/data").len(), 1, "only the new claim is left");
 }
 
 #[test]

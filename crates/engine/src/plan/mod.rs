@@ -43,6 +43,8 @@ pub struct Plan {
     /// Of the whole graph.
     pub vertices: u64,
     pub edges: u64,
+    /// The first partition that has a vertex.
+    pub first_occupied: Option<PartitionId>,
     /// Errors name vertices by this. It is unsigned until the caller sets it.
     pub signedness: Signedness,
 }
@@ -91,10 +93,22 @@ impl Plan {
             let shard = Shard::new(id, partition, inner, lists, (&cuts, &hub_degrees), memory);
             Ok(if by_slot { shard } else { Shard { inflows: Inflows::default(), ..shard } })
         })?;
-        let (vertices, edges) = count_and_check(mesh, &shards)?;
+        let (vertices, edges, first_occupied) = count_and_check(mesh, &shards)?;
         let slots = stripes.iter().map(|stripe| stripe.slots as u64).sum();
         let signedness = Signedness::Unsigned;
-        Ok(Plan { cuts, owners, shards, stripes, slots, junctions, arrivals, vertices, edges, signedness })
+        Ok(Plan {
+            cuts,
+            owners,
+            shards,
+            stripes,
+            slots,
+            junctions,
+            arrivals,
+            vertices,
+            edges,
+            first_occupied,
+            signedness,
+        })
     }
 
     pub fn own_vertices(&self) -> u64 {
@@ -206,20 +220,23 @@ fn exchange_slots(
     Ok(Slots { stripes, junctions, lists: own.into_inner(), arrivals: arrivals.into_inner() })
 }
 
-/// Gives the vertices and edges of the whole graph. The same round checks that all partitions are of one renumbering,
-/// since otherwise there would be wrong answers and no other sign.
-fn count_and_check(mesh: &Mesh, shards: &[Shard]) -> Result<(u64, u64)> {
+/// Gives the vertices and edges of the whole graph, and its first partition that has a vertex. The same round checks
+/// that all partitions are of one renumbering, since otherwise there would be wrong answers and no other sign.
+fn count_and_check(mesh: &Mesh, shards: &[Shard]) -> Result<(u64, u64, Option<PartitionId>)> {
     let vertices: u64 = shards.iter().map(|shard| shard.ids.len() as u64).sum();
     let edges: u64 = shards.iter().map(|shard| shard.partition.edges()).sum();
     let renumberings: BTreeSet<_> = shards.iter().map(|shard| shard.partition.renumbering()).collect();
-    let (vertices, edges, renumberings) =
-        mesh.all_reduce((vertices, edges, renumberings), |a, b| (a.0 + b.0, a.1 + b.1, &a.2 | &b.2))?;
+    let first_occupied = shards.iter().find(|shard| !shard.ids.is_empty()).map(|shard| shard.id);
+    let (vertices, edges, renumberings, first_occupied) = mesh
+        .all_reduce((vertices, edges, renumberings, first_occupied), |a, b| {
+            (a.0 + b.0, a.1 + b.1, &a.2 | &b.2, a.3.into_iter().chain(b.3).min())
+        })?;
     if renumberings.len() > 1 {
         return Err(Error::broken("the partitions' vertices are not all numbered in the same way"));
     }
     match shards.iter().find(|shard| shard.names().len() != shard.ids.len()) {
         Some(shard) => Err(Error::broken(format!("partition {} has not one name for each vertex", shard.id))),
-        None => Ok((vertices, edges)),
+        None => Ok((vertices, edges, first_occupied)),
     }
 }
 
