@@ -85,14 +85,24 @@ The limited links are those of `bench/bad-network`, with PageRank in place of `c
 The stage costs as much as it saves in about 25 supersteps with the edge loop that I began with, and in about 45 with the faster one, on loopback. On links of 200 Mbit/s
 it is about 20, and at 1 Gbit/s about 40. The threshold is 40, since the jobs that matter cross a network. `prepare` always tries.
 
+On one machine the table shows losses, so a job there needs 60 supersteps if its graph has fewer than 2^23 vertices, and 100 if most of its edges have another source
+than the edge before. These two numbers are estimates from the table and were not measured. Scrambled `web24` is still renumbered for 50 iterations.
+
 A graph with a quarter of its sampled edges within partitions is ruled out at no cost, and so is a small one. Otherwise one pass compares the targets
 of the two ends of 1,024 edges. They had one in common for 298 edges of scrambled `web24` and 728 of `cnr83`, against 4 and 6 by chance. `kron24`
 fails this test, and pays 0.2 s of 8.7 s for it.
 
+## What the review found
+
+- Six more runs of `cnr83` with hashed ids took 13.1 to 14.1 s, against 18.5 s without communities, all with the older edge loop. The run of 34 s did not recur.
+  The four outputs that were compared had the same bytes, and every rank was within 5e-13 of a separate computation on cnr-2000.
+- A made-up social graph passes the test and loses. It has 2M vertices and 28M edges, and each vertex is in two groups of ten. Its 50 iterations took 2.7 s
+  instead of 2.1 s on one machine, and sent 17% fewer bytes. The test sees triangles, and cannot tell whether the groups overlap.
+
 ## What is left
 
-- On one machine, smaller graphs and rows in no order gain nothing or lose, as the table shows. The decision looks at neither.
+- A social graph on several machines, or a large one, pays for the stage and may gain little.
 - `cnr83` keeps four times its natural bytes. Probably most of that is pages that only long lists link to: the sample misses them, so they get no label.
 - A worker that is lost before the graph is saved costs the whole stage again.
-- Nothing was run on more than 64 workers, or on a social graph, which may pass the test and gain little.
+- Nothing was run on more than 64 workers, or on a real social graph.
 - Programs that read their own edges, such as weighted PageRank, are never renumbered.
