@@ -76,6 +76,8 @@ impl Traits {
             both_ways: self.edges == Edges::Both || spec.input.undirected,
             split_hubs: self.edges != Edges::Own,
             regions: self.may_settle(spec),
+            // Whether they are found depends on the memory at hand, and changes the order of sums.
+            communities: self.allows_renumbering() && !spec.repeatable,
         }
     }
 }
