@@ -155,3 +155,28 @@ fn a_coordinator_that_wakes_to_find_the_folder_reused_leaves_it_alone() {
         assert_eq!(later.finish().attempt, Attempt(1));
     });
 }
+
+#[test]
+fn a_coordinator_whose_staging_was_deleted_by_hand_adds_nothing_to_another_clusters_output() {
+    let rig = NetworkRig::start(Bucket, 2);
+    rig.hold_writes("c0", "uploadId=");
+    let job = rig.submit("job", CHECKSUM, [2, 2], "");
+    rig.network().set_gate_open(true);
+    rig.await_write("c0", "uploadId=");
+    freeze(&rig, "c0", Target::Parent);
+    // Deleting each object by itself aborts no upload, just as with any other tool.
+    let output = rig.place.store("out");
+    for folder in [&output, &rig.place.store(".out.lockstep")] {
+        folder.list("").unwrap().iter().for_each(|object| folder.delete(&object.path).unwrap());
+    }
+
+    // This job has only one part, so it publishes nothing but copies.
+    let (input, url) = (rig.place.url("edges"), rig.place.url("out"));
+    let later = rig.place.site.lockstep(&format!("run wcc --input {input} --output {url} --workers 1"));
+    assert_eq!(later.code, Some(0), "{}", later.stderr);
+    let published = output.list("").unwrap();
+    rig.store_proxy("c0").heal();
+    wake(&rig, "c0");
+    assert_eq!(job.statuses.until(|status| status.state.has_ended()).state, JobState::Failed);
+    assert_eq!(output.list("").unwrap(), published);
+}
