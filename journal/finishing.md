@@ -50,12 +50,25 @@ completion against an abort, each gave a whole object or none in 80 of 80 tries.
   campaign or audit would ever complete an upload.
 - An upload can be completed only once. If somebody deletes a part from the output between its publication and `_SUCCESS`, the job
   now fails, where it used to copy the part again.
-- Coordinators need the right to abort uploads.
-- Deleting a staging folder by hand no longer stops a sleeper, yet a refusal advised just that for a cluster that is gone. On S3 it now advises
-  [marking the claim as abandoned](../docs/operations.md#abandoned-claims), so that the next job releases it. Having each job abort every upload under its output
-  would also cover an operator who ignores the advice. But our library cannot list uploads, and it would need one more right and one more step in each commit.
+- Coordinators need the rights to list uploads and to abort them.
 
 In return the uploads of a worker that is killed while it writes are now freed, which they never were.
+
+## Uploads whose records are gone
+
+Deleting a staging folder by hand used to stop a sleeper, but it aborts no upload. In a test that deleted it together with the output, the sleeper put its parts into
+another cluster's finished output. So a job that has won its claim now lists the uploads in its folder, aborts those of parts, and only then finds the folder empty.
+That is one more request before a job starts, and none in its commit.
+
+The job's coordinator may be a sleeper itself, so it lists first, and then proves that nobody needs what it listed: no other job has a claim,
+the folder is empty, and the log does not yet hold its own job's start. Upload ids are never used again, so a late abort is harmless.
+
+| Option | Why not, or why |
+|---|---|
+| Only advise [marking the claim as abandoned](../docs/operations.md#abandoned-claims) | It was the first answer, but the guarantee then depended on the operator |
+| Abort during the commit, sparing the uploads that the job's records name | It would read every record once more, and a sleeper could still fail the job while it computes |
+| Abort when the claim is won | Chosen. The job has no uploads of its own yet |
+| Where listing is refused, publish by copies | The danger is the *earlier* job's uploads, so this is unsound if that job had other rights. The job fails instead, and names the right that it lacks |
 
 ## The final checkpoint
 

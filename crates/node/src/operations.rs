@@ -107,6 +107,8 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
         StoreCall::Put(content) => store.put(path, content)?,
         StoreCall::Create(content) => store.create(path, content)?,
         StoreCall::Publish { to } => store.publish(path, &to)?,
+        StoreCall::ListUploads => return store.list_uploads(path).map(Answer::Uploads),
+        StoreCall::AbortUpload { id } => store.abort_upload(path, &id)?,
         StoreCall::Delete => store.delete(path)?,
         StoreCall::DeleteFolder => store.delete_folder(path)?,
         StoreCall::DeleteOwn(owned) => store.delete_own(path, owned)?,

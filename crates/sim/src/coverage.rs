@@ -35,7 +35,7 @@ sightings! {
     StaleFrameInItsRound, SleeperLeftFile,
     // Other answers and ends.
     SubmitRetried, QueueFull, OutputRefused, Stopping, Cancelled, CancelCameTooLate, LostRaceForOutput,
-    LostRaceToPublish, UploadRecordRead, UploadWasSpent,
+    LostRaceToPublish, UploadRecordRead, UploadWasSpent, OrphanAborted,
     FailedOnChangedInput, FailedForMemory, FailedForWorkers, FailedOnBreakdowns,
 }
 

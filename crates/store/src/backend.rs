@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::url::{Location, join};
-use crate::{Object, Owned, Result};
+use crate::{IncompleteUpload, Object, Owned, Result};
 
 pub(crate) trait Backend: Send + Sync {
     fn get(&self, path: &str) -> Result<Bytes>;
@@ -28,6 +28,12 @@ pub(crate) trait Backend: Send + Sync {
         Ok((join(folder, name), self.upload(&join(folder, name))?))
     }
     fn publish(&self, from: &str, to: &str) -> Result<()>;
+    fn list_uploads(&self, _folder: &str) -> Result<Vec<IncompleteUpload>> {
+        Ok(Vec::new())
+    }
+    fn abort_upload(&self, _path: &str, _id: &str) -> Result<()> {
+        Ok(())
+    }
     fn delete(&self, path: &str) -> Result<()>;
     fn delete_folder(&self, folder: &str) -> Result<()>;
     fn delete_own(&self, folder: &str, owned: Owned) -> Result<()>;

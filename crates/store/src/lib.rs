@@ -37,6 +37,6 @@ pub use credentials::mask_credentials;
 pub use error::{Error, Result};
 pub use owned::Owned;
 pub use pace::Pace;
-pub use store::{Object, Store};
+pub use store::{IncompleteUpload, Object, Store};
 pub use url::{absolute_url, real_url, split_url};
 pub use writer::Writer;

@@ -27,6 +27,15 @@ pub struct Object {
     pub modified_unix_seconds: u64,
 }
 
+/// A multipart upload on S3 that has been neither completed nor aborted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IncompleteUpload {
+    /// Where the object would appear, relative to the store's root.
+    pub path: String,
+    /// The server gives no other upload this id.
+    pub id: String,
+}
+
 /// A folder, or a prefix in a bucket. Paths are `/`-separated and relative to it. Clones are cheap.
 ///
 /// Calls block, so asynchronous code must make them on a thread of its own.
@@ -189,6 +198,17 @@ impl Store {
     /// [`Error::Corrupt`].
     pub fn publish(&self, from: &str, to: &str) -> Result<()> {
         self.backend.publish(self.checked(from)?, self.checked(to)?)
+    }
+
+    /// Lists the uploads whose completion would put an object under a folder, whoever began them and whether or not
+    /// their records still exist. Only S3 has any.
+    pub fn list_uploads(&self, folder: &str) -> Result<Vec<IncompleteUpload>> {
+        self.backend.list_uploads(self.checked(folder)?)
+    }
+
+    /// Makes sure that a listed upload cannot be completed from now on. It may have been completed already.
+    pub fn abort_upload(&self, path: &str, id: &str) -> Result<()> {
+        self.backend.abort_upload(self.checked(path)?, id)
     }
 
     /// Deletes an object, if it exists.

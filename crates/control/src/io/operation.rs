@@ -4,7 +4,7 @@
 //! exactly once, however late.
 
 use lockstep_protocol::{InputSpec, PreparedGraph, Reading};
-use lockstep_store::{Bytes, Error, Object, Owned};
+use lockstep_store::{Bytes, Error, IncompleteUpload, Object, Owned};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +37,8 @@ pub enum StoreCall {
     Put(Bytes),
     Create(Bytes),
     Publish { to: String },
+    ListUploads,
+    AbortUpload { id: String },
     Delete,
     DeleteFolder,
     DeleteOwn(Owned),
@@ -48,6 +50,7 @@ pub enum Answer {
     Done,
     Bytes(Bytes),
     Objects(Vec<Object>),
+    Uploads(Vec<IncompleteUpload>),
     /// The paths of `files` are whole URLs.
     Input {
         listing: Bytes,

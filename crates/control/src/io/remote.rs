@@ -1,6 +1,6 @@
 //! A store as a task sees it. Each call starts one operation at once.
 
-use lockstep_store::{Bytes, Error, Object, Owned};
+use lockstep_store::{Bytes, Error, IncompleteUpload, Object, Owned};
 
 use super::{Answer, Io, Operation, Pending, StoreCall};
 
@@ -44,6 +44,23 @@ impl Remote {
 
     pub fn publish(&self, from: &str, to: String) -> Pending {
         self.start(from, StoreCall::Publish { to })
+    }
+
+    pub fn list_uploads(
+        &self,
+        folder: &str,
+    ) -> impl Future<Output = Result<Vec<IncompleteUpload>, Error>> + use<> {
+        let pending = self.start(folder, StoreCall::ListUploads);
+        async {
+            match pending.await? {
+                Answer::Uploads(uploads) => Ok(uploads),
+                other => panic!("the driver answered a listing of uploads with {other:?}"),
+            }
+        }
+    }
+
+    pub fn abort_upload(&self, upload: &IncompleteUpload) -> Pending {
+        self.start(&upload.path, StoreCall::AbortUpload { id: upload.id.clone() })
     }
 
     pub fn delete(&self, path: &str) -> Pending {

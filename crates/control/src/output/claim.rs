@@ -5,6 +5,9 @@
 //!
 //! The same holds for a folder and one inside it. After writing its claim, the inner job looks for claims
 //! on the folders above, and the outer job finds the inner claim when it checks that its folder is empty.
+//!
+//! On S3 an earlier job's parts may still wait as uploads, if somebody deleted their records by hand. The winner
+//! aborts those before it finds the folder empty, so that no sleeper can complete one afterwards.
 
 use std::time::Duration;
 
@@ -16,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::Output;
 use crate::io::{Io, Operation, ProcessName};
 use crate::ledger::Stage;
-use crate::log::read_ledger;
+use crate::log::{self, read_ledger};
 
 /// When racers see each other, the one with the lowest key waits this long for the others to give up.
 const RACE_PATIENCE: Duration = Duration::from_secs(2);
@@ -27,6 +30,8 @@ const CLAIMANT_PATIENCE: Duration = Duration::from_secs(75);
 
 /// An operator writes this in place of a claim whose cluster is gone, and the next job then releases it.
 const ABANDONED: &str = "abandoned";
+
+const MOST_ABORTS_AT_ONCE: usize = 64;
 
 /// Stored as JSON, for whoever finds one and wonders.
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,7 +54,7 @@ impl Rival {
             true => "is in use: it is claimed".to_owned(),
             false => format!("lies in {}, which is claimed as an output", claimed.url),
         };
-        // Removing the staging by hand would abort no upload, and a sleeper could still complete one.
+        // Removing the staging by hand would abort no upload, so its data would stay until a job uses that folder.
         let remedy = match claimed.url.starts_with("s3://") {
             true => {
                 format!("overwrite {} with the word {ABANDONED}", claimed.url_of(&claimed.claim(self.key)))
@@ -81,16 +86,58 @@ pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -
     // The claim itself would be a change to a finished output that it lay in.
     check_not_nested(&io, &output).await?;
     io.persist(|| store.put(&path, content.clone())).await?;
+    check_unrivalled(&io, &output, key).await?;
+    check_not_nested(&io, &output).await?;
+    abort_orphans(&io, &output, key, &claim).await?;
+    // Only now is it certain that no earlier holder is still publishing.
+    output.check_empty(&io).await
+}
+
+async fn check_unrivalled(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
     let deadline = io.now() + RACE_PATIENCE;
-    while let Some(rival) = first_rival(&io, &output, Some(key)).await? {
+    while let Some(rival) = first_rival(io, output, Some(key)).await? {
         if rival.key < key || io.now() >= deadline {
-            return Err(rival.refusal(&output, &output));
+            return Err(rival.refusal(output, output));
         }
         io.sleep(RACE_RECHECK).await;
     }
-    check_not_nested(&io, &output).await?;
-    // Only now is it certain that no earlier holder is still publishing.
-    output.check_empty(&io).await
+    Ok(())
+}
+
+/// Aborts the uploads of parts that earlier jobs have left in the folder.
+///
+/// The caller may sleep at any point, so it lists first, and then proves that no job needs what it has listed. An id
+/// is never used again, so the proof holds however late an abort arrives.
+async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> Result<(), Error> {
+    let store = io.store(&output.parent_url);
+    let mut uploads = io.persist(|| store.list_uploads(&output.name)).await.map_err(|error| {
+        Error::Refused(format!("{error}; an output on S3 needs s3:ListBucketMultipartUploads"))
+    })?;
+    uploads.retain(|upload| upload.path.rsplit('/').next().is_some_and(|name| name.starts_with("part-")));
+    if uploads.is_empty() {
+        return Ok(());
+    }
+    // Another job that needs them has a claim, either beside this folder or inside it.
+    check_unrivalled(io, output, key).await?;
+    output.check_empty(io).await?;
+    // This job has no uploads until its start is in the log. The listing makes an NFS client forget that it
+    // once found that entry absent.
+    io.persist(|| io.store(&claim.store).list(log::FOLDER)).await?;
+    let ledger = io.persist(|| read_ledger(io, &claim.store)).await?;
+    if !ledger.jobs.get(&claim.job).is_some_and(|job| job.key == key && job.start.is_none()) {
+        return Err(Error::Refused(format!("another coordinator has started job {}", claim.job)));
+    }
+    tracing::info!("aborting {} uploads that an earlier job left in {}", uploads.len(), output.url);
+    for batch in uploads.chunks(MOST_ABORTS_AT_ONCE) {
+        let abort_all = || async {
+            for abort in Vec::from_iter(batch.iter().map(|upload| store.abort_upload(upload))) {
+                abort.await?;
+            }
+            Ok(())
+        };
+        io.persist(abort_all).await?;
+    }
+    Ok(())
 }
 
 /// Staging goes first, so that whoever gets the folder next finds no sleeper with anything to publish.

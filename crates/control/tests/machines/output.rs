@@ -126,6 +126,66 @@ fn a_leader_frozen_at_any_operation_cannot_touch_the_folder_once_a_later_job_has
     }
 }
 
+/// Has a worker write its part as an upload, and gives that upload's id.
+fn upload_part(world: &mut World, worker: usize) -> String {
+    let before = world.storage.objects.clone();
+    world.write_part(worker);
+    let is_new_part = |url: &&String| url.contains("/part-") && !before.contains_key(*url);
+    let staged = world.storage.objects.keys().find(is_new_part).unwrap().clone();
+    let target = format!("/data/out/{}", staged.rsplit_once('/').unwrap().1);
+    world.storage.uploads.insert(staged.clone(), target);
+    staged
+}
+
+#[test]
+fn a_leader_frozen_at_any_operation_aborts_no_upload_of_its_successor_or_of_a_later_job() {
+    for wakes_into in ["job", "later"] {
+        for operations in 0.. {
+            let mut world = World::with_workers(2);
+            world.add_coordinator();
+            world.storage.uploads.insert("orphan".into(), "/data/out/part-00007.tsv".into());
+            world.freeze_after = Some(operations);
+            world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
+            world.run(MOMENT);
+            if !world.coordinators[0].is_frozen {
+                assert!(world.storage.uploads.is_empty(), "the job started without aborting the orphan");
+                break;
+            }
+            world.run(3 * TIMEOUT);
+            assert_eq!(world.submit("job", spec("out", 2)), Reply::Submitted);
+            assert!(world.storage.uploads.is_empty(), "frozen after {operations}");
+            if wakes_into == "later" {
+                // The first job never starts, or else that alone would stop the sleeper.
+                world.ask(Request::Cancel(id("job")));
+                world.run(2 * TIMEOUT);
+                assert_eq!(world.submit("later", spec("out", 2)), Reply::Submitted);
+            }
+            let needed = upload_part(&mut world, 1);
+            world.wake_coordinator(0);
+            world.run(2 * TIMEOUT);
+            assert!(world.storage.uploads.contains_key(&needed), "frozen after {operations}");
+            world.finish();
+            assert_eq!(world.status_of(wakes_into).state, Done, "frozen after {operations}");
+        }
+    }
+}
+
+#[test]
+fn a_job_aborts_only_the_uploads_of_parts_in_its_own_folder_and_fails_if_it_may_not_list_them() {
+    let mut world = World::with_workers(2);
+    for target in ["out/part-00001.csv", "out/inner/part-00001.tsv", "out/notes", "out2/part-00001.tsv"] {
+        world.storage.uploads.insert(target.into(), format!("/data/{target}"));
+    }
+    world.submit("job", spec("out", 1));
+    assert_eq!(Vec::from_iter(world.storage.uploads.keys()), ["out/notes", "out2/part-00001.tsv"]);
+
+    world.storage.refuses_to_list_uploads = true;
+    world.submit("blind", spec("out2", 1));
+    let status = world.status_of("blind");
+    assert_eq!(status.state, Failed);
+    assert!(status.reason.unwrap().contains("s3:ListBucketMultipartUploads"));
+}
+
 #[test]
 fn of_two_clusters_that_race_for_a_folder_exactly_one_gets_it() {
     let mut world = World::with_workers(2);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
-use lockstep_store::{Bytes, Error, Object};
+use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 
 #[derive(Default)]
 pub struct Storage {
@@ -30,6 +30,9 @@ pub struct Storage {
     sources: BTreeMap<String, String>,
     /// Staged parts whose upload somebody has aborted, so that only their records are left.
     pub aborted_uploads: BTreeSet<String>,
+    /// The incomplete uploads, which outlive their records: the URL that each will fill, by that of its staged part.
+    pub uploads: BTreeMap<String, String>,
+    pub refuses_to_list_uploads: bool,
     /// A link and the folder that it leads to.
     pub link: Option<(&'static str, &'static str)>,
 }
@@ -124,6 +127,20 @@ impl Storage {
                     self.sources.insert(to.clone(), url);
                 }
                 return self.create(to, content?);
+            }
+            StoreCall::ListUploads if self.refuses_to_list_uploads => {
+                return Err(Error::Refused("denied".into()));
+            }
+            StoreCall::ListUploads => {
+                let uploads = self.uploads.iter().filter_map(|(staged, target)| {
+                    let name = target.strip_prefix(&format!("{url}/"))?;
+                    Some(IncompleteUpload { path: format!("{path}/{name}"), id: staged.clone() })
+                });
+                return Ok(Answer::Uploads(uploads.collect()));
+            }
+            StoreCall::AbortUpload { id } => {
+                self.uploads.remove(&id);
+                self.aborted_uploads.insert(id);
             }
             StoreCall::Delete => drop(self.objects.remove(&url)),
             StoreCall::DeleteFolder => self.delete_under(&url),

@@ -168,6 +168,11 @@ pub fn before_change(writer: &Process, path: &str, bytes: Option<&[u8]>, source:
     judge(world, verdict);
 }
 
+/// The upload was found by a listing, and not through its job's staging.
+pub fn upload_aborted(world: &World, staged: &str) {
+    judge(world, output::before_abort(world, staged));
+}
+
 fn needed_files_stay(world: &World, path: &str, bytes: Option<&[u8]>) -> Verdict {
     for job in
         world.checks.jobs.borrow().values().filter(|job| job.is_active() && path.starts_with(&job.folder))

@@ -83,6 +83,15 @@ pub fn before_change(world: &World, path: &str, bytes: Option<&[u8]>, source: Op
     Ok(())
 }
 
+pub fn before_abort(world: &World, staged: &str) -> Verdict {
+    let owns = |job: &JobFacts| staged.contains(&format!("/staging-{:016x}/", job.key.0));
+    let may_publish = |job: &JobFacts| job.end.is_none() && !job.is_stopping && !job.has_published_success;
+    let is_needed = world.checks.jobs.borrow().values().any(|job| owns(job) && may_publish(job));
+    ensure!(!is_needed, "the upload of {staged} is aborted while its job may need it");
+    world.see(Seen::OrphanAborted);
+    Ok(())
+}
+
 /// Every vertex exactly once, with its last value.
 fn is_the_answer(job: &JobFacts, parts: &[Bytes]) -> bool {
     let Some(files) = parts.iter().map(|part| File::decode(part)).collect::<Option<Vec<_>>>() else {

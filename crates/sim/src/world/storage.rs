@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
-use lockstep_store::{Bytes, Error, Object};
+use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 
 use super::{Host, Process, World, seconds, until};
 use crate::coverage::Seen;
@@ -48,6 +48,8 @@ pub enum Symptom {
 #[derive(Default)]
 pub struct Storage {
     objects: RefCell<BTreeMap<String, Stored>>,
+    /// The staged files that stand for an upload, even if they have been deleted since. The path is the upload's id.
+    begun_uploads: RefCell<BTreeSet<String>>,
     /// The staged files whose upload, if they stand for one, has been completed or aborted.
     spent_uploads: RefCell<BTreeSet<String>>,
     pub ailments: RefCell<Vec<Ailment>>,
@@ -116,6 +118,13 @@ pub async fn get(caller: &Rc<Process>, url: &str, path: &str) -> Result<Bytes, E
     }
 }
 
+/// Where a staged part is to be published.
+fn destination(staged: &str) -> Option<String> {
+    let (parent, rest) = staged.rsplit_once("/.")?;
+    let (output, rest) = rest.split_once(".lockstep/")?;
+    Some(format!("{parent}/{output}/{}", rest.rsplit_once('/')?.1))
+}
+
 #[derive(Clone)]
 struct Request {
     caller: Rc<Process>,
@@ -152,7 +161,10 @@ impl Request {
 
     async fn fail_in_doubt(&self) {
         let world = &self.caller.world;
-        if matches!(self.operation, Operation::Store { call: StoreCall::Get | StoreCall::List, .. }) {
+        if matches!(
+            self.operation,
+            Operation::Store { call: StoreCall::Get | StoreCall::List | StoreCall::ListUploads, .. }
+        ) {
             return;
         }
         match world.dice.among(0..=2) {
@@ -242,7 +254,23 @@ impl Request {
                 };
                 return Ok(Answer::Objects(storage.list(&folder).into_iter().map(describe).collect()));
             }
-            StoreCall::Put(bytes) => self.change(path, Some(bytes.clone()), None),
+            StoreCall::Put(bytes) => {
+                storage.begun_uploads.borrow_mut().extend(self.is_upload(path).then(|| path.to_owned()));
+                self.change(path, Some(bytes.clone()), None);
+            }
+            StoreCall::ListUploads => {
+                let (begun, spent) = (storage.begun_uploads.borrow(), storage.spent_uploads.borrow());
+                let uploads = begun.difference(&spent).filter_map(|staged| {
+                    let key = destination(staged).filter(|key| key.starts_with(&format!("{path}/")))?;
+                    Some(IncompleteUpload { path: key[url.len() + 1..].to_owned(), id: staged.clone() })
+                });
+                return Ok(Answer::Uploads(uploads.collect()));
+            }
+            StoreCall::AbortUpload { id } => {
+                if storage.spent_uploads.borrow_mut().insert(id.clone()) {
+                    crate::checks::upload_aborted(&self.caller.world, id);
+                }
+            }
             StoreCall::Create(bytes) => self.create(path, bytes.clone(), None)?,
             StoreCall::Publish { to } => {
                 let (bytes, to) = (existing()?, real_path(&format!("{url}/{to}")));

@@ -14,6 +14,8 @@ use object_store::client::{
 use object_store::{ClientOptions, HeaderValue};
 use parking_lot::Mutex;
 
+use super::upload_listing::PageRequest;
+
 /// No request is sent again after this long. With the last pause, that is within the limit on silence.
 pub(super) const RETRY_LIMIT: Duration = Duration::from_secs(10);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -69,6 +71,16 @@ impl HttpService for Polite {
         if names_upload && COMPLETES_ONLY_IF_ABSENT.try_get().is_ok() {
             request.headers_mut().insert("if-none-match", HeaderValue::from_static("*"));
         }
+        let Some(page) = request.extensions_mut().remove::<PageRequest>() else {
+            return self.send(request).await;
+        };
+        page.rewrite(&mut request).await?;
+        page.take_reply(self.send(request).await?).await
+    }
+}
+
+impl Polite {
+    async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
         loop {
             let reply = self.http.execute(request.clone()).await?;

@@ -9,6 +9,7 @@ mod manners;
 mod pending;
 mod remote;
 mod upload;
+mod upload_listing;
 
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -16,13 +17,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStoreExt};
 use tokio::runtime::Runtime;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::{Location, Provider, join};
-use crate::{Error, Object, Owned, Result};
+use crate::{Error, IncompleteUpload, Object, Owned, Result};
 use pending::PendingUpload;
 use remote::{Remote, Work, write_id};
 pub use upload::BUCKET_WRITER_BYTES;
@@ -81,7 +83,7 @@ impl Bucket {
     /// The server sends a listing in pages, and no page is asked for once there are `most` objects.
     fn list_at_most(&self, folder: &str, most: usize) -> Result<Vec<Object>> {
         let remote = self.remote(folder)?;
-        let key_prefix = if remote.key.is_root() { String::new() } else { format!("{}/", remote.key) };
+        let key_prefix = key_prefix(&remote);
         RUNTIME.block_on(async {
             let mut listing = remote.client.api.list(Some(&remote.key));
             let mut objects = Vec::new();
@@ -98,7 +100,7 @@ impl Bucket {
     }
 
     /// Aborts the pending uploads whose records are among `objects`.
-    fn abort_uploads(&self, objects: &[Object]) -> Result<()> {
+    fn abort_recorded_uploads(&self, objects: &[Object]) -> Result<()> {
         let Some(s3) = &self.root.client.s3 else { return Ok(()) };
         let records = objects.iter().filter(|it| pending::is_record(&it.path));
         let records = stream::iter(records.map(|record| self.remote(&record.path)));
@@ -110,7 +112,7 @@ impl Bucket {
     fn delete_under(&self, folder: &str, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
         let (remote, mut objects) = (self.remote(folder)?, self.list(folder)?);
         objects.retain(|object| is_doomed(object.path[folder.len()..].trim_start_matches('/')));
-        self.abort_uploads(&objects)?;
+        self.abort_recorded_uploads(&objects)?;
         let keys = objects.iter().map(|object| Ok(self.remote(&object.path)?.key));
         let keys = keys.collect::<Result<Vec<Path>>>()?;
         let delete = async |batch: &[Path]| {
@@ -214,6 +216,24 @@ impl Backend for Bucket {
         }
     }
 
+    fn list_uploads(&self, folder: &str) -> Result<Vec<IncompleteUpload>> {
+        let Some(s3) = &self.root.client.s3 else { return Ok(Vec::new()) };
+        let remote = self.remote(folder)?;
+        let key_prefix = key_prefix(&remote);
+        let listed = RUNTIME.block_on(upload_listing::list(s3, &remote, &key_prefix))?;
+        let uploads = listed.into_iter().filter_map(|upload| {
+            let path = join(folder, upload.key.strip_prefix(&key_prefix)?);
+            Some(IncompleteUpload { path, id: upload.upload_id })
+        });
+        Ok(uploads.collect())
+    }
+
+    fn abort_upload(&self, path: &str, id: &str) -> Result<()> {
+        let Some(s3) = &self.root.client.s3 else { return Ok(()) };
+        let (remote, id) = (self.remote(path)?, id.to_owned());
+        ignore_absence(RUNTIME.block_on(remote.ask("abort", s3.abort_multipart(&remote.key, &id))))
+    }
+
     fn delete(&self, path: &str) -> Result<()> {
         let remote = self.remote(path)?;
         ignore_absence(RUNTIME.block_on(remote.ask("delete", remote.client.api.delete(&remote.key))))
@@ -230,6 +250,10 @@ impl Backend for Bucket {
     fn remove_folder_if_empty(&self, _folder: &str) -> Result<()> {
         Ok(())
     }
+}
+
+fn key_prefix(folder: &Remote) -> String {
+    if folder.key.is_root() { String::new() } else { format!("{}/", folder.key) }
 }
 
 fn ignore_absence(outcome: Result<()>) -> Result<()> {

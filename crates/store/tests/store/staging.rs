@@ -178,3 +178,18 @@ fn sweeping_a_clients_folder_frees_the_uploads_of_its_result() {
     store.delete_own("clients/a", Owned::Client).unwrap();
     assert_eq!((incomplete_uploads(&store), paths(&store, "")), (0, vec![]));
 }
+
+#[test]
+fn uploads_are_listed_by_their_folder_and_can_be_aborted_without_their_records() {
+    let store = bucket();
+    let staged = ["o t&/part", "o t&/inner/part", "o t&2/part"].map(|to| stage(&store, to, to, b"part"));
+    let uploads = store.list_uploads("o t&").unwrap();
+    let mut listed = Vec::from_iter(uploads.iter().map(|upload| upload.path.as_str()));
+    listed.sort_unstable();
+    assert_eq!(listed, ["o t&/inner/part", "o t&/part"]);
+    for upload in uploads.iter().chain(&uploads) {
+        store.abort_upload(&upload.path, &upload.id).unwrap();
+    }
+    assert_eq!((store.list_uploads("o t&").unwrap(), incomplete_uploads(&store)), (vec![], 1));
+    store.publish(&staged[2], "o t&2/part").unwrap();
+}

@@ -170,9 +170,12 @@ fn a_coordinator_whose_staging_was_deleted_by_hand_adds_nothing_to_another_clust
         folder.list("").unwrap().iter().for_each(|object| folder.delete(&object.path).unwrap());
     }
 
-    // This job has only one part, so it publishes nothing but copies.
+    // In another format, none of this job's parts stands in the way of the sleeper's.
     let (input, url) = (rig.place.url("edges"), rig.place.url("out"));
-    let later = rig.place.site.lockstep(&format!("run wcc --input {input} --output {url} --workers 1"));
+    let later = rig
+        .place
+        .site
+        .lockstep(&format!("run wcc --input {input} --output {url} --output-format tsv --workers 1"));
     assert_eq!(later.code, Some(0), "{}", later.stderr);
     let published = output.list("").unwrap();
     rig.store_proxy("c0").heal();
