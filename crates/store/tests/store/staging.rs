@@ -182,7 +182,8 @@ fn sweeping_a_clients_folder_frees_the_uploads_of_its_result() {
 #[test]
 fn uploads_are_listed_by_their_folder_and_can_be_aborted_without_their_records() {
     let store = bucket();
-    let staged = ["o t&/part", "o t&/inner/part", "o t&2/part"].map(|to| stage(&store, to, to, b"part"));
+    let staged = ["o t&/part", "o t&/inner/part", "o t&2/part"]
+        .map(|to| stage(&store, &format!("staging/{to}"), to, b"part"));
     let uploads = store.list_uploads("o t&").unwrap();
     let mut listed = Vec::from_iter(uploads.iter().map(|upload| upload.path.as_str()));
     listed.sort_unstable();
