@@ -139,29 +139,29 @@ fn upload_part(world: &mut World, worker: usize) -> String {
 
 #[test]
 fn a_leader_frozen_at_any_operation_aborts_no_upload_of_its_successor_or_of_a_later_job() {
-    for wakes_into in ["job", "later"] {
+    // A job that asks for three workers never starts, so only the later job's claim can stop its sleeper.
+    for (workers, wakes_into) in [(2, "job"), (3, "later")] {
         for operations in 0.. {
             let mut world = World::with_workers(2);
             world.add_coordinator();
             world.storage.uploads.insert("orphan".into(), "/data/out/part-00007.tsv".into());
             world.freeze_after = Some(operations);
-            world.send(0, Request::Submit(id("job"), spec("out", 2).into(), SUBMISSION));
+            world.send(0, Request::Submit(id("job"), spec("out", workers).into(), SUBMISSION));
             world.run(MOMENT);
             if !world.coordinators[0].is_frozen {
                 assert!(world.storage.uploads.is_empty(), "the job started without aborting the orphan");
                 break;
             }
             world.run(3 * TIMEOUT);
-            assert_eq!(world.submit("job", spec("out", 2)), Reply::Submitted);
+            assert_eq!(world.submit("job", spec("out", workers)), Reply::Submitted);
             assert!(world.storage.uploads.is_empty(), "frozen after {operations}");
             if wakes_into == "later" {
-                // The first job never starts, or else that alone would stop the sleeper.
                 world.ask(Request::Cancel(id("job")));
                 world.run(2 * TIMEOUT);
                 assert_eq!(world.submit("later", spec("out", 2)), Reply::Submitted);
             }
             let needed = upload_part(&mut world, 1);
-            world.wake_coordinator(0);
+            world.wake_coordinator_unaware(0);
             world.run(2 * TIMEOUT);
             assert!(world.storage.uploads.contains_key(&needed), "frozen after {operations}");
             world.finish();

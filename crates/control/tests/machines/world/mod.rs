@@ -126,6 +126,15 @@ impl World {
         }
     }
 
+    /// Like [`World::wake_coordinator`], but the look at the log that would tell it of a successor is never answered.
+    pub fn wake_coordinator_unaware(&mut self, index: usize) {
+        self.settle();
+        (self.coordinators[index].is_frozen, self.hanging_prefix) = (false, Some("log"));
+        self.settle();
+        self.hanging_prefix = None;
+        self.wake_coordinator(index);
+    }
+
     /// What coordinators send to this worker during `meanwhile` arrives only after it.
     pub fn delay_directives(&mut self, worker: usize, meanwhile: impl FnOnce(&mut World)) {
         self.delayed = Some((worker, Vec::new()));
