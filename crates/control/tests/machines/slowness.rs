@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState::{Recovering, Running};
-use lockstep_protocol::{JobSpec, Phase, Rank, Trouble, Wait};
+use lockstep_protocol::{JobSpec, LinkUse, Phase, Rank, Transit, Trouble, Wait};
 
 use crate::world::*;
 
@@ -142,6 +142,34 @@ fn a_machine_whose_link_is_silent_for_a_moment_stays() {
     assert_eq!(job.run(20), None);
 }
 
+/// For four seconds, the links to the worker `w03` always have bytes in transit, and deliver `bytes` every tenth of a
+/// second. So do those to the other worker on its machine, if `is_shared`. All other links are fast.
+fn keeps_the_machine_of_a_late_worker(bytes: u64, is_shared: bool) -> bool {
+    let mut world = World::on_machines(8, 16, spec("out", 16));
+    world.run(SECOND);
+    let ranks = Vec::from_iter(world.executors.iter().map(|(&worker, it)| (worker, it.rank)));
+    for tenth in 1..=40 {
+        for (own, executor) in &mut world.executors {
+            let link = |&(worker, peer): &(usize, Rank)| {
+                let is_late = worker == 3 || (is_shared && worker == 11);
+                let (bytes, micros) = if is_late { (bytes, 100_000) } else { (100_000, 1_000) };
+                let transit = Transit { bytes: bytes * tenth, micros: micros * tenth };
+                LinkUse { peer, to_peer: transit, from_peer: transit, packets: Default::default() }
+            };
+            executor.progress.links = ranks.iter().filter(|it| it.0 % 8 != own % 8).map(link).collect();
+            executor.progress.wait = Some(Wait { peers: Vec::new(), lasted: SECOND / 10 * tenth as u32 });
+        }
+        world.run(SECOND / 10);
+    }
+    world.plan().members == 16
+}
+
+#[test]
+fn a_worker_that_is_silent_while_another_on_its_machine_is_heard_is_not_taken_for_a_slow_link() {
+    assert!(keeps_the_machine_of_a_late_worker(0, false));
+    assert!(!keeps_the_machine_of_a_late_worker(100_000, true));
+}
+
 #[test]
 fn a_slow_machine_stays_if_the_job_needs_it_or_is_nearly_done_and_the_status_names_it() {
     for (min_workers, last_superstep) in [(8, None), (4, Some(45))] {
@@ -203,6 +231,13 @@ fn one_worker_that_is_cut_off_does_not_take_its_machine_with_it() {
     let mut world = World::on_machines(4, 12, spec("out", 12));
     break_links(&mut world, (0..12).map(|worker| (worker, if worker == 3 { 0 } else { 3 })));
     assert_eq!((world.plan().members, world.executors.contains_key(&3)), (11, false));
+}
+
+#[test]
+fn two_workers_with_a_broken_link_each_do_not_take_their_machine_with_them() {
+    let mut world = World::on_machines(4, 12, spec("out", 12));
+    break_links(&mut world, [(3, 0), (7, 1)]);
+    assert_eq!((world.plan().members, world.executors.contains_key(&11)), (10, true));
 }
 
 #[test]

@@ -19,14 +19,14 @@ use std::time::Duration;
 
 use lockstep_protocol::{LinkUse, Packets, Rank};
 use lockstep_security::Stream;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use socket2::SockRef;
 
-use self::clock::Clock;
-use self::connection::{Connection, MOST_RECORD_BYTES};
+use self::clock::{Clock, Reading};
+use self::connection::{Connection, MOST_RECORD_BYTES, Portion};
 use crate::frame::Path;
 use crate::link::{Budget, Dialler, Link, Timers, Wire};
 use crate::{Frame, Header, Interrupt};
@@ -40,6 +40,11 @@ const LINK_UNACKNOWLEDGED_BYTES: u64 = 64 << 10;
 pub(crate) const LEAST_BUFFER_BYTES: u64 = 2 << 20;
 /// A peer on the same machine that waits for credit leaves a core idle, and polling its link costs little.
 const LOCAL_POLLING_PERIOD: Duration = Duration::from_millis(1);
+/// A thread that waits for frames wakes this often, because it could not otherwise tell whether it was kept from running.
+/// Only links between machines are measured, so a member that has none sleeps undisturbed.
+const LONGEST_SLEEP: Duration = Duration::from_millis(5);
+/// A thread that reads looks at the clock after about this many bytes.
+const PORTION_BYTES: usize = 64 << 10;
 const INTERRUPT: u64 = u64::MAX;
 
 pub(crate) struct Transport {
@@ -264,14 +269,22 @@ impl Transport {
         if !timeout.is_zero() {
             self.grant(wanting);
         }
-        let began = self.clock.now();
-        let timespec = Timespec::try_from(timeout).ok();
-        let _only_interrupted = epoll::wait(&self.epoll, spare_capacity(&mut events), timespec.as_ref());
-        let (elapsed, was_ready) = (self.clock.now() - began, !events.is_empty());
+        let longest_sleep = if self.remote_links > 0 { LONGEST_SLEEP } else { timeout };
+        let next_poll_within = 2 * self.polling_period().max(LONGEST_SLEEP);
+        let (began, mut elapsed) = (self.clock.attend(next_poll_within), Duration::ZERO);
+        loop {
+            let sleep = Timespec::try_from((timeout - elapsed).min(longest_sleep)).ok();
+            let _only_interrupted = epoll::wait(&self.epoll, spare_capacity(&mut events), sleep.as_ref());
+            elapsed = self.clock.attend(next_poll_within) - began;
+            if !events.is_empty() || elapsed >= timeout {
+                break;
+            }
+        }
+        let was_ready = !events.is_empty();
         for Event { flags, data, .. } in events.into_iter().filter(|event| event.data.u64() != INTERRUPT) {
             let index = data.u64() as usize;
             let wants_credit = self.with_state(index, |state, now| {
-                self.read(index, state, now, flags != EventFlags::OUT);
+                let now = self.read(index, state, now, flags != EventFlags::OUT);
                 self.write(index, state, now);
                 state.link.demand().ungranted_bytes > 0
             });
@@ -307,11 +320,12 @@ impl Transport {
 
     /// Sends the pings and acknowledgements that are due, and calls `redial` for each peer whose connection should be
     /// replaced. That returns false if it cannot dial now. This must be called once in each [`Timers::reply_delay`].
+    /// It passes over a link that another thread is using, because waiting for that would leave all the others silent.
     pub fn tick(&self, mut redial: impl FnMut(usize) -> bool) {
         let first = self.last_dialled.load(Relaxed) + 1;
         for index in (first..first + self.peers.len()).map(|index| index % self.peers.len()) {
             let dial = || redial(index).then(|| self.last_dialled.store(index, Relaxed)).is_some();
-            self.with_state(index, |state, now| {
+            self.with_state_if_free(index, |state, now| {
                 self.write(index, state, now);
                 let is_in_doubt = state.is_in_doubt(self.clock.polled_at());
                 self.peers[index].dialler.lock().tick(now, self.timers, is_in_doubt, dial);
@@ -336,7 +350,9 @@ impl Transport {
         let measure = |peer: &Peer| {
             let mut state = peer.state.lock();
             let State { link, connection, earlier_packets, .. } = state.as_mut()?;
-            let [to_peer, from_peer] = link.transit(self.clock.now());
+            let Reading { now, absence } = self.clock.read();
+            link.set_absence(now, absence);
+            let [to_peer, from_peer] = link.transit(now);
             let packets = *earlier_packets + connection.as_ref().map(Connection::packets).unwrap_or_default();
             Some(LinkUse { peer: peer.rank, to_peer, from_peer, packets })
         };
@@ -345,20 +361,51 @@ impl Transport {
 
     /// Returns `None` if the link has not had its first connection.
     fn with_state<T>(&self, index: usize, change: impl FnOnce(&mut State, Duration) -> T) -> Option<T> {
-        let peer = &self.peers[index];
-        let (mut state, now) = (peer.state.lock(), self.clock.now());
+        self.change_state(index, self.peers[index].state.lock(), change)
+    }
+
+    /// This never waits, so it may be called with another link's lock held.
+    fn with_state_if_free(&self, index: usize, change: impl FnOnce(&mut State, Duration)) {
+        if let Some(state) = self.peers[index].state.try_lock() {
+            self.change_state(index, state, change);
+        }
+    }
+
+    fn change_state<T>(
+        &self,
+        index: usize,
+        mut state: MutexGuard<Option<State>>,
+        change: impl FnOnce(&mut State, Duration) -> T,
+    ) -> Option<T> {
+        let Reading { now, absence } = self.clock.read();
+        state.as_mut()?.link.set_absence(now, absence);
         let result = change(state.as_mut()?, now);
-        peer.summary.copy(state.as_ref()?, self.clock.polled_at());
+        self.peers[index].summary.copy(state.as_ref()?, self.clock.polled_at());
         Some(result)
     }
 
-    fn read(&self, index: usize, state: &mut State, now: Duration, is_readable: bool) {
-        if let Some(connection) = state.connection.as_mut().filter(|it| is_readable || it.is_ahead())
-            && let Err(error) = state.link.read(now, connection)
-        {
-            tracing::debug!("the connection to member {} broke: {error}", self.peers[index].rank);
-            self.disconnect(state);
+    /// Reads all that has arrived, and returns the time that the link was last given. A thread that is short of
+    /// processor time may take longer over that than the failure timeout, so it sends what falls due meanwhile.
+    fn read(&self, index: usize, state: &mut State, mut now: Duration, is_readable: bool) -> Duration {
+        while let Some(connection) = state.connection.as_mut().filter(|it| is_readable || it.is_ahead()) {
+            let mut portion = Portion { connection, left_bytes: PORTION_BYTES };
+            if let Err(error) = state.link.read(now, &mut portion) {
+                tracing::debug!("the connection to member {} broke: {error}", self.peers[index].rank);
+                self.disconnect(state);
+            } else if portion.left_bytes > 0 {
+                break;
+            }
+            let reading = self.clock.read();
+            if reading.now >= now + self.timers.reply_delay() {
+                now = reading.now;
+                state.link.set_absence(now, reading.absence);
+                self.write(index, state, now);
+                for other in (0..self.peers.len()).filter(|&other| other != index) {
+                    self.with_state_if_free(other, |state, now| self.write(other, state, now));
+                }
+            }
         }
+        now
     }
 
     /// A connection that cannot be written may still have bytes to read, so only a failed read ends it.
