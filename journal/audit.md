@@ -86,7 +86,44 @@ packets, before there was a finding against that machine. Once a worker and its 
 
 At `0908786`, seeds 160500 to 160509 ran 168 jobs in `links` and `connections`, and a sound worker was evicted once more while its job was loading.
 
+## Compression, communities and uploads
+
+The audit gained a Python program that declares a `relative_error`, jobs with `--repeatable`, a scrambled crawl in four Parquet encodings, a listing of
+the bucket's incomplete uploads, and the theme `uploads`. There are now 76 forgeries. Since there are more questions and themes, an older seed no longer draws the same round.
+
+| Commit | Seeds | Themes |
+|---|---|---|
+| `a4f10cc` | 170100 to 170125, 170130 to 170161 | The default ones |
+| `a4f10cc` | 170300 to 170311, 170320 to 170339 | `connections links machines bulk` |
+| `a4f10cc` | 170500, 170501 | `commit uploads` |
+| `a4f10cc` | 170510 to 170524 | `commit uploads workers` |
+| `8e3147c` | 170600 to 170607 | `commit uploads` |
+
+These 115 rounds ran 3,438 jobs under 3,263 faults ([all counts](../bench/results/audit/counts-170100.txt)). Six more were stopped for lack of time or cores, and are not counted.
+The machine had other work, and its load average was between 70 and 330 on 32 cores. **No answer was wrong, no output was lost or changed, and no job hung.**
+
+- 599 answers had an error that shows rounding. Of those jobs, 130 had rolled back and 24 were hit by a fault of a connection. The worst PageRank was out by 4.9e-12.
+  `heat`, which declares 1e-6, was out by at most 1.1e-9, and by 5.7e-16 with `--repeatable`.
+- 112 repeatable jobs had a twin, six of them after a rollback, and all agreed in every bit.
+- 220 jobs searched the crawl for communities, and 104 of them rolled back.
+- 443 listings fell in the middle of a commit.
+
+The checker reported ten violations. All are open, and no check was changed for them. [The records](../bench/results/audit) of the seeds below are kept, but for 170336 and 170337.
+
+| Violation | Where |
+|---|---|
+| **A sound worker was evicted for a "slow or lossy" link, though all links were alike.** Both jobs ran on the crawl with three workers and `--exchange relayed`, and were 5 s into an attempt | Seeds 170114 and 170519 |
+| A sound worker was evicted as unable to reach its peers, when an attempt began beside a machine that lost packets. This was known at a loss of 30%, and now also happened at 20% | Seeds 170333 (30%) and 170309 (20%) |
+| An upload stayed in the bucket after its job was done. Its worker had been cut off from the store one way, where the documents name only workers that are killed or frozen. Probably the reply with the upload's id never arrived | Seeds 170102 and 170121 |
+| Four jobs on nine workers did not search the crawl for communities. Without faults, its 63,039 vertices are searched on eight workers and not on nine, and twice as many are searched on nine. [The page on input](../docs/input.md#ids) names no least size | Seeds 170320, 170336 and 170337 |
+
+**The first of these needs no fault, and no renumbering.** At `8e3147c`, rounds without faults ran only `checksum` on the crawl, on three workers with links of 20 Mbit/s.
+With relays, nine jobs had seven evictions, most of them of rank 0. With relays and `--repeatable`, which does not renumber, six jobs had five. With direct exchange, twelve jobs had none.
+We take it that three workers make uneven rows, so that one relays more than the others and its full link is taken for a slow one. Neither older commits were tried, nor `0f9b4b4`, which changes how waits are counted against links.
+
+Under this load a Python job took so long to submit that few met a fault: 11 of `heat`, and no `stir` that finished.
+
 ## What it does not show
 
-Outside the themes of machines, the graphs have at most 222,000 edges, and a job at most four workers, so memory, spilling and balance are not tried. Folders are in memory
+Outside the themes of machines, the graphs have at most 656,000 edges, and a job at most four workers, so memory, spilling and balance are not tried. Folders are in memory
 and a killed process loses no write, so durability rests on the power cuts. No bug was planted in the engine to see the audit catch it. Only the record was doctored.

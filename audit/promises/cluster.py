@@ -183,7 +183,7 @@ def repeatable_jobs_agree(cluster):
 def may_leave_an_upload(job):
     """Only a member that is killed or frozen may have begun one without recording it."""
     members = {worker for status in job.of("status") for worker in status["workers"]}
-    faults = job.faults_in(job.of("submit")[0]["asked"], job.last("wait").get("at", math.inf), 0)
+    faults = job.faults_in(job.of("submit")[0].get("asked", 0), job.last("wait").get("at", math.inf), 0)
     return any(it["what"].startswith(("kill", "freeze")) and members & set(it["workers"]) for it in faults)
 
 
