@@ -45,6 +45,8 @@ machine. A link of 200 Mbit/s gives about the full-size run's ratio of network t
 | Rounded, with sinks pooled | 9.3 | | 0.085 | 53.0 | 32.6 |
 | Rounded, on links of 20 Gbit/s | 5.7 | 5.3 | | | |
 
+[At full size](../docs/scale.md#full-size), a machine now sends 115 MB in a mean superstep in place of 454. Together with the faster edge loop, the median superstep fell from 3.7 s to 1.35.
+
 ## Two more savings, which were not kept
 
 **Pooling the sinks** (`27bcd5a`). Until the last update, the ranks of pages that link nowhere matter only as a sum. A program could declare that, owners told their senders which

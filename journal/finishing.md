@@ -88,4 +88,12 @@ abandoned. No run above is known to have ended during a checkpoint, so the gain 
   the same three requests for 600 parts took 1.0 to 1.5 s from a plain script. Of those, 256 are under way at once, where 64 were.
 - **Reports and the coordinator's steps** add little. At 600 workers the three phases accounted for all but 0.1 to 0.4 s of the whole.
 
-That projects to about 5 s for 800 workers with as many permits, and 6.5 s with 200. Amazon's own S3 was not tested.
+From that we projected about 5 s for 800 workers with as many permits, and 6.5 s with 200. Amazon's own S3 was not tested.
+
+## At full size
+
+**The projection was too low, and the aim of 5 s is missed.** [On 800 workers](../docs/scale.md#full-size) with 200 permits, the end took 9.7 s where it had taken 15. Publishing fell from 9 s to 3.1, which is
+the upper end of the estimate for each part. The final checkpoint took 4.2 s and staging 2.3, since both wait for the slowest of a hundred machines. Without a final checkpoint the end took 5.9 s.
+
+With the default of 32 permits it took 44 s. The graph was still being saved, so the job waited for half of what was at stake and then wrote without the checkpoint. Both the bound on writers and the final checkpoint
+belong to the design of recovery, and are left to its replacement. Beyond that, only fewer parts would shorten publishing on a store with one index.
