@@ -113,6 +113,11 @@ fn cause(
     let awaited =
         awaited.filter(|it| congestion.is_none() || (!it.is_mutual && it.lasted >= REVIEW_INTERVAL));
     let working = match (awaited, congestion) {
+        // A member that was stopped for a moment also reports a long wait, until it has read what arrived meanwhile.
+        // Only a wait that outlasts such a pause is evidence against the links.
+        (Some(Awaited { ranks, lasted, is_mutual: true }), _) if lasted < NOTABLE_SILENCE => {
+            return format!("the exchange of messages with {}", workers(&ranks));
+        }
         (Some(Awaited { ranks, is_mutual: true, .. }), _) => {
             return format!("the network links of {}, which deliver too little", workers(&ranks));
         }
