@@ -1,5 +1,7 @@
 //! Programs without a combiner have all their messages in a checkpoint, and those of `lcc` vary in size.
 
+use lockstep_protocol::JobStatus;
+
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::graphs::{self, Graph};
 use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Target};
@@ -30,7 +32,11 @@ fn lists_of_neighbours_on_their_way_outlive_a_worker() {
         // Most pairs are neighbours, so lists are offered in supersteps 3 to 14 or so.
         let mut rig = start(storage, graphs::random(200, 40_000));
         let mut job = rig.submit("job", ("lcc", ""), [2, 3], "--checkpoint-every 1");
-        let before = job.advance_by(8 << 10, |status| status.checkpoint_superstep >= Some(5));
+        // The job slows down while its checkpoints lag, or a slow store would let it finish before the kill.
+        let lags = |status: &JobStatus| status.superstep > status.checkpoint_superstep.unwrap_or(0) + 2;
+        let tick_bytes =
+            |status: Option<&JobStatus>| if status.is_some_and(lags) { 2 << 10 } else { 8 << 10 };
+        let before = job.advance_at(tick_bytes, |status| status.checkpoint_superstep >= Some(5));
         rig.kill("w1", Target::Both);
         let report = job.finish_with_the_same_rows();
         assert!(before.superstep + 2 < report.superstep, "the kill came too late");
