@@ -29,6 +29,12 @@ pub(crate) fn report_gap(members: u32) -> Duration {
     Duration::from_millis(1) * members
 }
 
+/// A member that runs reports its growing wait at least this often: the gap between its reports, and a few of the
+/// executor's own.
+pub(crate) fn wait_report_limit(members: u32) -> Duration {
+    report_gap(members) + Duration::from_millis(400)
+}
+
 /// Added to the pause between a worker's searches for a leader, so that a cluster of any size lists the
 /// store a few hundred times a second at most. A new leader waits this much longer for its workers.
 pub(crate) fn search_spread(failure_timeout: Duration, workers: u32) -> Duration {

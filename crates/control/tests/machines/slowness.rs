@@ -296,6 +296,42 @@ fn a_long_superstep_says_whose_computing_it_waits_for_but_a_usual_one_says_nothi
     world.assert_job(Running, 1, reason);
 }
 
+/// Workers 1 and 2 wait for each other for eight seconds. Worker 1 is stopped in the tenths for which `is_stopped` holds.
+fn wait_for_each_other(is_stopped: impl Fn(u32) -> bool) -> Vec<String> {
+    let mut world = World::running(3, spec("out", 3));
+    world.advance_to(1);
+    let mut reasons = Vec::new();
+    for tenth in 1..=80 {
+        for (worker, peer) in [(0, 1), (1, 2), (2, 1)] {
+            if worker != 1 || !is_stopped(tenth) {
+                let wait = Wait { peers: vec![Rank(peer)], lasted: tenth * SECOND / 10 };
+                world.executor(worker).progress.wait = Some(wait);
+            }
+        }
+        world.run(SECOND / 10);
+        reasons.extend(world.status().reason);
+    }
+    reasons
+}
+
+#[test]
+fn links_are_blamed_when_members_that_run_wait_for_each_other() {
+    let reasons = wait_for_each_other(|_| false);
+    let blame = "waits for the network links of workers w1, w2, which deliver too little";
+    assert!(reasons.last().is_some_and(|it| it.ends_with(blame)), "{reasons:?}");
+}
+
+#[test]
+fn links_are_not_blamed_for_a_wait_that_a_members_pauses_made_long() {
+    let in_short_spells = wait_for_each_other(|tenth| tenth % 6 != 0);
+    let after_one_pause = wait_for_each_other(|tenth| (10..60).contains(&tenth));
+    for reasons in [in_short_spells, after_one_pause] {
+        assert!(!reasons.iter().any(|it| it.contains("network link")), "{reasons:?}");
+        let exchange = "waits for the exchange of messages with workers w1, w2";
+        assert!(reasons.iter().any(|it| it.ends_with(exchange)), "{reasons:?}");
+    }
+}
+
 #[test]
 fn a_superstep_that_the_whole_network_holds_up_says_so() {
     let mut job = eight(8);

@@ -24,6 +24,7 @@ use crate::coordinator::permits::{Transfer, Wish};
 use crate::io::Io;
 use crate::ledger::{JobRecord, Plan, Seat};
 use crate::output::Output;
+use crate::periods::wait_report_limit;
 
 pub(crate) struct LiveAttempt {
     io: Io,
@@ -47,6 +48,8 @@ struct Heard {
     stalled_for: Duration,
     /// When its wait was last other than in the report before. A worker repeats a stopped executor's last word.
     wait_changed_at: Tick,
+    /// Since when those changes have come without a gap in which it may have been stopped.
+    steady_since: Tick,
     /// When it last asked for a permit.
     wished_at: Tick,
     /// From the wish to the news of its latest checkpoint file.
@@ -112,6 +115,7 @@ impl LiveAttempt {
                 moved_at: now,
                 stalled_for: Duration::ZERO,
                 wait_changed_at: now,
+                steady_since: now,
                 wished_at: now,
                 upload: now..now,
             });
@@ -125,6 +129,9 @@ impl LiveAttempt {
             heard.stalled_for = now - heard.moved_at;
         }
         if work.progress.wait != heard.work.progress.wait {
+            if now - heard.wait_changed_at > wait_report_limit(self.seats.len() as u32) {
+                heard.steady_since = now;
+            }
             heard.wait_changed_at = now;
         }
         if work.progress.checkpoint != heard.work.progress.checkpoint {
@@ -243,6 +250,12 @@ impl LiveAttempt {
     pub(super) fn wait(&self, rank: Rank) -> Option<(&Wait, Tick)> {
         let heard = self.heard[rank.index()].as_ref()?;
         Some((heard.work.progress.wait.as_ref()?, heard.wait_changed_at))
+    }
+
+    /// For how long the reports of a member's waits show that it has run without a pause.
+    pub(super) fn steady_for(&self, rank: Rank) -> Duration {
+        let heard = self.heard[rank.index()].as_ref();
+        heard.map_or(Duration::ZERO, |heard| heard.wait_changed_at - heard.steady_since)
     }
 
     pub(super) fn stalled_for(&self, rank: Rank) -> Duration {

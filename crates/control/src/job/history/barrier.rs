@@ -12,10 +12,7 @@ use lockstep_protocol::{BarrierStatus, Rank};
 
 use crate::Tick;
 use crate::job::LiveAttempt;
-use crate::periods::report_gap;
-
-/// Beyond the gap between a member's reports: a few of the executor's own.
-const REPORT_SLACK: Duration = Duration::from_millis(400);
+use crate::periods::wait_report_limit;
 
 /// One member is blocked on another.
 struct Block {
@@ -30,7 +27,9 @@ struct Block {
 pub struct Awaited {
     pub ranks: Vec<Rank>,
     pub lasted: Duration,
-    /// Whether they also wait for those that wait for them, so that the cause lies in the links.
+    /// The longest that a wait has lasted while both its ends were seen to run. `lasted` also counts their pauses.
+    pub lasted_while_running: Duration,
+    /// Whether they also wait for those that wait for them.
     pub is_mutual: bool,
 }
 
@@ -41,7 +40,7 @@ pub fn status(attempt: &LiveAttempt, now: Tick) -> Option<BarrierStatus> {
 }
 
 pub fn awaited(attempt: &LiveAttempt, now: Tick) -> Option<Awaited> {
-    let trust = report_gap(attempt.seats().len() as u32) + REPORT_SLACK;
+    let trust = wait_report_limit(attempt.seats().len() as u32);
     let superstep = |rank| attempt.progress(rank).map_or(0, |progress| progress.superstep);
     let furthest = attempt.furthest().map_or(0, |progress| progress.superstep);
     let wait = |rank| {
@@ -66,13 +65,16 @@ pub fn awaited(attempt: &LiveAttempt, now: Tick) -> Option<Awaited> {
         Vec::from_iter(blocks.iter().filter(|it| wait(it.peer).is_none() && has_had_its_say(it)));
     let is_mutual = causes.is_empty();
     if is_mutual {
-        // Two that have long waited for each other have a link that does not deliver.
+        // Two that have long waited for each other have a link that does not deliver, or one has just woken.
         let has_long_waited = |member, peer| {
             wait(member).is_some_and(|(wait, _)| wait.lasted > trust && wait.peers.contains(&peer))
         };
         causes.extend(blocks.iter().filter(|it| it.lasted > trust && has_long_waited(it.peer, it.member)));
     }
     let lasted = causes.iter().map(|block| block.lasted).max()?;
+    let while_running =
+        |it: &&Block| it.lasted.min(attempt.steady_for(it.member)).min(attempt.steady_for(it.peer));
+    let lasted_while_running = causes.iter().map(while_running).max()?;
     let ranks = BTreeSet::from_iter(causes.iter().map(|block| block.peer));
-    Some(Awaited { ranks: ranks.into_iter().collect(), lasted, is_mutual })
+    Some(Awaited { ranks: ranks.into_iter().collect(), lasted, lasted_while_running, is_mutual })
 }

@@ -22,6 +22,9 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// A member whose last report is this old may have stopped.
 const NOTABLE_SILENCE: Duration = Duration::from_secs(3);
 
+/// Members that run and yet wait for each other for this long have a link that does not deliver.
+const NOTABLE_BLOCK: Duration = Duration::from_secs(3);
+
 const MOST_NAMES: usize = 4;
 
 /// Where the members' measurements show traffic to be slow. Machines go by their names.
@@ -113,9 +116,11 @@ fn cause(
     let awaited =
         awaited.filter(|it| congestion.is_none() || (!it.is_mutual && it.lasted >= REVIEW_INTERVAL));
     let working = match (awaited, congestion) {
-        // A member that was stopped for a moment also reports a long wait, until it has read what arrived meanwhile.
-        // Only a wait that outlasts such a pause is evidence against the links.
-        (Some(Awaited { ranks, lasted, is_mutual: true }), _) if lasted < NOTABLE_SILENCE => {
+        // A member that was stopped also reports a long wait, until it has read what arrived meanwhile.
+        // Only the time for which both ends ran is evidence against the links.
+        (Some(Awaited { ranks, lasted_while_running, is_mutual: true, .. }), _)
+            if lasted_while_running < NOTABLE_BLOCK =>
+        {
             return format!("the exchange of messages with {}", workers(&ranks));
         }
         (Some(Awaited { ranks, is_mutual: true, .. }), _) => {
