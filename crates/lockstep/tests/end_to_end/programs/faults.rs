@@ -1,5 +1,8 @@
 //! Programs without a combiner have all their messages in a checkpoint, and those of `lcc` vary in size.
 
+use std::thread;
+use std::time::Duration;
+
 use lockstep_protocol::JobStatus;
 
 use crate::support::Storage::{Bucket, Folder};
@@ -32,10 +35,13 @@ fn lists_of_neighbours_on_their_way_outlive_a_worker() {
         // Most pairs are neighbours, so lists are offered in supersteps 3 to 14 or so.
         let mut rig = start(storage, graphs::random(200, 40_000));
         let mut job = rig.submit("job", ("lcc", ""), [2, 3], "--checkpoint-every 1");
-        // The job slows down while its checkpoints lag, or a slow store would let it finish before the kill.
-        let lags = |status: &JobStatus| status.superstep > status.checkpoint_superstep.unwrap_or(0) + 2;
-        let tick_bytes =
-            |status: Option<&JobStatus>| if status.is_some_and(lags) { 2 << 10 } else { 8 << 10 };
+        // A job does not wait for its checkpoints, and cannot be held for one, since they begin between supersteps.
+        // So each superstep past the fifth takes twice as long as the last, which leaves a slow store many seconds.
+        let tick_bytes = |status: Option<&JobStatus>| {
+            let overshoot = status.map_or(0, |it| it.superstep.saturating_sub(5).min(7));
+            thread::sleep(Duration::from_millis(8) * ((1 << overshoot) - 1));
+            8 << 10
+        };
         let before = job.advance_at(tick_bytes, |status| status.checkpoint_superstep >= Some(5));
         rig.kill("w1", Target::Both);
         let report = job.finish_with_the_same_rows();
