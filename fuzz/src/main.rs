@@ -68,6 +68,9 @@ static SEEDS: LazyLock<Seeds> = LazyLock::new(|| (TARGET.seeds)());
 static IS_REPEATABLE: LazyLock<bool> = LazyLock::new(|| env::var_os("LOCKSTEP_FUZZ_REPEATABLE").is_some());
 
 fn start() {
+    // Rust's `main` ignores this signal, but libFuzzer's does not, so a `writev` to a closed socket would end the run.
+    // SAFETY: ignoring a signal installs no handler.
+    unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
     // A program may panic on state or messages that it never made. The engine catches that, and fails the job.
     let abort = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
