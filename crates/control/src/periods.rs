@@ -29,6 +29,11 @@ pub(crate) fn report_gap(members: u32) -> Duration {
     Duration::from_millis(1) * members
 }
 
+/// A member's report is overdue after this long, since it waits for the first of the executor's own after the gap.
+pub(crate) fn longest_report_gap(members: u32) -> Duration {
+    report_gap(members) + Duration::from_millis(100)
+}
+
 /// A member that runs reports its growing wait at least this often: the gap between its reports, and a few of the
 /// executor's own.
 pub(crate) fn wait_report_limit(members: u32) -> Duration {

@@ -25,7 +25,7 @@ pub use barrier::{Arrival, Barrier};
 pub use frame::{Frame, Header, Kind, Path};
 pub use interrupt::Interrupt;
 pub use link::{Budget, Demand, Dialler, Link, Timers, Wire};
-pub use mesh::{Mesh, MeshOptions};
+pub use mesh::{Mesh, MeshOptions, accusations};
 pub use round::{Cost, Crossing, Forward, Round};
 pub use routes::{Leg, Routes};
 

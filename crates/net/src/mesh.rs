@@ -174,6 +174,15 @@ impl Mesh {
         Some(Wait { peers: awaited.map(|it| it.rank).collect(), lasted })
     }
 
+    /// See [`lockstep_protocol::Progress::silent_peers`]. Any thread may ask.
+    pub fn silent_peers(&self) -> Option<Vec<Rank>> {
+        let is_heard = |link: &Summary| {
+            link.is_linked.load(Ordering::Relaxed) && !link.is_silent.load(Ordering::Relaxed)
+        };
+        let peers = self.0.transport.peers.iter().map(|peer| (peer.rank, is_heard(&peer.summary)));
+        accusations(peers).filter(|_| self.0.options.is_ready && self.0.is_wanted())
+    }
+
     /// Returns what this member has measured on its links to other machines. Any thread may ask.
     pub fn measurements(&self) -> Vec<LinkUse> {
         self.0.transport.measurements()
@@ -242,6 +251,14 @@ impl Mesh {
     pub fn barrier(&self) -> Result<(), Error> {
         self.round(&refuse_data).finish()
     }
+}
+
+/// Takes each neighbour with whether it is heard, and returns those that are not. A member that misses most of several
+/// neighbours is more likely at fault itself, so it cannot tell.
+pub fn accusations(neighbours: impl ExactSizeIterator<Item = (Rank, bool)>) -> Option<Vec<Rank>> {
+    let most = (neighbours.len() / 2).max(1);
+    let silent = Vec::from_iter(neighbours.filter(|&(_, is_heard)| !is_heard).map(|(rank, _)| rank));
+    (silent.len() <= most).then_some(silent)
 }
 
 fn refuse_data(from: Rank, _: u64, _: Vec<u8>) -> Result<(), Error> {

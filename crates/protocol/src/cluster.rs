@@ -110,6 +110,8 @@ pub struct Work {
     pub halted: bool,
     /// The time since this worker began the attempt, from which a new leader learns how much it missed.
     pub attempt_age: Duration,
+    /// For how long the executor has said nothing, while the worker was running.
+    pub executor_silence: Duration,
     /// Counts the times that the executor has stopped wanting a permit.
     pub transfer: u32,
     pub permit: Option<Permit>,

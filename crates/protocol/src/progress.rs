@@ -46,6 +46,9 @@ pub struct Progress {
     pub series: Option<Box<Series>>,
     /// What this member has measured on each of its links to other machines.
     pub links: Vec<LinkUse>,
+    /// The neighbours that this member has no link to yet, or that have let a ping fall overdue. It is `None` if this
+    /// member cannot tell, because it misses most of its neighbours or does not attend to its links.
+    pub silent_peers: Option<Vec<Rank>>,
 }
 
 /// One member's measurements of one link, added up since the attempt began.

@@ -91,6 +91,7 @@ impl Leader {
             membership.expect_anew();
         }
         let mut entries = self.step_jobs(config, log, membership);
+        self.jobs.iter_mut().flat_map(Job::take_silent_members).for_each(|worker| membership.give_up(worker));
         let attempts = self.jobs.iter().filter_map(Job::live_attempt);
         self.permits.update(attempts.flat_map(|attempt| attempt.wishes(membership)));
         self.grant_permits(membership);

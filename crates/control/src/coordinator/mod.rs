@@ -47,6 +47,8 @@ pub struct Config {
     /// The jobs that this coordinator starts run on workers of this build alone.
     pub build: Build,
     pub failure_timeout: Duration,
+    /// The least time after which a member that nobody hears is given up. It is at most the failure timeout.
+    pub suspicion_timeout: Duration,
     pub max_queued_jobs: u32,
     pub max_store_transfers: u32,
     pub store_bytes_per_second: Option<u64>,

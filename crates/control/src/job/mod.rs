@@ -157,6 +157,11 @@ impl Job {
         self.historian
     }
 
+    /// Returns the members that have been found frozen or cut off since the last call.
+    pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
+        self.monitor.take_silent_members()
+    }
+
     /// Has no effect once the commit is on its way to the log.
     pub fn cancel(&mut self) {
         self.is_cancelled = true;

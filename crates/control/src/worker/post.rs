@@ -68,7 +68,11 @@ impl Post {
     }
 
     pub fn work(&self) -> Work {
-        Work { attempt_age: self.io.clock().real - self.attempt_began, ..self.work.clone() }
+        Work {
+            attempt_age: self.io.clock().real - self.attempt_began,
+            executor_silence: self.executor.as_ref().map_or(Duration::ZERO, |it| self.io.now() - it.heard_at),
+            ..self.work.clone()
+        }
     }
 
     /// For log lines. It is of the highest level, so that no filter strips a warning of it.

@@ -242,6 +242,7 @@ impl Line {
             drop(state);
             if let Some(current) = current {
                 (progress.wait, progress.links) = (current.mesh.wait(), current.mesh.measurements());
+                progress.silent_peers = current.mesh.silent_peers();
             }
             progress.trouble = last_words.clone().or(progress.trouble);
             [progress.own.memory_bytes, progress.own.peak_memory_bytes] = memory::resident_and_peak_bytes();

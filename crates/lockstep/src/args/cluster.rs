@@ -91,9 +91,10 @@ pub struct ResourceArgs {
 #[derive(Args)]
 #[command(next_help_heading = "Policy of the cluster")]
 pub struct PolicyArgs {
-    /// How long a process may be silent before the cluster goes on without it
-    #[arg(long, value_name = "TIME", value_parser = values::duration, default_value = "5s")]
-    pub failure_timeout: Duration,
+    /// How long a process may be silent before the cluster goes on without it. With a range, a worker that none of
+    /// its peers hears either may go after the shorter time
+    #[arg(long, value_name = "TIME", value_parser = values::failure_timeout, default_value = "1s..5s")]
+    pub failure_timeout: values::FailureTimeout,
     /// How many jobs may wait for workers before more are refused
     #[arg(long, value_name = "N", default_value = "16")]
     pub max_queued_jobs: u32,
@@ -127,7 +128,7 @@ impl PolicyArgs {
     /// The words that give a child process these same options.
     pub fn to_words(&self) -> Vec<OsString> {
         words([
-            ("--failure-timeout", Some(word(humantime::format_duration(self.failure_timeout)))),
+            ("--failure-timeout", Some(word(self.failure_timeout))),
             ("--max-queued-jobs", Some(word(self.max_queued_jobs))),
             ("--max-store-transfers", Some(word(self.max_store_transfers))),
             ("--retention", Some(word(humantime::format_duration(self.retention)))),

@@ -44,6 +44,30 @@ pub fn duration(text: &str) -> Result<Duration, &'static str> {
     duration.filter(|duration| !duration.is_zero()).ok_or("expected a time above 0, such as 500ms or 30s")
 }
 
+/// One time, or a range of them such as `1s..5s`.
+#[derive(Clone, Copy)]
+pub struct FailureTimeout {
+    pub least: Duration,
+    pub most: Duration,
+}
+
+impl std::fmt::Display for FailureTimeout {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let [least, most] = [self.least, self.most].map(humantime::format_duration);
+        if self.least == self.most { write!(f, "{most}") } else { write!(f, "{least}..{most}") }
+    }
+}
+
+/// Workers ping each other at a share of the longer time, so they cannot agree much sooner than in a fifth of it.
+pub fn failure_timeout(text: &str) -> Result<FailureTimeout, &'static str> {
+    let (least, most) = text.split_once("..").unwrap_or((text, text));
+    let (least, most) = (duration(least)?, duration(most)?);
+    (most / 5..=most)
+        .contains(&least)
+        .then_some(FailureTimeout { least, most })
+        .ok_or("expected a range that begins at a fifth of its end or more, such as 2s..10s")
+}
+
 pub fn job_id(text: &str) -> Result<JobId, &'static str> {
     let is_valid = !text.is_empty() && !text.contains(char::is_control);
     is_valid.then(|| JobId(text.into())).ok_or("expected a name, on one line")

@@ -70,6 +70,11 @@ impl Timers {
         self.failure_timeout * 3 / 20
     }
 
+    /// A peer that has said nothing for this long has let a ping fall overdue.
+    pub fn notable_silence(self) -> Duration {
+        self.ping_interval() + 2 * self.reply_delay()
+    }
+
     /// A connection that has not answered for this long may be replaced. By default that is half a second, which
     /// leaves TCP the time for one retransmission.
     pub fn stall_timeout(self) -> Duration {
@@ -357,6 +362,11 @@ impl Link {
     /// Returns when [`Link::write`] will have a ping or an acknowledgement to send, if nothing happens before.
     pub fn write_due_at(&self) -> Duration {
         (self.spoke_at + self.timers.ping_interval()).min(self.reply_due_at.unwrap_or(Duration::MAX))
+    }
+
+    /// Returns whether the peer has let a ping fall overdue.
+    pub fn is_silent(&self, now: Duration) -> bool {
+        now > self.heard_at + self.timers.notable_silence()
     }
 
     /// Returns whether new connections have failed to help for the whole failure timeout.

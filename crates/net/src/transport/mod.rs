@@ -80,6 +80,7 @@ pub(crate) struct Summary {
     pub has_frame: AtomicBool,
     pub is_busy: AtomicBool,
     pub is_broken: AtomicBool,
+    pub is_silent: AtomicBool,
     pub is_unreachable: AtomicBool,
     pub kept_bytes: AtomicU64,
     pub unsent_bytes: AtomicU64,
@@ -445,6 +446,7 @@ impl Summary {
         self.has_frame.store(link.has_frame(), Relaxed);
         self.is_busy.store(link.is_busy(), Relaxed);
         self.is_broken.store(connection.is_none(), Relaxed);
+        self.is_silent.store(link.is_silent(polled_at), Relaxed);
         self.is_unreachable.store(link.is_unreachable(polled_at), Relaxed);
         self.kept_bytes.store(link.kept_bytes(), Relaxed);
         self.unsent_bytes.store(link.unsent_bytes(), Relaxed);

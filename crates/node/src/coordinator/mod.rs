@@ -38,6 +38,7 @@ pub struct CoordinatorOptions {
     pub http: String,
     /// How long a process or a link may be silent before it is taken for lost.
     pub failure_timeout: Duration,
+    pub suspicion_timeout: Duration,
     pub max_queued_jobs: u32,
     /// How many workers may save to or restore from the store at once.
     pub max_store_transfers: u32,
@@ -73,6 +74,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         url: http_port.url.clone(),
         build: options.build,
         failure_timeout: options.failure_timeout,
+        suspicion_timeout: options.suspicion_timeout,
         max_queued_jobs: options.max_queued_jobs,
         max_store_transfers: options.max_store_transfers,
         store_bytes_per_second: options.store_bytes_per_second,

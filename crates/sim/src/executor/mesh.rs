@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_net::{Budget, Dialler, Frame, Header, Leg, Link, Path, Routes, Timers};
+use lockstep_net::{Budget, Dialler, Frame, Header, Leg, Link, Path, Routes, Timers, accusations};
 use lockstep_protocol::{PeerHello, Rank, Trouble};
 
 use super::connection::Connection;
@@ -140,6 +140,15 @@ impl Assignment {
                 this.install(from, number, socket);
             }
         });
+    }
+
+    /// Lazy links ping too seldom to tell.
+    pub fn silent_peers(&self) -> Option<Vec<Rank>> {
+        let process = &self.line.process;
+        let is_heard =
+            |it: &Neighbour| it.end.borrow().as_ref().is_some_and(|end| !end.link.is_silent(process.now()));
+        accusations(self.neighbours.iter().map(|it| (it.rank, is_heard(it))))
+            .filter(|_| self.check().is_ok() && !process.world.scenario.links.are_lazy)
     }
 
     pub fn retire_links(&self) {

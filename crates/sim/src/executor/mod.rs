@@ -119,7 +119,8 @@ impl Listener {
             self.heed(message);
         }
         if line.process.has_reached(line.report_by.get()) {
-            self.worker.send(line.progress.borrow().clone());
+            let silent_peers = self.current.as_ref().and_then(|current| current.silent_peers());
+            self.worker.send(Progress { silent_peers, ..line.progress.borrow().clone() });
             // The real one repeats itself ten times a second, which would take most of a run's time.
             line.report_by.set(line.process.now() + line.job.failure_timeout / 5);
             line.process.has_reached(line.report_by.get());

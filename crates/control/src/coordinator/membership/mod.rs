@@ -6,6 +6,9 @@
 //! A connection is not a worker. A worker that greets this coordinator again keeps its standing, and nothing
 //! more is read from its older connection. When a connection closes, the worker is lost at once only if its
 //! own port refuses a probe; otherwise it is expected back for a short while.
+//!
+//! A job may give a silent member up before the failure timeout. That worker keeps its connection, and is lost only
+//! until it speaks again.
 
 mod builds;
 mod directives;
@@ -83,11 +86,19 @@ struct Contact {
     /// Whether the worker has said that it follows us in this term, which proves both directions.
     has_joined: bool,
     heard_at: Tick,
+    /// When its job gave it up, unless both it and its executor have been heard from since.
+    given_up_at: Option<Tick>,
     following: Option<Term>,
     hears_us: bool,
     is_leaving: bool,
     working_on: Option<JobKey>,
     told: Option<Told>,
+}
+
+impl Contact {
+    fn is_present(&self) -> bool {
+        self.has_joined && self.given_up_at.is_none()
+    }
 }
 
 impl Membership {
@@ -126,6 +137,7 @@ impl Membership {
         self.expected.clear();
         for contact in self.contacts.values_mut() {
             (contact.has_joined, contact.heard_at, contact.told) = (false, self.io.now(), None);
+            contact.given_up_at = None;
         }
     }
 
@@ -157,6 +169,7 @@ impl Membership {
                 worker,
                 has_joined: false,
                 heard_at,
+                given_up_at: None,
                 following: None,
                 hears_us: false,
                 is_leaving: false,
@@ -198,6 +211,11 @@ impl Membership {
             self.last_arrival = self.io.now();
             self.io.step_shortly();
         }
+        let executor_silence = report.work.as_ref().map_or(Duration::ZERO, |work| work.executor_silence);
+        if contact.given_up_at.take_if(|at| self.io.now() - *at > executor_silence).is_some() {
+            self.register.note(self.io.now(), &contact.worker.name, format_args!("is back"));
+            self.io.step_shortly();
+        }
         if report.is_leaving && !std::mem::replace(&mut contact.is_leaving, true) {
             self.io.step_shortly();
         }
@@ -217,6 +235,16 @@ impl Membership {
         };
         let probe = Task::start(&self.io, |io| await_closed_port(io, contact.worker.address.clone()));
         self.expect(&contact.worker, deadline, Some(probe));
+    }
+
+    /// Takes a worker for lost until it speaks again.
+    pub fn give_up(&mut self, worker: Incarnation) {
+        let connection = self.by_incarnation.get(&worker);
+        if let Some(contact) = connection.and_then(|connection| self.contacts.get_mut(connection)) {
+            contact.given_up_at = Some(self.io.now());
+            let warning = format_args!("is silent, and its peers do not hear it either");
+            self.register.warn(self.io.now(), &contact.worker.name, warning);
+        }
     }
 
     /// Drops the silent, stops expecting the late, and counts the rest.
@@ -257,7 +285,7 @@ impl Membership {
     }
 
     pub fn standing(&self, worker: &WorkerInfo) -> Standing {
-        match self.contact(worker.incarnation).filter(|contact| contact.has_joined) {
+        match self.contact(worker.incarnation).filter(|contact| contact.is_present()) {
             Some(contact) if contact.is_leaving => Standing::Leaving,
             Some(contact) if self.io.now() - contact.heard_at > self.failure_timeout / 2 => Standing::Quiet,
             Some(_) => Standing::Present,
@@ -277,7 +305,7 @@ impl Membership {
         self.by_name
             .values()
             .map(|id| &self.contacts[id])
-            .filter(|contact| contact.has_joined)
+            .filter(|contact| contact.is_present())
             .map(|contact| &contact.worker)
     }
 
@@ -311,7 +339,7 @@ impl Membership {
 
     /// Whether a worker within reach still has an executor for this job.
     pub fn anyone_works_on(&self, job: JobKey) -> bool {
-        self.contacts.values().any(|contact| contact.has_joined && contact.working_on == Some(job))
+        self.contacts.values().any(|contact| contact.is_present() && contact.working_on == Some(job))
     }
 
     /// See [`lockstep_protocol::Beacon::workers`]. A worker that hears no coordinator knocks at every standby,

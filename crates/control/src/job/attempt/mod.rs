@@ -246,6 +246,14 @@ impl LiveAttempt {
         self.heard[rank.index()].as_ref().map(|heard| heard.at)
     }
 
+    /// When both a member's worker and its executor were last known to run. An executor that cannot judge its peers may
+    /// be starting, or turning into a user's binary, so then its worker's word is enough.
+    pub(super) fn alive_at(&self, rank: Rank) -> Option<Tick> {
+        let Heard { work, at, .. } = self.heard[rank.index()].as_ref()?;
+        let silence = work.progress.silent_peers.as_ref().map_or(Duration::ZERO, |_| work.executor_silence);
+        Some(Tick(at.0.saturating_sub(silence)))
+    }
+
     /// What a member was blocked on, and when that was news.
     pub(super) fn wait(&self, rank: Rank) -> Option<(&Wait, Tick)> {
         let heard = self.heard[rank.index()].as_ref()?;

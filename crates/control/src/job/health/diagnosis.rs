@@ -13,6 +13,7 @@ use super::backoff::Backoff;
 use super::evidence::Evidence;
 use super::handover::Handover;
 use super::links::BrokenLinks;
+use super::silence::Silences;
 use super::slow_links::SlowLinks;
 use super::store_silence::StoreSilence;
 use super::{Health, Verdict};
@@ -60,7 +61,7 @@ impl Diagnosis {
         io: &Io,
         record: &JobRecord,
         attempt: &LiveAttempt,
-        (handover, slow_links): (Handover, &SlowLinks),
+        (handover, slow_links, silences): (Handover, &SlowLinks, &Silences),
         (bars, backoff): (&mut Bars, &mut Backoff),
         context: &Context,
     ) -> Health {
@@ -77,7 +78,8 @@ impl Diagnosis {
             return Health::Over(reason.clone());
         }
         let cut_off = self.store_silence.cut_off(io.now(), record, attempt, context);
-        let evidence = Evidence::gather(attempt, &cut_off, handover, context.membership);
+        let mut evidence = Evidence::gather(attempt, &cut_off, handover, context.membership);
+        evidence.anyone_in_doubt |= silences.has_suspects();
         let Some(reason) = evidence.symptom(attempt) else {
             self.failing_since = None;
             return Health::Sound;

@@ -3,6 +3,7 @@
 //! | A member | Is found by | Its attempt ends | Evicted |
 //! |---|---|---|---|
 //! | Is lost, or its executor dies | `evidence` | By the `diagnosis` | No |
+//! | Is frozen or cut off, by its peers' word | `silence` | As if it were lost, if the job can spare it | No |
 //! | Has been given notice | `handover`, at the next checkpoint | By the `diagnosis` | No |
 //! | Says that its machine is unfit | `evidence` | By the `diagnosis` | Yes |
 //! | Cannot reach the store | `store_silence` | By the `diagnosis` | Yes |
@@ -23,6 +24,7 @@ mod diagnosis;
 mod evidence;
 mod handover;
 mod links;
+mod silence;
 mod slow_links;
 mod store_silence;
 mod stragglers;
@@ -31,13 +33,14 @@ mod vertex_cover;
 
 use std::time::Duration;
 
-use lockstep_protocol::{Footprint, Rank};
+use lockstep_protocol::{Footprint, Incarnation, Rank};
 
 use self::backoff::Backoff;
 use self::checkup::Checkup;
 pub(super) use self::checkup::enforce_time_limit;
 use self::diagnosis::Diagnosis;
 use self::handover::Handover;
+use self::silence::Silences;
 use self::slow_links::SlowLinks;
 use self::stragglers::Stragglers;
 use self::stranded::Stranded;
@@ -92,6 +95,7 @@ pub(super) struct Monitor {
     /// If the job is one, this judges it in place of the diagnosis.
     checkup: Option<Checkup>,
     handover: Handover,
+    silences: Silences,
     stragglers: Stragglers,
     slow_links: SlowLinks,
     stranded: Stranded,
@@ -106,6 +110,7 @@ impl Monitor {
             diagnosis: Diagnosis::default(),
             checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
             handover: Handover::default(),
+            silences: Silences::default(),
             stragglers: Stragglers::default(),
             slow_links: SlowLinks::default(),
             stranded: Stranded::default(),
@@ -117,6 +122,7 @@ impl Monitor {
     pub fn begin_attempt(&mut self, seats: &[Seat]) {
         self.diagnosis.begin_attempt();
         self.handover = Handover::default();
+        self.silences.begin_attempt();
         self.stragglers.begin_attempt();
         self.slow_links.begin_attempt();
         self.stranded.begin_attempt();
@@ -125,6 +131,10 @@ impl Monitor {
 
     pub fn bars(&self) -> &Bars {
         &self.bars
+    }
+
+    pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
+        self.silences.take_given_up()
     }
 
     pub fn congestion(&self, attempt: &LiveAttempt) -> Option<Congestion> {
@@ -146,8 +156,10 @@ impl Monitor {
         match &mut self.checkup {
             Some(checkup) => checkup.examine(&self.io, record, attempt, context, meter),
             None => {
+                let (bars, footprint) = (&self.bars, meter.footprint());
+                self.silences.examine(&self.io, &Prospects { record, attempt, bars, footprint, context });
                 let sanctions = (&mut self.bars, &mut self.backoff);
-                let observations = (self.handover, &self.slow_links);
+                let observations = (self.handover, &self.slow_links, &self.silences);
                 self.diagnosis.examine(&self.io, record, attempt, observations, sanctions, context)
             }
         }

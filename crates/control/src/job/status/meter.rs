@@ -1,6 +1,7 @@
 //! What users see of a job: its state, its counters, and where its time went.
 //!
-//! Each moment of the job's age goes to exactly one of load, compute, recovery and write.
+//! Each moment of the job's age goes to exactly one of load, compute, recovery and write. When an attempt fails, the
+//! time since its last barrier is moved to recovery, because that is how long the failure may have gone unnoticed.
 
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub(crate) struct Meter {
     has_halted: bool,
     /// All parts are durable.
     is_publishing: bool,
+    /// The seconds that have been counted as computing, and as writing, since the last barrier.
+    since_barrier: [f64; 2],
 }
 
 impl Meter {
@@ -41,6 +44,7 @@ impl Meter {
             halted_superstep: record.tally.halted_superstep,
             has_halted: false,
             is_publishing: false,
+            since_barrier: [0.0; 2],
         }
     }
 
@@ -75,7 +79,7 @@ impl Meter {
 
     /// Rolls the counters back, unless the leader that began the attempt has done so in the log.
     pub fn begin_attempt(&mut self, plan: &Plan) {
-        self.halted_superstep = None;
+        (self.halted_superstep, self.since_barrier) = (None, [0.0; 2]);
         let status = &mut self.tally.status;
         if status.attempt < plan.attempt {
             let restored = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
@@ -96,6 +100,9 @@ impl Meter {
         let is_void = is_halted && attempt.common_phase() < Phase::Finished;
         if let Some(progress) = attempt.furthest().filter(|_| !is_void) {
             let totals = progress.totals;
+            if (progress.superstep, progress.phase >= Phase::Halted) != (status.superstep, self.has_halted) {
+                self.since_barrier = [0.0; 2];
+            }
             (status.superstep, status.last_superstep) = (progress.superstep, progress.last_superstep);
             (status.vertices, status.edges) = (totals.vertices, totals.edges);
             (status.messages_sent, status.messages_received) =
@@ -190,6 +197,12 @@ impl Meter {
     /// For an attempt that is not sound.
     pub fn show_recovery(&mut self, record: &JobRecord, attempt: &LiveAttempt, reason: String) {
         self.tally.loaded |= attempt.furthest().is_some();
+        let (seconds, [compute, write]) =
+            (&mut self.tally.status.seconds, std::mem::take(&mut self.since_barrier));
+        // Rounding must not take a time below zero.
+        (seconds.compute, seconds.write) =
+            ((seconds.compute - compute).max(0.0), (seconds.write - write).max(0.0));
+        seconds.recovery += compute + write;
         self.show_waiting(attempt, reason);
         self.make_up_for_takeover(record, attempt);
     }
@@ -286,14 +299,15 @@ impl Meter {
         if self.is_publishing {
             self.tally.status.phases.publish += time.as_secs_f64();
         }
-        let seconds = &mut self.tally.status.seconds;
+        let (seconds, [compute, write]) = (&mut self.tally.status.seconds, &mut self.since_barrier);
         seconds.total += time.as_secs_f64();
-        *match self.tally.status.state {
-            _ if !self.tally.loaded => &mut seconds.load,
-            JobState::Running if !self.has_halted => &mut seconds.compute,
-            JobState::Running | JobState::Writing => &mut seconds.write,
-            _ => &mut seconds.recovery,
-        } += time.as_secs_f64();
+        let (counter, since_barrier) = match self.tally.status.state {
+            _ if !self.tally.loaded => (&mut seconds.load, None),
+            JobState::Running if !self.has_halted => (&mut seconds.compute, Some(compute)),
+            JobState::Running | JobState::Writing => (&mut seconds.write, Some(write)),
+            _ => (&mut seconds.recovery, None),
+        };
+        since_barrier.into_iter().chain([counter]).for_each(|it| *it += time.as_secs_f64());
     }
 }
 

@@ -63,6 +63,7 @@ impl World {
             url: format!("http://{index}"),
             build: Build::default(),
             failure_timeout: TIMEOUT,
+            suspicion_timeout: SECOND,
             max_queued_jobs: 2,
             max_store_transfers: 2,
             store_bytes_per_second: Some(1000),

@@ -1,0 +1,204 @@
+//! Finds members that are frozen or cut off, before the failure timeout has passed.
+//!
+//! A member is given up early only when neither the coordinator nor any of its peers hears from it. As in Rapid
+//! (Suresh et al., 2018) that takes the word of many peers, and as in Lifeguard (Dadgar et al., 2018) the wait is
+//! shorter the more of them agree. The workers of a machine share its link and its cores, so they are one witness.
+//!
+//! | The member's reports are overdue, and | It is given up after |
+//! |---|---|
+//! | Most witnesses miss it, and at least two | The suspicion timeout |
+//! | Fewer witnesses miss it, and the rest cannot tell | The mean of that and the failure timeout |
+//! | Some peer still hears it, or none can tell | The failure timeout, by the `membership` |
+//!
+//! As in an accrual failure detector, the suspicion timeout grows with the silences that have lately ended by
+//! themselves, so a machine that is short of processor time or loses packets is given longer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lockstep_net::Timers;
+use lockstep_protocol::{Incarnation, Rank, WorkerInfo};
+
+use crate::Tick;
+use crate::coordinator::membership::Standing;
+use crate::io::Io;
+use crate::job::LiveAttempt;
+use crate::job::staffing::Prospects;
+use crate::periods::longest_report_gap;
+
+/// A member is given this many times the longest silence that has lately ended on its machine.
+const MARGIN: u32 = 3;
+
+/// After a false alarm, every member is given this many times the silence that raised it.
+const FALSE_ALARM_MARGIN: u32 = 2;
+
+/// A silence counts for this many failure timeouts after it has ended.
+const MEMORY_TIMEOUTS: u32 = 12;
+
+#[derive(Default)]
+pub(super) struct Silences {
+    /// For how long each member of this attempt was overdue at the last look, if it was.
+    overdue: BTreeMap<Rank, Duration>,
+    /// Whether some member is overdue and missed by a peer, and has not been given up yet.
+    has_suspects: bool,
+    by_machine: BTreeMap<String, RecentMaximum>,
+    false_alarms: RecentMaximum,
+    /// The workers that were given up less than a failure timeout ago, and when their reports were due.
+    absent: Vec<(WorkerInfo, Tick)>,
+    /// The leader has yet to pass these on to the membership.
+    given_up: Vec<Incarnation>,
+}
+
+/// What the peers of an overdue member say of it.
+#[derive(Default)]
+struct Testimony {
+    witnesses: usize,
+    accusers: usize,
+    /// The latest time at which some peer is known to have heard from it.
+    heard_at: Option<Tick>,
+}
+
+impl Silences {
+    pub fn begin_attempt(&mut self) {
+        self.overdue.clear();
+        self.has_suspects = false;
+    }
+
+    pub fn has_suspects(&self) -> bool {
+        self.has_suspects
+    }
+
+    pub fn take_given_up(&mut self) -> Vec<Incarnation> {
+        std::mem::take(&mut self.given_up)
+    }
+
+    pub fn examine(&mut self, io: &Io, prospects: &Prospects) {
+        let Prospects { attempt, context, .. } = *prospects;
+        let (now, timeout) = (io.now(), context.config.failure_timeout);
+        self.count_false_alarms(now, prospects);
+        self.observe(now, prospects);
+
+        let link_silence = Timers { failure_timeout: timeout }.notable_silence();
+        let (mut expired, mut missed_by_most) = (BTreeSet::new(), BTreeSet::new());
+        self.has_suspects = false;
+        for (&rank, &overdue) in &self.overdue {
+            let testimony = Testimony::gather(attempt, rank, &self.overdue, link_silence);
+            if testimony.accusers == 0 {
+                continue;
+            }
+            self.has_suspects = true;
+            let least = self.suspicion_timeout(now, attempt.worker(rank), prospects);
+            let is_missed_by_most = testimony.accusers >= 2 && 2 * testimony.accusers > testimony.witnesses;
+            let patience = if is_missed_by_most { least } else { (least + timeout) / 2 };
+            let is_heard = testimony.heard_at.is_some_and(|at| !io.has_reached(at + patience));
+            if is_missed_by_most && !is_heard {
+                missed_by_most.insert(rank);
+            }
+            if !is_heard && patience < timeout && io.has_reached(now + patience.saturating_sub(overdue)) {
+                expired.insert(rank);
+            }
+        }
+        if expired.is_empty() {
+            return;
+        }
+        // The workers of a machine freeze together, but their last reports may lie a whole gap apart.
+        let machines = BTreeSet::from_iter(expired.iter().map(|rank| attempt.machines()[rank.index()]));
+        expired.extend(
+            missed_by_most.iter().filter(|rank| machines.contains(&attempt.machines()[rank.index()])),
+        );
+        // A job that would only pause does better to wait, since the members may yet wake.
+        if prospects.can_spare(&Vec::from_iter(expired.iter().copied())) {
+            for rank in expired {
+                let (worker, overdue) =
+                    (attempt.worker(rank), self.overdue.remove(&rank).unwrap_or_default());
+                self.given_up.push(worker.incarnation);
+                self.absent.push((worker.clone(), Tick(now.0.saturating_sub(overdue))));
+            }
+            io.step_soon();
+        }
+    }
+
+    fn suspicion_timeout(&self, now: Tick, worker: &WorkerInfo, prospects: &Prospects) -> Duration {
+        let config = prospects.context.config;
+        let on_machine = self.by_machine.get(&worker.machine).map_or(Duration::ZERO, |it| it.get(now));
+        let learned = (on_machine * MARGIN).max(self.false_alarms.get(now) * FALSE_ALARM_MARGIN);
+        learned.max(config.suspicion_timeout).min(config.failure_timeout)
+    }
+
+    /// Finds the members that are overdue, and learns from those that were and are no longer.
+    fn observe(&mut self, now: Tick, prospects: &Prospects) {
+        let Prospects { attempt, context, .. } = *prospects;
+        let gap = longest_report_gap(attempt.seats().len() as u32);
+        let overdue = |rank| {
+            let overdue = now - (attempt.alive_at(rank)? + gap);
+            (!overdue.is_zero() && !attempt.is_lost(rank, context.membership)).then_some((rank, overdue))
+        };
+        let before = std::mem::replace(&mut self.overdue, attempt.ranks().filter_map(overdue).collect());
+        for (rank, lasted) in before {
+            let has_ended = self.overdue.get(&rank).is_none_or(|&overdue| overdue < lasted);
+            if has_ended && !attempt.is_lost(rank, context.membership) {
+                let machine = self.by_machine.entry(attempt.worker(rank).machine.clone()).or_default();
+                machine.note(now, lasted, context.config.failure_timeout * MEMORY_TIMEOUTS);
+            }
+        }
+    }
+
+    /// An alarm was false if the worker is back before the failure timeout would have given it up.
+    fn count_false_alarms(&mut self, now: Tick, prospects: &Prospects) {
+        let (membership, timeout) = (prospects.context.membership, prospects.context.config.failure_timeout);
+        self.absent.retain(|(_, due_at)| now - *due_at < timeout);
+        let is_back = |(worker, _): &mut (WorkerInfo, Tick)| membership.standing(worker) == Standing::Present;
+        for (_, due_at) in self.absent.extract_if(.., is_back) {
+            self.false_alarms.note(now, now - due_at, timeout * MEMORY_TIMEOUTS);
+        }
+    }
+}
+
+impl Testimony {
+    /// A peer reports a link as silent after `link_silence`. Peers that are `overdue` themselves cannot tell.
+    fn gather(
+        attempt: &LiveAttempt,
+        subject: Rank,
+        overdue: &BTreeMap<Rank, Duration>,
+        link_silence: Duration,
+    ) -> Testimony {
+        let machine = |rank: Rank| attempt.machines()[rank.index()];
+        let is_one_machine = attempt.machine_count() == 1;
+        let witness = |peer: Rank| if is_one_machine { peer.0 } else { machine(peer) };
+        let (mut witnesses, mut accusers, mut heard_at) = (BTreeSet::new(), BTreeSet::new(), None);
+        for peer in attempt.routes().neighbours(subject) {
+            let is_overdue = overdue.contains_key(&peer);
+            // A machine that is silent as a whole is no witness against its own workers.
+            if is_one_machine || !is_overdue || machine(peer) != machine(subject) {
+                witnesses.insert(witness(peer));
+            }
+            let silent_peers = attempt.progress(peer).and_then(|progress| progress.silent_peers.as_ref());
+            let Some((silent_peers, at)) = silent_peers.zip(attempt.alive_at(peer)) else { continue };
+            if !silent_peers.contains(&subject) {
+                heard_at = heard_at.max(Some(Tick(at.0.saturating_sub(link_silence))));
+            } else if !is_overdue && Some(at) > attempt.alive_at(subject) {
+                accusers.insert(witness(peer));
+            }
+        }
+        Testimony { witnesses: witnesses.len(), accusers: accusers.len(), heard_at }
+    }
+}
+
+/// The largest of the durations that have not expired.
+#[derive(Default)]
+struct RecentMaximum {
+    /// Each has the time at which it expires. The times ascend, and the durations descend.
+    candidates: Vec<(Tick, Duration)>,
+}
+
+impl RecentMaximum {
+    fn note(&mut self, now: Tick, duration: Duration, lifetime: Duration) {
+        self.candidates.retain(|&(expires_at, earlier)| expires_at > now && earlier > duration);
+        self.candidates.push((now + lifetime, duration));
+    }
+
+    fn get(&self, now: Tick) -> Duration {
+        let current = self.candidates.iter().find(|&&(expires_at, _)| expires_at > now);
+        current.map_or(Duration::ZERO, |&(_, duration)| duration)
+    }
+}
