@@ -22,6 +22,8 @@ pub struct Progress {
     pub totals: Totals,
     pub own: Share,
     pub wants_permit: bool,
+    /// What the last permit was used to move, which is nothing if the transfer failed.
+    pub last_transfer_bytes: u64,
     /// The partitions that this executor has saved, in this attempt or an earlier one.
     pub graph: Vec<SavedFile>,
     /// The job's partitions are those of its prepared input, so all are durable and none will be saved.

@@ -64,11 +64,12 @@ impl Leader {
 
     pub fn handle_work(&mut self, worker: Incarnation, work: Work) {
         if let Some(job) = self.jobs.iter_mut().find(|job| job.key() == work.job) {
+            let last_transfer_bytes = work.progress.last_transfer_bytes;
             job.handle_work(worker, work);
             if let Some(attempt) = job.live_attempt()
                 && let Some(rank) = attempt.rank_of(worker)
             {
-                self.permits.note(worker, attempt.wish(rank));
+                self.permits.hear(self.io.now(), worker, attempt.wish(rank), last_transfer_bytes);
             }
         }
     }
@@ -144,6 +145,7 @@ impl Leader {
             ahead: None,
             older_is_paused: false,
             log_obstacle: log.obstacle(),
+            store_transfers: self.permits.limit() as u32,
             store_contact: self.io.now() - self.doubted_at,
         };
         let cancelled: BTreeSet<&JobId> = self.desk.cancellations().collect();
@@ -162,7 +164,7 @@ impl Leader {
         // A member that has yet to report to this leader may hold a permit that we have not heard of.
         if !membership.awaits_first_reports() {
             let attempts = self.jobs.iter().filter_map(Job::live_attempt);
-            granted = self.permits.grant(attempts.map(|attempt| attempt.seats().len()).sum());
+            granted = self.permits.grant(self.io.now(), attempts.map(|attempt| attempt.seats().len()).sum());
         }
         if !granted.is_empty() {
             self.jobs.iter_mut().for_each(|job| job.count_writers(self.permits.holders()));

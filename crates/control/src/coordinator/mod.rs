@@ -48,7 +48,7 @@ pub struct Config {
     pub build: Build,
     pub failure_timeout: Duration,
     pub max_queued_jobs: u32,
-    pub max_store_transfers: u32,
+    pub max_store_transfers: Option<u32>,
     pub store_bytes_per_second: Option<u64>,
     /// How long an ended job stays listed, with its history.
     pub retention: Duration,

@@ -65,6 +65,8 @@ pub(crate) struct Context<'a> {
     pub log_obstacle: Option<String>,
     /// For how long the store has answered this coordinator without a break.
     pub store_contact: Duration,
+    /// How many members may now move saved state at once.
+    pub store_transfers: u32,
 }
 
 impl Context<'_> {
@@ -273,7 +275,7 @@ impl Job {
         self.unsaved.observe(&self.io, &self.id, attempt, timeout, log_obstacle);
         self.sweeper.step(&self.io, &context.config.store_url, record);
         let health = self.monitor.examine(record, attempt, context, &mut self.meter);
-        let is_due = self.pacer.is_due(&self.io, context.config, record, attempt, self.meter.age());
+        let is_due = self.pacer.is_due(&self.io, context.store_transfers, record, attempt, self.meter.age());
         attempt.order(record.newest_checkpoint(), is_due || self.monitor.wants_checkpoint());
         if let Health::Hopeless(reason) = health {
             return vec![failure(reason)];

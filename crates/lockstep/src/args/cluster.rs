@@ -97,9 +97,9 @@ pub struct PolicyArgs {
     /// How many jobs may wait for workers before more are refused
     #[arg(long, value_name = "N", default_value = "16")]
     pub max_queued_jobs: u32,
-    /// How many workers may save or restore at the same time
-    #[arg(long, value_name = "N", value_parser = values::count, default_value = "32")]
-    pub max_store_transfers: u32,
+    /// How many workers may save or restore at the same time [default: follows the store's measured speed]
+    #[arg(long, value_name = "N", value_parser = values::count)]
+    pub max_store_transfers: Option<u32>,
     /// Bytes a second that all saving and restoring may take together [default: no limit]
     #[arg(long = "store-bandwidth", value_name = "SIZE", value_parser = values::size_bytes)]
     pub store_bytes_per_second: Option<u64>,
@@ -129,7 +129,7 @@ impl PolicyArgs {
         words([
             ("--failure-timeout", Some(word(humantime::format_duration(self.failure_timeout)))),
             ("--max-queued-jobs", Some(word(self.max_queued_jobs))),
-            ("--max-store-transfers", Some(word(self.max_store_transfers))),
+            ("--max-store-transfers", self.max_store_transfers.map(word)),
             ("--retention", Some(word(humantime::format_duration(self.retention)))),
             ("--store-bandwidth", self.store_bytes_per_second.map(word)),
             ("--http", Some(word(&self.http))),

@@ -40,7 +40,7 @@ pub struct CoordinatorOptions {
     pub failure_timeout: Duration,
     pub max_queued_jobs: u32,
     /// How many workers may save to or restore from the store at once.
-    pub max_store_transfers: u32,
+    pub max_store_transfers: Option<u32>,
     /// For all of those together.
     pub store_bytes_per_second: Option<u64>,
     /// How long an ended job stays listed, with its history.

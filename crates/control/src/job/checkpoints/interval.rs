@@ -9,7 +9,6 @@ use std::time::Duration;
 use lockstep_protocol::{CheckpointId, Phase};
 
 use crate::Tick;
-use crate::coordinator::Config;
 use crate::io::Io;
 use crate::job::LiveAttempt;
 use crate::ledger::JobRecord;
@@ -69,12 +68,12 @@ impl Pacer {
     pub fn is_due(
         &mut self,
         io: &Io,
-        config: &Config,
+        permits: u32,
         record: &JobRecord,
         attempt: &LiveAttempt,
         job_age: Duration,
     ) -> bool {
-        self.observe(io.now(), config, record, attempt);
+        self.observe(io.now(), permits, record, attempt);
         let hurried = self.hurry.map(|hurry| hurry.interval);
         let interval = match record.spec.checkpoint_every {
             Some(0) => None,
@@ -94,7 +93,7 @@ impl Pacer {
         is_due
     }
 
-    fn observe(&mut self, now: Tick, config: &Config, record: &JobRecord, attempt: &LiveAttempt) {
+    fn observe(&mut self, now: Tick, permits: u32, record: &JobRecord, attempt: &LiveAttempt) {
         let newest = record.newest_checkpoint();
         let is_news = std::mem::replace(&mut self.newest, newest) != newest;
         let Some(furthest) = attempt.furthest().filter(|_| attempt.common_phase() >= Phase::Running) else {
@@ -113,7 +112,7 @@ impl Pacer {
         if is_news && newest.is_some_and(|id| id.attempt == attempt.plan().attempt) {
             let parts = attempt.reports().filter_map(|(_, work)| work.progress.checkpoint.as_ref());
             let costs: Vec<Duration> = parts.map(|part| part.cost).collect();
-            self.cost = cost_in_turns(&costs, config.max_store_transfers).unwrap_or(self.cost);
+            self.cost = cost_in_turns(&costs, permits).unwrap_or(self.cost);
             self.latency = run.due_since.take().map_or(self.latency, |since| now - since);
             (run.unsaved_since, run.has_checkpointed) = (now, true);
             self.fruitless_attempts = 0;

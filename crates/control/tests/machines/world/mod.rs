@@ -64,7 +64,7 @@ impl World {
             build: Build::default(),
             failure_timeout: TIMEOUT,
             max_queued_jobs: 2,
-            max_store_transfers: 2,
+            max_store_transfers: Some(2),
             store_bytes_per_second: Some(1000),
             retention: 30 * DAY,
             ephemeral: None,

@@ -1,13 +1,18 @@
-//! Leave to move saved state, so that a whole cluster never floods the store at once.
+//! Permits to move saved state, so that a whole cluster never floods the store at once.
 //!
 //! Invariant: this leader never grants a permit that takes the holders past the limit, or their rates
 //! past the total. Members are served in the order in which they asked. Passing one permit on takes a
 //! time that does not grow with the cluster.
 
+mod bound;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_protocol::{Attempt, Incarnation, JobKey, Permit};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::bound::Bound;
+use crate::Tick;
 
 /// One member's wish for one permit. A loss or a new attempt ends it, and so frees the permit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,19 +27,29 @@ pub(crate) struct Transfer {
 pub(crate) type Wish = (Transfer, Option<Permit>);
 
 pub(super) struct Permits {
-    limit: usize,
+    bound: Bound,
+    /// How many the running jobs had at the last grant.
+    members: usize,
     bytes_per_second: Option<u64>,
     wishes: FxHashMap<Incarnation, Transfer>,
-    holders: BTreeMap<Transfer, Permit>,
+    holders: BTreeMap<Transfer, Held>,
     /// Those that have ended or been met since they joined it are passed over.
     queue: VecDeque<Transfer>,
     peak_holders: usize,
 }
 
+struct Held {
+    permit: Permit,
+    /// This is `None` for a permit that another leader granted.
+    granted_at: Option<Tick>,
+}
+
 impl Permits {
-    pub fn new(limit: u32, bytes_per_second: Option<u64>) -> Permits {
+    /// Without a `limit`, the bound on holders follows the store's speed.
+    pub fn new(limit: Option<u32>, bytes_per_second: Option<u64>) -> Permits {
         Permits {
-            limit: limit.max(1) as usize,
+            bound: Bound::new(limit),
+            members: 0,
             bytes_per_second,
             wishes: FxHashMap::default(),
             holders: BTreeMap::new(),
@@ -43,18 +58,31 @@ impl Permits {
         }
     }
 
-    /// Takes in what one worker now wishes for.
-    pub fn note(&mut self, worker: Incarnation, wish: Option<Wish>) {
+    /// Takes in a worker's report, which has its present wish and the bytes of the last transfer that it ended.
+    pub fn hear(&mut self, now: Tick, worker: Incarnation, wish: Option<Wish>, last_transfer_bytes: u64) {
+        let others_wait = self.wishes.len() > self.holders.len();
+        if let Some(Held { granted_at: Some(granted_at), .. }) = self.note(worker, wish)
+            && others_wait
+        {
+            self.bound.measure(granted_at, now, last_transfer_bytes, self.members);
+        }
+    }
+
+    /// Gives the permit that the worker no longer holds, if there is one.
+    fn note(&mut self, worker: Incarnation, wish: Option<Wish>) -> Option<Held> {
         let transfer = wish.map(|(transfer, _)| transfer);
         let before = match transfer {
             Some(transfer) => self.wishes.insert(worker, transfer),
             None => self.wishes.remove(&worker),
         };
-        if before != transfer {
-            before.and_then(|ended| self.holders.remove(&ended));
-            self.queue.extend(transfer);
+        if let Some((transfer, Some(permit))) = wish {
+            self.holders.entry(transfer).or_insert(Held { permit, granted_at: None }).permit = permit;
         }
-        self.holders.extend(wish.and_then(|(transfer, held)| Some((transfer, held?))));
+        if before == transfer {
+            return None;
+        }
+        self.queue.extend(transfer);
+        self.holders.remove(&before?)
     }
 
     /// Takes in all current wishes, and ends any others.
@@ -70,14 +98,16 @@ impl Permits {
 
     /// Gives the new holders. A transfer keeps its rate to the end, so each gets the share that holds if
     /// all `members` ask.
-    pub fn grant(&mut self, members: usize) -> Vec<Incarnation> {
-        let share = self.bytes_per_second.map(|total| (total / members.clamp(1, self.limit) as u64).max(1));
+    pub fn grant(&mut self, now: Tick, members: usize) -> Vec<Incarnation> {
+        self.members = members;
+        let share = self.bytes_per_second.map(|total| (total / members.clamp(1, self.limit()) as u64).max(1));
         let mut granted = Vec::new();
         while self.has_room_for(share)
             && let Some(transfer) = self.queue.pop_front()
         {
             if self.wishes.get(&transfer.worker) == Some(&transfer) && !self.holders.contains_key(&transfer) {
-                self.holders.insert(transfer, Permit { bytes_per_second: share });
+                let permit = Permit { bytes_per_second: share };
+                self.holders.insert(transfer, Held { permit, granted_at: Some(now) });
                 granted.push(transfer.worker);
             }
         }
@@ -90,7 +120,12 @@ impl Permits {
     }
 
     pub fn held_for(&self, transfer: Transfer) -> Option<Permit> {
-        self.holders.get(&transfer).copied()
+        self.holders.get(&transfer).map(|held| held.permit)
+    }
+
+    /// How many may hold a permit now.
+    pub fn limit(&self) -> usize {
+        self.bound.limit(self.members)
     }
 
     pub fn peak_holders(&self) -> u32 {
@@ -98,8 +133,8 @@ impl Permits {
     }
 
     fn has_room_for(&self, share: Option<u64>) -> bool {
-        let granted = || self.holders.values().filter_map(|permit| permit.bytes_per_second).sum::<u64>();
+        let granted = || self.holders.values().filter_map(|held| held.permit.bytes_per_second).sum::<u64>();
         let fits = self.bytes_per_second.is_none_or(|total| granted() + share.unwrap_or(0) <= total);
-        self.holders.is_empty() || (self.holders.len() < self.limit && fits)
+        self.holders.is_empty() || (self.holders.len() < self.limit() && fits)
     }
 }
