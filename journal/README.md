@@ -54,6 +54,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 
 - [recovery](recovery.md): The graph is saved once and the state often, and loading and recovery are one mechanism.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
+- [store-writers](store-writers.md): The bound on writers climbs towards the number that fills the store.
 - [stragglers](stragglers.md): A worker that stays slow is evicted like a lost one, not relieved of some partitions.
 - [slow-links](slow-links.md): A machine with a slow or lossy link is found by its peers' time in transit, and evictions that do not help become rarer.
 - [handover](handover.md): SIGTERM orders a checkpoint, and the job waits for it no longer than a rollback would cost.

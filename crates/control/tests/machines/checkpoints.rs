@@ -175,3 +175,35 @@ fn a_lost_holder_that_wakes_is_counted_and_nobody_gets_leave_until_there_is_room
     world.run(MOMENT);
     assert_eq!(has_leave(&mut world), [true, false, true, false]);
 }
+
+#[test]
+fn the_default_bound_on_writers_follows_the_speed_of_the_store() {
+    const WORKERS: usize = 160;
+    let mut world = World::default();
+    world.add_coordinator_with(|config| {
+        (config.max_store_transfers, config.store_bytes_per_second) = (None, None);
+    });
+    (0..WORKERS).for_each(|_| world.add_worker());
+    world.run(SECOND);
+    assert_eq!(world.submit("job", spec("out", WORKERS as u32)), Reply::Submitted);
+
+    // In each turn, all writers share what the store can take, which is enough for `capacity` of them at full speed.
+    let mut most_writers = |capacity: u64| {
+        let turn = |_| {
+            world.executors.values_mut().for_each(|executor| executor.progress.wants_permit = true);
+            world.run(MOMENT);
+            let writers = world.executors.values_mut().filter(|executor| executor.orders.permit.is_some());
+            let writers = Vec::from_iter(writers);
+            let count = writers.len() as u64;
+            for writer in writers {
+                writer.progress.last_transfer_bytes = 1_000_000 * capacity.min(count) / count;
+                writer.progress.wants_permit = false;
+            }
+            world.run(MOMENT);
+            count
+        };
+        Vec::from_iter((0..30).map(turn))[20..].iter().copied().max()
+    };
+    assert_eq!(most_writers(1000), Some(WORKERS as u64 / 2));
+    assert_eq!(most_writers(4), Some(16));
+}

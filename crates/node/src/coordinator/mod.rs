@@ -39,7 +39,7 @@ pub struct CoordinatorOptions {
     /// How long a process or a link may be silent before it is taken for lost.
     pub failure_timeout: Duration,
     pub max_queued_jobs: u32,
-    /// How many workers may save to or restore from the store at once.
+    /// How many workers may save to or restore from the store at once. With `None`, this follows the store's speed.
     pub max_store_transfers: Option<u32>,
     /// For all of those together.
     pub store_bytes_per_second: Option<u64>,
