@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use lockstep_net::Mesh;
 use lockstep_program::{Declarations, Delivery, Edges, NamedColumn, Program, VertexId, Weights};
-use lockstep_protocol::{Footprint, JobSpec, Layout, Span, Totals};
-use serde::{Deserialize, Serialize};
+use lockstep_protocol::{Footprint, JobSpec, Layout, Position, Span};
 
 use crate::settle::Settling;
 use crate::strict::Strict;
@@ -120,16 +119,6 @@ pub trait Computation: Send + Sync {
 
     /// The results of some vertices of one of the plan's shards.
     fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn>;
-}
-
-/// How far a job is. All members agree on it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Position {
-    /// The next to run, which is how many have run.
-    pub superstep: u64,
-    /// Every vertex has halted, and every message sent has arrived. All were read, unless the master ended the job.
-    pub finished: bool,
-    pub totals: Totals,
 }
 
 /// This member's view of one superstep.

@@ -1,29 +1,29 @@
-//! One attempt at running a program, from links to parts of the output. [`Executor::run`] has its stages in order.
+//! One attempt at running a program, from links to parts of the output. [`Executor::run`] performs each task
+//! that the state machine of `lockstep-recovery` gives.
 
 use std::sync::Arc;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, Error, InitialValues, Plan, Result, Settings, Snapshot, Spill,
-    Traits, settling_pays,
+    AnyProgram, Compression, Computation, Error, InitialValues, Plan, Result, Settings, Spill, Traits,
+    settling_pays,
 };
-use lockstep_formats::IdType;
 use lockstep_program::{Parameters, Signedness};
-use lockstep_protocol::{Activity, Engine, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources};
+use lockstep_protocol::{Activity, Engine, Ids, JobSetup, ProgramSpec, Rank, Resources};
 use lockstep_store::Store;
 
-use crate::compute::{self, Checkpoints, Meter};
+use crate::compute::Running;
 use crate::id_writer::IdWriter;
-use crate::load::{self, Loader, Partitions, Survey, initial};
-use crate::member::Assignment;
+use crate::load::{self, Loader, Partitions, initial};
+use crate::member::{Assignment, Event, Restore, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
-use crate::save::{self, Cadence, Saver};
+use crate::save;
 use crate::storage::failure;
 use crate::strings::{self, Spellings};
 
 pub type BuildProgram<'a> = &'a dyn Fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>>;
 
-/// What lasts from one attempt to the next.
+/// What lasts from one attempt to the next, besides the partitions and snapshots that the state machine keeps.
 pub struct Executor {
     job: Arc<JobSetup>,
     store: Store,
@@ -38,7 +38,6 @@ pub struct Executor {
     loader: Loader,
     /// For the log, once.
     note: Option<String>,
-    snapshots: Cadence<Arc<Snapshot>>,
 }
 
 impl Executor {
@@ -59,7 +58,6 @@ impl Executor {
             note: loader.consider_prepared(&traits),
             loader,
             spill: Arc::new(Spill::new(resources.scratch)),
-            snapshots: Cadence::new(job.spec.checkpoint_every),
             job,
             store,
             staging,
@@ -72,35 +70,53 @@ impl Executor {
     }
 
     pub fn run(&mut self, assignment: &Arc<Assignment>, build: BuildProgram) -> Result<()> {
+        const IN_ORDER: &str = "the state machine gives the tasks in order";
+        let (mut planned, mut running) = (None, None);
+        assignment.perform_tasks(|task| match task {
+            Task::Link => self.link(assignment),
+            Task::Plan(partitions) => {
+                planned = Some(self.plan(assignment, partitions, build)?);
+                Ok(Event::Planned)
+            }
+            Task::Restore(restore) => {
+                let (plan, room) = planned.as_ref().expect(IN_ORDER);
+                let computation = self.restore(assignment, plan, room, restore)?;
+                let (started, restored) = self.start(assignment, computation)?;
+                running = Some(started);
+                Ok(restored)
+            }
+            Task::Superstep => running.as_mut().expect(IN_ORDER).superstep(),
+            Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
+            Task::DropSpools => {
+                self.loader.drop_spools();
+                Ok(Event::SpoolsDropped)
+            }
+            Task::Write => {
+                let ((plan, room), running) = planned.as_ref().zip(running.as_ref()).expect(IN_ORDER);
+                self.write(assignment, plan, &*running.computation, room)
+            }
+            loading => self.loader.perform(assignment, loading),
+        })
+    }
+
+    fn link(&mut self, assignment: &Assignment) -> Result<Event> {
         memory::free_eagerly();
         assignment.link()?;
         if let Some(note) = self.note.take().filter(|_| assignment.mesh.rank() == Rank(0)) {
             tracing::warn!("{note}");
         }
         assignment.begin(Activity::ReadSaved);
-        let (survey, partitions) = self.loader.acquire(assignment)?;
-        assignment.begin(Activity::Plan);
-        let plan = self.plan(assignment, &survey, partitions, build)?;
-        let compression = Compression { when: self.job.spec.compress, may_round: !self.job.spec.repeatable };
-        let room = self.budget.admit_planned(assignment, &plan, compression)?;
-        assignment.begin(Activity::Restore);
-        let mut computation = self.restore(assignment, &plan, survey.ids, &room)?;
-        assignment.begin(Activity::Supersteps);
-        self.compute(assignment, &mut *computation)?;
-        assignment.begin(Activity::StageParts);
-        let parts = self.write(assignment, &plan, &*computation, survey.ids, &room)?;
-        assignment.turn_to(None);
-        assignment.announce(|progress| (progress.phase, progress.parts) = (Phase::Finished, parts));
-        Ok(())
+        Ok(self.loader.linked())
     }
 
     fn plan(
         &mut self,
         assignment: &Assignment,
-        survey: &Survey,
         partitions: Partitions,
         build: BuildProgram,
-    ) -> Result<Arc<Plan>> {
+    ) -> Result<(Arc<Plan>, Room)> {
+        assignment.begin(Activity::Plan);
+        let survey = self.loader.survey();
         self.budget.settles = self.traits.may_settle(&self.job.spec)
             && settling_pays(&assignment.mesh, &survey.cuts, &partitions)?;
         let by_slot = self.combine && !self.budget.settles;
@@ -116,9 +132,10 @@ impl Executor {
             (progress.own.vertices, progress.own.edges) =
                 (plan.own_vertices(), plan.own_edges() / self.loader.copies_of_edge());
             progress.last_superstep = self.traits.supersteps.map(|count| count.saturating_sub(1));
-            progress.loaded_fraction = 1.0;
         });
-        Ok(Arc::new(plan))
+        let compression = Compression { when: self.job.spec.compress, may_round: !self.job.spec.repeatable };
+        let room = self.budget.admit_planned(assignment, &plan, compression)?;
+        Ok((Arc::new(plan), room))
     }
 
     /// Builds the program again, now that the ids' signedness is known and the strings in its options have numbers.
@@ -152,12 +169,12 @@ impl Executor {
         &mut self,
         assignment: &Assignment,
         plan: &Arc<Plan>,
-        ids: IdType,
         room: &Room,
+        restore: Option<Restore>,
     ) -> Result<Box<dyn Computation>> {
-        let checkpoint = assignment.plan.restore.as_ref();
-        let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id));
-        let initial = match checkpoint {
+        assignment.begin(Activity::Restore);
+        let ids = self.loader.survey().ids;
+        let initial = match restore {
             None => initial::read(assignment, &self.job, &self.store, &self.budget, plan, ids)?,
             Some(_) => InitialValues::default(),
         };
@@ -174,46 +191,34 @@ impl Executor {
         };
         let mut computation =
             memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings));
-        if let Some(checkpoint) = checkpoint {
-            save::restore(
-                assignment,
-                &self.store,
-                &self.budget,
-                checkpoint,
-                in_memory.map(Arc::as_ref),
-                &mut *computation,
-            )?;
+        if let Some(restore) = restore {
+            save::restore(assignment, &self.store, &self.budget, &restore, &mut *computation)?;
         }
         // Nobody is running until everybody is.
         assignment.mesh.barrier()?;
         Ok(computation)
     }
 
-    fn compute(&mut self, assignment: &Arc<Assignment>, computation: &mut dyn Computation) -> Result<()> {
-        let saver = self.snapshots.saves_anything().then(|| {
-            Saver::start(
-                assignment.clone(),
-                self.store.clone(),
-                self.job.folder.clone(),
-                self.loader.unsaved(),
-            )
-        });
-        let checkpoints = Checkpoints::new(assignment, &mut self.snapshots, saver.transpose()?);
+    fn start<'a>(
+        &self,
+        assignment: &'a Arc<Assignment>,
+        computation: Box<dyn Computation>,
+    ) -> Result<(Running<'a>, Event)> {
+        assignment.begin(Activity::Supersteps);
+        save::start_uploads(assignment.clone(), self.store.clone(), self.loader.survey().clone())?;
         let engine = if self.budget.settles { Engine::Settling } else { Engine::Strict };
-        let meter = Meter::start(assignment, computation, engine, self.loader.copies_of_edge());
-        compute::run(assignment, computation, checkpoints, meter, &mut self.loader)
+        Ok(Running::start(assignment, computation, engine, self.loader.copies_of_edge()))
     }
 
-    /// Gives the names of the staged parts.
     fn write(
         &self,
         assignment: &Assignment,
         plan: &Plan,
         computation: &dyn Computation,
-        ids: IdType,
         room: &Room,
-    ) -> Result<Vec<String>> {
-        assignment.announce(|progress| progress.phase = Phase::Writing);
+    ) -> Result<Event> {
+        assignment.begin(Activity::StageParts);
+        let ids = self.loader.survey().ids;
         let id_columns = &self.traits.id_columns;
         let ids = match self.has_string_ids() {
             true => {
@@ -221,6 +226,8 @@ impl Executor {
             }
             false => IdWriter::agree_on_integers(&assignment.mesh, plan, computation, ids, id_columns)?,
         };
-        output::write(assignment, &self.staging, &self.job.spec, plan, computation, &ids, room)
+        let parts = output::write(assignment, &self.staging, &self.job.spec, plan, computation, &ids, room)?;
+        assignment.turn_to(None);
+        Ok(Event::Staged(parts))
     }
 }

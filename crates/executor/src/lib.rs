@@ -1,8 +1,8 @@
 //! The process that runs one job on one worker.
 //!
-//! It runs whichever attempt its worker last began: get the partitions, agree on a plan, restore,
-//! run supersteps, write. `attempt.rs` has that story in one place. Whatever goes wrong, it reports,
-//! keeps what it has, and waits for the next attempt; only the coordinator decides what happens next.
+//! It is the driver of the state machine in `lockstep-recovery`, which decides what comes next: get the partitions,
+//! agree on a plan, restore, run supersteps, write. `attempt.rs` performs those tasks. Whatever goes wrong, the
+//! executor reports it, keeps what it has, and waits for the coordinator to begin the next attempt.
 //!
 //! The stages are `load/`, `compute/` and `output.rs`, with `save/` behind them. A job may instead prepare a
 //! graph (`prepare.rs`) or be a checkup (`checkup/`). The other modules serve all stages.
@@ -34,7 +34,6 @@ use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
 use lockstep_store::Store;
 pub use member::whereabouts::Whereabouts;
-pub use save::Cadence;
 
 use crate::attempt::Executor;
 use crate::code::{CodeFile, guard, succession};
@@ -56,9 +55,9 @@ pub fn serve(
 ) -> io::Result<std::convert::Infallible> {
     let worker = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     memory::decline_huge_pages();
-    let (line, succession) = (Arc::new(Line::default()), succession::take()?);
+    let succession = succession::take()?;
     let is_users_binary = succession.is_some();
-    let (job, resources) = line.open(worker, succession)?;
+    let (line, job, resources) = Line::open(worker, succession)?;
     // A store that cannot be opened is reported with the first attempt.
     if let Ok(store) = Store::open(&resources.store_url) {
         probe::start(line.clone(), store, &job)?;

@@ -10,13 +10,13 @@ use lockstep_formats::prepared::{Draft, File};
 use lockstep_graph::Partition;
 use lockstep_program::Weights;
 use lockstep_protocol::{
-    Activity, InputWeights, JobSetup, Layout, PartitionId, Phase, PreparedGraph, Rank, Resources, Totals,
+    Activity, InputWeights, JobSetup, Layout, PartitionId, PreparedGraph, Rank, Resources, Totals,
 };
 use lockstep_store::Store;
 
-use crate::load::{self, Loader, Survey};
-use crate::member::{Assignment, Need};
-use crate::memory::{self, Budget};
+use crate::load::{self, Loader, Partitions, Survey};
+use crate::member::{Assignment, Event, Need, Task};
+use crate::memory::{self, Budget, Room};
 use crate::storage::failure;
 
 /// About the most that goes in one file, and so is written again after an outage.
@@ -44,42 +44,64 @@ impl Preparer {
     }
 
     pub fn run(&mut self, assignment: &Assignment) -> Result<()> {
-        memory::free_eagerly();
-        assignment.link()?;
-        assignment.begin(Activity::Read);
-        let (splits, weights) = self.loader.spool_input(assignment)?;
-        let (survey, partitions) = self.loader.acquire(assignment)?;
-
-        // Only a plan tells how many vertices there are. It also checks that the partitions fit together.
-        assignment.begin(Activity::Plan);
-        let budget = self.loader.budget();
-        let plan = load::agree_on_plan(assignment, &budget, &survey, partitions, false)?;
-        let room = budget.admit_planned(assignment, &plan, Compression::NONE)?;
-        self.show_writing(assignment, &plan);
-
-        assignment.begin(Activity::StageParts);
-        let threads = rayon::current_num_threads();
-        let writers = if self.staging.is_local() { threads } else { threads.min(room.uploads) };
-        let mut staged = self.stage_partitions(assignment, &plan, writers)?;
-        staged.extend(self.stage_edges(assignment, &splits, writers)?);
-        let (mut paths, files): (Vec<String>, Vec<File>) = staged.into_iter().unzip();
-        let all_files = assignment.mesh.all_gather(files)?.concat();
-        if assignment.mesh.rank() == Rank(0) {
-            paths.extend(self.stage_manifest(assignment, &plan, &survey, weights, all_files)?);
-        }
-        assignment.turn_to(None);
-        assignment.announce(|progress| (progress.phase, progress.parts) = (Phase::Finished, paths));
-        Ok(())
+        let (mut spooled, mut planned) = (None, None);
+        assignment.perform_tasks(|task| match task {
+            Task::Link => {
+                memory::free_eagerly();
+                assignment.link()?;
+                assignment.begin(Activity::Read);
+                spooled = Some(self.loader.spool_input(assignment)?);
+                Ok(self.loader.linked())
+            }
+            Task::Plan(partitions) => {
+                planned = Some(self.plan(assignment, partitions)?);
+                Ok(Event::Planned)
+            }
+            Task::Write => {
+                let ((splits, weights), (plan, room)) = spooled
+                    .as_ref()
+                    .zip(planned.as_ref())
+                    .expect("the state machine gives the tasks in order");
+                self.write(assignment, plan, room, splits, *weights)
+            }
+            loading => self.loader.perform(assignment, loading),
+        })
     }
 
-    fn show_writing(&self, assignment: &Assignment, plan: &Plan) {
-        let copies = self.loader.copies_of_edge();
-        assignment.announce(|progress| {
+    /// Only a plan tells how many vertices there are. It also checks that the partitions fit together.
+    fn plan(&self, assignment: &Assignment, partitions: Partitions) -> Result<(Plan, Room)> {
+        assignment.begin(Activity::Plan);
+        let (budget, copies) = (self.loader.budget(), self.loader.copies_of_edge());
+        let plan = load::agree_on_plan(assignment, &budget, self.loader.survey(), partitions, false)?;
+        let room = budget.admit_planned(assignment, &plan, Compression::NONE)?;
+        assignment.report(|progress| {
             (progress.own.vertices, progress.own.edges) = (plan.own_vertices(), plan.own_edges() / copies);
             progress.totals =
                 Totals { vertices: plan.vertices, edges: plan.edges / copies, ..Totals::default() };
-            (progress.phase, progress.loaded_fraction) = (Phase::Writing, 1.0);
         });
+        Ok((plan, room))
+    }
+
+    fn write(
+        &self,
+        assignment: &Assignment,
+        plan: &Plan,
+        room: &Room,
+        splits: &[usize],
+        weights: InputWeights,
+    ) -> Result<Event> {
+        assignment.begin(Activity::StageParts);
+        let threads = rayon::current_num_threads();
+        let writers = if self.staging.is_local() { threads } else { threads.min(room.uploads) };
+        let mut staged = self.stage_partitions(assignment, plan, writers)?;
+        staged.extend(self.stage_edges(assignment, splits, writers)?);
+        let (mut paths, files): (Vec<String>, Vec<File>) = staged.into_iter().unzip();
+        let all_files = assignment.mesh.all_gather(files)?.concat();
+        if assignment.mesh.rank() == Rank(0) {
+            paths.extend(self.stage_manifest(assignment, plan, self.loader.survey(), weights, all_files)?);
+        }
+        assignment.turn_to(None);
+        Ok(Event::Staged(paths))
     }
 
     fn stage_partitions(&self, assignment: &Assignment, plan: &Plan, writers: usize) -> Result<Vec<Staged>> {

@@ -106,6 +106,23 @@ pub enum Phase {
     Finished,
 }
 
+/// How far a job is. All members agree on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    /// The next to run, which is how many have run.
+    pub superstep: u64,
+    /// Every vertex has halted, and every message sent has arrived. All were read, unless the master ended the job.
+    pub finished: bool,
+    pub totals: Totals,
+}
+
+impl Position {
+    /// A finished computation stands at the start of a superstep that never runs, so it shows the one before.
+    pub fn shown_superstep(&self) -> u64 {
+        self.superstep - u64::from(self.finished)
+    }
+}
+
 /// The counters go back with a rollback, so they describe the one history that gives the answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Totals {

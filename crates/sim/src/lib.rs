@@ -1,4 +1,5 @@
-//! A seeded simulator: the real coordinator, worker, links, barrier and snapshot votes, in a made-up world.
+//! A seeded simulator: the real state machines of coordinator, worker and executor, and the real links and
+//! barrier, in a made-up world.
 //!
 //! A seed decides the clusters, the jobs, every delay and every fault, and replays exactly. Safety is
 //! checked at every write and every reply, and completion at the end.
@@ -7,7 +8,8 @@
 //! |---|---|
 //! | `world` | Time, processes, connections and stores |
 //! | `node` | Drivers for the real machines of `lockstep-control` |
-//! | `executor`, `graph`, `client` | Models of what does real I/O, and the answer that they compute |
+//! | `executor`, `graph` | A driver for the real machine of `lockstep-recovery`, and the answer that it computes |
+//! | `client` | A model of the client |
 //! | `scenario`, `user`, `faults` | What is asked of the clusters, and what is done to them |
 //! | `checks`, `coverage` | The promises, and how often each path was taken |
 //!

@@ -1,7 +1,7 @@
-//! Keeps the member's progress up to date with its supersteps: where they are, and what they cost.
+//! Keeps the member's progress up to date with what its supersteps cost.
 
 use lockstep_engine::{Computation, Position, Step};
-use lockstep_protocol::{Engine, Phase, Totals};
+use lockstep_protocol::Engine;
 
 use super::recorder::Recorder;
 use super::stopwatch::Stopwatch;
@@ -15,7 +15,6 @@ pub struct Meter<'a> {
 }
 
 impl<'a> Meter<'a> {
-    /// Also announces that the member is running.
     pub fn start(
         assignment: &'a Assignment,
         computation: &dyn Computation,
@@ -23,10 +22,7 @@ impl<'a> Meter<'a> {
         copies_of_edge: u64,
     ) -> Self {
         let recorder = Recorder::start(assignment, computation, engine);
-        let meter = Meter { assignment, copies_of_edge, recorder, stopwatch: Stopwatch::start() };
-        meter.show(computation.position());
-        assignment.announce(|_| {});
-        meter
+        Meter { assignment, copies_of_edge, recorder, stopwatch: Stopwatch::start() }
     }
 
     /// `step` is the one that `computation` has just run.
@@ -48,30 +44,21 @@ impl<'a> Meter<'a> {
             let add_lap = self.stopwatch.lap();
             self.assignment.report(|progress| add_lap(&mut progress.own.timing));
         }
-        self.show(computation.position());
     }
 
-    pub fn record_snapshot(&self, computation: &dyn Computation) {
+    /// A snapshot's time is no superstep's.
+    pub fn record_snapshot(&mut self, computation: &dyn Computation) {
         if let Some(recorder) = &self.recorder {
             recorder.record_snapshot(computation);
         }
-    }
-
-    /// After a snapshot, whose time is no superstep's.
-    pub fn resume(&mut self) {
         self.stopwatch = Stopwatch::start();
     }
 
-    fn show(&self, Position { superstep, finished, totals }: Position) {
-        self.assignment.report(|progress| {
-            (progress.phase, progress.superstep) = (Phase::Running, superstep);
-            progress.totals = Totals { edges: totals.edges / self.copies_of_edge, ..totals };
-            // A finished computation stands at the start of a superstep that never runs.
-            if finished {
-                (progress.phase, progress.superstep) = (Phase::Halted, superstep - 1);
-                progress.last_superstep = Some(superstep - 1);
-            }
-            whereabouts::enter_superstep(progress.superstep);
-        });
+    /// Returns the computation's position with the edges counted as the user has them, and notes it for log lines.
+    pub fn position(&self, computation: &dyn Computation) -> Position {
+        let mut position = computation.position();
+        position.totals.edges /= self.copies_of_edge;
+        whereabouts::enter_superstep(position.shown_superstep());
+        position
     }
 }

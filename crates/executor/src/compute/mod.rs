@@ -1,48 +1,58 @@
-//! The superstep loop.
+//! Supersteps and snapshots, and what is measured of them.
 //!
-//! It waits only for peers. Reports are picked up by another thread, snapshots are uploaded by a third, and
+//! A superstep waits only for peers. Reports are picked up by another thread, snapshots are uploaded by a third, and
 //! the coordinator's orders are read as they stand, so neither it nor the store is on a superstep's path.
 
-mod checkpoints;
 mod meter;
 mod recorder;
 mod stopwatch;
 
-use lockstep_engine::{Computation, Result};
+use std::sync::Arc;
 
-pub use self::checkpoints::Checkpoints;
-pub use self::meter::Meter;
-use crate::load::Loader;
-use crate::member::Assignment;
+use lockstep_engine::{Computation, Result};
+use lockstep_protocol::{Activity, Engine};
+
+use self::meter::Meter;
+use crate::member::{Assignment, Event};
 use crate::memory;
 
-/// Runs `computation` to its end. All members call this together.
-pub fn run(
-    assignment: &Assignment,
-    computation: &mut dyn Computation,
-    mut checkpoints: Checkpoints,
-    mut meter: Meter,
-    loader: &mut Loader,
-) -> Result<()> {
-    while !computation.position().finished {
-        let before = computation.position();
-        let step = computation.step(&assignment.mesh, &|| checkpoints.vote(before.superstep + 1))?;
-        let after = computation.position();
-        if after.totals.spilled_bytes > before.totals.spilled_bytes {
+/// A computation that has been restored. Each method returns the event that ends the task of its name.
+pub struct Running<'a> {
+    assignment: &'a Assignment,
+    pub computation: Box<dyn Computation>,
+    meter: Meter<'a>,
+}
+
+impl<'a> Running<'a> {
+    pub fn start(
+        assignment: &'a Assignment,
+        computation: Box<dyn Computation>,
+        engine: Engine,
+        copies_of_edge: u64,
+    ) -> (Self, Event) {
+        let meter = Meter::start(assignment, &*computation, engine, copies_of_edge);
+        let restored = Event::Restored(meter.position(&*computation));
+        (Running { assignment, computation, meter }, restored)
+    }
+
+    pub fn superstep(&mut self) -> Result<Event> {
+        let Running { assignment, computation, meter } = self;
+        let spilled_bytes = computation.position().totals.spilled_bytes;
+        let step = computation.step(&assignment.mesh, &|| assignment.vote())?;
+        let position = meter.position(&**computation);
+        if position.totals.spilled_bytes > spilled_bytes {
             memory::free_eagerly();
         }
-        meter.record(computation, &step);
-
-        let orders = assignment.orders();
-        checkpoints.prune(&orders);
-        if orders.complete.is_some() {
-            loader.drop_spools();
-        }
-        if after.finished {
-            checkpoints.take_last(computation, &meter, &orders)?;
-        } else if step.unanimous {
-            checkpoints.take(computation, &mut meter)?;
-        }
+        meter.record(&**computation, &step);
+        Ok(Event::Stepped { position, is_unanimous: step.unanimous })
     }
-    Ok(())
+
+    pub fn snapshot(&mut self) -> Result<Event> {
+        if self.computation.position().finished {
+            self.assignment.begin(Activity::FinalCheckpoint);
+        }
+        let snapshot = self.computation.snapshot(&self.assignment.mesh)?;
+        self.meter.record_snapshot(&*self.computation);
+        Ok(Event::SnapshotTaken(Arc::new(snapshot)))
+    }
 }

@@ -1,16 +1,15 @@
-//! Gets this member's partitions, each from the cheapest place that has it: its own memory, the saved
-//! or prepared graph, or the input by way of its peers' spools.
+//! Performs the tasks that get a member the partitions that it lacks: from the saved or prepared graph,
+//! or from the input by way of its peers' spools.
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
 //! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber/`,
 //! `shuffle.rs` and `build.rs`.
 //!
-//! Invariant: a member's partitions are all of its survey's renumbering, or lack of one, and once they
-//! are acquired all members have the same survey. Whatever is of another is dropped and built again.
+//! Invariant: once the partitions are loaded, all members have the same survey. The state machine is told whenever
+//! a member's survey changes, and drops the partitions of another numbering.
 
 mod build;
 pub mod initial;
-mod inventory;
 mod prepared;
 mod progress;
 mod read;
@@ -22,25 +21,23 @@ mod survey;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use lockstep_engine::{Plan, Result};
 use lockstep_graph::{Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
+use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
-use parking_lot::Mutex;
 
 use self::build::UsersIds;
-use self::inventory::Inventory;
 use self::read::{Spools, StringNumbers};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
 pub use self::survey::Survey;
 use self::survey::Surveyor;
-use crate::member::Assignment;
+use crate::member::{Assignment, Event, Task};
 use crate::memory::Budget;
-use crate::save::{self, Unsaved};
+use crate::save;
 
 pub type Partitions = Vec<(PartitionId, Arc<Partition>)>;
 
@@ -55,13 +52,6 @@ pub struct Loader {
     uses_prepared: bool,
     spools: Spools,
     survey: Option<Arc<Survey>>,
-    held: BTreeMap<PartitionId, Held>,
-}
-
-#[derive(Clone)]
-pub struct Held {
-    pub partition: Arc<Partition>,
-    pub saved: Arc<AtomicBool>,
 }
 
 impl Loader {
@@ -76,39 +66,38 @@ impl Loader {
     ) -> Loader {
         let layout = Layout { both_ways: layout.both_ways || job.is_undirected(), ..layout };
         let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways, budget);
-        Loader {
-            job,
-            store,
-            budget,
-            layout,
-            supersteps,
-            uses_prepared: false,
-            spools,
-            survey: None,
-            held: BTreeMap::new(),
-        }
+        Loader { job, store, budget, layout, supersteps, uses_prepared: false, spools, survey: None }
     }
 
-    /// All members call this together.
-    pub fn acquire(&mut self, assignment: &Assignment) -> Result<(Arc<Survey>, Partitions)> {
-        self.held.retain(|partition, _| assignment.plan.owners[partition.index()] == assignment.mesh.rank());
-        let missing = self.missing(assignment);
-        let saved = match self.uses_prepared {
-            true => self.read_prepared(assignment, &missing)?,
-            false => save::read_graph(assignment, &self.store, &self.budget, &missing, &mut self.survey)?,
+    /// Returns the event that ends [`Task::Link`].
+    pub fn linked(&self) -> Event {
+        Event::Linked { uses_prepared: self.uses_prepared }
+    }
+
+    /// Performs one of the tasks between linking and planning.
+    pub fn perform(&mut self, assignment: &Assignment, task: Task) -> Result<Event> {
+        let read = match task {
+            Task::ReadGraph { missing, files } => {
+                save::read_graph(assignment, &self.store, &self.budget, &missing, &files, &mut self.survey)?
+            }
+            Task::ReadPrepared { missing } => self.read_prepared(assignment, &missing)?,
+            Task::Exchange(inventory) => {
+                let inventory = Inventory { spooled: self.spools.splits(), ..inventory };
+                return Ok(Event::Inventories(assignment.mesh.all_gather(inventory)?.into()));
+            }
+            Task::Build(inventories) => {
+                return self.build_missing(assignment, &inventories).map(|()| Event::Built);
+            }
+            _ => unreachable!("this task is no part of loading"),
         };
-        self.held.extend(saved.into_iter().map(|(id, partition)| (id, Held::new(partition, true))));
-        let inventory = Inventory {
-            renumbering: self.survey.as_ref().map(|survey| survey.renumbering),
-            missing: self.missing(assignment),
-            spooled: self.spools.splits(),
-        };
-        let inventories = assignment.mesh.all_gather(inventory)?;
-        if !inventory::is_complete(&inventories) {
-            self.build_missing(assignment, &inventories)?;
-        }
-        let survey = self.survey.as_ref().expect("it comes with any partition");
-        Ok((survey.clone(), self.held.iter().map(|(&id, held)| (id, held.partition.clone())).collect()))
+        Ok(Event::GraphRead {
+            numbering: self.survey.as_deref().map(numbering_of),
+            partitions: read.into_iter().map(|(id, partition)| (id, Arc::new(partition))).collect(),
+        })
+    }
+
+    pub fn survey(&self) -> &Arc<Survey> {
+        self.survey.as_ref().expect("it comes with any partition")
     }
 
     /// Spools all of the input, whether or not a partition is missing, and gives this member's splits.
@@ -142,22 +131,8 @@ impl Loader {
         if self.layout.both_ways && !self.job.is_undirected() { 2 } else { 1 }
     }
 
-    /// What has been built here and is not in the store yet.
-    pub fn unsaved(&self) -> Unsaved {
-        let partitions = self.held.iter().filter(|(_, held)| !held.saved.load(Ordering::SeqCst));
-        Unsaved {
-            survey: self.survey.clone().expect("the graph is loaded"),
-            partitions: partitions.map(|(&id, held)| (id, held.clone())).collect(),
-        }
-    }
-
-    /// Once the whole graph is saved, spools are only of use against damage to it.
     pub fn drop_spools(&mut self) {
         self.spools.clear();
-    }
-
-    fn missing(&self, assignment: &Assignment) -> Vec<PartitionId> {
-        assignment.partitions().filter(|partition| !self.held.contains_key(partition)).collect()
     }
 
     /// All members call this together, even those that lack nothing, since they have edges for the others.
@@ -175,33 +150,31 @@ impl Loader {
         let share = Share { splits: &splits, replay: &replay };
         let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout };
         let (survey, renumbered, names) = self.agree_on_survey(&surveyor, inventories)?;
-        self.held.retain(|_, held| held.partition.renumbering() == survey.renumbering);
+        assignment.tell(Event::Surveyed(numbering_of(&survey)));
         let survey = self.survey.insert(Arc::new(survey)).clone();
         let room = budget.admit_surveyed(assignment, &survey)?;
 
         assignment.begin(Activity::Shuffle);
-        let wanted = inventory::wanted(inventories, &assignment.plan.owners, survey.renumbering);
+        let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
         let replay = move |split, take: TakeChunk| match &renumbered {
             Some(renumbered) => renumbered.replay(split, take),
             None => (share.replay)(split, take),
         };
-        let (share, missing) = (Share { replay: &replay, ..share }, self.missing(assignment));
+        let share = Share { replay: &replay, ..share };
+        let missing: Vec<PartitionId> = assignment.partitions().filter(|id| wanted[id.index()]).collect();
         let pages = shuffle::run(assignment, budget, &room, share, &survey.cuts, &wanted, &missing)?;
         // Building needs their memory.
         drop(replay);
         drop(numbers);
 
         assignment.begin(Activity::Build);
-        let held = Mutex::new(&mut self.held);
         build::run(
             assignment,
             &survey.cuts,
             room.builders,
             pages,
             UsersIds { names, strings },
-            |id, partition| {
-                held.lock().insert(id, Held::new(partition, false));
-            },
+            |id, partition| assignment.tell(Event::PartitionBuilt(id, Arc::new(partition))),
         )
     }
 
@@ -251,8 +224,6 @@ pub fn agree_on_plan(
     Ok(plan)
 }
 
-impl Held {
-    fn new(partition: Partition, saved: bool) -> Held {
-        Held { partition: Arc::new(partition), saved: Arc::new(AtomicBool::new(saved)) }
-    }
+fn numbering_of(survey: &Survey) -> Numbering {
+    Numbering(survey.renumbering.map(|renumbering| renumbering.0))
 }

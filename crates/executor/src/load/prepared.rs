@@ -60,7 +60,6 @@ impl Loader {
         assignment: &Assignment,
         missing: &[PartitionId],
     ) -> Result<Vec<(PartitionId, Partition)>> {
-        assignment.report(|progress| progress.uses_prepared_partitions = true);
         if missing.is_empty() {
             return Ok(Vec::new());
         }
@@ -83,7 +82,7 @@ impl Loader {
         let read = |buffer: &mut Vec<u8>, &id| {
             assignment.check()?;
             let partition = persist(assignment, || reader.read(id, with_weights, buffer))?;
-            assignment.record(|progress| progress.own.input_bytes_read += reader.bytes(id, with_weights));
+            assignment.count_input(reader.bytes(id, with_weights));
             stretch.step();
             Ok((id, partition))
         };

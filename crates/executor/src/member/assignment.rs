@@ -8,27 +8,16 @@ use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, Result};
 use lockstep_net::Mesh;
-use lockstep_protocol::{Activity, AttemptPlan, Orders, PartitionId, Permit, Progress};
+use lockstep_protocol::{Activity, Attempt, AttemptPlan, PartitionId, Permit, Progress};
+use lockstep_recovery::{Need, Next};
 
-use super::line::{Line, State};
-
-/// An outage shorter than this is not worth showing as a pause.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// Pauses between tries grow to a second, or to this much for each member, so that a cluster of any size
-/// asks a store in trouble about as often.
-const LONGEST_PAUSE_A_MEMBER: Duration = Duration::from_millis(4);
+use super::data::{Event, Member, Task, Upload};
+use super::line::Line;
 
 pub struct Assignment {
     pub plan: Arc<AttemptPlan>,
     pub mesh: Mesh,
     line: Arc<Line>,
-}
-
-/// Whether the job can go on while something is retried.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Need {
-    Essential,
-    Background,
 }
 
 impl Assignment {
@@ -56,8 +45,7 @@ impl Assignment {
 
     /// Changes what the next regular report will say.
     pub fn report(&self, change: impl FnOnce(&mut Progress)) {
-        let progress = &mut self.line.state.lock().progress;
-        if progress.attempt == self.plan.attempt {
+        if let Some(progress) = self.line.state.lock().member.progress_of(self.plan.attempt) {
             change(progress);
         }
     }
@@ -65,19 +53,18 @@ impl Assignment {
     /// As [`Self::report`], but at once.
     pub fn announce(&self, change: impl FnOnce(&mut Progress)) {
         self.report(change);
-        self.line.state.lock().urgent = true;
-        self.line.to_tell.notify_one();
+        self.line.drive(|member, _| member.hurry_report());
     }
 
     /// Ends what this member was doing. Its time goes to `next` from now on.
     pub fn turn_to(&self, next: Option<Activity>) {
         let mut state = self.line.state.lock();
-        if state.progress.attempt != self.plan.attempt {
+        if state.member.progress().attempt != self.plan.attempt {
             return;
         }
         state.count_activity();
         let ended = std::mem::replace(&mut state.activity, next.map(|next| (next, Instant::now())));
-        let micros = state.progress.own.timing.activity_micros;
+        let micros = state.member.progress().own.timing.activity_micros;
         drop(state);
         if let Some((activity, _)) = ended {
             tracing::debug!("{activity:?} took {:?}", Duration::from_micros(micros[activity as usize]));
@@ -89,76 +76,91 @@ impl Assignment {
         tracing::debug!("{activity:?} begins");
     }
 
-    /// For the fields of the progress that outlive an attempt: the saved graph and the input read.
-    pub fn record(&self, change: impl FnOnce(&mut Progress)) {
-        change(&mut self.line.state.lock().progress);
+    pub fn count_input(&self, bytes: u64) {
+        self.line.state.lock().member.count_input(bytes);
     }
 
-    pub fn orders(&self) -> Orders {
-        self.own(self.line.state.lock().orders)
+    /// Hands an event of this attempt to the state machine.
+    pub fn tell(&self, event: Event) {
+        // Supersteps can be very short, and the end of one gives no other thread anything to do.
+        let may_bring_work = !matches!(event, Event::Stepped { .. });
+        self.line.drive(|member, now| member.handle(now, self.plan.attempt, event));
+        if may_bring_work {
+            self.line.heard.notify_all();
+        }
     }
 
-    fn own(&self, orders: Orders) -> Orders {
-        if orders.attempt == self.plan.attempt { orders } else { Orders::default() }
+    /// Performs the state machine's tasks until the attempt has no more.
+    pub fn perform_tasks(&self, mut perform: impl FnMut(Task) -> Result<Event>) -> Result<()> {
+        while let Some(task) = self.wait_for(Member::poll_task) {
+            self.tell(perform(task)?);
+        }
+        Ok(())
     }
 
-    /// Gives the first orders that are `ready`, or the newest once `patience` has run out.
-    pub fn await_orders(&self, patience: Duration, ready: impl Fn(&Orders) -> bool) -> Result<Orders> {
-        let mut state = self.line.state.lock();
-        let is_waiting = |state: &mut State| self.check().is_ok() && !ready(&self.own(state.orders));
-        self.line.heard.wait_while_for(&mut state, is_waiting, patience);
-        self.check().map(|()| self.own(state.orders))
+    /// Waits for the next upload. Returns `None` if the attempt will have no more.
+    pub fn next_upload(&self) -> Option<Upload> {
+        self.wait_for(|member, _, attempt| member.poll_upload(attempt))
+    }
+
+    pub fn vote(&self) -> bool {
+        self.line.state.lock().member.vote(self.plan.attempt)
+    }
+
+    pub fn is_overtaken(&self) -> bool {
+        self.line.state.lock().member.is_overtaken(self.plan.attempt)
+    }
+
+    fn wait_for<T>(&self, mut poll: impl FnMut(&mut Member, Duration, Attempt) -> Next<T>) -> Option<T> {
+        let (line, mut state) = (&self.line, self.line.state.lock());
+        while self.check().is_ok() {
+            let now = line.now();
+            let next = poll(&mut state.member, now, self.plan.attempt);
+            line.report_if_urgent(&state);
+            match next {
+                Next::Run(work) => {
+                    let _freed_without_the_lock = state.member.take_released();
+                    drop(state);
+                    return Some(work);
+                }
+                Next::Wait(Some(deadline)) => {
+                    _ = line.heard.wait_for(&mut state, deadline.saturating_sub(now))
+                }
+                Next::Wait(None) => line.heard.wait(&mut state),
+                Next::Over => break,
+            }
+        }
+        None
     }
 
     /// Runs `transfer` as one of the cluster's bounded number. One thread at a time may call this.
     pub fn with_permit<T>(&self, transfer: impl FnOnce(Permit) -> Result<T>) -> Result<T> {
-        // A permit that still shows is the last one, which may have gone to another member already.
-        self.await_orders(Duration::MAX, |orders| orders.permit.is_none())?;
-        self.announce(|progress| progress.wants_permit = true);
-        let granted = self.await_orders(Duration::MAX, |orders| orders.permit.is_some());
-        let result = granted.and_then(|orders| transfer(orders.permit.expect("waited for without limit")));
-        self.announce(|progress| progress.wants_permit = false);
+        let permit = self.wait_for(|member, _, attempt| member.poll_permit(attempt));
+        let result = permit.ok_or(Error::Interrupted).and_then(transfer);
+        self.line.drive(|member, _| member.release_permit(self.plan.attempt));
         result
     }
 
     /// Tries `work` until it gives anything but [`Error::Unavailable`].
-    pub fn retry<T>(&self, need: Need, work: impl FnMut() -> Result<T>) -> Result<T> {
-        self.line.state.lock().storage_calls += 1;
-        let result = self.keep_trying(need, work);
-        self.line.state.lock().storage_calls -= 1;
-        result
-    }
-
-    fn keep_trying<T>(&self, need: Need, mut work: impl FnMut() -> Result<T>) -> Result<T> {
-        let (began, mut pause, mut told) = (Instant::now(), Duration::from_millis(20), false);
-        let longest_pause = Duration::from_secs(1).max(LONGEST_PAUSE_A_MEMBER * self.mesh.members() as u32);
-        let show = |why: Option<String>| {
-            self.announce(|progress| match need {
-                Need::Essential => progress.waiting_for = why,
-                Need::Background => progress.cannot_save = why,
-            });
-        };
-        loop {
-            match work() {
-                Err(Error::Unavailable(why)) if began.elapsed() > PATIENCE => {
-                    if !std::mem::replace(&mut told, true) {
-                        tracing::warn!("will keep trying: {why}");
-                    }
-                    show(Some(why));
-                }
-                Err(Error::Unavailable(_)) => {}
-                result => {
-                    if told {
-                        show(None);
-                    }
-                    return result;
-                }
+    pub fn retry<T>(&self, need: Need, mut work: impl FnMut() -> Result<T>) -> Result<T> {
+        let (line, attempt) = (&self.line, self.plan.attempt);
+        let mut retry = line.drive(|member, now| member.begin_retry(now, need));
+        let result = loop {
+            let why = match work() {
+                Err(Error::Unavailable(why)) => why,
+                result => break result,
+            };
+            let was_shown = retry.is_shown();
+            let pause = line.drive(|member, now| member.handle_outage(now, attempt, &mut retry, &why));
+            if retry.is_shown() && !was_shown {
+                tracing::warn!("will keep trying: {why}");
             }
             // Members that failed together do not come back together.
             if self.mesh.interrupt().wait(pause.mul_f64(0.5 + fastrand::f64())) {
-                return Err(Error::Interrupted);
+                break Err(Error::Interrupted);
             }
-            pause = (pause * 2).min(longest_pause);
-        }
+        };
+        line.drive(|member, _| member.end_retry(attempt, retry));
+        result
     }
 }

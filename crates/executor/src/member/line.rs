@@ -14,39 +14,35 @@ use std::time::{Duration, Instant};
 use lockstep_engine::Error;
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
-    Activity, AttemptPlan, Call, Credentials, JobSetup, Orders, Phase, Progress, Rank, Resources, Share,
-    Succession, ToExecutor, Trouble, channel,
+    Activity, AttemptPlan, Call, Credentials, JobSetup, Orders, Phase, Progress, Rank, Resources, Succession,
+    ToExecutor, Trouble, channel,
 };
 use lockstep_security::Identity;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 
-use super::{Assignment, whereabouts};
+use super::data::Member;
+use super::{Assignment, Event, whereabouts};
 use crate::code::succession;
 use crate::memory;
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 
-#[derive(Default)]
 pub struct Line {
+    /// The state machine is given the time since this moment.
+    started: Instant,
     pub state: Mutex<State>,
-    /// Signalled when orders or an attempt come down.
+    /// Signalled when the state machine may have work for a thread that waits.
     pub heard: Condvar,
-    /// Signalled when `urgent` is set.
+    /// Signalled when a report is urgent.
     pub to_tell: Condvar,
     /// Held while a message is on its way down the channel, and up.
     reading: Mutex<()>,
     writing: Mutex<()>,
 }
 
-#[derive(Default)]
 pub struct State {
-    pub progress: Progress,
-    /// The progress has changed in a way that should not wait for the next regular report.
-    pub urgent: bool,
-    pub orders: Orders,
-    /// How many threads are using storage, or waiting to try again.
-    pub storage_calls: usize,
+    pub member: Member,
     /// What the computation is doing, and up to when that is counted in the progress.
     pub activity: Option<(Activity, Instant)>,
     /// Goes with the next report, whatever attempt that is of, and ends the process.
@@ -70,29 +66,74 @@ impl State {
     pub fn count_activity(&mut self) {
         if let Some((activity, counted_to)) = &mut self.activity {
             let since = std::mem::replace(counted_to, Instant::now());
-            self.progress.own.timing.activity_micros[*activity as usize] +=
-                (*counted_to - since).as_micros() as u64;
+            let attempt = self.member.progress().attempt;
+            let timing = &mut self.member.progress_of(attempt).expect("it is the current one").own.timing;
+            timing.activity_micros[*activity as usize] += (*counted_to - since).as_micros() as u64;
         }
     }
 }
 
 impl Line {
-    /// Gives the job's setup, which is the worker's first word unless it comes with a `succession`.
+    /// Also returns the job's setup, which is the worker's first word unless it comes with a `succession`.
     pub fn open(
-        self: &Arc<Self>,
         worker: UnixStream,
         succession: Option<Succession>,
-    ) -> io::Result<(Arc<JobSetup>, Resources)> {
-        let (job, resources) = match succession {
-            Some(succession) => self.resume(succession),
+    ) -> io::Result<(Arc<Line>, Arc<JobSetup>, Resources)> {
+        let (job, resources) = match &succession {
+            Some(succession) => (succession.job.clone(), succession.resources.clone()),
             None => match channel::receive_with_socket(&worker)? {
                 (ToExecutor::Setup(job, resources), _) => (job, resources),
                 _ => return Err(io::Error::other("the worker did not begin with the job's setup")),
             },
         };
+        let line = Arc::new(Line::new(job.clone()));
+        if let Some(succession) = succession {
+            line.resume(succession);
+        }
         whereabouts::enter_job(&job, &resources);
-        self.start_threads(worker, job.clone())?;
-        Ok((job, resources))
+        line.start_threads(worker, job.clone())?;
+        Ok((line, job, resources))
+    }
+
+    fn new(job: Arc<JobSetup>) -> Line {
+        let state = State {
+            member: Member::new(job),
+            activity: None,
+            last_words: None,
+            current: None,
+            taken: false,
+            early_calls: Vec::new(),
+            identity: None,
+            is_successor: false,
+        };
+        Line {
+            started: Instant::now(),
+            state: Mutex::new(state),
+            heard: Condvar::new(),
+            to_tell: Condvar::new(),
+            reading: Mutex::new(()),
+            writing: Mutex::new(()),
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// Calls the state machine with the time, and then does what that may have made necessary.
+    pub fn drive<T>(&self, call: impl FnOnce(&mut Member, Duration) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = call(&mut state.member, self.now());
+        self.report_if_urgent(&state);
+        let _freed_without_the_lock = state.member.take_released();
+        drop(state);
+        result
+    }
+
+    pub fn report_if_urgent(&self, state: &State) {
+        if state.member.is_report_urgent() {
+            self.to_tell.notify_one();
+        }
     }
 
     /// Calls `run` for each attempt, and reports how it failed, if it did.
@@ -109,7 +150,7 @@ impl Line {
                 Err(Error::Unavailable(why)) => Trouble::Broken(why),
             };
             tracing::debug!(?trouble, "gave the attempt up");
-            assignment.announce(|progress| progress.trouble = Some(trouble));
+            assignment.tell(Event::GaveUp(trouble));
         }
     }
 
@@ -123,12 +164,11 @@ impl Line {
     }
 
     /// Begins the attempt that another executor was in, before any later word from the worker is heard.
-    fn resume(self: &Arc<Self>, succession: Succession) -> (Arc<JobSetup>, Resources) {
+    fn resume(self: &Arc<Self>, succession: Succession) {
         let mut state = self.state.lock();
-        state.orders = succession.orders;
+        state.member.handle_orders(succession.orders);
         (state.identity, state.is_successor) = (Some(Identity::new(succession.credentials)), true);
         self.begin(&mut state, &succession.job, succession.plan, succession.rank);
-        (succession.job, succession.resources)
     }
 
     /// Calls `successor` with the orders and the credentials while the channel is between messages both ways, so that it can
@@ -136,7 +176,7 @@ impl Line {
     pub fn between_messages<T>(&self, successor: impl FnOnce(Orders, Credentials) -> T) -> T {
         let _quiet = (self.reading.lock(), self.writing.lock());
         let state = self.state.lock();
-        let (orders, credentials) = (state.orders, state.identity().credentials().clone());
+        let (orders, credentials) = (state.member.orders(), state.identity().credentials().clone());
         drop(state);
         successor(orders, credentials)
     }
@@ -144,13 +184,14 @@ impl Line {
     /// For when the computation cannot be got back.
     pub fn say_last(&self, trouble: Trouble) {
         let mut state = self.state.lock();
-        (state.last_words, state.urgent) = (Some(trouble), true);
+        state.last_words = Some(trouble);
+        state.member.hurry_report();
         self.to_tell.notify_one();
     }
 
     /// How far the job is, such as "in superstep 2".
     pub fn place(&self) -> String {
-        let Progress { phase, superstep, .. } = self.state.lock().progress;
+        let Progress { phase, superstep, .. } = *self.state.lock().member.progress();
         match phase {
             Phase::Loading => "while the job was loading".into(),
             Phase::Running => format!("in superstep {superstep}"),
@@ -176,23 +217,19 @@ impl Line {
                 (ToExecutor::Credentials(credentials), _) => {
                     state.identity = Some(Identity::new(credentials))
                 }
-                (ToExecutor::Begin(plan, rank), _) if plan.attempt > state.progress.attempt => {
-                    self.begin(&mut state, job, plan, rank)
-                }
-                (ToExecutor::Orders(orders), _) if orders.attempt >= state.orders.attempt => {
-                    state.orders = orders
-                }
+                (ToExecutor::Begin(plan, rank), _) => self.begin(&mut state, job, plan, rank),
+                (ToExecutor::Orders(orders), _) => state.member.handle_orders(orders),
                 (ToExecutor::Peer(call), Some(socket)) => state.early_calls.push((call, socket.into())),
                 _ => {}
             }
-            let State { current, orders, early_calls, .. } = &mut *state;
+            let State { current, member, early_calls, .. } = &mut *state;
             if let Some(current) = current {
                 for (call, socket) in
                     early_calls.extract_if(.., |(call, _)| call.hello.attempt <= current.plan.attempt)
                 {
                     current.mesh.accept(call, socket);
                 }
-                if orders.halt && orders.attempt == current.plan.attempt {
+                if !member.is_live(current.plan.attempt) {
                     current.mesh.abandon();
                 }
             }
@@ -201,13 +238,12 @@ impl Line {
     }
 
     fn begin(self: &Arc<Self>, state: &mut State, job: &JobSetup, plan: Arc<AttemptPlan>, rank: Rank) {
+        if !state.member.handle_begin(plan.clone(), rank) {
+            return;
+        }
         if let Some(older) = state.current.take() {
             older.mesh.abandon();
         }
-        let Progress { graph, own: Share { input_bytes_read, footprint, .. }, .. } =
-            std::mem::take(&mut state.progress);
-        let own = Share { input_bytes_read, footprint, ..Share::default() };
-        state.progress = Progress { attempt: plan.attempt, graph, own, ..Progress::default() };
         state.activity = Some((Activity::Link, Instant::now()));
         let options = MeshOptions {
             job: job.key,
@@ -224,20 +260,20 @@ impl Line {
         match Mesh::start(options) {
             Ok(mesh) => state.current = Some(Arc::new(Assignment::new(plan, mesh, self.clone()))),
             Err(error) => {
-                state.progress.trouble = Some(Trouble::Unfit(format!("cannot make links: {error}")))
+                let trouble = Trouble::Unfit(format!("cannot make links: {error}"));
+                state.member.handle(self.now(), plan.attempt, Event::GaveUp(trouble));
             }
         }
-        (state.taken, state.urgent) = (false, true);
+        state.taken = false;
         self.to_tell.notify_one();
     }
 
     fn report(&self, worker: &UnixStream) -> io::Result<()> {
         loop {
             let mut state = self.state.lock();
-            self.to_tell.wait_while_for(&mut state, |state| !state.urgent, REPORT_EVERY);
-            state.urgent = false;
+            self.to_tell.wait_while_for(&mut state, |state| !state.member.is_report_urgent(), REPORT_EVERY);
             state.count_activity();
-            let mut progress = state.progress.clone();
+            let mut progress = state.member.take_report();
             let (current, last_words) = (state.current.clone(), state.last_words.clone());
             drop(state);
             if let Some(current) = current {

@@ -1,11 +1,16 @@
 //! This process as a member of an attempt: what it is told, and what it reports.
 //!
-//! The [`Line`] to the worker lasts as long as the process, and gives out an [`Assignment`] for each attempt.
+//! The [`Line`] to the worker lasts as long as the process. It holds the state machine of `lockstep-recovery`, and gives
+//! out an [`Assignment`] for each attempt.
 //! Every stage of an attempt reaches its peers and the coordinator through that assignment alone.
 
 mod assignment;
+mod data;
 mod line;
 pub mod whereabouts;
 
-pub use self::assignment::{Assignment, Need};
+pub use lockstep_recovery::Need;
+
+pub use self::assignment::Assignment;
+pub use self::data::{Event, Restore, Task, Upload};
 pub use self::line::Line;

@@ -4,12 +4,10 @@
 //! survey in the graph's files, and the snapshot's header in a checkpoint's. So any one file is enough
 //! to take up the partitions in it.
 
-mod cadence;
 mod read;
 mod write;
 
-pub use cadence::Cadence;
 pub use read::{read_graph, restore};
-pub use write::{Saver, Unsaved};
+pub use write::start_uploads;
 
 const HEADER_KEY: u64 = u64::MAX;

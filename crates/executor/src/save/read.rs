@@ -2,35 +2,34 @@
 
 use std::sync::Arc;
 
-use lockstep_engine::{Computation, Error, Result, Snapshot, parallel_map};
+use lockstep_engine::{Computation, Error, Result, parallel_map};
 use lockstep_graph::Partition;
-use lockstep_protocol::{Checkpoint, PartitionId, SavedFile, Trouble};
+use lockstep_protocol::{PartitionId, SavedFile, Trouble};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
 
 use super::HEADER_KEY;
 use crate::load::Survey;
-use crate::member::{Assignment, Need};
+use crate::member::{Assignment, Need, Restore};
 use crate::memory::Budget;
 use crate::storage::{failure, overlap};
 
 type Found = Vec<(PartitionId, Partition)>;
 
-/// Reads those of the `missing` partitions that are saved and sound, and the `survey` if this member has none.
+/// Reads those of the `missing` partitions that are sound in `files`, and the `survey` if this member has none.
 pub fn read_graph(
     assignment: &Assignment,
     store: &Store,
     budget: &Budget,
     missing: &[PartitionId],
+    files: &[SavedFile],
     survey: &mut Option<Arc<Survey>>,
 ) -> Result<Found> {
-    let files: Vec<&SavedFile> =
-        assignment.plan.graph.iter().rev().filter(|file| holds_any(file, missing)).collect();
     if files.is_empty() {
         return Ok(Found::new());
     }
     transfer(assignment, store, budget, |pace| {
-        let opened = parallel_map(&files, |(), &file| unless_damaged(Opened::new(store, file, pace)))?;
+        let opened = parallel_map(files, |(), file| unless_damaged(Opened::new(store, file, pace)))?;
         let opened: Vec<Opened> = opened.into_iter().flatten().collect();
         if survey.is_none() {
             *survey =
@@ -51,24 +50,19 @@ pub fn read_graph(
     })
 }
 
-/// Brings a fresh computation to `checkpoint`, of which this member may have its part `in_memory`.
+/// Brings a fresh computation to a checkpoint.
 pub fn restore(
     assignment: &Assignment,
     store: &Store,
     budget: &Budget,
-    checkpoint: &Checkpoint,
-    in_memory: Option<&Snapshot>,
+    Restore { in_memory, from_store, files, .. }: &Restore,
     computation: &mut dyn Computation,
 ) -> Result<()> {
-    let remembered: Vec<PartitionId> = in_memory.into_iter().flat_map(Snapshot::partitions).collect();
-    let missing: Vec<PartitionId> =
-        assignment.partitions().filter(|partition| !remembered.contains(partition)).collect();
-    if let Some(snapshot) = in_memory.filter(|_| missing.is_empty()) {
+    let in_memory = in_memory.as_deref();
+    if let Some(snapshot) = in_memory.filter(|_| from_store.is_empty()) {
         return computation.restore(&snapshot.header, &|partition, take| snapshot.read(partition, take));
     }
     transfer(assignment, store, budget, |pace| {
-        let files: Vec<&SavedFile> =
-            checkpoint.files.iter().filter(|file| holds_any(file, &missing)).collect();
         let opened = parallel_map(files, |(), file| Opened::new(store, file, pace))?;
         let incomplete = || failure::damaged("the checkpoint lacks a partition");
         let header = match in_memory {
@@ -76,7 +70,7 @@ pub fn restore(
             None => opened.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?,
         };
         computation.restore(&header, &|partition, take| {
-            if let Some(snapshot) = in_memory.filter(|_| remembered.contains(&partition)) {
+            if let Some(snapshot) = in_memory.filter(|_| !from_store.contains(&partition)) {
                 return snapshot.read(partition, take);
             }
             let holder =
@@ -101,11 +95,6 @@ fn transfer<T: Send>(
             assignment.with_permit(|permit| read(&Pace::new(permit.bytes_per_second)))
         })
     })
-}
-
-/// `partitions` ascend.
-fn holds_any(file: &SavedFile, partitions: &[PartitionId]) -> bool {
-    file.partitions.iter().any(|partition| partitions.binary_search(partition).is_ok())
 }
 
 struct Opened<'a> {

@@ -1,119 +1,81 @@
-//! Uploads behind the computation: first the graph, once, then each snapshot as it comes.
+//! Performs the uploads that the state machine asks for, on a thread behind the computation.
 //!
 //! Nothing waits for this. If the store is down or full it keeps trying and says why, and the job goes on.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
 use lockstep_engine::{Error, Result, Snapshot};
-use lockstep_protocol::{CheckpointId, CheckpointPart, PartitionId, SavedFile, Trouble};
+use lockstep_graph::Partition;
+use lockstep_protocol::{PartitionId, SavedFile, Trouble};
 use lockstep_store::Store;
 use lockstep_store::bundle::BundleWriter;
 
 use super::HEADER_KEY;
-use crate::load::{Held, Survey};
-use crate::member::{Assignment, Need};
+use crate::load::Survey;
+use crate::member::{Assignment, Event, Need, Upload};
 use crate::storage::failure;
-
-/// The graph is saved in files of about this size, so that an interrupted save keeps most of its work.
-const GRAPH_FILE_BYTES: usize = 64 << 20;
-
-pub struct Unsaved {
-    pub survey: Arc<Survey>,
-    pub partitions: Vec<(PartitionId, Held)>,
-}
-
-/// Its thread ends with the attempt, or when this is dropped and all is saved.
-pub struct Saver(Sender<Taken>);
-
-struct Taken {
-    id: CheckpointId,
-    snapshot: Arc<Snapshot>,
-    cost: Duration,
-}
 
 struct Uploads {
     assignment: Arc<Assignment>,
     store: Store,
-    job_folder: String,
+    survey: Arc<Survey>,
 }
 
-impl Saver {
-    pub fn start(
-        assignment: Arc<Assignment>,
-        store: Store,
-        job_folder: String,
-        unsaved: Unsaved,
-    ) -> Result<Saver> {
-        let (sender, snapshots) = channel();
-        let uploads = Uploads { assignment, store, job_folder };
-        let spawned = thread::Builder::new().name("save".into()).spawn(move || {
-            if let Err(Error::Trouble(trouble)) =
-                uploads.save_graph(unsaved).and_then(|()| uploads.save_snapshots(snapshots))
-            {
-                uploads.assignment.announce(|progress| progress.trouble = Some(trouble));
-            }
-        });
-        spawned.map_err(|error| Error::Trouble(Trouble::Unfit(format!("cannot start a thread: {error}"))))?;
-        Ok(Saver(sender))
-    }
-
-    /// `cost` is what taking the snapshot has cost so far.
-    pub fn save(&self, id: CheckpointId, snapshot: Arc<Snapshot>, cost: Duration) {
-        let _attempt_is_over = self.0.send(Taken { id, snapshot, cost });
-    }
+/// The thread ends with the attempt.
+pub fn start_uploads(assignment: Arc<Assignment>, store: Store, survey: Arc<Survey>) -> Result<()> {
+    let uploads = Uploads { assignment, store, survey };
+    let spawned = thread::Builder::new().name("save".into()).spawn(move || {
+        if let Err(Error::Trouble(trouble)) = uploads.run() {
+            uploads.assignment.tell(Event::GaveUp(trouble));
+        }
+    });
+    spawned
+        .map(drop)
+        .map_err(|error| Error::Trouble(Trouble::Unfit(format!("cannot start a thread: {error}"))))
 }
 
 impl Uploads {
-    fn save_graph(&self, Unsaved { survey, partitions }: Unsaved) -> Result<()> {
-        let (header, mut rest, mut bytes) = (survey.to_bytes(), &partitions[..], Vec::new());
-        while let Some((first, _)) = rest.first() {
-            let mut file_bytes = 0;
-            let fits = |(_, held): &&(PartitionId, Held)| {
-                file_bytes += held.partition.heap_bytes();
-                file_bytes <= GRAPH_FILE_BYTES
-            };
-            let batch =
-                rest.split_off(..rest.iter().take_while(fits).count().max(1)).expect("a part of the rest");
-            let path = format!("{}/graph/{}-{first}", self.job_folder, self.assignment.plan.attempt);
-            let file =
-                self.upload(path, &header, batch.iter().map(|&(id, _)| id).collect(), |nth, append| {
-                    bytes.clear();
-                    batch[nth].1.partition.put(&mut bytes);
-                    append(&bytes)
-                })?;
-            batch.iter().for_each(|(_, held)| held.saved.store(true, Ordering::SeqCst));
-            self.assignment.record(|progress| progress.graph.push(file));
-            self.assignment.announce(|_| {});
+    fn run(&self) -> Result<()> {
+        while let Some(upload) = self.assignment.next_upload() {
+            match upload {
+                Upload::Graph { path, partitions } => self.save_graph(path, &partitions)?,
+                Upload::Snapshot { path, snapshot } => self.save_snapshot(path, &snapshot)?,
+            }
         }
         Ok(())
     }
 
-    fn save_snapshots(&self, snapshots: Receiver<Taken>) -> Result<()> {
-        let mut newer = None;
-        while let Some(Taken { id, snapshot, cost }) = newer.take().or_else(|| snapshots.recv().ok()) {
-            let partitions: Vec<PartitionId> = snapshot.partitions().collect();
-            let path = format!("{}/{}", id.folder(&self.job_folder), self.assignment.mesh.rank());
-            let work_time = || thread_cpu_time() + self.store.background_time();
-            let began = work_time();
-            let uploaded = self.upload(path, &snapshot.header, partitions.clone(), |nth, append| {
-                // Only the last snapshot of a job can overtake another. Writing waits for it, so it does not queue.
-                newer = snapshots.try_recv().ok();
-                if newer.is_some() { Err(Error::Interrupted) } else { snapshot.read(partitions[nth], append) }
-            });
-            if newer.is_some() {
-                continue;
+    fn save_graph(&self, path: String, partitions: &[(PartitionId, Arc<Partition>)]) -> Result<()> {
+        let (ids, mut bytes) = (partitions.iter().map(|&(id, _)| id).collect(), Vec::new());
+        let file = self.upload(path, &self.survey.to_bytes(), ids, |nth, append| {
+            bytes.clear();
+            partitions[nth].1.put(&mut bytes);
+            append(&bytes)
+        })?;
+        self.assignment.tell(Event::GraphSaved(file));
+        Ok(())
+    }
+
+    fn save_snapshot(&self, path: String, snapshot: &Snapshot) -> Result<()> {
+        let partitions: Vec<PartitionId> = snapshot.partitions().collect();
+        let work_time = || thread_cpu_time() + self.store.background_time();
+        let began = work_time();
+        let uploaded = self.upload(path, &snapshot.header, partitions.clone(), |nth, append| {
+            if self.assignment.is_overtaken() {
+                Err(Error::Interrupted)
+            } else {
+                snapshot.read(partitions[nth], append)
             }
-            let file = uploaded?;
-            let part = CheckpointPart {
-                superstep: id.superstep,
-                file,
-                cost: cost + work_time().saturating_sub(began),
-            };
-            self.assignment.announce(|progress| progress.checkpoint = Some(part));
+        });
+        match uploaded {
+            Ok(file) => {
+                self.assignment.tell(Event::SnapshotSaved { file, cost: work_time().saturating_sub(began) })
+            }
+            // The state machine knows whether another upload follows.
+            Err(Error::Interrupted) => {}
+            Err(error) => return Err(error),
         }
         Ok(())
     }

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_net::Routes;
-use lockstep_protocol::{AttemptPlan, Orders, PartitionId, Progress, Rank};
+use lockstep_protocol::{Attempt, AttemptPlan, PartitionId, Progress, Rank};
+use lockstep_recovery::{Member, Need, Next};
 
-use super::{Error, Line, Neighbour, REPORT_EVERY, Result};
+use super::{Data, Error, Event, Line, Neighbour, REPORT_EVERY, Result};
 use crate::Seen;
 use crate::checks::Transfer;
-use crate::world::{millis, seconds, until};
-
-const PATIENCE: Duration = seconds(2);
+use crate::world::until;
 
 pub struct Assignment {
     pub line: Rc<Line>,
@@ -32,12 +31,6 @@ pub struct Assignment {
     pub redials: RefCell<Vec<Rank>>,
     pub is_saving_checkpoint: Cell<bool>,
     is_abandoned: Cell<bool>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Need {
-    Essential,
-    Background,
 }
 
 impl Assignment {
@@ -76,28 +69,42 @@ impl Assignment {
         if self.is_abandoned.get() { Err(Error::Interrupted) } else { Ok(()) }
     }
 
+    /// Changes what the next regular report will say.
     pub fn report(&self, change: impl FnOnce(&mut Progress)) {
-        self.report_within(REPORT_EVERY, change);
-    }
-
-    pub fn announce(&self, change: impl FnOnce(&mut Progress)) {
-        self.report_within(Duration::ZERO, change);
-    }
-
-    fn report_within(&self, delay: Duration, change: impl FnOnce(&mut Progress)) {
-        let Line { process, progress, report_by, .. } = &*self.line;
-        let mut progress = progress.borrow_mut();
-        if progress.attempt == self.plan.attempt {
-            change(&mut progress);
+        let Line { process, member, report_by, .. } = &*self.line;
+        if let Some(progress) = member.borrow_mut().progress_of(self.plan.attempt) {
+            change(progress);
         }
-        report_by.update(|time| time.min(process.now() + delay));
+        report_by.update(|time| time.min(process.now() + REPORT_EVERY));
         if process.has_reached(report_by.get()) {
             process.wake();
         }
     }
 
-    pub fn orders(&self) -> Orders {
-        Some(self.line.orders.get()).filter(|orders| orders.attempt == self.plan.attempt).unwrap_or_default()
+    /// Hands an event of this attempt to the state machine.
+    pub fn tell(&self, event: Event) {
+        // Another thread may have work now.
+        if !matches!(event, Event::Stepped { .. }) {
+            self.line.process.wake();
+        }
+        self.line.drive(|member, now| member.handle(now, self.plan.attempt, event));
+        self.report(|_| {});
+    }
+
+    /// Waits until the state machine has work for the calling thread. Returns `None` if it will have no more.
+    pub async fn next<T>(
+        &self,
+        mut poll: impl FnMut(&mut Member<Data>, Duration, Attempt) -> Next<T>,
+    ) -> Option<T> {
+        until(|| match self.line.drive(|member, now| poll(member, now, self.plan.attempt)) {
+            Next::Run(work) => Some(Some(work)),
+            Next::Wait(deadline) => {
+                deadline.map(|deadline| self.line.process.has_reached(deadline));
+                None
+            }
+            Next::Over => Some(None),
+        })
+        .await
     }
 
     pub async fn wait_for<T>(&self, mut ready: impl FnMut() -> Option<T>) -> Result<T> {
@@ -117,12 +124,17 @@ impl Assignment {
     }
 
     pub async fn with_permit<T>(&self, transfer: impl AsyncFnOnce() -> Result<T>) -> Result<T> {
-        self.wait_for(|| self.orders().permit.is_none().then_some(())).await?;
-        self.announce(|progress| progress.wants_permit = true);
         let process = &self.line.process;
-        let wanted_at = process.world.now();
+        let mut wanted_at = process.world.now();
+        let permit = self.next(|member, _, attempt| {
+            if !member.progress().wants_permit {
+                wanted_at = process.world.now();
+            }
+            member.poll_permit(attempt)
+        });
+        let permit = permit.await;
         let result = async {
-            let permit = self.wait_for(|| self.orders().permit).await?;
+            let permit = permit.ok_or(Error::Interrupted)?;
             let (job, attempt, rank) = (self.line.job.key, self.plan.attempt, self.rank);
             let _in_progress = process
                 .world
@@ -133,35 +145,24 @@ impl Assignment {
             transfer().await
         };
         let result = result.await;
-        self.announce(|progress| progress.wants_permit = false);
+        self.line.drive(|member, _| member.release_permit(self.plan.attempt));
         result
     }
 
     pub async fn retry<T>(&self, need: Need, work: impl AsyncFn() -> Result<T>) -> Result<T> {
-        self.line.storage_calls.update(|calls| calls + 1);
-        let result = self.keep_trying(need, work).await;
-        self.line.storage_calls.update(|calls| calls - 1);
-        result
-    }
-
-    async fn keep_trying<T>(&self, need: Need, work: impl AsyncFn() -> Result<T>) -> Result<T> {
-        let process = &self.line.process;
-        let (began, mut pause) = (process.now(), millis(20));
-        let show = |why: Option<String>| {
-            if need == Need::Essential && process.now() - began > PATIENCE {
-                self.announce(|progress| progress.waiting_for = why);
+        let (line, attempt) = (&self.line, self.plan.attempt);
+        let mut retry = line.drive(|member, now| member.begin_retry(now, need));
+        let result = loop {
+            let why = match work().await {
+                Err(Error::Unavailable(why)) => why,
+                result => break result,
+            };
+            let pause = line.drive(|member, now| member.handle_outage(now, attempt, &mut retry, &why));
+            if let Err(interrupted) = self.sleep(pause / 2 + line.process.world.dice.up_to(pause)).await {
+                break Err(interrupted);
             }
         };
-        loop {
-            match work().await {
-                Err(Error::Unavailable(why)) => show(Some(why)),
-                result => {
-                    show(None);
-                    return result;
-                }
-            }
-            self.sleep(pause).await?;
-            pause = (pause * 2).min(seconds(1));
-        }
+        line.drive(|member, _| member.end_retry(attempt, retry));
+        result
     }
 }

@@ -1,35 +1,30 @@
-//! One attempt, from links to parts of the output.
+//! Performs the state machine's tasks, from links to parts of the output.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use lockstep_control::io::{Operation, StoreCall};
-use lockstep_executor::Cadence;
-use lockstep_protocol::{Activity, CheckpointId, PartitionId, Phase, Trouble};
+use lockstep_protocol::{Activity, PartitionId, Position, Trouble};
+use lockstep_recovery::inventory::{self, Inventory, Numbering};
+use lockstep_recovery::{Member, Need, Restore, Task};
 use lockstep_store::Error as StoreError;
 
-use super::assignment::Need;
-use super::save::{self, Saver};
-use super::{Assignment, Error, Line, Result};
+use super::{Assignment, Data, Error, Event, Line, Result, save};
 use crate::checks;
 use crate::coverage::Seen;
 use crate::graph::{File, Graph};
 use crate::scenario::{FOOTPRINT, JobPlan};
-use crate::world::{World, millis, storage};
+use crate::world::{World, storage};
 
-/// How long writing waits for the final checkpoint, however little is at stake.
-const LEAST_PATIENCE: Duration = millis(500);
+/// The vertices here always keep their ids.
+const NUMBERING: Numbering = Numbering(None);
 
-/// What lasts from one attempt to the next.
 pub struct Executor {
     world: Rc<World>,
     job: usize,
     graph: Graph,
-    /// The partitions in memory, and whether each is saved.
-    held: BTreeMap<PartitionId, Rc<Cell<bool>>>,
-    snapshots: Cadence<Rc<File>>,
+    /// This is `None` until it has read or built a partition.
+    numbering: Option<Numbering>,
 }
 
 impl Executor {
@@ -38,72 +33,96 @@ impl Executor {
         let job = world.scenario.job_of(&setup.spec);
         let last_superstep = world.scenario.jobs[job].last_superstep;
         let graph = Graph { job: setup.key, vertices: setup.partitions, last_superstep };
-        Executor {
-            world,
-            job,
-            graph,
-            held: BTreeMap::new(),
-            snapshots: Cadence::new(setup.spec.checkpoint_every),
-        }
+        Executor { world, job, graph, numbering: None }
     }
 
     pub async fn run(&mut self, assignment: &Rc<Assignment>) -> Result<()> {
-        let began = assignment.line.process.now();
-        assignment.wait_until_linked().await?;
-        self.acquire(assignment).await?;
-        let mut state = self.restore(assignment).await?;
-        let micros = (assignment.line.process.now() - began).as_micros() as u64;
-        assignment.report(|progress| progress.own.timing.activity_micros[Activity::Read as usize] = micros);
-        let unsaved =
-            self.held.iter().filter(|(_, saved)| !saved.get()).map(|(id, saved)| (*id, saved.clone()));
-        let saver =
-            self.snapshots.saves_anything().then(|| Saver::start(assignment, self.graph, unsaved.collect()));
-        self.compute(assignment, &mut state, saver).await?;
-        self.world.see(Seen::MemberWriting);
-        assignment.announce(|progress| progress.phase = Phase::Writing);
-        let parts = self.write(assignment, &state).await?;
-        self.world.see(Seen::MemberFinished);
-        assignment.announce(|progress| (progress.phase, progress.parts) = (Phase::Finished, parts));
+        let (began, mut state) = (assignment.line.process.now(), File { superstep: 0, vertices: Vec::new() });
+        while let Some(task) = assignment.next(Member::poll_task).await {
+            let event = self.perform(assignment, task, &mut state).await?;
+            if let Event::Restored(_) = event {
+                let micros = (assignment.line.process.now() - began).as_micros() as u64;
+                assignment
+                    .report(|progress| progress.own.timing.activity_micros[Activity::Read as usize] = micros);
+            }
+            assignment.tell(event);
+        }
         Ok(())
+    }
+
+    async fn perform(
+        &mut self,
+        assignment: &Rc<Assignment>,
+        task: Task<Data>,
+        state: &mut File,
+    ) -> Result<Event> {
+        Ok(match task {
+            Task::Link => {
+                assignment.wait_until_linked().await?;
+                Event::Linked { uses_prepared: self.plan().uses_prepared(self.graph.vertices) }
+            }
+            Task::ReadGraph { missing, files } => {
+                self.have_read(save::read_graph(assignment, &missing, &files).await?)
+            }
+            Task::ReadPrepared { missing } => {
+                if !missing.is_empty() {
+                    self.open_input(assignment).await?;
+                    self.admit(assignment)?;
+                }
+                self.have_read(missing)
+            }
+            Task::Exchange(inventory) => Event::Inventories(assignment.all_gather(inventory).await?),
+            Task::Build(inventories) => self.build(assignment, &inventories).await?,
+            Task::Plan(partitions) => {
+                assert!(
+                    partitions.iter().map(|&(id, ())| id).eq(assignment.partitions()),
+                    "a member plans with its own partitions"
+                );
+                self.admit(assignment)?;
+                assignment.report(|progress| progress.last_superstep = Some(self.graph.last_superstep));
+                Event::Planned
+            }
+            Task::Restore(restore) => {
+                *state = self.restore(assignment, restore).await?;
+                self.world.see(Seen::MemberRunning);
+                assignment.line.process.spawn(save::run_uploads(assignment.clone(), self.graph));
+                Event::Restored(self.position(assignment, state))
+            }
+            Task::Superstep => self.step(assignment, state).await?,
+            Task::Snapshot => Event::SnapshotTaken(Rc::new(state.clone())),
+            Task::DropSpools => Event::SpoolsDropped,
+            Task::Write => {
+                self.world.see(Seen::MemberWriting);
+                let parts = self.write(assignment, state).await?;
+                self.world.see(Seen::MemberFinished);
+                Event::Staged(parts)
+            }
+        })
     }
 
     fn plan(&self) -> &JobPlan {
         &self.world.scenario.jobs[self.job]
     }
 
-    fn missing(&self, assignment: &Assignment) -> Vec<PartitionId> {
-        assignment.partitions().filter(|id| !self.held.contains_key(id)).collect()
+    fn have_read(&mut self, partitions: Vec<PartitionId>) -> Event {
+        self.numbering = self.numbering.or(partitions.first().map(|_| NUMBERING));
+        Event::GraphRead {
+            numbering: self.numbering,
+            partitions: partitions.into_iter().map(|id| (id, ())).collect(),
+        }
     }
 
-    async fn acquire(&mut self, assignment: &Assignment) -> Result<()> {
-        self.held.retain(|id, _| assignment.plan.owners[id.index()] == assignment.rank);
-        let found = match self.plan().uses_prepared(self.graph.vertices) {
-            true => self.read_prepared(assignment).await?,
-            false => save::read_graph(assignment, &self.missing(assignment)).await?,
-        };
-        self.held.extend(found.into_iter().map(|id| (id, Rc::new(Cell::new(true)))));
-        let missing = self.missing(assignment);
-        if assignment.round(Vec::new(), !missing.is_empty()).await?.ayes > 0 {
-            self.read_input(assignment).await?;
-            self.admit(assignment)?;
-            assignment.round(Vec::new(), false).await?;
-            self.held.extend(missing.into_iter().map(|id| (id, Rc::default())));
-        }
+    async fn build(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
+        self.read_input(assignment).await?;
+        self.numbering = Some(NUMBERING);
+        assignment.tell(Event::Surveyed(NUMBERING));
         self.admit(assignment)?;
-        let last_superstep = Some(self.graph.last_superstep);
-        assignment
-            .report(|progress| (progress.loaded_fraction, progress.last_superstep) = (1.0, last_superstep));
-        Ok(())
-    }
-
-    async fn read_prepared(&self, assignment: &Assignment) -> Result<Vec<PartitionId>> {
-        assignment.report(|progress| progress.uses_prepared_partitions = true);
-        let missing = self.missing(assignment);
-        if !missing.is_empty() {
-            self.open_input(assignment).await?;
-            self.admit(assignment)?;
+        assignment.round(Vec::new(), false).await?;
+        let wanted = inventory::wanted(inventories, &assignment.plan.owners, NUMBERING);
+        for id in assignment.partitions().filter(|id| wanted[id.index()]) {
+            assignment.tell(Event::PartitionBuilt(id, ()));
         }
-        Ok(missing)
+        Ok(Event::Built)
     }
 
     async fn open_input(&self, assignment: &Assignment) -> Result<()> {
@@ -138,11 +157,9 @@ impl Executor {
         Ok(())
     }
 
-    async fn restore(&mut self, assignment: &Assignment) -> Result<File> {
-        let checkpoint = assignment.plan.restore.as_ref();
-        let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id)).cloned();
-        let state = match checkpoint {
-            Some(checkpoint) => save::restore(assignment, checkpoint, in_memory.as_deref()).await?,
+    async fn restore(&self, assignment: &Assignment, restore: Option<Restore<Data>>) -> Result<File> {
+        let state = match restore {
+            Some(restore) => save::restore(assignment, restore).await?,
             None => File {
                 superstep: 0,
                 vertices: assignment.partitions().map(|id| self.graph.initial(id)).collect(),
@@ -152,60 +169,11 @@ impl Executor {
         Ok(state)
     }
 
-    async fn compute(
-        &mut self,
-        assignment: &Assignment,
-        state: &mut File,
-        saver: Option<Saver>,
-    ) -> Result<()> {
-        let process = &assignment.line.process;
-        let [mut earlier_snapshot_at, mut last_snapshot_at] = [process.now(); 2];
-        self.show(assignment, state);
-        self.world.see(Seen::MemberRunning);
-        assignment.announce(|_| {});
-        while !self.has_halted(state) {
-            let began = process.now();
-            let is_unanimous = self.step(assignment, state).await?;
-            assignment.report(|progress| {
-                progress.own.timing.supersteps += 1;
-                progress.own.timing.superstep_micros += (process.now() - began).as_micros() as u64;
-            });
-            self.show(assignment, state);
-            self.snapshots.prune(&assignment.orders());
-            let Some(saver) = &saver else { continue };
-            if self.has_halted(state) {
-                assignment.announce(|_| {});
-                let is_saving = self.snapshots.is_saving(&assignment.orders());
-                let saved_at = if is_saving { earlier_snapshot_at } else { last_snapshot_at };
-                let id = self.checkpoint(assignment, state, saver);
-                let deadline = process.now() + ((process.now() - saved_at) / 2).max(LEAST_PATIENCE);
-                let is_over = || assignment.orders().complete == Some(id) || process.has_reached(deadline);
-                assignment.wait_for(|| is_over().then_some(())).await?;
-            } else if is_unanimous {
-                self.checkpoint(assignment, state, saver);
-                earlier_snapshot_at = std::mem::replace(&mut last_snapshot_at, process.now());
-            }
-        }
-        Ok(())
-    }
-
-    fn has_halted(&self, state: &File) -> bool {
-        state.superstep > self.graph.last_superstep
-    }
-
-    fn checkpoint(&mut self, assignment: &Assignment, state: &File, saver: &Saver) -> CheckpointId {
-        let id = CheckpointId { attempt: assignment.plan.attempt, superstep: state.superstep };
-        let snapshot = Rc::new(state.clone());
-        self.snapshots.keep(id, snapshot.clone());
-        saver.save(id, snapshot);
-        id
-    }
-
-    /// Says whether all members voted for a snapshot.
-    async fn step(&self, assignment: &Assignment, state: &mut File) -> Result<bool> {
+    async fn step(&self, assignment: &Assignment, state: &mut File) -> Result<Event> {
+        let began = assignment.line.process.now();
         assignment.work_for(self.plan().superstep_time).await?;
         let sent = state.vertices.iter_mut().flat_map(|vertex| self.graph.compute(state.superstep, vertex));
-        let vote = self.snapshots.vote(state.superstep + 1, &assignment.orders());
+        let vote = assignment.line.member.borrow().vote(assignment.plan.attempt);
         let exchange = assignment.round(sent.collect(), vote).await?;
         for (target, message) in exchange.messages {
             if let Ok(index) = state.vertices.binary_search_by_key(&target, |vertex| vertex.id) {
@@ -214,14 +182,19 @@ impl Executor {
         }
         state.superstep += 1;
         self.world.see(Seen::Superstep);
-        Ok(exchange.ayes == assignment.plan.members as usize)
+        assignment.report(|progress| {
+            progress.own.timing.supersteps += 1;
+            progress.own.timing.superstep_micros +=
+                (assignment.line.process.now() - began).as_micros() as u64;
+        });
+        let is_unanimous = exchange.ayes == assignment.plan.members as usize;
+        Ok(Event::Stepped { position: self.position(assignment, state), is_unanimous })
     }
 
-    fn show(&self, assignment: &Assignment, state: &File) {
+    fn position(&self, assignment: &Assignment, state: &File) -> Position {
         checks::state_reached(&assignment.line.process, self.graph.job, state);
-        let phase = if self.has_halted(state) { Phase::Halted } else { Phase::Running };
-        let superstep = state.superstep.min(self.graph.last_superstep);
-        assignment.report(|progress| (progress.phase, progress.superstep) = (phase, superstep));
+        let finished = state.superstep > self.graph.last_superstep;
+        Position { superstep: state.superstep, finished, ..Position::default() }
     }
 
     async fn write(&self, assignment: &Assignment, state: &File) -> Result<Vec<String>> {

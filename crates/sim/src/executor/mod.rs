@@ -1,6 +1,7 @@
-//! A model of `lockstep-executor`, file for file, around its real `Cadence`, `Barrier` and `Link`.
+//! The simulator's driver for the executor's real state machine, [`lockstep_recovery::Member`].
 //!
-//! This file is its `line.rs`: one thread takes orders and reports progress, while another runs attempts.
+//! It decides nothing. It performs the machine's tasks on the small graph of `graph.rs`, on the simulated store, and
+//! on links that are the real `Link` and `Barrier`. This file is the channel to the worker, on a thread of its own.
 
 mod assignment;
 mod attempt;
@@ -17,13 +18,16 @@ use std::time::Duration;
 
 use lockstep_net::Frame;
 use lockstep_protocol::{
-    AttemptPlan, JobSetup, Orders, PeerHello, Progress, Rank, Resources, Share, ToExecutor, Trouble,
+    AttemptPlan, JobSetup, PartitionId, PeerHello, Progress, Rank, Resources, ToExecutor, Trouble,
 };
+use lockstep_recovery::Member;
 
 use self::assignment::Assignment;
 use self::attempt::Executor;
 use self::mesh::{End, Neighbour};
 pub use self::mesh::{PeerMessage, PeerSocket};
+pub use self::round::Exchanges;
+use crate::graph::File;
 use crate::node::Node;
 use crate::world::network::{Received, Socket};
 use crate::world::{Process, millis, until};
@@ -43,20 +47,51 @@ enum Error {
 
 type Result<T> = std::result::Result<T, Error>;
 
+type Event = lockstep_recovery::Event<Data>;
+
+struct Data;
+
+impl lockstep_recovery::Data for Data {
+    /// A partition is one vertex, whose edge follows from its id.
+    type Partition = ();
+    type Snapshot = Rc<File>;
+
+    /// With this size a member saves several files, and an interrupted save leaves some of them.
+    const GRAPH_FILE_BYTES: usize = 12;
+
+    fn bytes_of((): &()) -> usize {
+        1
+    }
+
+    fn partitions_in(snapshot: &Rc<File>) -> Vec<PartitionId> {
+        snapshot.vertices.iter().map(|vertex| vertex.id).collect()
+    }
+}
+
 /// What an executor's threads share.
 struct Line {
     node: Rc<Node>,
     process: Rc<Process>,
     job: Arc<JobSetup>,
     resources: Resources,
-    progress: RefCell<Progress>,
+    member: RefCell<Member<Data>>,
     /// When the next report goes out, at the latest.
     report_by: Cell<Duration>,
-    orders: Cell<Orders>,
-    /// How many threads are using storage, or waiting to try again.
-    storage_calls: Cell<usize>,
     /// From earlier attempts, each with the frame that is held back. See [`round`].
     stale_links: RefCell<Vec<(Rank, End, Option<Frame>)>>,
+}
+
+impl Line {
+    /// Calls the state machine with the time. If a report is then urgent, the thread that sends it gets a turn.
+    fn drive<T>(&self, call: impl FnOnce(&mut Member<Data>, Duration) -> T) -> T {
+        let mut member = self.member.borrow_mut();
+        let result = call(&mut member, self.process.now());
+        drop(member.take_released());
+        if member.is_report_urgent() {
+            self.process.wake();
+        }
+        result
+    }
 }
 
 struct Listener {
@@ -81,12 +116,10 @@ async fn serve(node: Rc<Node>, process: Rc<Process>, worker: Socket<Progress, Fr
     let line = Rc::new(Line {
         node,
         process: process.clone(),
+        member: RefCell::new(Member::new(job.clone())),
         job,
         resources,
-        progress: RefCell::default(),
         report_by: Cell::default(),
-        orders: Cell::default(),
-        storage_calls: Cell::default(),
         stale_links: RefCell::default(),
     });
     process.spawn(probe::watch(line.clone()));
@@ -106,7 +139,7 @@ async fn run_attempts(mut executor: Executor, next: Rc<Cell<Option<Rc<Assignment
             Err(Error::Unavailable(why)) => Trouble::Broken(why),
         };
         assignment.line.process.trace(format_args!("gives up: {trouble:?}"));
-        assignment.announce(|progress| progress.trouble = Some(trouble));
+        assignment.tell(Event::GaveUp(trouble));
     }
 }
 
@@ -118,8 +151,8 @@ impl Listener {
             let Received::Message(message) = received else { return Some(()) };
             self.heed(message);
         }
-        if line.process.has_reached(line.report_by.get()) {
-            self.worker.send(line.progress.borrow().clone());
+        if line.member.borrow().is_report_urgent() || line.process.has_reached(line.report_by.get()) {
+            self.worker.send(line.member.borrow_mut().take_report());
             // The real one repeats itself ten times a second, which would take most of a run's time.
             line.report_by.set(line.process.now() + line.job.failure_timeout / 5);
             line.process.has_reached(line.report_by.get());
@@ -128,15 +161,10 @@ impl Listener {
     }
 
     fn heed(&mut self, message: FromWorker) {
-        let attempt = self.line.progress.borrow().attempt;
         match message {
-            FromWorker::Instruction(ToExecutor::Begin(plan, rank)) if plan.attempt > attempt => {
-                self.begin(plan, rank);
-            }
-            FromWorker::Instruction(ToExecutor::Orders(orders))
-                if orders.attempt >= self.line.orders.get().attempt =>
-            {
-                self.line.orders.set(orders);
+            FromWorker::Instruction(ToExecutor::Begin(plan, rank)) => self.begin(plan, rank),
+            FromWorker::Instruction(ToExecutor::Orders(orders)) => {
+                self.line.member.borrow_mut().handle_orders(orders)
             }
             FromWorker::Call(hello, link) => self.early_calls.push((hello, link)),
             FromWorker::Instruction(_) => {}
@@ -145,23 +173,22 @@ impl Listener {
         for (hello, link) in self.early_calls.extract_if(.., |(it, _)| it.attempt <= current.plan.attempt) {
             current.accept(hello, link);
         }
-        if current.orders().halt {
+        if !self.line.member.borrow().is_live(current.plan.attempt) {
             current.abandon();
         }
     }
 
     fn begin(&mut self, plan: Arc<AttemptPlan>, rank: Rank) {
         let line = &self.line;
+        if !line.member.borrow_mut().handle_begin(plan.clone(), rank) {
+            return;
+        }
         line.process.trace(format_args!("begins attempt {} at rank {rank}", plan.attempt));
         crate::checks::attempt_begun(&line.process, line.job.key, &plan, rank);
         if let Some(older) = self.current.take() {
             older.abandon();
             older.retire_links();
         }
-        let Progress { graph, own: Share { footprint, .. }, .. } = line.progress.take();
-        let own = Share { footprint, ..Share::default() };
-        line.progress.replace(Progress { attempt: plan.attempt, graph, own, ..Progress::default() });
-        line.report_by.set(Duration::ZERO);
         let assignment = Rc::new(Assignment::new(line.clone(), plan, rank));
         assignment.connect();
         self.next.set(Some(assignment.clone()));

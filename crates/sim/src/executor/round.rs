@@ -4,8 +4,13 @@
 //! This one goes on reading them, and holds each stale frame back until the new attempt is in the same
 //! round. So the attempt number on a frame is all that keeps it out.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use lockstep_net::{Arrival, Barrier, Frame, Header, Kind, Leg, Path};
-use lockstep_protocol::{PartitionId, Trouble};
+use lockstep_protocol::{Attempt, JobKey, PartitionId, Rank, Trouble};
+use lockstep_recovery::inventory::Inventory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -51,6 +56,32 @@ impl Assignment {
         let row_ayes = round.run(Leg::Along, vote.into()).await?;
         let ayes = round.run(Leg::Across, row_ayes).await?;
         Ok(Delivery { messages: round.held, ayes })
+    }
+}
+
+/// The inventories of each exchange, by job, attempt and round. Sent in frames, they would take time and memory
+/// in the square of a wide cluster's size. So members leave them here, and share them once a round has ended.
+#[derive(Default)]
+pub struct Exchanges(RefCell<BTreeMap<(JobKey, Attempt, u32), Exchange>>);
+
+#[derive(Default)]
+struct Exchange {
+    given: BTreeMap<Rank, Inventory>,
+    shared: Option<Arc<[Inventory]>>,
+}
+
+impl Assignment {
+    /// Returns all members' inventories, by rank.
+    pub async fn all_gather(&self, inventory: Inventory) -> Result<Arc<[Inventory]>> {
+        let Exchanges(exchanges) = &self.line.process.world.exchanges;
+        let key = (self.line.job.key, self.plan.attempt, self.rounds.get());
+        exchanges.borrow_mut().entry(key).or_default().given.insert(self.rank, inventory);
+        self.round(Vec::new(), false).await?;
+        let mut exchanges = exchanges.borrow_mut();
+        let Exchange { given, shared } = exchanges.entry(key).or_default();
+        let all = shared.get_or_insert_with(|| std::mem::take(given).into_values().collect());
+        assert_eq!(all.len(), self.plan.members as usize, "a round ends only when all members are in it");
+        Ok(all.clone())
     }
 }
 

@@ -22,6 +22,7 @@ pub use self::process::{Host, Process, until};
 use self::storage::Storage;
 use crate::checks::Checks;
 use crate::coverage::{Coverage, Seen};
+use crate::executor::Exchanges;
 use crate::scenario::{Scale, Scenario};
 
 /// Takes the lines of a run's trace.
@@ -37,6 +38,7 @@ pub struct World {
     pub dice: Dice,
     pub network: Network,
     pub storage: Storage,
+    pub exchanges: Exchanges,
     pub checks: Checks,
     now: Cell<Duration>,
     agenda: Rc<Agenda>,
@@ -59,6 +61,7 @@ impl World {
             dice,
             network: Network::default(),
             storage: Storage::default(),
+            exchanges: Exchanges::default(),
             checks: Checks::default(),
             now: Cell::default(),
             processes: RefCell::default(),

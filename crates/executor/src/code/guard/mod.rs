@@ -76,7 +76,7 @@ impl Guard {
     }
 
     fn overdue_call(&self) -> Option<String> {
-        let Progress { phase, own: Share { edges, .. }, .. } = self.line.state.lock().progress;
+        let Progress { phase, own: Share { edges, .. }, .. } = *self.line.state.lock().member.progress();
         let chore_timeout = match phase {
             Phase::Running => {
                 self.vertex_timeout.saturating_add(Duration::from_micros(edges * CHORE_MICROS_AN_EDGE))
@@ -102,7 +102,7 @@ impl Guard {
         let allowed_bytes = self.limit_bytes - if culprit.is_some() { margin_bytes } else { 0 };
         // Loading is the engine's own work, which keeps to a budget.
         let is_excess =
-            resident_bytes > allowed_bytes && self.line.state.lock().progress.phase > Phase::Loading;
+            resident_bytes > allowed_bytes && self.line.state.lock().member.progress().phase > Phase::Loading;
         is_excess.then(|| {
             let deed = format!("ran out of its worker's {} MiB of memory", self.limit_bytes >> 20);
             self.tell(culprit, &deed) + "; if it needs more, raise --memory or --workers"

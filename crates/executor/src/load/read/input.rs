@@ -90,7 +90,7 @@ impl Input {
             };
             taken.and(read.map_err(failure::of_input)).map(|()| table.into_inner())
         })?;
-        assignment.record(|progress| progress.own.input_bytes_read += split.bytes());
+        assignment.count_input(split.bytes());
         Ok(table)
     }
 

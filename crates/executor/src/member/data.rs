@@ -1,0 +1,30 @@
+//! The state machine's types, with this executor's partitions and snapshots in them.
+
+use std::sync::Arc;
+
+use lockstep_engine::Snapshot;
+use lockstep_graph::Partition;
+use lockstep_protocol::PartitionId;
+
+pub type Member = lockstep_recovery::Member<Data>;
+pub type Task = lockstep_recovery::Task<Data>;
+pub type Event = lockstep_recovery::Event<Data>;
+pub type Upload = lockstep_recovery::Upload<Data>;
+pub type Restore = lockstep_recovery::Restore<Data>;
+
+pub struct Data;
+
+impl lockstep_recovery::Data for Data {
+    type Partition = Arc<Partition>;
+    type Snapshot = Arc<Snapshot>;
+
+    const GRAPH_FILE_BYTES: usize = 64 << 20;
+
+    fn bytes_of(partition: &Arc<Partition>) -> usize {
+        partition.heap_bytes()
+    }
+
+    fn partitions_in(snapshot: &Arc<Snapshot>) -> Vec<PartitionId> {
+        snapshot.partitions().collect()
+    }
+}

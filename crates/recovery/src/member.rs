@@ -1,0 +1,270 @@
+//! What lasts from one attempt to the next, and the fence between attempts.
+//!
+//! Invariant: once a newer attempt has begun, an older one gets no more work and no permit, and nothing that
+//! it says reaches the coordinator, except for files of the graph, which are valid in every attempt.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_protocol::{Attempt, AttemptPlan, JobSetup, Orders, Permit, Progress, Rank, Share};
+
+use crate::attempt::Course;
+use crate::partitions::Partitions;
+use crate::retry::{Need, Retry};
+use crate::snapshots::Snapshots;
+use crate::task::{Data, Event, Next, Task, Upload};
+
+/// One executor's state machine. The [crate's documentation](crate) says how it is driven.
+pub struct Member<D: Data> {
+    job: Arc<JobSetup>,
+    /// The newest orders. They may be for an attempt that has not begun here yet.
+    orders: Orders,
+    course: Option<Course<D>>,
+    kept: Kept<D>,
+    /// How many threads are using storage, or waiting to try again.
+    storage_calls: usize,
+}
+
+/// What the course of an attempt reads and changes, and what outlives it.
+pub(crate) struct Kept<D: Data> {
+    pub partitions: Partitions<D>,
+    pub snapshots: Snapshots<D::Snapshot>,
+    pub progress: Progress,
+    /// Whether the progress has changed in a way that should not wait for the next regular report.
+    is_urgent: bool,
+}
+
+/// Handles that the state machine has let go of. Freeing them may take long, so the driver does it without holding a lock.
+pub struct Released<D: Data> {
+    _partitions: Vec<D::Partition>,
+    _snapshots: Vec<D::Snapshot>,
+}
+
+impl<D: Data> Kept<D> {
+    /// Returns the progress, for a change that is to be reported at once.
+    pub fn announce(&mut self) -> &mut Progress {
+        self.is_urgent = true;
+        &mut self.progress
+    }
+
+    /// Takes from an event what is of use whichever attempt is current: partitions, and the files that hold them.
+    fn take_in(&mut self, attempt: Attempt, event: Event<D>) -> Option<Event<D>> {
+        match event {
+            Event::GraphRead { numbering, partitions } => {
+                self.partitions.adopt(numbering);
+                partitions.into_iter().for_each(|(id, it)| self.partitions.insert(id, it, None));
+                return Some(Event::GraphRead { numbering, partitions: Vec::new() });
+            }
+            Event::Surveyed(numbering) => self.partitions.adopt(Some(numbering)),
+            Event::PartitionBuilt(id, partition) => self.partitions.insert(id, partition, Some(attempt)),
+            Event::GraphSaved(file) => {
+                self.partitions.mark_saved(&file.partitions, attempt);
+                self.announce().graph.push(file);
+            }
+            event => return Some(event),
+        }
+        None
+    }
+}
+
+/// The channel to the worker.
+impl<D: Data> Member<D> {
+    pub fn new(job: Arc<JobSetup>) -> Self {
+        let kept = Kept {
+            partitions: Partitions::new(),
+            snapshots: Snapshots::new(job.spec.checkpoint_every),
+            progress: Progress::default(),
+            is_urgent: false,
+        };
+        Member { job, orders: Orders::default(), course: None, kept, storage_calls: 0 }
+    }
+
+    /// Returns whether the attempt is newer than all before it. If so, it is now the current one.
+    pub fn handle_begin(&mut self, plan: Arc<AttemptPlan>, rank: Rank) -> bool {
+        if plan.attempt <= self.kept.progress.attempt {
+            return false;
+        }
+        let progress = self.kept.announce();
+        let Progress { graph, own: Share { input_bytes_read, footprint, .. }, .. } = std::mem::take(progress);
+        let own = Share { input_bytes_read, footprint, ..Share::default() };
+        *progress = Progress { attempt: plan.attempt, graph, own, ..Progress::default() };
+        self.course = Some(Course::new(self.job.clone(), plan, rank));
+        true
+    }
+
+    pub fn handle_orders(&mut self, orders: Orders) {
+        if orders.attempt >= self.orders.attempt {
+            self.orders = orders;
+        }
+    }
+
+    /// Returns the newest orders, whichever attempt they are for.
+    pub fn orders(&self) -> Orders {
+        self.orders
+    }
+
+    /// Whether `attempt` is the current one, and has not been halted. If not, the driver interrupts its waits.
+    pub fn is_live(&self, attempt: Attempt) -> bool {
+        self.is_current(attempt) && !self.orders_for(attempt).halt
+    }
+
+    fn is_current(&self, attempt: Attempt) -> bool {
+        attempt == self.kept.progress.attempt
+    }
+
+    fn orders_for(&self, attempt: Attempt) -> Orders {
+        if self.orders.attempt == attempt { self.orders } else { Orders::default() }
+    }
+
+    pub fn progress(&self) -> &Progress {
+        &self.kept.progress
+    }
+
+    /// Returns the progress for the driver to add its measurements to, unless `attempt` has been replaced.
+    pub fn progress_of(&mut self, attempt: Attempt) -> Option<&mut Progress> {
+        self.is_current(attempt).then_some(&mut self.kept.progress)
+    }
+
+    /// Adds to the bytes of input that this executor has read in all its attempts.
+    pub fn count_input(&mut self, bytes: u64) {
+        self.kept.progress.own.input_bytes_read += bytes;
+    }
+
+    /// Asks for the next report to go out at once.
+    pub fn hurry_report(&mut self) {
+        self.kept.announce();
+    }
+
+    pub fn is_report_urgent(&self) -> bool {
+        self.kept.is_urgent
+    }
+
+    pub fn take_report(&mut self) -> Progress {
+        self.kept.is_urgent = false;
+        self.kept.progress.clone()
+    }
+}
+
+/// The computing thread and the uploader.
+impl<D: Data> Member<D> {
+    /// The computing thread calls this whenever it has ended a task.
+    pub fn poll_task(&mut self, now: Duration, attempt: Attempt) -> Next<Task<D>> {
+        let (orders, is_live) = (self.orders_for(attempt), self.is_live(attempt));
+        let course = self.course.as_mut().filter(|_| is_live);
+        course.map_or(Next::Over, |course| course.poll_task(now, &orders, &mut self.kept))
+    }
+
+    /// Whether this member would take a snapshot after the superstep that it is running.
+    pub fn vote(&self, attempt: Attempt) -> bool {
+        self.course_of(attempt).is_some_and(|course| course.vote(&self.orders_for(attempt), &self.kept))
+    }
+
+    /// The uploader calls this whenever it has ended an upload.
+    pub fn poll_upload(&mut self, attempt: Attempt) -> Next<Upload<D>> {
+        let is_live = self.is_live(attempt);
+        self.course.as_mut().filter(|_| is_live).map_or(Next::Over, |course| course.poll_upload(&self.kept))
+    }
+
+    /// Whether a newer snapshot waits behind the one that is being uploaded, which should then be dropped.
+    /// Only a job's last snapshot can overtake another. Writing waits for it, so it does not queue.
+    pub fn is_overtaken(&self, attempt: Attempt) -> bool {
+        self.course_of(attempt).is_some_and(Course::is_overtaken)
+    }
+
+    pub fn handle(&mut self, now: Duration, attempt: Attempt, event: Event<D>) {
+        let (orders, is_current) = (self.orders_for(attempt), self.is_current(attempt));
+        if let Some(event) = self.kept.take_in(attempt, event)
+            && let Some(course) = self.course.as_mut().filter(|_| is_current)
+        {
+            course.handle(now, event, &orders, &mut self.kept);
+        }
+    }
+
+    pub fn take_released(&mut self) -> Released<D> {
+        Released {
+            _partitions: std::mem::take(&mut self.kept.partitions.released),
+            _snapshots: std::mem::take(&mut self.kept.snapshots.released),
+        }
+    }
+
+    fn course_of(&self, attempt: Attempt) -> Option<&Course<D>> {
+        self.course.as_ref().filter(|_| self.is_current(attempt))
+    }
+}
+
+/// Work with storage, on any thread.
+impl<D: Data> Member<D> {
+    /// Asks for a permit to move saved state, and returns it once it is granted. One thread at a time may ask.
+    pub fn poll_permit(&mut self, attempt: Attempt) -> Next<Permit> {
+        if !self.is_live(attempt) {
+            return Next::Over;
+        }
+        match (self.kept.progress.wants_permit, self.orders_for(attempt).permit) {
+            (true, Some(permit)) => return Next::Run(permit),
+            (false, None) => self.kept.announce().wants_permit = true,
+            // A permit that still shows is the last one, which may have gone to another member already.
+            (false, Some(_)) | (true, None) => {}
+        }
+        Next::Wait(None)
+    }
+
+    /// Gives the permit back, or withdraws the request for it.
+    pub fn release_permit(&mut self, attempt: Attempt) {
+        if self.is_current(attempt) {
+            self.kept.announce().wants_permit = false;
+        }
+    }
+
+    pub fn begin_retry(&mut self, now: Duration, need: Need) -> Retry {
+        self.storage_calls += 1;
+        Retry::new(now, need, self.course.as_ref().map_or(1, |course| course.plan.members))
+    }
+
+    /// A try has failed because storage is unavailable. Returns the pause before the next, to which the driver adds jitter.
+    pub fn handle_outage(
+        &mut self,
+        now: Duration,
+        attempt: Attempt,
+        retry: &mut Retry,
+        why: &str,
+    ) -> Duration {
+        let pause = retry.fail(now);
+        self.show_outage(attempt, retry, Some(why.to_owned()));
+        pause
+    }
+
+    pub fn end_retry(&mut self, attempt: Attempt, retry: Retry) {
+        self.storage_calls -= 1;
+        self.show_outage(attempt, &retry, None);
+    }
+
+    fn show_outage(&mut self, attempt: Attempt, retry: &Retry, why: Option<String>) {
+        if retry.is_shown() && self.is_current(attempt) {
+            match retry.need {
+                Need::Essential => self.kept.announce().waiting_for = why,
+                Need::Background => self.kept.announce().cannot_save = why,
+            }
+        }
+    }
+
+    /// The driver calls [`Self::handle_store_tick`] at this interval.
+    pub fn store_tick_interval(&self) -> Duration {
+        self.job.failure_timeout / 2
+    }
+
+    /// Keeps [`Progress::store_silence`] up to date, and returns whether the driver should probe the store with a
+    /// small read. `tick` counts the calls, from any number.
+    pub fn handle_store_tick(&mut self, tick: u64) -> bool {
+        let (interval, has_work) = (self.store_tick_interval(), self.storage_calls > 0);
+        // The silence is counted in advance and not by a clock, so that a pause of this process adds nothing.
+        let silence = &mut self.kept.progress.store_silence;
+        *silence = if has_work { *silence + interval } else { Duration::ZERO };
+        // A probe goes out once in a failure timeout: a whole cluster may be waiting for permits, or for a
+        // store that more requests would only make slower.
+        has_work && tick.is_multiple_of(2)
+    }
+
+    pub fn handle_store_answer(&mut self) {
+        self.kept.progress.store_silence = Duration::ZERO;
+    }
+}

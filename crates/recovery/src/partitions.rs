@@ -1,0 +1,81 @@
+//! The partitions that a member has in memory.
+//!
+//! Invariant: all of them have the numbering of the member's survey. When the survey changes its
+//! numbering they are dropped, and built again.
+
+use std::collections::BTreeMap;
+
+use lockstep_protocol::{Attempt, PartitionId};
+
+use crate::inventory::Numbering;
+use crate::task::Data;
+
+pub struct Partitions<D: Data> {
+    /// This is `None` until the member has a survey.
+    numbering: Option<Numbering>,
+    held: BTreeMap<PartitionId, Held<D>>,
+    /// Those that are no longer needed, until the driver frees them.
+    pub released: Vec<D::Partition>,
+}
+
+struct Held<D: Data> {
+    partition: D::Partition,
+    /// The attempt in which it was built here, for as long as it is not in the store.
+    unsaved_since: Option<Attempt>,
+}
+
+impl<D: Data> Partitions<D> {
+    pub fn new() -> Self {
+        Partitions { numbering: None, held: BTreeMap::new(), released: Vec::new() }
+    }
+
+    pub fn numbering(&self) -> Option<Numbering> {
+        self.numbering
+    }
+
+    pub fn adopt(&mut self, numbering: Option<Numbering>) {
+        if std::mem::replace(&mut self.numbering, numbering) != numbering {
+            self.keep_only(&[]);
+        }
+    }
+
+    /// `kept` ascends.
+    pub fn keep_only(&mut self, kept: &[PartitionId]) {
+        let others = self.held.extract_if(.., |id, _| kept.binary_search(id).is_err());
+        self.released.extend(others.map(|(_, held)| held.partition));
+    }
+
+    pub fn insert(&mut self, id: PartitionId, partition: D::Partition, unsaved_since: Option<Attempt>) {
+        self.held.insert(id, Held { partition, unsaved_since });
+    }
+
+    pub fn missing(&self, wanted: &[PartitionId]) -> Vec<PartitionId> {
+        wanted.iter().copied().filter(|id| !self.held.contains_key(id)).collect()
+    }
+
+    pub fn all(&self) -> Vec<(PartitionId, D::Partition)> {
+        self.held.iter().map(|(&id, held)| (id, held.partition.clone())).collect()
+    }
+
+    /// Returns the partitions of the next file of the saved graph, or none if all are saved.
+    pub fn next_to_save(&self) -> Vec<(PartitionId, D::Partition)> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for (&id, held) in self.held.iter().filter(|(_, held)| held.unsaved_since.is_some()) {
+            bytes += D::bytes_of(&held.partition);
+            if bytes > D::GRAPH_FILE_BYTES && !batch.is_empty() {
+                break;
+            }
+            batch.push((id, held.partition.clone()));
+        }
+        batch
+    }
+
+    /// An upload may outlast its `attempt`. It says nothing of a partition that a later attempt has built again.
+    pub fn mark_saved(&mut self, saved: &[PartitionId], attempt: Attempt) {
+        for id in saved {
+            if let Some(held) = self.held.get_mut(id) {
+                held.unsaved_since.take_if(|built_in| *built_in <= attempt);
+            }
+        }
+    }
+}
