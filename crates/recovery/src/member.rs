@@ -209,9 +209,11 @@ impl<D: Data> Member<D> {
     }
 
     /// Gives the permit back, or withdraws the request for it.
-    pub fn release_permit(&mut self, attempt: Attempt) {
+    /// The coordinator measures the store by the `bytes` that were moved, which are none if the transfer failed.
+    pub fn release_permit(&mut self, attempt: Attempt, bytes: u64) {
         if self.is_current(attempt) {
-            self.kept.announce().wants_permit = false;
+            let progress = self.kept.announce();
+            (progress.wants_permit, progress.last_transfer_bytes) = (false, bytes);
         }
     }
 

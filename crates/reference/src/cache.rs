@@ -42,7 +42,7 @@ pub(crate) fn get_or_compute(
 }
 
 fn write(folder: &Store, name: &str, answer: &Answer) -> lockstep_store::Result<()> {
-    let mut bundle = BundleWriter::create(folder, name, None)?;
+    let mut bundle = BundleWriter::create(folder, name, Pace::new(None))?;
     let words = answer.vertices.words().as_flattened();
     let is_signed = answer.vertices.signedness == Signedness::Signed;
     for (key, numbers) in [

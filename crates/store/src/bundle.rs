@@ -39,9 +39,9 @@ pub struct BundleWriter {
 }
 
 impl BundleWriter {
-    /// Starts a bundle, to be written at no more than `bytes_per_second`.
-    pub fn create(store: &Store, path: &str, bytes_per_second: Option<u64>) -> Result<Self> {
-        Ok(Self { pace: Pace::new(bytes_per_second), ..Self::create_labelled(store, path, path)? })
+    /// Starts a bundle, to be written at this `pace`.
+    pub fn create(store: &Store, path: &str, pace: Pace) -> Result<Self> {
+        Ok(Self { pace, ..Self::create_labelled(store, path, path)? })
     }
 
     /// Starts a bundle for [`BundleReader::open_labelled`].

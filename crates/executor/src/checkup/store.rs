@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_engine::Result;
-use lockstep_protocol::{Bandwidth, JobSetup, Permit, StoreTimes, Times};
+use lockstep_protocol::{Bandwidth, JobSetup, StoreTimes, Times};
 use lockstep_store::bundle::{BundleReader, BundleWriter};
 use lockstep_store::{Pace, Store};
 
@@ -66,8 +66,7 @@ impl<'a> StoreTrial<'a> {
         let (writes, reads) = samples.into_iter().unzip();
 
         let most_bytes = MOST_MEMBER_BYTES.min(MOST_TOTAL_BYTES / mesh.members() as u64);
-        let write =
-            move |store: &Store, path: &str, permit, until| write(store, path, permit, until, most_bytes);
+        let write = move |store: &Store, path: &str, pace, until| write(store, path, pace, until, most_bytes);
         let (writing, written_bytes) = self.time_transfers(watchdog, true, write)?;
         let (reading, _) = self.time_transfers(watchdog, written_bytes > 0, read)?;
         let times =
@@ -80,15 +79,15 @@ impl<'a> StoreTrial<'a> {
         &mut self,
         watchdog: &Watchdog,
         takes_part: bool,
-        transfer: impl FnOnce(&Store, &str, Permit, Instant) -> lockstep_store::Result<u64> + Send + 'static,
+        transfer: impl FnOnce(&Store, &str, Pace, Instant) -> lockstep_store::Result<u64> + Send + 'static,
     ) -> Result<(Bandwidth, u64)> {
         watchdog.expect("waiting for turns at the store", WINDOW + TRANSFER_PATIENCE);
         let (assignment, began) = (self.assignment, Instant::now());
         let (mut bytes, mut took) = (0, Duration::ZERO);
         if takes_part && self.store.is_some() {
-            assignment.with_permit(|permit| {
+            assignment.with_permit(|pace| {
                 if began.elapsed() < WINDOW {
-                    let run = move |store: &Store, path: &str| transfer(store, path, permit, began + WINDOW);
+                    let run = move |store: &Store, path: &str| transfer(store, path, pace, began + WINDOW);
                     (bytes, took) = (self.ask(TRANSFER_PATIENCE, run).unwrap_or(0), began.elapsed());
                 }
                 Ok(())
@@ -117,14 +116,14 @@ impl<'a> StoreTrial<'a> {
 fn write(
     store: &Store,
     path: &str,
-    permit: Permit,
+    pace: Pace,
     until: Instant,
     most_bytes: u64,
 ) -> lockstep_store::Result<u64> {
     // No piece takes more than a second of a limited rate.
     let piece =
-        noise(permit.bytes_per_second.unwrap_or(PIECE_BYTES).min(PIECE_BYTES).min(most_bytes) as usize);
-    let (mut bundle, mut bytes) = (BundleWriter::create(store, path, permit.bytes_per_second)?, 0);
+        noise(pace.bytes_per_second().unwrap_or(PIECE_BYTES).min(PIECE_BYTES).min(most_bytes) as usize);
+    let (mut bundle, mut bytes) = (BundleWriter::create(store, path, pace)?, 0);
     while bytes == 0 || (bytes + piece.len() as u64 <= most_bytes && Instant::now() < until) {
         bundle.append(0, &piece)?;
         bytes += piece.len() as u64;
@@ -132,8 +131,8 @@ fn write(
     bundle.finish().map(|_| bytes)
 }
 
-fn read(store: &Store, path: &str, permit: Permit, until: Instant) -> lockstep_store::Result<u64> {
-    let (bundle, mut bytes) = (BundleReader::open(store, path, Pace::new(permit.bytes_per_second))?, 0);
+fn read(store: &Store, path: &str, pace: Pace, until: Instant) -> lockstep_store::Result<u64> {
+    let (bundle, mut bytes) = (BundleReader::open(store, path, pace)?, 0);
     for piece in bundle.pieces(0) {
         bytes += piece?.len() as u64;
         if Instant::now() >= until {

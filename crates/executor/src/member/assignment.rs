@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, Result};
 use lockstep_net::Mesh;
-use lockstep_protocol::{Activity, Attempt, AttemptPlan, PartitionId, Permit, Progress};
+use lockstep_protocol::{Activity, Attempt, AttemptPlan, PartitionId, Progress};
 use lockstep_recovery::{Need, Next};
+use lockstep_store::Pace;
 
 use super::data::{Event, Member, Task, Upload};
 use super::line::Line;
@@ -134,10 +135,12 @@ impl Assignment {
     }
 
     /// Runs `transfer` as one of the cluster's bounded number. One thread at a time may call this.
-    pub fn with_permit<T>(&self, transfer: impl FnOnce(Permit) -> Result<T>) -> Result<T> {
+    pub fn with_permit<T>(&self, transfer: impl FnOnce(Pace) -> Result<T>) -> Result<T> {
         let permit = self.wait_for(|member, _, attempt| member.poll_permit(attempt));
-        let result = permit.ok_or(Error::Interrupted).and_then(transfer);
-        self.line.drive(|member, _| member.release_permit(self.plan.attempt));
+        let pace = permit.map(|permit| Pace::new(permit.bytes_per_second));
+        let result = pace.clone().ok_or(Error::Interrupted).and_then(transfer);
+        let bytes = pace.filter(|_| result.is_ok()).map_or(0, |pace| pace.bytes());
+        self.line.drive(|member, _| member.release_permit(self.plan.attempt, bytes));
         result
     }
 

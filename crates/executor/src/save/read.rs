@@ -91,9 +91,7 @@ fn transfer<T: Send>(
 ) -> Result<T> {
     let readers = if store.is_local() { 1 } else { budget.bucket_readers() };
     overlap::on_threads(readers, || {
-        assignment.retry(Need::Essential, || {
-            assignment.with_permit(|permit| read(&Pace::new(permit.bytes_per_second)))
-        })
+        assignment.retry(Need::Essential, || assignment.with_permit(|pace| read(&pace)))
     })
 }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use lockstep_engine::{Error, Result, Snapshot};
 use lockstep_graph::Partition;
 use lockstep_protocol::{PartitionId, SavedFile, Trouble};
-use lockstep_store::Store;
 use lockstep_store::bundle::BundleWriter;
+use lockstep_store::{Pace, Store};
 
 use super::HEADER_KEY;
 use crate::load::Survey;
@@ -88,9 +88,8 @@ impl Uploads {
         partitions: Vec<PartitionId>,
         mut pieces: impl FnMut(usize, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>,
     ) -> Result<SavedFile> {
-        let mut write = |bytes_per_second| {
-            let mut bundle =
-                BundleWriter::create(&self.store, &path, bytes_per_second).map_err(failure::of_store)?;
+        let mut write = |pace: Pace| {
+            let mut bundle = BundleWriter::create(&self.store, &path, pace).map_err(failure::of_store)?;
             bundle.append(HEADER_KEY, header).map_err(failure::of_store)?;
             for (nth, partition) in partitions.iter().enumerate() {
                 pieces(nth, &mut |piece| {
@@ -100,9 +99,7 @@ impl Uploads {
             }
             bundle.finish().map_err(failure::of_store)
         };
-        let bytes = self.assignment.retry(Need::Background, || {
-            self.assignment.with_permit(|permit| write(permit.bytes_per_second))
-        })?;
+        let bytes = self.assignment.retry(Need::Background, || self.assignment.with_permit(&mut write))?;
         Ok(SavedFile { path, partitions, bytes })
     }
 }

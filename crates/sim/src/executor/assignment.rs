@@ -145,7 +145,7 @@ impl Assignment {
             transfer().await
         };
         let result = result.await;
-        self.line.drive(|member, _| member.release_permit(self.plan.attempt));
+        self.line.drive(|member, _| member.release_permit(self.plan.attempt, result.is_ok().into()));
         result
     }
 

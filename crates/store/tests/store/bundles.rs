@@ -19,7 +19,7 @@ on_every_backend!(
 const PIECES: [(u64, &[u8]); 4] = [(7, b"first"), (u64::MAX, b"other"), (7, b""), (7, b"third of seven")];
 
 fn write(store: &Store, path: &str, pieces: &[(u64, &[u8])], bytes_per_second: Option<u64>) -> u64 {
-    let mut writer = BundleWriter::create(store, path, bytes_per_second).unwrap();
+    let mut writer = BundleWriter::create(store, path, Pace::new(bytes_per_second)).unwrap();
     pieces.iter().for_each(|(key, bytes)| writer.append(*key, bytes).unwrap());
     writer.finish().unwrap()
 }

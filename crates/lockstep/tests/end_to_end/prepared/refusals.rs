@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use lockstep_store::Pace;
 use lockstep_store::bundle::BundleWriter;
 
 use crate::support::{Cluster, Site, graphs};
@@ -30,7 +31,7 @@ fn a_prepared_graph_that_is_unfinished_damaged_or_mixed_is_never_believed() {
         bytes[20] ^= 1;
         Some(bytes)
     };
-    let mut newer = BundleWriter::create(&site.store("newer"), "manifest.prepared", None).unwrap();
+    let mut newer = BundleWriter::create(&site.store("newer"), "manifest.prepared", Pace::new(None)).unwrap();
     newer.append(0, &[99]).unwrap();
     newer.finish().unwrap();
 
