@@ -239,6 +239,7 @@ impl Membership {
 
     /// Takes a worker for lost until it speaks again.
     pub fn give_up(&mut self, worker: Incarnation) {
+        self.expected.retain(|_, absentee| absentee.incarnation != worker);
         let connection = self.by_incarnation.get(&worker);
         if let Some(contact) = connection.and_then(|connection| self.contacts.get_mut(connection)) {
             contact.given_up_at = Some(self.io.now());

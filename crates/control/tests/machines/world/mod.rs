@@ -65,7 +65,7 @@ impl World {
             failure_timeout: TIMEOUT,
             suspicion_timeout: SECOND,
             max_queued_jobs: 2,
-            max_store_transfers: 2,
+            max_store_transfers: Some(2),
             store_bytes_per_second: Some(1000),
             retention: 30 * DAY,
             ephemeral: None,
