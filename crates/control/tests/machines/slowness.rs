@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState::{Recovering, Running};
-use lockstep_protocol::{JobSpec, LinkUse, Phase, Rank, Transit, Trouble, Wait};
+use lockstep_protocol::{JobSpec, LinkUse, Packets, Phase, Rank, Transit, Trouble, Wait};
 
 use crate::world::*;
 
@@ -254,6 +254,53 @@ fn of_a_broken_links_two_ends_the_one_on_a_slow_machine_goes_unless_that_is_long
         assert_eq!(job.run(sound_seconds), None);
         break_links(&mut job.world, [complaint]);
         assert_eq!(job.machines(), Vec::from_iter((0..8).filter(|&machine| machine != evicted)));
+    }
+}
+
+#[test]
+fn of_a_broken_links_two_ends_the_one_that_loses_packets_goes_before_any_traffic_is_timed() {
+    for complaint in [(0, 3), (3, 0)] {
+        let mut world = World::on_machines(6, 6, spec("out", 6));
+        for executor in world.executors.values_mut() {
+            let link = |peer| LinkUse {
+                peer: Rank(peer),
+                to_peer: Transit::default(),
+                from_peer: Transit::default(),
+                packets: Packets { sent: 10, retransmitted: if peer == 3 { 2 } else { 0 } },
+            };
+            executor.progress.links = (0..6).filter(|&peer| peer != executor.rank.0).map(link).collect();
+        }
+        break_links(&mut world, [complaint]);
+        assert_eq!(Vec::from_iter(world.executors.keys().copied()), [0, 1, 2, 4, 5]);
+    }
+}
+
+/// Three members stand in the rows `0 2` and `1`. Rank 2 sends its values for rank 1 through rank 0, so the path from
+/// 2 to 1 carries only notes. Every link is full, and all are equally fast.
+#[test]
+fn the_busiest_relay_is_not_taken_for_a_slow_link() {
+    let mut world = World::on_machines(3, 3, spec("out", 3));
+    for tenth in 1..=300 {
+        let transit = |from, to| match (from, to) {
+            (2, 1) => Transit { bytes: 100 * tenth, micros: 0 },
+            (1, _) => Transit { bytes: 80_000 * tenth, micros: 60_000 * tenth },
+            _ => Transit { bytes: 125_000 * tenth, micros: 100_000 * tenth },
+        };
+        for executor in world.executors.values_mut() {
+            let own = executor.rank.0;
+            let peers = (0..3).filter(|&peer| peer != own);
+            let link = |peer| LinkUse {
+                peer: Rank(peer),
+                to_peer: transit(own, peer),
+                from_peer: transit(peer, own),
+                packets: Packets::default(),
+            };
+            executor.progress.links = peers.clone().map(link).collect();
+            executor.progress.wait = Some(Wait { peers: peers.map(Rank).collect(), lasted: SECOND / 10 });
+            executor.progress.superstep = tenth / 2;
+        }
+        world.run(SECOND / 10);
+        world.assert_job(Running, 1, "");
     }
 }
 

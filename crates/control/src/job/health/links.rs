@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use lockstep_protocol::{Incarnation, Rank};
 
-use super::Verdict;
 use super::slow_links::testimony::Machine;
 use super::vertex_cover::vertex_cover;
+use super::{Verdict, loss};
 use crate::job::LiveAttempt;
 use crate::job::staffing::Bars;
 
@@ -91,11 +91,18 @@ impl BrokenLinks {
         // A member names only the first peer that it misses, so one that hears nobody accuses a sound one.
         // A complaint that no other witness bears out, though one could, is turned on the one that made it.
         // But if only one end is on a machine that its peers have found slow, they have borne the complaint out.
-        let is_slow = |rank: Rank| slow_machines.contains(&attempt.machines()[rank.index()]);
+        // An attempt that has only just begun has no such finding, but the retransmissions of its handshakes and
+        // pings show as well which end is on a lossy machine.
+        let paths = loss::packets(attempt);
         self.lasting.extend(complaints.iter().map(|&(reporter, named)| {
-            match (is_slow(reporter), is_slow(named), witnesses((reporter, named), complaints, attempt)) {
-                (false, true, _) => (end(reporter), end(named)),
-                (true, false, _) | (_, _, (1, 2..)) => (end(named), end(reporter)),
+            let [near, far] = [reporter, named].map(|rank| attempt.machines()[rank.index()]);
+            let mut is_suspect = [near, far].map(|machine| slow_machines.contains(&machine));
+            if is_suspect[0] == is_suspect[1] {
+                is_suspect = [(near, far), (far, near)].map(|(a, b)| loss::is_far_lossier(&paths, a, b));
+            }
+            match (is_suspect, witnesses((reporter, named), complaints, attempt)) {
+                ([false, true], _) => (end(reporter), end(named)),
+                ([true, false], _) | (_, (1, 2..)) => (end(named), end(reporter)),
                 _ => (end(reporter), end(named)),
             }
         }));

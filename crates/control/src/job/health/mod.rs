@@ -24,6 +24,7 @@ mod diagnosis;
 mod evidence;
 mod handover;
 mod links;
+mod loss;
 mod silence;
 mod slow_links;
 mod store_silence;

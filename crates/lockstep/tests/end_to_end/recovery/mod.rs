@@ -13,5 +13,6 @@ mod partitions;
 mod regions;
 mod relays;
 mod settling;
+mod silence;
 mod sleepers;
 mod slow_links;

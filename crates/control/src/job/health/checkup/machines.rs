@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use lockstep_protocol::{CheckupStatus, CheckupStep, Comparison, MachineFault, Packets};
 
+use super::super::loss;
 use super::super::slow_links::testimony::{Flow, Machine, Path, TOLERANCE, Testimony, median};
 use super::super::slow_links::testimony_so_far;
-use super::loss::{self, Paths};
 use crate::Tick;
 use crate::job::LiveAttempt;
 use crate::ledger::JobRecord;
@@ -50,7 +50,7 @@ impl Survey {
         }
         self.next_review = now + REVIEW_INTERVAL;
 
-        let (testimony, paths) = (testimony_so_far(attempt, self.exchanging), packets(attempt));
+        let (testimony, paths) = (testimony_so_far(attempt, self.exchanging), loss::packets(attempt));
         let [mut slow_in, slow_out] = [true, false].map(|is_inbound| slow(&testimony, is_inbound));
         slow_in.retain(|machine, _| {
             !slow_out.contains_key(machine) || !only_acknowledges_late(&testimony, *machine)
@@ -69,19 +69,6 @@ impl Survey {
         status.machines = faults.into_values().collect();
         status.retransmitted_share = loss::share(paths.into_values().fold(Packets::default(), |a, b| a + b));
     }
-}
-
-fn packets(attempt: &LiveAttempt) -> Paths {
-    let (machines, mut paths) = (attempt.machines(), Paths::new());
-    for (rank, work) in attempt.reports() {
-        for link in &work.progress.links {
-            if let Some(&to) = machines.get(link.peer.index()) {
-                let sum = paths.entry((machines[rank.index()], to)).or_default();
-                *sum = *sum + link.packets;
-            }
-        }
-    }
-    paths
 }
 
 /// A machine that sends slowly also acknowledges late, so its peers find it slow in both directions. Only the machine

@@ -5,7 +5,6 @@
 //! nothing to complain of. Any symptom leads to a verdict within a few failure timeouts, and the
 //! time limit ends the checkup with what is known by then.
 
-mod loss;
 mod machines;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -8,6 +8,10 @@ pub const TOLERANCE: f64 = 2.0;
 /// A witness notes traffic that takes this many times as long as it should.
 const NOTABLE_SLOWDOWN: f64 = 1.5;
 
+/// A path with less than this share of the bytes of its witness's busiest says nothing about speed. With relays some
+/// paths carry only the notes that end a round, and those cross in no time even if the link is full.
+const LEAST_SHARE_OF_BYTES: f64 = 1.0 / 16.0;
+
 /// Machines are numbered as in [`lockstep_protocol::AttemptPlan::machines`].
 pub type Machine = u32;
 
@@ -79,7 +83,7 @@ impl Testimony {
         let seconds_per_byte = |flow: &Flow| (flow.bytes > 0.0).then(|| flow.seconds / flow.bytes);
         // Idle peers count as fast, or a slow machine that alone still has traffic would be compared with itself.
         let cost = self.medians_by_witness(|flow| seconds_per_byte(flow).or(Some(0.0)));
-        let background_cost = background.medians_by_witness(seconds_per_byte);
+        let background_cost = background.without_trickles().medians_by_witness(seconds_per_byte);
         let time = self.medians_by_witness(|flow| Some(flow.seconds));
         let loads = background.loads();
         let mut excesses = BTreeMap::new();
@@ -120,6 +124,20 @@ impl Testimony {
     pub fn busiest(&self) -> Option<(Path, f64)> {
         let (path, flow) = self.flows.iter().max_by(|a, b| a.1.seconds.total_cmp(&b.1.seconds))?;
         Some((*path, flow.seconds / self.seconds))
+    }
+
+    fn without_trickles(&self) -> Testimony {
+        let mut most_bytes: BTreeMap<_, f64> = BTreeMap::new();
+        for (path, flow) in &self.flows {
+            let most = most_bytes.entry((path.witness, path.is_outbound)).or_default();
+            *most = most.max(flow.bytes);
+        }
+        let keep = |(&path, &flow): (&Path, &Flow)| {
+            let is_trickle =
+                flow.bytes < most_bytes[&(path.witness, path.is_outbound)] * LEAST_SHARE_OF_BYTES;
+            (path, if is_trickle { Flow::default() } else { flow })
+        };
+        Testimony { seconds: self.seconds, flows: self.flows.iter().map(keep).collect() }
     }
 
     fn medians_by_witness(&self, measure: impl Fn(&Flow) -> Option<f64>) -> BTreeMap<(Machine, bool), f64> {

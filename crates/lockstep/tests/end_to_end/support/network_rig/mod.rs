@@ -48,7 +48,7 @@ pub struct Place {
 
 pub struct NetworkRig {
     nodes: BTreeMap<String, Node>,
-    failure_timeout: Duration,
+    failure_timeout: String,
     most_threads: u32,
     pub storage: Storage,
     pub place: Arc<Place>,
@@ -121,6 +121,22 @@ impl NetworkRig {
         failure_timeout: Duration,
         most_threads: u32,
     ) -> NetworkRig {
+        NetworkRig::with_timeout_option(
+            storage,
+            workers,
+            &format!("{}ms", failure_timeout.as_millis()),
+            most_threads,
+        )
+    }
+
+    /// Takes the value of `--failure-timeout`, which may be a range.
+    pub fn with_timeout_option(
+        storage: Storage,
+        workers: usize,
+        option: &str,
+        most_threads: u32,
+    ) -> NetworkRig {
+        let failure_timeout = option.to_owned();
         let (site, bucket) = storage.site();
         let root = bucket.map(|url| url + "/").unwrap_or_default();
         let secret = Secret::read_or_create(&site.store(&format!("{root}store"))).unwrap();
@@ -160,7 +176,7 @@ impl NetworkRig {
             }
         });
         let role = match is_coordinator {
-            true => format!("coordinator --failure-timeout {}ms", self.failure_timeout.as_millis()),
+            true => format!("coordinator --failure-timeout {}", self.failure_timeout),
             false => {
                 let threads = 1 + name[1..].parse::<u32>().unwrap() % self.most_threads;
                 format!("worker --name {name} --threads {threads} --scratch scratch-{name}")

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lockstep_protocol::{Comparison, Packets};
 
-use super::super::slow_links::testimony::{Machine, median};
+use super::slow_links::testimony::{Machine, median};
+use crate::job::LiveAttempt;
 
 /// A path is lossy if this share of its packets was retransmitted, and this many times the share of the other
 /// machines' paths to or from the same peer. TCP itself causes some loss wherever it fills a queue.
@@ -16,11 +17,44 @@ const TIMES_THE_USUAL: f64 = 4.0;
 /// Fewer retransmissions on all of a machine's paths together may be chance.
 const LEAST_RETRANSMITTED: u64 = 30;
 
+/// Only heavy loss breaks a link, so a few packets are enough to tell which of its ends has that.
+const HEAVY_SHARE: f64 = 0.05;
+const LEAST_RETRANSMITTED_IF_HEAVY: u64 = 3;
+
 /// The packets of each path, by its sender and its receiver.
 pub(super) type Paths = BTreeMap<(Machine, Machine), Packets>;
 
+pub(super) fn packets(attempt: &LiveAttempt) -> Paths {
+    let (machines, mut paths) = (attempt.machines(), Paths::new());
+    for (rank, work) in attempt.reports() {
+        for link in &work.progress.links {
+            if let Some(&to) = machines.get(link.peer.index()) {
+                let sum = paths.entry((machines[rank.index()], to)).or_default();
+                *sum = *sum + link.packets;
+            }
+        }
+    }
+    paths
+}
+
 pub(super) fn share(packets: Packets) -> Option<f64> {
     (packets.sent > 0).then(|| packets.retransmitted as f64 / packets.sent as f64)
+}
+
+/// Returns whether `machine` loses far more packets than `other` does, on their paths to and from third machines.
+pub(super) fn is_far_lossier(paths: &Paths, machine: Machine, other: Machine) -> bool {
+    let totals = |own: Machine, left_out: Machine| {
+        [true, false].map(|is_inbound| {
+            let ends = |&(from, to): &(Machine, Machine)| if is_inbound { (to, from) } else { (from, to) };
+            let its = paths.iter().filter(|(path, _)| ends(path).0 == own && ends(path).1 != left_out);
+            its.fold(Packets::default(), |sum, (_, &packets)| sum + packets)
+        })
+    };
+    let usual = totals(other, machine).into_iter().filter_map(share).fold(0.0, f64::max);
+    totals(machine, other).into_iter().any(|packets| {
+        packets.retransmitted >= LEAST_RETRANSMITTED_IF_HEAVY
+            && share(packets) >= Some(HEAVY_SHARE.max(TIMES_THE_USUAL * usual))
+    })
 }
 
 /// Gives the machines that have lossy paths with over two thirds of their peers, and with at least two.
