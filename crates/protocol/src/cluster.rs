@@ -126,6 +126,12 @@ impl Work {
             || old.trouble != new.trouble
     }
 
+    /// Whether a peer that was heard has fallen silent.
+    pub fn misses_another_peer(&self, before: &Work) -> bool {
+        let both = self.progress.silent_peers.as_ref().zip(before.progress.silent_peers.as_ref());
+        both.is_some_and(|(now, before)| now.iter().any(|peer| !before.contains(peer)))
+    }
+
     /// Whether a wish for a permit has begun or ended.
     pub fn changes_wish(&self, before: &Work) -> bool {
         (before.transfer, before.progress.wants_permit) != (self.transfer, self.progress.wants_permit)

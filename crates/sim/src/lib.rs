@@ -60,6 +60,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::BadControlConnections => " --bad-control-connections".to_owned(),
         Scale::Wide(workers) => format!(" --workers {workers}"),
         Scale::WideSharing(workers) => format!(" --workers {workers} --sharing"),
+        Scale::Silence => " --silence".to_owned(),
     }
 )]
 pub struct Failure {

@@ -29,6 +29,8 @@ pub enum Scale {
     Overlapping,
     /// As small, but the only faults are that workers' connections to coordinators stall or are reset.
     BadControlConnections,
+    /// One job on nine workers, of which one falls silent in some way.
+    Silence,
     /// One job on this many workers, through each of the faults that a large cluster expects.
     Wide(usize),
     /// As wide, but most machines have eight workers, and some have fewer.
@@ -39,6 +41,8 @@ pub enum Scale {
 pub struct Scenario {
     pub theme: Theme,
     pub has_bad_control_connections: bool,
+    /// See [`Scale::Silence`]. Executors then report as often as real ones do.
+    pub has_one_silence: bool,
     pub failure_timeout: Duration,
     /// The grain of time.
     pub tick: Duration,
@@ -130,6 +134,11 @@ impl Scenario {
             Scale::Small => Scenario::small(dice),
             Scale::Overlapping => Scenario::overlapping(dice),
             Scale::BadControlConnections => Scenario::bad_control_connections(dice),
+            Scale::Silence => {
+                let mut scenario = Scenario::wide(dice, 9, &[dice.pick(&[1, 2, 9])]);
+                scenario.jobs[0].spec.exchange = Some(dice.pick(&[Exchange::Direct, Exchange::Relayed]));
+                Scenario { has_one_silence: true, links: LinkPlan::default(), ..scenario }
+            }
             Scale::Wide(workers) => Scenario::wide(dice, workers, &[1]),
             Scale::WideSharing(workers) => Scenario::wide(dice, workers, &[8, 8, 7, 8, 1, 8, 5]),
         }
@@ -162,6 +171,7 @@ impl Scenario {
         Scenario {
             theme: Theme::Wide,
             has_bad_control_connections: false,
+            has_one_silence: false,
             failure_timeout: seconds(5),
             tick: millis(2),
             skew: millis(1),
@@ -185,6 +195,7 @@ impl Scenario {
         let mut scenario = Scenario {
             theme,
             has_bad_control_connections: false,
+            has_one_silence: false,
             failure_timeout: dice.pick(&[seconds(1), seconds(2), seconds(5)]),
             tick: Duration::from_nanos(1),
             skew: Duration::MAX,

@@ -70,6 +70,14 @@ fn control_connections_that_stall_or_are_reset_cost_no_attempt() {
     assert!(summary.coverage.count(Seen::ConnectionsReset) > 0 && summary.coverage.count(Seen::Done) > 0);
 }
 
+#[test]
+fn a_member_that_nobody_hears_is_given_up_soon_and_other_silences_cost_no_attempt() {
+    let summary = run_all(0..300, Scale::Silence);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.count(Seen::Rollback) > 0 && summary.coverage.count(Seen::Done) > 0);
+}
+
 /// The bounds are in `src/checks/load.rs`, and what each fault may cost in `src/faults/wide.rs`.
 #[test]
 fn two_thousand_workers_come_through_their_faults_without_flooding_the_coordinator_or_the_store() {

@@ -28,6 +28,8 @@ pub(super) struct Post {
     /// Whether `work` should be reported now.
     has_news: bool,
     last_news_at: Tick,
+    /// A peer that falls silent is reported at once, but only once in a routine gap.
+    next_accusation_at: Tick,
     routine_gap: Duration,
     /// In real time.
     attempt_began: Tick,
@@ -52,6 +54,7 @@ impl Post {
             work,
             has_news: false,
             last_news_at: io.now(),
+            next_accusation_at: io.now(),
             routine_gap: Duration::ZERO,
             attempt_began: io.clock().real,
             orders: None,
@@ -155,7 +158,12 @@ impl Post {
         let transfer_has_ended = self.work.progress.wants_permit && !progress.wants_permit;
         let work = Work { progress, ..self.work };
         let marks = |work: &Work| (work.progress.loaded_fraction * LOADING_MARKS) as u32;
-        let is_urgent = work.calls_for_a_decision(&self.work)
+        let accuses = self.io.now() >= self.next_accusation_at && work.misses_another_peer(&self.work);
+        if accuses {
+            self.next_accusation_at = self.io.now() + self.routine_gap;
+        }
+        let is_urgent = accuses
+            || work.calls_for_a_decision(&self.work)
             || work.changes_wish(&self.work)
             || marks(&work) != marks(&self.work);
         if is_urgent || self.io.now() - self.last_news_at >= self.routine_gap {

@@ -148,7 +148,7 @@ impl Checks {
     }
 }
 
-fn judge(world: &World, verdict: Verdict) {
+pub fn judge(world: &World, verdict: Verdict) {
     if verdict.is_err() {
         world.conclude(verdict);
     }

@@ -4,6 +4,7 @@ mod control_connections;
 mod lasting;
 mod notice;
 mod passing;
+mod silences;
 mod wide;
 
 use std::rc::Rc;
@@ -79,6 +80,7 @@ impl Saboteur {
             Theme::Sleeper => self.sleep_into_next_job().await,
             Theme::Rift => self.open_rift().await,
             Theme::Storm => self.storm().await,
+            Theme::Wide if world.scenario.has_one_silence => self.silence_a_member().await,
             Theme::Wide => self.strike_wide().await,
             Theme::Calm | Theme::Faults => {}
         }

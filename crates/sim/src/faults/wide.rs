@@ -80,7 +80,7 @@ impl Saboteur {
         }
     }
 
-    fn some_members(&self, count: usize) -> Vec<&Rc<Node>> {
+    pub(super) fn some_members(&self, count: usize) -> Vec<&Rc<Node>> {
         let mut members = self.world().checks.members();
         let names = (0..count).map(|_| members.swap_remove(self.dice().among(0..=members.len() - 1)));
         names.filter_map(|name| self.workers().iter().find(|worker| worker.name == name)).collect()

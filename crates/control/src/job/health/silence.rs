@@ -16,7 +16,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lockstep_net::Timers;
 use lockstep_protocol::{Incarnation, Rank, WorkerInfo};
 
 use crate::Tick;
@@ -50,12 +49,11 @@ pub(super) struct Silences {
 }
 
 /// What the peers of an overdue member say of it.
-#[derive(Default)]
 struct Testimony {
     witnesses: usize,
     accusers: usize,
-    /// The latest time at which some peer is known to have heard from it.
-    heard_at: Option<Tick>,
+    /// Whether some peer still hears it.
+    is_heard: bool,
 }
 
 impl Silences {
@@ -78,23 +76,26 @@ impl Silences {
         self.count_false_alarms(now, prospects);
         self.observe(now, prospects);
 
-        let link_silence = Timers { failure_timeout: timeout }.notable_silence();
         let (mut expired, mut missed_by_most) = (BTreeSet::new(), BTreeSet::new());
+        // Most reports that are overdue are only a little late.
+        let is_absent = |peer| {
+            self.overdue.get(&peer).is_some_and(|&overdue| overdue > context.config.suspicion_timeout / 2)
+                || attempt.is_lost(peer, context.membership)
+        };
         self.has_suspects = false;
         for (&rank, &overdue) in &self.overdue {
-            let testimony = Testimony::gather(attempt, rank, &self.overdue, link_silence);
-            if testimony.accusers == 0 {
+            let Testimony { witnesses, accusers, is_heard } = Testimony::gather(attempt, rank, is_absent);
+            self.has_suspects |= accusers > 0;
+            if accusers == 0 || is_heard {
                 continue;
             }
-            self.has_suspects = true;
-            let least = self.suspicion_timeout(now, attempt.worker(rank), prospects);
-            let is_missed_by_most = testimony.accusers >= 2 && 2 * testimony.accusers > testimony.witnesses;
-            let patience = if is_missed_by_most { least } else { (least + timeout) / 2 };
-            let is_heard = testimony.heard_at.is_some_and(|at| !io.has_reached(at + patience));
-            if is_missed_by_most && !is_heard {
+            let mut patience = self.suspicion_timeout(now, attempt.worker(rank), prospects);
+            if accusers >= 2 && 2 * accusers > witnesses {
                 missed_by_most.insert(rank);
+            } else {
+                patience = (patience + timeout) / 2;
             }
-            if !is_heard && patience < timeout && io.has_reached(now + patience.saturating_sub(overdue)) {
+            if patience < timeout && io.has_reached(now + patience.saturating_sub(overdue)) {
                 expired.insert(rank);
             }
         }
@@ -135,7 +136,8 @@ impl Silences {
         };
         let before = std::mem::replace(&mut self.overdue, attempt.ranks().filter_map(overdue).collect());
         for (rank, lasted) in before {
-            let has_ended = self.overdue.get(&rank).is_none_or(|&overdue| overdue < lasted);
+            // Each report of a worker whose executor is silent dates that silence a little differently.
+            let has_ended = self.overdue.get(&rank).is_none_or(|&overdue| overdue < lasted / 2);
             if has_ended && !attempt.is_lost(rank, context.membership) {
                 let machine = self.by_machine.entry(attempt.worker(rank).machine.clone()).or_default();
                 machine.note(now, lasted, context.config.failure_timeout * MEMORY_TIMEOUTS);
@@ -155,32 +157,25 @@ impl Silences {
 }
 
 impl Testimony {
-    /// A peer reports a link as silent after `link_silence`. Peers that are `overdue` themselves cannot tell.
-    fn gather(
-        attempt: &LiveAttempt,
-        subject: Rank,
-        overdue: &BTreeMap<Rank, Duration>,
-        link_silence: Duration,
-    ) -> Testimony {
+    /// A peer `is_absent` if it is lost or its own reports are long overdue. Its last word then counts neither way.
+    fn gather(attempt: &LiveAttempt, subject: Rank, is_absent: impl Fn(Rank) -> bool) -> Testimony {
         let machine = |rank: Rank| attempt.machines()[rank.index()];
-        let is_one_machine = attempt.machine_count() == 1;
+        let is_one_machine = attempt.routes().is_one_machine();
         let witness = |peer: Rank| if is_one_machine { peer.0 } else { machine(peer) };
-        let (mut witnesses, mut accusers, mut heard_at) = (BTreeSet::new(), BTreeSet::new(), None);
+        let (mut witnesses, mut accusers, mut is_heard) = (BTreeSet::new(), BTreeSet::new(), false);
         for peer in attempt.routes().neighbours(subject) {
-            let is_overdue = overdue.contains_key(&peer);
             // A machine that is silent as a whole is no witness against its own workers.
-            if is_one_machine || !is_overdue || machine(peer) != machine(subject) {
+            if is_one_machine || !is_absent(peer) || machine(peer) != machine(subject) {
                 witnesses.insert(witness(peer));
             }
-            let silent_peers = attempt.progress(peer).and_then(|progress| progress.silent_peers.as_ref());
-            let Some((silent_peers, at)) = silent_peers.zip(attempt.alive_at(peer)) else { continue };
-            if !silent_peers.contains(&subject) {
-                heard_at = heard_at.max(Some(Tick(at.0.saturating_sub(link_silence))));
-            } else if !is_overdue && Some(at) > attempt.alive_at(subject) {
-                accusers.insert(witness(peer));
+            let progress = attempt.progress(peer).filter(|_| !is_absent(peer));
+            match progress.and_then(|progress| progress.silent_peers.as_ref()) {
+                Some(silent_peers) if silent_peers.contains(&subject) => _ = accusers.insert(witness(peer)),
+                Some(_) => is_heard = true,
+                None => {}
             }
         }
-        Testimony { witnesses: witnesses.len(), accusers: accusers.len(), heard_at }
+        Testimony { witnesses: witnesses.len(), accusers: accusers.len(), is_heard }
     }
 }
 
