@@ -57,6 +57,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [store-writers](store-writers.md): The bound on writers climbs towards the number that fills the store.
 - [stragglers](stragglers.md): A worker that stays slow is evicted like a lost one, not relieved of some partitions.
 - [slow-links](slow-links.md): A machine with a slow or lossy link is found by its peers' time in transit, and evictions that do not help become rarer.
+- [noticing-failures](noticing-failures.md): A member that neither the coordinator nor any peer hears is given up in a second, and that time adapts to the silences seen.
 - [handover](handover.md): SIGTERM orders a checkpoint, and the job waits for it no longer than a rollback would cost.
 - [log-and-leadership](log-and-leadership.md): Safety rests on a create-only log alone, with no lease; beacons only decide when to take over.
 - [log-integrity](log-integrity.md): The log is a versioned hash chain in CBOR, which coordinators scrub and which clients read when nobody answers.

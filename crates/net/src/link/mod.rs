@@ -94,7 +94,7 @@ pub struct Link {
     wanted: u64,
     /// The last header that was sent on this connection, with the end of the last whole frame at that time.
     told: Option<(Segment, u64)>,
-    spoke_at: Duration,
+    ping_due_at: Duration,
     heard_at: Duration,
     reply_due_at: Option<Duration>,
     is_pinging: bool,
@@ -111,6 +111,7 @@ pub struct Link {
     /// For how long each end has not attended to its links, in all.
     own_absence: Duration,
     peer_absence: Duration,
+    standstill: Duration,
 }
 
 impl Link {
@@ -126,7 +127,7 @@ impl Link {
             granted: standing_bytes,
             wanted: 0,
             told: None,
-            spoke_at: now,
+            ping_due_at: now + timers.ping_interval(),
             heard_at: now,
             reply_due_at: None,
             is_pinging: false,
@@ -138,6 +139,7 @@ impl Link {
             from_peer: Stopwatch::default(),
             own_absence: Duration::ZERO,
             peer_absence: Duration::ZERO,
+            standstill: Duration::ZERO,
         }
     }
 
@@ -147,6 +149,14 @@ impl Link {
         let more = absence.saturating_sub(self.own_absence);
         self.own_absence += more;
         self.measured_at += more.min(now.saturating_sub(self.measured_at));
+    }
+
+    /// Tells the link for how long its clock has stood still, in all. The peer's clock ran on meanwhile, so the next
+    /// ping is due that much sooner. Otherwise a member that runs only in short spells would seem silent.
+    pub fn set_standstill(&mut self, standstill: Duration) {
+        let more = standstill.saturating_sub(self.standstill);
+        self.standstill += more;
+        self.ping_due_at = self.ping_due_at.saturating_sub(more);
     }
 
     /// Moves the link to a new connection. The one before must not be read or written again.
@@ -254,7 +264,7 @@ impl Link {
             received: self.incoming.received,
             granted: self.granted,
             length: self.outgoing.next_length(),
-            is_ping: self.told.is_none() || now >= self.spoke_at + self.timers.ping_interval(),
+            is_ping: self.told.is_none() || now >= self.ping_due_at,
             absent_micros: self.own_absence.as_micros() as u64,
         };
         let is_due = self.reply_due_at.is_some_and(|due_at| now >= due_at);
@@ -262,7 +272,8 @@ impl Link {
             return false;
         }
         self.outgoing.begin(segment);
-        (self.told, self.spoke_at, self.reply_due_at) = (Some((segment, self.incoming.completed)), now, None);
+        (self.told, self.reply_due_at) = (Some((segment, self.incoming.completed)), None);
+        self.ping_due_at = now + self.timers.ping_interval();
         self.is_pinging |= segment.is_ping;
         true
     }
@@ -361,7 +372,7 @@ impl Link {
 
     /// Returns when [`Link::write`] will have a ping or an acknowledgement to send, if nothing happens before.
     pub fn write_due_at(&self) -> Duration {
-        (self.spoke_at + self.timers.ping_interval()).min(self.reply_due_at.unwrap_or(Duration::MAX))
+        self.ping_due_at.min(self.reply_due_at.unwrap_or(Duration::MAX))
     }
 
     /// Returns whether the peer has let a ping fall overdue.

@@ -193,6 +193,20 @@ fn an_idle_link_is_never_in_doubt_but_one_that_loses_either_direction_soon_is() 
 }
 
 #[test]
+fn a_member_that_runs_only_in_short_spells_pings_by_its_peers_clock() {
+    let (mut links, mut ends) = ([link(), link()], connection());
+    let (spell, standstill) = (TIMERS.reply_delay(), TIMERS.ping_interval());
+    // The other end never writes, so no segment of the first is a mere reply.
+    for turn in 1..=20 {
+        let real_time = (spell + standstill) * turn;
+        assert!(!links[1].is_silent(real_time));
+        links[0].set_standstill(standstill * turn);
+        links[0].write(spell * turn, &mut ends[0]).unwrap();
+        links[1].read(real_time, &mut ends[1]).unwrap();
+    }
+}
+
+#[test]
 fn a_path_that_carries_only_small_packets_is_given_up_although_each_connection_answers() {
     let (mut links, mut now) = ([link(), link()], Duration::ZERO);
     links[0].push(now, HEADER, PATH, Arc::new(vec![1; 2000]));

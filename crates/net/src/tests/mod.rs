@@ -1,6 +1,7 @@
 mod replacement;
 
 use std::net::TcpListener;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -55,8 +56,15 @@ fn on_each<T: Send>(
     member: impl Fn(&Mesh) -> T + Sync,
 ) -> Vec<T> {
     let meshes = Mesh::on_loopback_with(tls, members, exchange, failure_timeout).unwrap();
+    // A member that has failed keeps its links alive, so its peers would wait for it for ever.
+    let run = |mesh| {
+        catch_unwind(AssertUnwindSafe(|| member(mesh))).unwrap_or_else(|panic| {
+            meshes.iter().for_each(Mesh::abandon);
+            resume_unwind(panic)
+        })
+    };
     thread::scope(|scope| {
-        let threads: Vec<_> = meshes.iter().map(|mesh| scope.spawn(|| member(mesh))).collect();
+        let threads: Vec<_> = meshes.iter().map(|mesh| scope.spawn(move || run(mesh))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     })
 }

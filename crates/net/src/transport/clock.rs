@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::Link;
+
 pub(super) struct Clock {
     /// The clock is read more often than this while the process runs.
     longest_gap: Duration,
@@ -27,6 +29,17 @@ pub(super) struct Reading {
     pub now: Duration,
     /// This counts a pause in full, since that is how long the peers waited.
     pub absence: Duration,
+    /// For how long the clock has stood still, in all.
+    pub standstill: Duration,
+}
+
+impl Reading {
+    /// Tells a link of the time that this member has missed, and returns the present time.
+    pub fn apply_to(self, link: &mut Link) -> Duration {
+        link.set_absence(self.now, self.absence);
+        link.set_standstill(self.standstill);
+        self.now
+    }
 }
 
 impl Clock {
@@ -55,6 +68,7 @@ impl Clock {
     fn advance(&self, state: &mut State) -> Reading {
         let before = std::mem::replace(&mut state.read_at, Instant::now());
         state.reading.now += (state.read_at - before).min(self.longest_gap);
+        state.reading.standstill += (state.read_at - before).saturating_sub(self.longest_gap);
         state.reading.absence += state.read_at.saturating_duration_since(state.poll_due_at.max(before));
         state.reading
     }

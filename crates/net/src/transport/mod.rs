@@ -25,7 +25,7 @@ use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, Event, EventData, EventFlags};
 use socket2::SockRef;
 
-use self::clock::{Clock, Reading};
+use self::clock::Clock;
 use self::connection::{Connection, MOST_RECORD_BYTES, Portion};
 use crate::frame::Path;
 use crate::link::{Budget, Dialler, Link, Timers, Wire};
@@ -351,8 +351,7 @@ impl Transport {
         let measure = |peer: &Peer| {
             let mut state = peer.state.lock();
             let State { link, connection, earlier_packets, .. } = state.as_mut()?;
-            let Reading { now, absence } = self.clock.read();
-            link.set_absence(now, absence);
+            let now = self.clock.read().apply_to(link);
             let [to_peer, from_peer] = link.transit(now);
             let packets = *earlier_packets + connection.as_ref().map(Connection::packets).unwrap_or_default();
             Some(LinkUse { peer: peer.rank, to_peer, from_peer, packets })
@@ -378,8 +377,7 @@ impl Transport {
         mut state: MutexGuard<Option<State>>,
         change: impl FnOnce(&mut State, Duration) -> T,
     ) -> Option<T> {
-        let Reading { now, absence } = self.clock.read();
-        state.as_mut()?.link.set_absence(now, absence);
+        let now = self.clock.read().apply_to(&mut state.as_mut()?.link);
         let result = change(state.as_mut()?, now);
         self.peers[index].summary.copy(state.as_ref()?, self.clock.polled_at());
         Some(result)
@@ -398,8 +396,7 @@ impl Transport {
             }
             let reading = self.clock.read();
             if reading.now >= now + self.timers.reply_delay() {
-                now = reading.now;
-                state.link.set_absence(now, reading.absence);
+                now = reading.apply_to(&mut state.link);
                 self.write(index, state, now);
                 for other in (0..self.peers.len()).filter(|&other| other != index) {
                     self.with_state_if_free(other, |state, now| self.write(other, state, now));
