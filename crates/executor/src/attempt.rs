@@ -3,20 +3,21 @@
 use std::sync::Arc;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, Error, InitialValues, Plan, Result, Settings, Snapshot, Spill,
-    Traits, settling_pays,
+    AnyProgram, Compression, Computation, Error, InitialValues, Plan, Result, Settings, Spill, Traits,
+    settling_pays,
 };
 use lockstep_formats::IdType;
 use lockstep_program::{Parameters, Signedness};
-use lockstep_protocol::{Activity, Engine, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources};
+use lockstep_protocol::{Activity, Engine, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources, Trouble};
 use lockstep_store::Store;
 
 use crate::compute::{self, Checkpoints, Meter};
 use crate::id_writer::IdWriter;
 use crate::load::{self, Loader, Partitions, Survey, initial};
 use crate::member::Assignment;
-use crate::memory::{self, Budget, Room};
+use crate::memory::{self, Budget, ReplicaRoom, Room};
 use crate::output;
+use crate::replicas::{Agreement, Replicas};
 use crate::save::{self, Cadence, Saver};
 use crate::storage::failure;
 use crate::strings::{self, Spellings};
@@ -38,7 +39,8 @@ pub struct Executor {
     loader: Loader,
     /// For the log, once.
     note: Option<String>,
-    snapshots: Cadence<Arc<Snapshot>>,
+    cadence: Cadence<()>,
+    replicas: Replicas,
 }
 
 impl Executor {
@@ -58,8 +60,9 @@ impl Executor {
         Ok(Executor {
             note: loader.consider_prepared(&traits),
             loader,
+            replicas: Replicas::new(resources.scratch.clone()),
             spill: Arc::new(Spill::new(resources.scratch)),
-            snapshots: Cadence::new(job.spec.checkpoint_every),
+            cadence: Cadence::new(job.spec.checkpoint_every),
             job,
             store,
             staging,
@@ -78,13 +81,20 @@ impl Executor {
             tracing::warn!("{note}");
         }
         assignment.begin(Activity::ReadSaved);
-        let (survey, partitions) = self.loader.acquire(assignment)?;
+        if let Some(footprint) = assignment.footprint() {
+            self.replicas.allow(self.budget.room_for_replicas_after(assignment, footprint));
+        }
+        let agreement = self.replicas.gather(assignment, &mut self.loader)?;
+        let (survey, partitions) =
+            self.loader.acquire(assignment, || self.replicas.allow(ReplicaRoom::default()))?;
+        self.replicas.repair(assignment, &self.loader, &agreement)?;
         assignment.begin(Activity::Plan);
         let plan = self.plan(assignment, &survey, partitions, build)?;
         let compression = Compression { when: self.job.spec.compress, may_round: !self.job.spec.repeatable };
         let room = self.budget.admit_planned(assignment, &plan, compression)?;
         assignment.begin(Activity::Restore);
-        let mut computation = self.restore(assignment, &plan, survey.ids, &room)?;
+        self.replicas.allow(room.replicas);
+        let mut computation = self.restore(assignment, &agreement, &plan, survey.ids, &room)?;
         assignment.begin(Activity::Supersteps);
         self.compute(assignment, &mut *computation)?;
         assignment.begin(Activity::StageParts);
@@ -151,13 +161,13 @@ impl Executor {
     fn restore(
         &mut self,
         assignment: &Assignment,
+        agreement: &Agreement,
         plan: &Arc<Plan>,
         ids: IdType,
         room: &Room,
     ) -> Result<Box<dyn Computation>> {
-        let checkpoint = assignment.plan.restore.as_ref();
-        let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id));
-        let initial = match checkpoint {
+        self.cadence.begin_attempt(None);
+        let initial = match agreement.checkpoint {
             None => initial::read(assignment, &self.job, &self.store, &self.budget, plan, ids)?,
             Some(_) => InitialValues::default(),
         };
@@ -174,15 +184,16 @@ impl Executor {
         };
         let mut computation =
             memory::allowing_huge_pages(|| self.program.clone().start(plan.clone(), settings));
-        if let Some(checkpoint) = checkpoint {
-            save::restore(
-                assignment,
-                &self.store,
-                &self.budget,
-                checkpoint,
-                in_memory.map(Arc::as_ref),
-                &mut *computation,
-            )?;
+        if let Some(id) = agreement.checkpoint {
+            match save::restore(assignment, &self.store, &self.budget, id, &self.replicas, &mut *computation)
+            {
+                // The coordinator would take this for news of the store's checkpoint.
+                Err(Error::Trouble(Trouble::CheckpointDamaged(why))) if agreement.is_from_peers => {
+                    self.replicas.forget(id);
+                    return Err(Error::broken(why));
+                }
+                restored => restored?,
+            }
         }
         // Nobody is running until everybody is.
         assignment.mesh.barrier()?;
@@ -190,7 +201,7 @@ impl Executor {
     }
 
     fn compute(&mut self, assignment: &Arc<Assignment>, computation: &mut dyn Computation) -> Result<()> {
-        let saver = self.snapshots.saves_anything().then(|| {
+        let saver = self.cadence.saves_anything().then(|| {
             Saver::start(
                 assignment.clone(),
                 self.store.clone(),
@@ -198,7 +209,8 @@ impl Executor {
                 self.loader.unsaved(),
             )
         });
-        let checkpoints = Checkpoints::new(assignment, &mut self.snapshots, saver.transpose()?);
+        let checkpoints =
+            Checkpoints::new(assignment, &mut self.cadence, &mut self.replicas, saver.transpose()?);
         let engine = if self.budget.settles { Engine::Settling } else { Engine::Strict };
         let meter = Meter::start(assignment, computation, engine, self.loader.copies_of_edge());
         compute::run(assignment, computation, checkpoints, meter, &mut self.loader)

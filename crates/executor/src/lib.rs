@@ -18,6 +18,7 @@ mod memory;
 mod output;
 mod post;
 mod prepare;
+mod replicas;
 mod save;
 mod storage;
 mod strings;

@@ -48,7 +48,7 @@ impl Preparer {
         assignment.link()?;
         assignment.begin(Activity::Read);
         let (splits, weights) = self.loader.spool_input(assignment)?;
-        let (survey, partitions) = self.loader.acquire(assignment)?;
+        let (survey, partitions) = self.loader.acquire(assignment, || ())?;
 
         // Only a plan tells how many vertices there are. It also checks that the partitions fit together.
         assignment.begin(Activity::Plan);

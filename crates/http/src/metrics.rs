@@ -44,15 +44,21 @@ const JOB_METRICS: &[JobMetric] = &[
     ("rollbacks_total", "Attempts that were given up.", |job| job.attempt.0.saturating_sub(1).into()),
     ("supersteps_redone_total", "Supersteps lost to rollbacks.", |job| job.supersteps_redone as f64),
     ("recovery_seconds_total", "Time spent recovering or paused.", |job| job.seconds.recovery),
-    ("checkpoints_total", "Complete checkpoints.", |job| job.saving.checkpoints.into()),
+    ("checkpoints_total", "Complete checkpoints in the store.", |job| job.saving.checkpoints.into()),
     ("checkpoint_bytes_total", "The size of those checkpoints.", |job| job.saving.checkpoint_bytes as f64),
     ("checkpoints_blocked", "1 while none can be saved.", |job| job.saving.obstacle.is_some().into()),
-    ("checkpoint_age_supersteps", "Supersteps that a rollback would lose now.", |job| {
+    ("checkpoint_age_supersteps", "Supersteps that losing all workers would cost now.", |job| {
         job.superstep.saturating_sub(job.checkpoint_superstep.unwrap_or(0)) as f64
     }),
-    ("checkpoint_age_seconds", "Time since the newest checkpoint, or else since submission.", |job| {
-        job.seconds.total - job.saving.newest_at_seconds
+    ("peer_checkpoint_age_supersteps", "Supersteps that losing one machine would cost now.", |job| {
+        job.superstep.saturating_sub(job.peer_checkpoint_superstep.max(job.checkpoint_superstep).unwrap_or(0))
+            as f64
     }),
+    (
+        "checkpoint_age_seconds",
+        "Time since the store's newest checkpoint, or else since submission.",
+        |job| job.seconds.total - job.saving.newest_at_seconds,
+    ),
 ];
 
 pub(crate) fn of_standby(usage: Usage) -> Response {

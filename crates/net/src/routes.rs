@@ -201,6 +201,19 @@ impl Routes {
     pub fn neighbours(&self, own: Rank) -> impl Iterator<Item = Rank> {
         (0..self.members() as u32).map(Rank).filter(move |&other| self.leg(own, other).is_some())
     }
+
+    /// Gives the member that keeps a copy of each of the `owner`'s partitions, in their order. That is a member on
+    /// another machine if any `is_eligible`, and among those one that is reached without a relay. The partitions are
+    /// spread over these in runs, starting after the owner, so that all hold about as many. A lone member has no holders.
+    pub fn holders(&self, owner: Rank, partitions: usize, is_eligible: impl Fn(Rank) -> bool) -> Vec<Rank> {
+        let others = (owner.0 + 1..self.members() as u32).chain(0..owner.0).map(Rank);
+        let mut candidates = Vec::from_iter(others.filter(|&other| is_eligible(other)));
+        let drawbacks =
+            |&other: &Rank| (self.share_a_machine(owner, other), self.next_hop(owner, other) != other);
+        let Some(least) = candidates.iter().map(drawbacks).min() else { return Vec::new() };
+        candidates.retain(|candidate| drawbacks(candidate) == least);
+        (0..partitions).map(|nth| candidates[nth * candidates.len() / partitions]).collect()
+    }
 }
 
 #[cfg(test)]
@@ -212,6 +225,25 @@ mod tests {
         let machines: Arc<[u32]> =
             (0..).zip(sizes).flat_map(|(machine, &size)| std::iter::repeat_n(machine, size)).collect();
         Routes::choose(machines, edges, wanted)
+    }
+
+    #[test]
+    fn holders_are_on_other_machines_and_share_the_copies_evenly() {
+        let shapes = [&[8; 20][..], &[1; 40], &[16], &[8, 8], &[8, 1, 3]];
+        for (sizes, wanted) in shapes.into_iter().flat_map(|it| [(it, None), (it, Some(Exchange::Direct))]) {
+            let routes = chosen(sizes, 1 << 40, wanted);
+            let mut held = vec![0; routes.members()];
+            for owner in (0..routes.members() as u32).map(Rank) {
+                for holder in routes.holders(owner, 16, |_| true) {
+                    assert!(holder != owner && (sizes.len() == 1 || !routes.share_a_machine(owner, holder)));
+                    held[holder.index()] += 1;
+                }
+            }
+            assert_eq!(held.iter().sum::<usize>(), 16 * routes.members());
+            let is_uniform = sizes.iter().all(|size| *size == sizes[0]);
+            assert!(!is_uniform || held.iter().all(|held| *held <= 24), "{sizes:?}, {wanted:?}: {held:?}");
+        }
+        assert_eq!(chosen(&[1], 0, None).holders(Rank(0), 16, |_| true), []);
     }
 
     fn relayed(members: usize) -> Routes {

@@ -132,14 +132,14 @@ function totals(job) {
   const { total, ...phases } = job.seconds;
   const spent = Object.entries(phases).filter(([, seconds]) => seconds > 0);
   const phase = ([name, seconds]) => el("span", {}, `${name} ${duration(seconds)}`);
-  const saved = job.checkpoint_superstep;
+  const [saved, copied] = [job.checkpoint_superstep, job.peer_checkpoint_superstep ?? null];
+  const checkpoints = [
+    saved === null ? "no checkpoint in the store" : `last checkpoint at ${exact(saved)} in the store`,
+    ...(copied === null ? [] : [`at ${exact(copied)} on the workers`]),
+  ];
   return figures(
     ["Time", duration(total), spent.map(phase)],
-    [
-      "Superstep",
-      exact(job.superstep),
-      saved === null ? "no checkpoint" : `last checkpoint at ${exact(saved)}`,
-    ],
+    ["Superstep", exact(job.superstep), checkpoints.join(", ")],
     [
       "Rollbacks",
       exact(Math.max(job.attempt - 1, 0)),

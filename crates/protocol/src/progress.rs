@@ -28,6 +28,10 @@ pub struct Progress {
     pub uses_prepared_partitions: bool,
     /// This member's file of the newest snapshot of this attempt, once it is durable.
     pub checkpoint: Option<CheckpointPart>,
+    /// The superstep from which the members have agreed to resume in this attempt.
+    pub resumed_superstep: Option<u64>,
+    /// The superstep of the newest checkpoint of which every partition has a copy at its holder.
+    pub peer_checkpoint: Option<u64>,
     /// The names in the staging folder of this member's durable parts; set with [`Phase::Finished`].
     pub parts: Vec<String>,
     /// Set while work that the job cannot do without is retried: the store is down, a disk is full.

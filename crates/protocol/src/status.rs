@@ -105,7 +105,11 @@ pub struct JobStatus {
     pub superstep: u64,
     /// The last superstep, for a program that knows it in advance.
     pub last_superstep: Option<u64>,
+    /// Of the newest complete checkpoint in the store.
     pub checkpoint_superstep: Option<u64>,
+    /// Of the newest checkpoint that the workers keep among themselves, in two places for each partition.
+    #[serde(default)]
+    pub peer_checkpoint_superstep: Option<u64>,
     pub supersteps_redone: u64,
     /// How much of loading is behind, from 0 to 1.
     pub loaded_fraction: f64,

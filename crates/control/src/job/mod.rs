@@ -265,7 +265,7 @@ impl Job {
 
     fn step_attempt(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
-        self.meter.observe(record, attempt);
+        self.meter.observe(record, attempt, context.membership);
         if let Some(progress) = attempt.furthest() {
             self.pace.observe(self.io.now(), progress.superstep);
         }

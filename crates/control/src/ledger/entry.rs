@@ -136,4 +136,10 @@ pub struct Tally {
     pub counted_checkpoint: Option<CheckpointId>,
     /// What a committed job shows until its end, if it was halted there before all turned out to have finished.
     pub halted_superstep: Option<u64>,
+    /// Whether the members have ever had a checkpoint among themselves. If so, only they can tell where an attempt resumes.
+    #[serde(default)]
+    pub has_peer_checkpoints: bool,
+    /// The superstep that the job had reached before a rollback, until the members have told where it ends.
+    #[serde(default)]
+    pub rolled_back_from: Option<u64>,
 }

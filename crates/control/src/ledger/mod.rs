@@ -72,7 +72,10 @@ pub struct Plan {
     pub owners: Arc<[Rank]>,
     /// Oldest first.
     pub graph: Vec<SavedFile>,
+    /// The store's newest checkpoint. The members resume from a newer one if they have it among themselves.
     pub restore: Option<Checkpoint>,
+    /// The superstep from which they are expected to resume.
+    pub expected_superstep: u64,
 }
 
 #[derive(Debug)]
@@ -215,7 +218,9 @@ impl JobRecord {
     }
 
     fn begin_attempt(&mut self, roster: Roster, reason: Option<String>) {
+        let stored = self.newest_checkpoint().map(|id| id.superstep);
         let plan = Plan {
+            expected_superstep: stored.max(self.tally.status.peer_checkpoint_superstep).unwrap_or(0),
             attempt: self.next_attempt(),
             owners: roster.owners,
             graph: self.graph.clone(),

@@ -36,12 +36,12 @@ pub fn run(
         let orders = assignment.orders();
         checkpoints.prune(&orders);
         if orders.complete.is_some() {
-            loader.drop_spools();
+            loader.drop_spools(assignment.mesh.members());
         }
         if after.finished {
-            checkpoints.take_last(computation, &meter, &orders)?;
+            checkpoints.take_last(computation, &meter, loader)?;
         } else if step.unanimous {
-            checkpoints.take(computation, &mut meter)?;
+            checkpoints.take(computation, &mut meter, loader)?;
         }
     }
     Ok(())

@@ -19,9 +19,10 @@ pub fn is_complete(all: &[Inventory]) -> bool {
 }
 
 /// The rank of a member with the survey that most have.
-pub fn survey_holder(all: &[Inventory]) -> Option<usize> {
-    let alike = |&rank: &usize| all.iter().filter(|other| other.renumbering == all[rank].renumbering).count();
-    (0..all.len()).filter(|&rank| all[rank].renumbering.is_some()).max_by_key(alike)
+pub fn survey_holder(renumberings: impl Iterator<Item = Option<Option<Renumbering>>>) -> Option<usize> {
+    let all = Vec::from_iter(renumberings);
+    let alike = |&rank: &usize| all.iter().filter(|other| **other == all[rank]).count();
+    (0..all.len()).filter(|&rank| all[rank].is_some()).max_by_key(alike)
 }
 
 /// By partition, whether its owner lacks it, or has it under other ids than those of `renumbering`.
@@ -46,7 +47,7 @@ mod tests {
             spooled: vec![],
         });
         assert!(is_complete(&all[..2]) && !is_complete(&all));
-        assert_eq!(all[survey_holder(&all).unwrap()].renumbering, Some(None));
+        assert_eq!(all[survey_holder(all.iter().map(|it| it.renumbering)).unwrap()].renumbering, Some(None));
         assert_eq!(wanted(&all, &[0, 2, 1, 2].map(Rank), None), [false, true, false, true]);
     }
 }

@@ -9,6 +9,7 @@
 //! are acquired all members have the same survey. Whatever is of another is dropped and built again.
 
 mod build;
+mod costs;
 pub mod initial;
 mod inventory;
 mod prepared;
@@ -23,16 +24,19 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use lockstep_engine::{Plan, Result};
-use lockstep_graph::{Names, Partition};
+use lockstep_graph::{Names, Partition, Renumbering};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
 use lockstep_store::Store;
 use parking_lot::Mutex;
 
 use self::build::UsersIds;
+pub use self::costs::GraphCosts;
 use self::inventory::Inventory;
+pub use self::inventory::survey_holder;
 use self::read::{Spools, StringNumbers};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
@@ -56,6 +60,9 @@ pub struct Loader {
     spools: Spools,
     survey: Option<Arc<Survey>>,
     held: BTreeMap<PartitionId, Held>,
+    /// See [`GraphCosts`].
+    rebuilding: Duration,
+    saving: Arc<Mutex<Duration>>,
 }
 
 #[derive(Clone)]
@@ -86,15 +93,23 @@ impl Loader {
             spools,
             survey: None,
             held: BTreeMap::new(),
+            rebuilding: Duration::ZERO,
+            saving: Arc::default(),
         }
     }
 
+    /// `before_building` is called before any partition is built, which takes all the memory that there is.
     /// All members call this together.
-    pub fn acquire(&mut self, assignment: &Assignment) -> Result<(Arc<Survey>, Partitions)> {
+    pub fn acquire(
+        &mut self,
+        assignment: &Assignment,
+        before_building: impl FnOnce(),
+    ) -> Result<(Arc<Survey>, Partitions)> {
         self.held.retain(|partition, _| assignment.plan.owners[partition.index()] == assignment.mesh.rank());
         let missing = self.missing(assignment);
         let saved = match self.uses_prepared {
             true => self.read_prepared(assignment, &missing)?,
+            false if self.rebuilding_is_quicker(assignment, &missing)? => Vec::new(),
             false => save::read_graph(assignment, &self.store, &self.budget, &missing, &mut self.survey)?,
         };
         self.held.extend(saved.into_iter().map(|(id, partition)| (id, Held::new(partition, true))));
@@ -105,6 +120,7 @@ impl Loader {
         };
         let inventories = assignment.mesh.all_gather(inventory)?;
         if !inventory::is_complete(&inventories) {
+            before_building();
             self.build_missing(assignment, &inventories)?;
         }
         let survey = self.survey.as_ref().expect("it comes with any partition");
@@ -148,12 +164,67 @@ impl Loader {
         Unsaved {
             survey: self.survey.clone().expect("the graph is loaded"),
             partitions: partitions.map(|(&id, held)| (id, held.clone())).collect(),
+            saving: self.saving.clone(),
         }
     }
 
-    /// Once the whole graph is saved, spools are only of use against damage to it.
-    pub fn drop_spools(&mut self) {
-        self.spools.clear();
+    /// Once the whole graph is saved, spools are only of use against damage to it, unless the store is slow.
+    pub fn drop_spools(&mut self, members: usize) {
+        if !self.graph_costs().favours_rebuilding(1.0 / members as f64) {
+            self.spools.clear();
+        }
+    }
+
+    pub fn graph_costs(&self) -> GraphCosts {
+        let has_unsaved = self.held.values().any(|held| !held.saved.load(Ordering::SeqCst));
+        GraphCosts { rebuilding: self.rebuilding, saving: *self.saving.lock(), has_unsaved }
+    }
+
+    pub fn graph_bytes(&self) -> u64 {
+        self.held.values().map(|held| held.partition.heap_bytes() as u64).sum()
+    }
+
+    pub fn held(&self) -> impl Iterator<Item = PartitionId> {
+        self.held.keys().copied()
+    }
+
+    /// `id` must be one of [`Self::held`].
+    pub fn partition(&self, id: PartitionId) -> &Partition {
+        &self.held[&id].partition
+    }
+
+    /// That of the survey, if this member has one.
+    pub fn renumbering(&self) -> Option<Option<Renumbering>> {
+        self.survey.as_ref().map(|survey| survey.renumbering)
+    }
+
+    /// [`Self::renumbering`] must say that there is one.
+    pub fn survey(&self) -> &Survey {
+        self.survey.as_ref().expect("the caller has checked")
+    }
+
+    /// Takes up a peer's survey, and says whether it decodes.
+    pub fn adopt_survey(&mut self, bytes: &[u8]) -> bool {
+        self.survey = Survey::from_bytes(bytes).map(Arc::new);
+        self.survey.is_some()
+    }
+
+    /// Takes up a partition from a peer, and says whether it decodes and suits the survey.
+    pub fn adopt(&mut self, assignment: &Assignment, id: PartitionId, mut bytes: &[u8]) -> bool {
+        let partition = Partition::take(&mut bytes).filter(|it| Some(it.renumbering()) == self.renumbering());
+        let Some(partition) = partition else { return false };
+        self.held.insert(id, Held::new(partition, self.uses_prepared || is_saved(assignment, id)));
+        true
+    }
+
+    /// Whether the partitions that members lack are better built again than read. If one of them is not saved, the
+    /// members must go through their spools anyway. All members call this together.
+    fn rebuilding_is_quicker(&self, assignment: &Assignment, missing: &[PartitionId]) -> Result<bool> {
+        let has_unsaved = missing.iter().any(|&id| !is_saved(assignment, id));
+        let own = (GraphCosts { has_unsaved, ..self.graph_costs() }, missing.len());
+        let (costs, missing) = assignment.mesh.all_reduce(own, |a, b| (a.0.merge(b.0), a.1 + b.1))?;
+        let share = missing as f64 / assignment.plan.owners.len() as f64;
+        Ok((costs.has_unsaved && !costs.rebuilding.is_zero()) || costs.favours_rebuilding(share))
     }
 
     fn missing(&self, assignment: &Assignment) -> Vec<PartitionId> {
@@ -167,6 +238,7 @@ impl Loader {
         let splits = self.spools.fill(assignment, &spooled)?;
 
         assignment.begin(Activity::Survey);
+        let begun = Instant::now();
         let (spools, budget, layout) = (&self.spools, &self.budget, self.layout);
         let (numbers, strings) = StringNumbers::agree(assignment, budget, spools, &splits)?;
         let replay = |split, take: TakeChunk| {
@@ -190,6 +262,7 @@ impl Loader {
         // Building needs their memory.
         drop(replay);
         drop(numbers);
+        self.rebuilding = begun.elapsed();
 
         assignment.begin(Activity::Build);
         let held = Mutex::new(&mut self.held);
@@ -213,7 +286,7 @@ impl Loader {
         inventories: &[Inventory],
     ) -> Result<(Survey, Option<Renumbered<'a>>, BTreeMap<PartitionId, Names>)> {
         let (mesh, share) = (&surveyor.assignment.mesh, surveyor.share);
-        let (survey, grouping) = match inventory::survey_holder(inventories) {
+        let (survey, grouping) = match survey_holder(inventories.iter().map(|it| it.renumbering)) {
             Some(holder) => {
                 let survey = survey::of_holder(mesh, holder, self.survey.as_deref())?;
                 let grouping = survey.grouping;
@@ -249,6 +322,10 @@ pub fn agree_on_plan(
     let mut plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, by_slot, working_bytes)?;
     plan.signedness = survey.ids.signedness();
     Ok(plan)
+}
+
+fn is_saved(assignment: &Assignment, id: PartitionId) -> bool {
+    assignment.plan.graph.iter().any(|file| file.partitions.contains(&id))
 }
 
 impl Held {

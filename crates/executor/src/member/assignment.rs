@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, Result};
 use lockstep_net::Mesh;
-use lockstep_protocol::{Activity, AttemptPlan, Orders, PartitionId, Permit, Progress};
+use lockstep_protocol::{Activity, AttemptPlan, Footprint, Orders, PartitionId, Permit, Progress};
 
 use super::line::{Line, State};
 
@@ -92,6 +92,15 @@ impl Assignment {
     /// For the fields of the progress that outlive an attempt: the saved graph and the input read.
     pub fn record(&self, change: impl FnOnce(&mut Progress)) {
         change(&mut self.line.state.lock().progress);
+    }
+
+    /// Whether the members have agreed to resume from a checkpoint.
+    pub fn resumes_midway(&self) -> bool {
+        self.line.state.lock().progress.resumed_superstep > Some(0)
+    }
+
+    pub fn footprint(&self) -> Option<Footprint> {
+        self.line.state.lock().progress.own.footprint
     }
 
     pub fn orders(&self) -> Orders {

@@ -84,6 +84,16 @@ pub struct Room {
     pub bin_bytes: u64,
     /// This is the job's, unless that is `auto` and any member lacks the memory for it.
     pub compression: Compression,
+    pub replicas: ReplicaRoom,
+}
+
+/// What is left for checkpoints on the peers. They need none of it, since copies can go to scratch.
+#[derive(Clone, Copy, Default)]
+pub struct ReplicaRoom {
+    pub copy_bytes: u64,
+    /// Whether two more snapshots fit than the two that every member has room for.
+    pub has_spare_snapshots: bool,
+    bytes: u64,
 }
 
 /// Of some partitions together.
@@ -303,15 +313,32 @@ impl Budget {
         let for_index = if indexed { Ok(()) } else { Err(self.computing(needed, true)) };
         // Bins leave at least half to the links and the messages, which lose more by having too little.
         let bin_bytes = useful_bin_bytes(plan, self.message_bytes, spare_bytes / 2);
+        let snapshot_bytes = sizes.vertices * (self.value_bytes + self.message_bytes);
+        let replicas = self.room_for_replicas(self.limit_bytes - spare_bytes, snapshot_bytes);
         // The quarter that is held back is for what the allocator cannot reuse.
-        let spare_bytes = lend_to_links(assignment, spare_bytes - bin_bytes) / 4 * 3;
+        let spare_bytes = lend_to_links(assignment, spare_bytes - bin_bytes - replicas.bytes) / 4 * 3;
         Ok(Room {
             message_bytes: (LEAST_MESSAGE_BYTES + spare_bytes) as usize,
             uploads: 1 + (spare_bytes / BUCKET_WRITER_BYTES) as usize,
             for_index,
             bin_bytes,
             compression,
+            replicas,
         })
+    }
+
+    /// Before a member that has had this `footprint` takes up its partitions of a new attempt, which may be more.
+    pub fn room_for_replicas_after(&self, assignment: &Assignment, footprint: Footprint) -> ReplicaRoom {
+        self.room_for_replicas(need_bytes(footprint, assignment.partitions().count() as u64), 0)
+    }
+
+    /// Replicas get memory only where there is plenty: no more than the job needs, and half of what twice that leaves.
+    fn room_for_replicas(&self, need_bytes: u64, snapshot_bytes: u64) -> ReplicaRoom {
+        let bytes = need_bytes.min(self.limit_bytes.saturating_sub(2 * need_bytes) / 2);
+        match bytes.checked_sub(2 * snapshot_bytes) {
+            Some(copy_bytes) => ReplicaRoom { copy_bytes, has_spare_snapshots: bytes > 0, bytes },
+            None => ReplicaRoom { copy_bytes: bytes, has_spare_snapshots: false, bytes },
+        }
     }
 
     fn needs_index(&self) -> bool {

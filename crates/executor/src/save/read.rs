@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use lockstep_engine::{Computation, Error, Result, Snapshot, parallel_map};
+use lockstep_engine::{Computation, Error, Result, parallel_map};
 use lockstep_graph::Partition;
-use lockstep_protocol::{Checkpoint, PartitionId, SavedFile, Trouble};
+use lockstep_protocol::{CheckpointId, PartitionId, SavedFile, Trouble};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
 
@@ -12,6 +12,7 @@ use super::HEADER_KEY;
 use crate::load::Survey;
 use crate::member::{Assignment, Need};
 use crate::memory::Budget;
+use crate::replicas::Replicas;
 use crate::storage::{failure, overlap};
 
 type Found = Vec<(PartitionId, Partition)>;
@@ -51,33 +52,26 @@ pub fn read_graph(
     })
 }
 
-/// Brings a fresh computation to `checkpoint`, of which this member may have its part `in_memory`.
+/// Brings a fresh computation to the checkpoint `id`. What the `replicas` lack of it is in the plan's checkpoint.
 pub fn restore(
     assignment: &Assignment,
     store: &Store,
     budget: &Budget,
-    checkpoint: &Checkpoint,
-    in_memory: Option<&Snapshot>,
+    id: CheckpointId,
+    replicas: &Replicas,
     computation: &mut dyn Computation,
 ) -> Result<()> {
-    let remembered: Vec<PartitionId> = in_memory.into_iter().flat_map(Snapshot::partitions).collect();
-    let missing: Vec<PartitionId> =
-        assignment.partitions().filter(|partition| !remembered.contains(partition)).collect();
-    if let Some(snapshot) = in_memory.filter(|_| missing.is_empty()) {
-        return computation.restore(&snapshot.header, &|partition, take| snapshot.read(partition, take));
-    }
-    transfer(assignment, store, budget, |pace| {
-        let files: Vec<&SavedFile> =
-            checkpoint.files.iter().filter(|file| holds_any(file, &missing)).collect();
-        let opened = parallel_map(files, |(), file| Opened::new(store, file, pace))?;
-        let incomplete = || failure::damaged("the checkpoint lacks a partition");
-        let header = match in_memory {
-            Some(snapshot) => snapshot.header.clone(),
+    let (held, missing): (Vec<_>, Vec<_>) =
+        assignment.partitions().partition(|&it| replicas.has_state(id, it));
+    let incomplete = || failure::damaged("the checkpoint lacks a partition");
+    let mut restore_with = |opened: &[Opened]| {
+        let header = match held.first() {
+            Some(&partition) => replicas.header(id, partition)?,
             None => opened.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?,
         };
         computation.restore(&header, &|partition, take| {
-            if let Some(snapshot) = in_memory.filter(|_| remembered.contains(&partition)) {
-                return snapshot.read(partition, take);
+            if held.contains(&partition) {
+                return replicas.read_pieces(id, partition, take);
             }
             let holder =
                 opened.iter().find(|it| it.file.partitions.contains(&partition)).ok_or_else(incomplete)?;
@@ -86,6 +80,14 @@ pub fn restore(
                 take(&piece.map_err(failure::of_saved)?)
             })
         })
+    };
+    if missing.is_empty() {
+        return restore_with(&[]);
+    }
+    let stored = assignment.plan.restore.as_ref().filter(|stored| stored.id == id).ok_or_else(incomplete)?;
+    let files: Vec<&SavedFile> = stored.files.iter().filter(|file| holds_any(file, &missing)).collect();
+    transfer(assignment, store, budget, |pace| {
+        restore_with(&parallel_map(&files, |(), file| Opened::new(store, file, pace))?)
     })
 }
 

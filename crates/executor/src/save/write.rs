@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, Result, Snapshot};
 use lockstep_protocol::{CheckpointId, CheckpointPart, PartitionId, SavedFile, Trouble};
 use lockstep_store::Store;
 use lockstep_store::bundle::BundleWriter;
+use parking_lot::Mutex;
 
 use super::HEADER_KEY;
 use crate::load::{Held, Survey};
@@ -24,6 +25,8 @@ const GRAPH_FILE_BYTES: usize = 64 << 20;
 pub struct Unsaved {
     pub survey: Arc<Survey>,
     pub partitions: Vec<(PartitionId, Held)>,
+    /// The time that saving them takes is added to this.
+    pub saving: Arc<Mutex<Duration>>,
 }
 
 /// Its thread ends with the attempt, or when this is dropped and all is saved.
@@ -33,6 +36,7 @@ struct Taken {
     id: CheckpointId,
     snapshot: Arc<Snapshot>,
     cost: Duration,
+    delay: Duration,
 }
 
 struct Uploads {
@@ -62,13 +66,13 @@ impl Saver {
     }
 
     /// `cost` is what taking the snapshot has cost so far.
-    pub fn save(&self, id: CheckpointId, snapshot: Arc<Snapshot>, cost: Duration) {
-        let _attempt_is_over = self.0.send(Taken { id, snapshot, cost });
+    pub fn save(&self, id: CheckpointId, snapshot: Arc<Snapshot>, cost: Duration, delay: Duration) {
+        let _attempt_is_over = self.0.send(Taken { id, snapshot, cost, delay });
     }
 }
 
 impl Uploads {
-    fn save_graph(&self, Unsaved { survey, partitions }: Unsaved) -> Result<()> {
+    fn save_graph(&self, Unsaved { survey, partitions, saving }: Unsaved) -> Result<()> {
         let (header, mut rest, mut bytes) = (survey.to_bytes(), &partitions[..], Vec::new());
         while let Some((first, _)) = rest.first() {
             let mut file_bytes = 0;
@@ -79,12 +83,15 @@ impl Uploads {
             let batch =
                 rest.split_off(..rest.iter().take_while(fits).count().max(1)).expect("a part of the rest");
             let path = format!("{}/graph/{}-{first}", self.job_folder, self.assignment.plan.attempt);
+            let begun = Instant::now();
             let file =
                 self.upload(path, &header, batch.iter().map(|&(id, _)| id).collect(), |nth, append| {
                     bytes.clear();
                     batch[nth].1.partition.put(&mut bytes);
                     append(&bytes)
-                })?;
+                });
+            *saving.lock() += begun.elapsed();
+            let file = file?;
             batch.iter().for_each(|(_, held)| held.saved.store(true, Ordering::SeqCst));
             self.assignment.record(|progress| progress.graph.push(file));
             self.assignment.announce(|_| {});
@@ -94,7 +101,10 @@ impl Uploads {
 
     fn save_snapshots(&self, snapshots: Receiver<Taken>) -> Result<()> {
         let mut newer = None;
-        while let Some(Taken { id, snapshot, cost }) = newer.take().or_else(|| snapshots.recv().ok()) {
+        while let Some(Taken { id, snapshot, cost, delay }) = newer.take().or_else(|| snapshots.recv().ok()) {
+            if self.assignment.mesh.interrupt().wait(delay) {
+                return Err(Error::Interrupted);
+            }
             let partitions: Vec<PartitionId> = snapshot.partitions().collect();
             let path = format!("{}/{}", id.folder(&self.job_folder), self.assignment.mesh.rank());
             let work_time = || thread_cpu_time() + self.store.background_time();

@@ -14,6 +14,9 @@ pub fn summary(status: &JobStatus) -> String {
 pub fn job_text(status: &JobStatus) -> String {
     let headline = format!("job {} ({}) is {}", status.job, status.program, state_and_reason(status));
     let checkpoint = status.checkpoint_superstep.map_or("none".into(), |at| format!("at superstep {at}"));
+    let on_peers =
+        status.peer_checkpoint_superstep.map(|at| format!(" in the store, and at {at} on the workers"));
+    let checkpoint = checkpoint + &on_peers.unwrap_or_default();
     let position =
         format!("superstep\t{}; last checkpoint {checkpoint}{}", superstep(status), unsaved(status));
     let facts = request(status).into_iter().chain([position]).chain(facts(status));

@@ -295,6 +295,27 @@ impl LiveAttempt {
         self.reports().any(|(_, work)| work.progress.uses_prepared_partitions)
     }
 
+    /// The members agree on this, so one's word is enough.
+    pub(super) fn resumed_superstep(&self) -> Option<u64> {
+        self.reports().find_map(|(_, work)| work.progress.resumed_superstep)
+    }
+
+    /// The superstep of the newest checkpoint that the members have copied to their holders.
+    pub(super) fn peer_checkpoint(&self) -> Option<u64> {
+        self.reports().filter_map(|(_, work)| work.progress.peer_checkpoint).max()
+    }
+
+    /// Gives the member that keeps a copy of each of this one's partitions, in their order.
+    pub(super) fn holders(&self, owner: Rank) -> Vec<Rank> {
+        self.routes().holders(owner, self.plan.owners.iter().filter(|it| **it == owner).count(), |_| true)
+    }
+
+    /// Whether no partition has lost both its owner and its holder.
+    pub(super) fn has_all_copies(&self, membership: &Membership) -> bool {
+        let is_lost = |rank: &Rank| self.is_lost(*rank, membership);
+        !self.ranks().filter(is_lost).any(|owner| self.holders(owner).iter().any(is_lost))
+    }
+
     /// The phase that every member has reached.
     pub(super) fn common_phase(&self) -> Phase {
         let phase = |rank| self.progress(rank).map_or(Phase::Loading, |progress| progress.phase);

@@ -35,9 +35,10 @@ impl Rollback {
     pub fn of(prospects: &Prospects, pace: &Pace) -> Rollback {
         let Prospects { record, attempt, .. } = *prospects;
         let furthest = attempt.furthest();
-        let saved = record.newest_checkpoint().map_or(0, |id| id.superstep);
+        let saved =
+            record.newest_checkpoint().map(|id| id.superstep).max(attempt.peer_checkpoint()).unwrap_or(0);
         // Only an attempt that began with a rollback shows what the next would take.
-        let is_rollback = attempt.plan().restore.is_some() && !attempt.is_inherited();
+        let is_rollback = attempt.plan().expected_superstep > 0 && !attempt.is_inherited();
         Rollback {
             members: attempt.seats().len() as u32,
             last_took: pace.computing_since().filter(|_| is_rollback).map(|it| it - attempt.known_since()),

@@ -136,6 +136,11 @@ impl Historian {
             self.note(HistoryEvent { kind: EventKind::Takeover, ..now.clone() });
         }
         self.note_log(record);
+        if let Some((attempt, superstep)) =
+            attempt.and_then(|it| Some((it.plan().attempt, it.resumed_superstep()?)))
+        {
+            self.has_news |= events::amend_rollback(&mut self.history, attempt, superstep);
+        }
         if self.noted_state.replace(state) != Some(state) {
             self.note(HistoryEvent { state: Some(state), reason: reason.cloned(), ..now });
         }
@@ -162,9 +167,7 @@ impl Historian {
                 superstep: logged.superstep_before,
                 state: None,
                 reason: logged.reason.clone(),
-                to_superstep: Some(
-                    logged.plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep),
-                ),
+                to_superstep: Some(logged.plan.expected_superstep),
                 lost: logged.lost.clone(),
             });
         // A rollback begins its attempt, so it comes before that attempt's checkpoints, and after any others.

@@ -9,9 +9,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use lockstep_protocol::{Footprint, PartitionId, WorkerInfo};
+use lockstep_protocol::{Footprint, PartitionId, Rank, WorkerInfo};
 
-use super::placement::{self, Holder, are_enough, capacity};
+use super::placement::{self, Candidate, are_enough, capacity};
 use super::shortage::Shortage;
 use crate::coordinator::membership::Standing;
 use crate::job::{Context, LiveAttempt};
@@ -25,6 +25,8 @@ pub(super) struct OldRank<'a> {
     partitions: Vec<PartitionId>,
     /// Whether these partitions fitted this worker, whatever the job's largest footprint says.
     did_fit: bool,
+    rank: Rank,
+    attempt: &'a LiveAttempt,
 }
 
 pub(super) fn old_ranks<'a>(
@@ -38,6 +40,8 @@ pub(super) fn old_ranks<'a>(
         is_kept: !record.seats().is_empty()
             && matches!(context.membership.standing(&seat.worker), Standing::Present | Standing::Quiet),
         partitions: Vec::new(),
+        rank,
+        attempt,
         did_fit: all_did_fit
             || attempt
                 .progress(rank)
@@ -51,7 +55,7 @@ pub(super) fn old_ranks<'a>(
 }
 
 /// In the order of the new ranks.
-pub(super) type Team<'a> = Vec<(&'a WorkerInfo, Holder)>;
+pub(super) type Team<'a> = Vec<(&'a WorkerInfo, Candidate)>;
 
 pub(super) fn assemble<'a>(
     start: &Start,
@@ -60,11 +64,11 @@ pub(super) fn assemble<'a>(
     mut spares: Vec<&'a WorkerInfo>,
     is_eligible: impl Fn(&WorkerInfo) -> bool,
 ) -> Result<Team<'a>, Shortage> {
-    let holder = |worker: &WorkerInfo, old: Option<&OldRank>| {
+    let candidate = |worker: &WorkerInfo, old: Option<&OldRank>| {
         let held = old.map_or(Vec::new(), |old| old.partitions.clone());
         let is_proven = old.is_some_and(|old| old.did_fit && worker.memory_bytes >= old.worker.memory_bytes);
         let proven = if is_proven { held.len() as u32 } else { 0 };
-        Holder { held, capacity: capacity(footprint, worker.memory_bytes).max(proven) }
+        Candidate { held, copies: Vec::new(), capacity: capacity(footprint, worker.memory_bytes).max(proven) }
     };
     spares.retain(|spare| spare.build == start.build && is_eligible(spare));
     let mut namesakes: BTreeMap<&str, &WorkerInfo> =
@@ -77,14 +81,16 @@ pub(super) fn assemble<'a>(
     spares.sort_by_key(|spare| Reverse(spare.memory_bytes));
     let mut spares = VecDeque::from(spares);
     let has_room = |spare: &WorkerInfo, old: &OldRank| {
-        holder(spare, Some(old)).capacity as usize >= old.partitions.len()
+        candidate(spare, Some(old)).capacity as usize >= old.partitions.len()
     };
     replace(old_ranks, &mut keepers, &mut spares, has_room, &is_eligible);
 
-    let staff = |(old, keeper): (_, Option<_>)| keeper.map(|worker| (worker, holder(worker, Some(old))));
-    let mut team = close_ranks(old_ranks.iter().zip(keepers).map(staff));
+    let staff = |(old, keeper): (_, Option<_>)| keeper.map(|worker| (worker, candidate(worker, Some(old))));
+    let mut staffed = Vec::from_iter(old_ranks.iter().zip(keepers).map(staff));
+    note_copies(old_ranks, &mut staffed);
+    let mut team = close_ranks(staffed.into_iter());
     let newcomers = take_newcomers(&mut spares, start.workers as usize - team.len());
-    team.extend(newcomers.into_iter().map(|worker| (worker, holder(worker, None))));
+    team.extend(newcomers.into_iter().map(|worker| (worker, candidate(worker, None))));
     if team.len() < start.min_workers as usize {
         return Err(Shortage::Workers { have: team.len() });
     }
@@ -95,6 +101,19 @@ pub(super) fn assemble<'a>(
         placement::restore_first_layout(start.partitions, &mut team);
     }
     Ok(team)
+}
+
+/// Tells each survivor which partitions of the ranks that stay vacant it is the holder of.
+fn note_copies(old_ranks: &[OldRank], staffed: &mut [Option<(&WorkerInfo, Candidate)>]) {
+    for vacant in Vec::from_iter(old_ranks.iter().filter(|old| staffed[old.rank.index()].is_none())) {
+        for (&partition, holder) in vacant.partitions.iter().zip(vacant.attempt.holders(vacant.rank)) {
+            if let Some((worker, candidate)) = &mut staffed[holder.index()]
+                && worker.incarnation == old_ranks[holder.index()].worker.incarnation
+            {
+                candidate.copies.push(partition);
+            }
+        }
+    }
 }
 
 /// Gives a spare to each old rank that has no keeper, while there are spares. They come largest first.
@@ -164,15 +183,15 @@ fn trade_up<'a>(
     team: &mut Team<'a>,
     mut spares: VecDeque<&'a WorkerInfo>,
 ) -> Result<(), Shortage> {
-    while !are_enough(start, team.iter().map(|(_, holder)| holder.capacity)) {
+    while !are_enough(start, team.iter().map(|(_, candidate)| candidate.capacity)) {
         let (worker, smallest) =
-            team.iter_mut().min_by_key(|(_, holder)| holder.capacity).expect("not empty");
+            team.iter_mut().min_by_key(|(_, candidate)| candidate.capacity).expect("not empty");
         match spares.pop_front().map(|spare| (spare, capacity(footprint, spare.memory_bytes))) {
             Some((spare, capacity)) if capacity > smallest.capacity => {
                 (*worker, smallest.capacity) = (spare, capacity)
             }
             _ => {
-                let room = team.iter().map(|(_, holder)| u64::from(holder.capacity)).sum();
+                let room = team.iter().map(|(_, candidate)| u64::from(candidate.capacity)).sum();
                 return Err(Shortage::Memory { footprint: footprint.unwrap_or_default(), room });
             }
         }
@@ -192,7 +211,7 @@ fn close_ranks<T>(ranks: impl Iterator<Item = Option<T>>) -> Vec<T> {
 }
 
 pub(super) fn roster(start: &Start, team: &Team, seat: impl Fn(&WorkerInfo) -> Seat) -> Roster {
-    let (seats, holders): (_, Vec<_>) =
-        team.iter().map(|(worker, holder)| (seat(worker), holder.clone())).unzip();
-    Roster { seats, owners: placement::deal(start.partitions, &holders).into() }
+    let (seats, candidates): (_, Vec<_>) =
+        team.iter().map(|(worker, candidate)| (seat(worker), candidate.clone())).unzip();
+    Roster { seats, owners: placement::deal(start.partitions, &candidates).into() }
 }

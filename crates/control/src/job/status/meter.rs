@@ -78,14 +78,24 @@ impl Meter {
         self.halted_superstep = None;
         let status = &mut self.tally.status;
         if status.attempt < plan.attempt {
-            let restored = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
             status.attempt = plan.attempt;
-            status.supersteps_redone += status.superstep.saturating_sub(restored);
-            status.superstep = restored;
+            let reached = std::mem::replace(&mut status.superstep, plan.expected_superstep);
+            self.tally.rolled_back_from.get_or_insert(reached);
+            if !self.tally.has_peer_checkpoints {
+                self.count_rollback(plan.expected_superstep);
+            }
         }
     }
 
-    pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+    fn count_rollback(&mut self, resumed_superstep: u64) {
+        if let Some(reached) = self.tally.rolled_back_from.take() {
+            self.tally.status.supersteps_redone += reached.saturating_sub(resumed_superstep);
+            self.tally.status.superstep = resumed_superstep;
+        }
+    }
+
+    pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
+        attempt.resumed_superstep().inspect(|&superstep| self.count_rollback(superstep));
         let status = &mut self.tally.status;
         // An earlier leader may have shown a pause that it could not log.
         let is_halted = attempt.is_halted() || attempt.reports().any(|(_, work)| work.halted);
@@ -106,6 +116,13 @@ impl Meter {
         (status.exchange, status.exchange_rows) =
             (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);
         status.checkpoint_superstep = record.newest_checkpoint().map(|id| shown(id.superstep, status));
+        // Until the members have taken stock, the copies that the last attempt left are taken to be there.
+        let has_taken_stock = attempt.resumed_superstep().is_some();
+        let on_peers =
+            if has_taken_stock { attempt.peer_checkpoint() } else { status.peer_checkpoint_superstep };
+        self.tally.has_peer_checkpoints |= on_peers.is_some();
+        let on_peers = on_peers.filter(|_| attempt.has_all_copies(membership));
+        status.peer_checkpoint_superstep = on_peers.map(|superstep| shown(superstep, status));
         status.saving.graph_bytes = record.graph.iter().map(|file| file.bytes).sum();
         let mut input_bytes = record.attempt.as_ref().map_or(0, |logged| logged.input_bytes_before);
         let mut loaded = 0.0;

@@ -43,7 +43,7 @@ impl Narrator {
     pub fn tell_attempt(&mut self, logged: &AttemptRecord) {
         self.next_checkpoint_line = Tick::default();
         let (attempt, workers) = (logged.plan.attempt.0, logged.seats.len());
-        let restored = logged.plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
+        let restored = logged.plan.expected_superstep;
         if let Some(reason) = &logged.reason {
             let (attempt, superstep) = (attempt - 1, logged.superstep_before);
             for worker in logged.lost.iter().take(MOST_LOSSES_NAMED) {

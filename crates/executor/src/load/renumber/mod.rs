@@ -78,7 +78,7 @@ pub fn run<'a>(surveyor: &Surveyor<'a>, earlier: &Survey, grouping: Grouping) ->
         Ok(outcome) => Ok(Some(outcome)),
         Err(Stop::Failed(error)) => Err(error),
         // The checkpoint is of no use under other ids.
-        Err(Stop::NoRoom) if earlier.renumbering.is_some() && assignment.plan.restore.is_some() => {
+        Err(Stop::NoRoom) if earlier.renumbering.is_some() && assignment.resumes_midway() => {
             Err(asker.give_up())
         }
         Err(Stop::NoRoom) => {

@@ -1,0 +1,235 @@
+//! Where an attempt resumes, and who sends what to whom first. No I/O and no clock.
+//!
+//! Every member calls [`agree`] on the same inventories, so all come to the same conclusion.
+//!
+//! Invariant: an attempt resumes from one checkpoint in all partitions. That checkpoint is the store's, or a newer
+//! one of the job's lineage of which the members hold every partition.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_graph::Renumbering;
+use lockstep_protocol::{Attempt, AttemptPlan, CheckpointId, PartitionId, Rank};
+use serde::{Deserialize, Serialize};
+
+/// What one member holds at the start of an attempt.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub lineage: Option<Lineage>,
+    /// That of the member's survey, if it has a survey. All of its partitions have the same.
+    pub renumbering: Option<Option<Renumbering>>,
+    /// It is about to drop those of these partitions that it no longer owns.
+    pub graph: Vec<PartitionId>,
+    pub graph_copies: Vec<PartitionId>,
+    /// Its own snapshots and its copies of other members' count alike.
+    pub states: Vec<(CheckpointId, Vec<PartitionId>)>,
+    /// Whether the members have decided that the graph is worth copying to the holders.
+    pub copies_graph: bool,
+}
+
+/// The latest agreement that a member took part in. It abandoned every other checkpoint of earlier attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lineage {
+    pub attempt: Attempt,
+    pub resumed_from: Option<CheckpointId>,
+}
+
+/// The unit in which members copy and transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Item {
+    Survey,
+    Graph(PartitionId),
+    State(CheckpointId, PartitionId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Transfer {
+    pub item: Item,
+    pub from: Rank,
+    pub to: Rank,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Agreement {
+    /// `None` starts from superstep 0.
+    pub checkpoint: Option<CheckpointId>,
+    /// Whether the members hold all of that checkpoint. Otherwise the owners read the rest from the store.
+    pub is_from_peers: bool,
+    /// These bring each owner whatever it lacks and another member has.
+    pub transfers: Vec<Transfer>,
+    /// The items of which a member that can fail apart from their owner has a copy.
+    pub replicated: BTreeSet<Item>,
+    pub copies_graph: bool,
+}
+
+impl Lineage {
+    fn includes(self, checkpoint: CheckpointId) -> bool {
+        checkpoint.attempt >= self.attempt || Some(checkpoint) == self.resumed_from
+    }
+}
+
+impl Item {
+    pub fn checkpoint(self) -> Option<CheckpointId> {
+        match self {
+            Item::Survey | Item::Graph(_) => None,
+            Item::State(checkpoint, _) => Some(checkpoint),
+        }
+    }
+
+    pub fn partition(self) -> Option<PartitionId> {
+        match self {
+            Item::Survey => None,
+            Item::Graph(partition) | Item::State(_, partition) => Some(partition),
+        }
+    }
+}
+
+/// `inventories` are by rank. Of the `plan`, only what is the same for all members is read.
+pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
+    let from_peers = newest_covered(plan, inventories);
+    let checkpoint = from_peers.or(plan.restore.as_ref().map(|stored| stored.id));
+    let renumbering = commonest_renumbering(inventories);
+    let members = || (0..).map(Rank).zip(inventories);
+
+    let mut keepers: BTreeMap<Item, Vec<Rank>> = BTreeMap::new();
+    for (rank, inventory) in members() {
+        let graph = inventory
+            .graph
+            .iter()
+            .chain(&inventory.graph_copies)
+            .filter(|_| inventory.renumbering == renumbering);
+        let states = inventory.states.iter().filter(|(id, _)| Some(*id) == checkpoint);
+        let states = states.flat_map(|(id, partitions)| partitions.iter().map(|&it| Item::State(*id, it)));
+        graph
+            .map(|&it| Item::Graph(it))
+            .chain(states)
+            .for_each(|it| keepers.entry(it).or_default().push(rank));
+    }
+
+    let mut agreement = Agreement {
+        checkpoint,
+        is_from_peers: from_peers.is_some(),
+        copies_graph: inventories.iter().any(|inventory| inventory.copies_graph),
+        ..Agreement::default()
+    };
+    let with_survey = members().filter(|(_, it)| renumbering.is_some() && it.renumbering == renumbering);
+    let senders = Vec::from_iter(with_survey.map(|(rank, _)| rank));
+    let without_survey = members().filter(|(_, inventory)| inventory.renumbering.is_none());
+    for ((to, _), &from) in without_survey.zip(senders.iter().cycle()) {
+        agreement.transfers.push(Transfer { item: Item::Survey, from, to });
+    }
+
+    let is_one_machine = plan.machines.iter().all(|&machine| machine == 0);
+    for (item, keepers) in keepers {
+        let Some(&owner) = item.partition().and_then(|it| plan.owners.get(it.index())) else { continue };
+        let is_remote = |keeper: &Rank| plan.machines[keeper.index()] != plan.machines[owner.index()];
+        let stays = |keeper: &&Rank| !matches!(item, Item::Graph(it) if inventories[keeper.index()].graph.contains(&it));
+        if keepers.iter().filter(stays).any(|it| is_remote(it) || (is_one_machine && *it != owner)) {
+            agreement.replicated.insert(item);
+        }
+        // An owner whose graph has other ids builds all of its partitions again.
+        let has_other_ids = ![None, renumbering].contains(&inventories[owner.index()].renumbering);
+        if !keepers.contains(&owner) && !(has_other_ids && matches!(item, Item::Graph(_))) {
+            let from = keepers.into_iter().min_by_key(is_remote).expect("an item is listed with a keeper");
+            agreement.transfers.push(Transfer { item, from, to: owner });
+        }
+    }
+    agreement
+}
+
+/// The newest checkpoint that may be resumed from and of which the members hold every partition.
+fn newest_covered(plan: &AttemptPlan, inventories: &[Inventory]) -> Option<CheckpointId> {
+    let stored = plan.restore.as_ref().map(|checkpoint| checkpoint.id);
+    let lineage = inventories.iter().filter_map(|inventory| inventory.lineage).max();
+    let is_eligible =
+        |id| Some(id) == stored || (Some(id) > stored && lineage.is_none_or(|it| it.includes(id)));
+    let mut coverage: BTreeMap<CheckpointId, Vec<bool>> = BTreeMap::new();
+    let states = inventories.iter().flat_map(|inventory| &inventory.states);
+    for (id, partitions) in states.filter(|(id, _)| is_eligible(*id)) {
+        let is_held = coverage.entry(*id).or_insert_with(|| vec![false; plan.owners.len()]);
+        for partition in partitions {
+            is_held.get_mut(partition.index()).into_iter().for_each(|slot| *slot = true);
+        }
+    }
+    coverage.into_iter().rev().find(|(_, is_held)| !is_held.contains(&false)).map(|(id, _)| id)
+}
+
+fn commonest_renumbering(inventories: &[Inventory]) -> Option<Option<Renumbering>> {
+    let renumberings = inventories.iter().map(|inventory| inventory.renumbering);
+    crate::load::survey_holder(renumberings).and_then(|rank| inventories[rank].renumbering)
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_protocol::Checkpoint;
+
+    use super::*;
+
+    fn id(attempt: u32, superstep: u64) -> CheckpointId {
+        CheckpointId { attempt: Attempt(attempt), superstep }
+    }
+
+    /// The nth member owns the nth partition.
+    fn plan(machines: &[u32], stored: Option<CheckpointId>) -> AttemptPlan {
+        AttemptPlan {
+            attempt: Attempt(9),
+            members: machines.len() as u32,
+            machines: machines.into(),
+            rows: 1,
+            addresses: BTreeMap::new(),
+            owners: (0..machines.len() as u32).map(Rank).collect(),
+            graph: Vec::new(),
+            restore: stored.map(|id| Checkpoint { id, files: Vec::new() }),
+        }
+    }
+
+    fn holding(states: &[(CheckpointId, &[u32])]) -> Inventory {
+        let states = states.iter().map(|(id, held)| (*id, held.iter().copied().map(PartitionId).collect()));
+        Inventory { states: states.collect(), ..Inventory::default() }
+    }
+
+    #[test]
+    fn a_checkpoint_that_lacks_a_partition_gives_way_to_an_older_one_and_then_to_the_stores() {
+        let plan = plan(&[0, 1], Some(id(1, 2)));
+        let both = holding(&[(id(1, 5), &[0, 1]), (id(1, 9), &[0])]);
+        let agreement = agree(&plan, &[both, Inventory::default()]);
+        assert_eq!((agreement.checkpoint, agreement.is_from_peers), (Some(id(1, 5)), true));
+        let item = Item::State(id(1, 5), PartitionId(1));
+        assert_eq!(agreement.transfers, [Transfer { item, from: Rank(0), to: Rank(1) }]);
+        assert_eq!(Vec::from_iter(agreement.replicated), [item]);
+
+        let agreement = agree(&plan, &[holding(&[(id(1, 9), &[0])]), Inventory::default()]);
+        assert_eq!((agreement.checkpoint, agreement.is_from_peers), (Some(id(1, 2)), false));
+    }
+
+    #[test]
+    fn a_checkpoint_that_a_later_attempt_abandoned_or_that_is_older_than_the_stores_is_never_used() {
+        let abandoned = holding(&[(id(1, 9), &[0, 1])]);
+        let lineage = Some(Lineage { attempt: Attempt(2), resumed_from: Some(id(1, 5)) });
+        let witness = Inventory { lineage, ..holding(&[(id(1, 5), &[0, 1])]) };
+        let inventories = [abandoned, witness];
+        assert_eq!(agree(&plan(&[0, 1], None), &inventories).checkpoint, Some(id(1, 5)));
+        assert_eq!(agree(&plan(&[0, 1], Some(id(2, 7))), &inventories).checkpoint, Some(id(2, 7)));
+    }
+
+    #[test]
+    fn a_copy_on_the_owners_machine_is_the_first_source_and_does_not_count_as_a_replica() {
+        let all = [holding(&[(id(1, 5), &[0, 1])]), holding(&[]), holding(&[(id(1, 5), &[1, 2])])];
+        let agreement = agree(&plan(&[0, 1, 1], None), &all);
+        assert_eq!(agreement.transfers.iter().map(|it| it.from).collect::<Vec<_>>(), [Rank(2)]);
+        let all = [holding(&[(id(1, 5), &[0])]), holding(&[]), all[2].clone()];
+        assert!(agree(&plan(&[0, 1, 1], None), &all).replicated.is_empty());
+    }
+
+    #[test]
+    fn partitions_under_other_ids_than_most_members_have_are_not_transferred() {
+        let member = |renumbering, graph: &[u32]| Inventory {
+            renumbering,
+            graph: graph.iter().copied().map(PartitionId).collect(),
+            ..Inventory::default()
+        };
+        let (usual, other) = (Some(None), Some(Some(Renumbering(7))));
+        let all = [member(usual, &[0, 2]), member(usual, &[1]), member(other, &[3]), member(None, &[])];
+        let agreement = agree(&plan(&[0; 4], None), &all);
+        assert_eq!(agreement.transfers, [Transfer { item: Item::Survey, from: Rank(0), to: Rank(3) }]);
+    }
+}

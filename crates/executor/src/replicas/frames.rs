@@ -1,0 +1,82 @@
+//! An item as it travels and as a holder keeps it: a sequence of frames, each with a checksum.
+//!
+//! A frame has some bytes of one of the item's pieces, and then a trailer: its label, the label's length, and the
+//! checksum of all before it. The owner computes the checksum, and a holder passes the frame on unchanged.
+
+use lockstep_engine::Result;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Item;
+
+const FRAME_BYTES: usize = 512 << 10;
+const MOST_TRAILER_BYTES: usize = 48;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Label {
+    pub item: Item,
+    pub ends: Ends,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ends {
+    Nothing,
+    Piece,
+    /// This frame is empty, and follows the item's last piece.
+    Item,
+}
+
+pub type TakePiece<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
+
+/// Hands `send` the frames of the pieces that `pieces` gives.
+pub fn encode(
+    item: Item,
+    pieces: impl FnOnce(TakePiece) -> Result<()>,
+    send: &mut dyn FnMut(Vec<u8>) -> Result<()>,
+) -> Result<()> {
+    pieces(&mut |mut piece| {
+        while piece.len() > FRAME_BYTES {
+            let bytes = piece.split_off(..FRAME_BYTES).expect("the piece is longer");
+            send(frame(bytes, Label { item, ends: Ends::Nothing }))?;
+        }
+        send(frame(piece, Label { item, ends: Ends::Piece }))
+    })?;
+    send(frame(&[], Label { item, ends: Ends::Item }))
+}
+
+fn frame(bytes: &[u8], label: Label) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(bytes.len() + MOST_TRAILER_BYTES);
+    frame.extend_from_slice(bytes);
+    let mut frame = postcard::to_extend(&label, frame).expect("a label is plain data");
+    frame.push((frame.len() - bytes.len()) as u8);
+    frame.extend(xxh3_64(&frame).to_le_bytes());
+    frame
+}
+
+/// Gives a frame's bytes and its label, without looking at the checksum.
+pub fn split(frame: &[u8]) -> Option<(&[u8], Label)> {
+    let (&label_bytes, rest) = frame.split_last_chunk::<8>()?.0.split_last()?;
+    let (bytes, label) = rest.split_at(rest.len().checked_sub(label_bytes.into())?);
+    Some((bytes, postcard::from_bytes(label).ok()?))
+}
+
+pub fn is_sound(frame: &[u8]) -> bool {
+    frame.split_last_chunk().is_some_and(|(rest, checksum)| xxh3_64(rest) == u64::from_le_bytes(*checksum))
+}
+
+/// Hands `take` the pieces of an item whose `frames` are sound.
+pub fn decode(frames: &[Vec<u8>], take: TakePiece) -> Result<()> {
+    let mut piece = Vec::new();
+    for (bytes, Label { ends, .. }) in frames.iter().filter_map(|frame| split(frame)) {
+        match ends {
+            Ends::Piece if piece.is_empty() => take(bytes)?,
+            Ends::Piece => {
+                piece.extend_from_slice(bytes);
+                take(&piece)?;
+                piece.clear();
+            }
+            Ends::Nothing | Ends::Item => piece.extend_from_slice(bytes),
+        }
+    }
+    Ok(())
+}

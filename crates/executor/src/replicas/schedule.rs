@@ -1,0 +1,79 @@
+//! When the members take a checkpoint on their peers, and whether they copy the graph too. No I/O and no clock.
+//!
+//! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown, so the mean time between
+//! failures is taken to be the job's age, divided by its failures if it has had several.
+
+use std::time::Duration;
+
+/// The share of its time that a job without failures may spend on these checkpoints.
+const BUDGET: f64 = 0.05;
+
+/// Most jobs lose no worker, so the graph is copied only if a loss would cost this many times as much without copies.
+const GRAPH_COPY_PAYOFF: u32 = 4;
+
+/// Times are the age of the member's executor. The members vote, so the one that waits longest decides.
+#[derive(Clone, Debug, Default)]
+pub struct Schedule {
+    /// What the latest two checkpoints cost. The lesser counts, so that one stall does not put the next off for long.
+    costs: [Option<Duration>; 2],
+    /// When this attempt last had all of its state copied, or tried to.
+    copied_at: Option<Duration>,
+    failures: u32,
+}
+
+impl Schedule {
+    /// `is_copied` says whether the state that the attempt resumes from has all of its copies.
+    pub fn begin_attempt(&mut self, now: Duration, failures: u32, is_copied: bool) {
+        (self.copied_at, self.failures) = (is_copied.then_some(now), failures);
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        let (Some(copied_at), Some(&cost)) = (self.copied_at, self.costs.iter().flatten().min()) else {
+            return true;
+        };
+        let between_failures = now / self.failures.max(1);
+        let young =
+            Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
+        let affordable = if self.failures == 0 { cost.div_f64(BUDGET) } else { Duration::ZERO };
+        now >= copied_at + young.max(affordable)
+    }
+
+    /// `cost` is the longest that the checkpoint took on any member.
+    pub fn count_checkpoint(&mut self, now: Duration, cost: Duration) {
+        (self.costs, self.copied_at) = ([Some(cost), self.costs[0]], Some(now));
+    }
+}
+
+/// `without_copies` is what it takes to get a lost member's partitions from the quickest other source.
+pub fn is_graph_worth_copying(copying: Duration, without_copies: Duration) -> bool {
+    copying.saturating_mul(GRAPH_COPY_PAYOFF) < without_copies
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn due_after(schedule: &Schedule, from: u64) -> u64 {
+        (from..).find(|&now| schedule.is_due(Duration::from_secs(now))).unwrap() - from
+    }
+
+    #[test]
+    fn the_interval_keeps_to_the_budget_until_a_failure_and_then_follows_young() {
+        let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
+        assert_eq!(due_after(&schedule, 0), 0);
+        schedule.count_checkpoint(seconds(80), seconds(2));
+        assert_eq!(due_after(&schedule, 80), 40);
+        schedule.begin_attempt(seconds(80), 1, true);
+        assert_eq!(due_after(&schedule, 80), 20);
+        schedule.begin_attempt(seconds(80), 1, false);
+        assert_eq!(due_after(&schedule, 80), 0);
+    }
+
+    #[test]
+    fn one_slow_checkpoint_does_not_lengthen_the_interval() {
+        let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
+        schedule.count_checkpoint(seconds(10), seconds(1));
+        schedule.count_checkpoint(seconds(60), seconds(30));
+        assert_eq!(due_after(&schedule, 60), 20);
+    }
+}
