@@ -22,6 +22,8 @@ pub struct Progress {
     pub totals: Totals,
     pub own: Share,
     pub wants_permit: bool,
+    /// What the last permit was used to move, which is nothing if the transfer failed.
+    pub last_transfer_bytes: u64,
     /// The partitions that this executor has saved, in this attempt or an earlier one.
     pub graph: Vec<SavedFile>,
     /// The job's partitions are those of its prepared input, so all are durable and none will be saved.
@@ -108,6 +110,23 @@ pub enum Phase {
     Halted,
     Writing,
     Finished,
+}
+
+/// How far a job is. All members agree on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    /// The next to run, which is how many have run.
+    pub superstep: u64,
+    /// Every vertex has halted, and every message sent has arrived. All were read, unless the master ended the job.
+    pub finished: bool,
+    pub totals: Totals,
+}
+
+impl Position {
+    /// A finished computation stands at the start of a superstep that never runs, so it shows the one before.
+    pub fn shown_superstep(&self) -> u64 {
+        self.superstep - u64::from(self.finished)
+    }
 }
 
 /// The counters go back with a rollback, so they describe the one history that gives the answer.

@@ -1,17 +1,15 @@
-//! Gets this member's partitions, each from the cheapest place that has it: its own memory, the saved
-//! or prepared graph, or the input by way of its peers' spools.
+//! Performs the tasks that get a member the partitions that it lacks: from its peers, from the saved or prepared
+//! graph, or from the input by way of its peers' spools.
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
 //! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber/`,
 //! `shuffle.rs` and `build.rs`.
 //!
-//! Invariant: a member's partitions are all of its survey's renumbering, or lack of one, and once they
-//! are acquired all members have the same survey. Whatever is of another is dropped and built again.
+//! Invariant: once the partitions are loaded, all members have the same survey. The state machine is told whenever
+//! a member's survey changes, and drops the partitions of another numbering.
 
 mod build;
-mod costs;
 pub mod initial;
-mod inventory;
 mod prepared;
 mod progress;
 mod read;
@@ -23,28 +21,26 @@ mod survey;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use lockstep_engine::{Plan, Result};
-use lockstep_graph::{Names, Partition, Renumbering};
+use lockstep_graph::{Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
+use lockstep_recovery::Item;
+use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
-use parking_lot::Mutex;
 
 use self::build::UsersIds;
-pub use self::costs::GraphCosts;
-use self::inventory::Inventory;
-pub use self::inventory::survey_holder;
 use self::read::{Spools, StringNumbers};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};
 pub use self::survey::Survey;
 use self::survey::Surveyor;
-use crate::member::Assignment;
+use crate::member::{Assignment, Event, Task};
 use crate::memory::Budget;
-use crate::save::{self, Unsaved};
+use crate::replicas::{self, Replica};
+use crate::save;
 
 pub type Partitions = Vec<(PartitionId, Arc<Partition>)>;
 
@@ -59,16 +55,6 @@ pub struct Loader {
     uses_prepared: bool,
     spools: Spools,
     survey: Option<Arc<Survey>>,
-    held: BTreeMap<PartitionId, Held>,
-    /// See [`GraphCosts`].
-    rebuilding: Duration,
-    saving: Arc<Mutex<Duration>>,
-}
-
-#[derive(Clone)]
-pub struct Held {
-    pub partition: Arc<Partition>,
-    pub saved: Arc<AtomicBool>,
 }
 
 impl Loader {
@@ -83,48 +69,73 @@ impl Loader {
     ) -> Loader {
         let layout = Layout { both_ways: layout.both_ways || job.is_undirected(), ..layout };
         let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways, budget);
-        Loader {
-            job,
-            store,
-            budget,
-            layout,
-            supersteps,
-            uses_prepared: false,
-            spools,
-            survey: None,
-            held: BTreeMap::new(),
-            rebuilding: Duration::ZERO,
-            saving: Arc::default(),
-        }
+        Loader { job, store, budget, layout, supersteps, uses_prepared: false, spools, survey: None }
     }
 
-    /// `before_building` is called before any partition is built, which takes all the memory that there is.
-    /// All members call this together.
-    pub fn acquire(
-        &mut self,
-        assignment: &Assignment,
-        before_building: impl FnOnce(),
-    ) -> Result<(Arc<Survey>, Partitions)> {
-        self.held.retain(|partition, _| assignment.plan.owners[partition.index()] == assignment.mesh.rank());
-        let missing = self.missing(assignment);
-        let saved = match self.uses_prepared {
-            true => self.read_prepared(assignment, &missing)?,
-            false if self.rebuilding_is_quicker(assignment, &missing)? => Vec::new(),
-            false => save::read_graph(assignment, &self.store, &self.budget, &missing, &mut self.survey)?,
+    /// Returns the event that ends [`Task::Link`].
+    pub fn linked(&self, assignment: &Assignment) -> Event {
+        let mesh = &assignment.mesh;
+        let holders = mesh.routes().holders(mesh.rank(), assignment.partitions().count(), |_| true);
+        Event::Linked { uses_prepared: self.uses_prepared, holders }
+    }
+
+    /// Performs one of the tasks between linking and planning.
+    pub fn perform(&mut self, assignment: &Assignment, task: Task) -> Result<Event> {
+        let read = match task {
+            Task::Adopt(copies) => return Ok(self.adopt(copies)),
+            Task::Transfer(outgoing) => {
+                return replicas::transfer(&assignment.mesh, self.survey.as_deref(), outgoing);
+            }
+            Task::ReadGraph { missing, files } => {
+                save::read_graph(assignment, &self.store, &self.budget, &missing, &files, &mut self.survey)?
+            }
+            Task::ReadPrepared { missing } => self.read_prepared(assignment, &missing)?,
+            Task::Exchange(inventory) => {
+                let inventory = Inventory { spooled: self.spools.splits(), ..inventory };
+                return Ok(Event::Inventories(assignment.mesh.all_gather(inventory)?.into()));
+            }
+            Task::Build(inventories) => {
+                return self
+                    .build_missing(assignment, &inventories)
+                    .map(|rebuilding| Event::Built { rebuilding });
+            }
+            _ => unreachable!("this task is no part of loading"),
         };
-        self.held.extend(saved.into_iter().map(|(id, partition)| (id, Held::new(partition, true))));
-        let inventory = Inventory {
-            renumbering: self.survey.as_ref().map(|survey| survey.renumbering),
-            missing: self.missing(assignment),
-            spooled: self.spools.splits(),
-        };
-        let inventories = assignment.mesh.all_gather(inventory)?;
-        if !inventory::is_complete(&inventories) {
-            before_building();
-            self.build_missing(assignment, &inventories)?;
+        Ok(Event::GraphRead {
+            numbering: self.survey.as_deref().map(numbering_of),
+            partitions: read.into_iter().map(|(id, partition)| (id, Arc::new(partition))).collect(),
+        })
+    }
+
+    /// The survey sorts first among the `copies`, and the partitions need it.
+    fn adopt(&mut self, copies: Vec<(Item, Arc<Replica>)>) -> Event {
+        let (mut partitions, mut states) = (Vec::new(), Vec::new());
+        for (item, copy) in copies {
+            let adopted = copy.verified().and_then(|copy| match item {
+                Item::Survey => {
+                    copy.decode(Survey::from_bytes).map(|it| _ = self.survey.get_or_insert(Arc::new(it)))
+                }
+                Item::Graph(id) => {
+                    let renumbering = self.survey.as_ref()?.renumbering;
+                    let partition = copy.decode(|mut bytes| Partition::take(&mut bytes));
+                    partition
+                        .filter(|it| it.renumbering() == renumbering)
+                        .map(|it| partitions.push((id, Arc::new(it))))
+                }
+                Item::State(..) => {
+                    states.push((item, Arc::new(copy)));
+                    Some(())
+                }
+            });
+            if adopted.is_none() {
+                replicas::warn_of_damage(item);
+            }
         }
-        let survey = self.survey.as_ref().expect("it comes with any partition");
-        Ok((survey.clone(), self.held.iter().map(|(&id, held)| (id, held.partition.clone())).collect()))
+        Event::Adopted { numbering: self.survey.as_deref().map(numbering_of), partitions, states }
+    }
+
+    pub fn survey(&self) -> &Arc<Survey> {
+        self.survey.as_ref().expect("it comes with any partition")
     }
 
     /// Spools all of the input, whether or not a partition is missing, and gives this member's splits.
@@ -158,81 +169,13 @@ impl Loader {
         if self.layout.both_ways && !self.job.is_undirected() { 2 } else { 1 }
     }
 
-    /// What has been built here and is not in the store yet.
-    pub fn unsaved(&self) -> Unsaved {
-        let partitions = self.held.iter().filter(|(_, held)| !held.saved.load(Ordering::SeqCst));
-        Unsaved {
-            survey: self.survey.clone().expect("the graph is loaded"),
-            partitions: partitions.map(|(&id, held)| (id, held.clone())).collect(),
-            saving: self.saving.clone(),
-        }
-    }
-
-    /// Once the whole graph is saved, spools are only of use against damage to it, unless the store is slow.
-    pub fn drop_spools(&mut self, members: usize) {
-        if !self.graph_costs().favours_rebuilding(1.0 / members as f64) {
-            self.spools.clear();
-        }
-    }
-
-    pub fn graph_costs(&self) -> GraphCosts {
-        let has_unsaved = self.held.values().any(|held| !held.saved.load(Ordering::SeqCst));
-        GraphCosts { rebuilding: self.rebuilding, saving: *self.saving.lock(), has_unsaved }
-    }
-
-    pub fn graph_bytes(&self) -> u64 {
-        self.held.values().map(|held| held.partition.heap_bytes() as u64).sum()
-    }
-
-    pub fn held(&self) -> impl Iterator<Item = PartitionId> {
-        self.held.keys().copied()
-    }
-
-    /// `id` must be one of [`Self::held`].
-    pub fn partition(&self, id: PartitionId) -> &Partition {
-        &self.held[&id].partition
-    }
-
-    /// That of the survey, if this member has one.
-    pub fn renumbering(&self) -> Option<Option<Renumbering>> {
-        self.survey.as_ref().map(|survey| survey.renumbering)
-    }
-
-    /// [`Self::renumbering`] must say that there is one.
-    pub fn survey(&self) -> &Survey {
-        self.survey.as_ref().expect("the caller has checked")
-    }
-
-    /// Takes up a peer's survey, and says whether it decodes.
-    pub fn adopt_survey(&mut self, bytes: &[u8]) -> bool {
-        self.survey = Survey::from_bytes(bytes).map(Arc::new);
-        self.survey.is_some()
-    }
-
-    /// Takes up a partition from a peer, and says whether it decodes and suits the survey.
-    pub fn adopt(&mut self, assignment: &Assignment, id: PartitionId, mut bytes: &[u8]) -> bool {
-        let partition = Partition::take(&mut bytes).filter(|it| Some(it.renumbering()) == self.renumbering());
-        let Some(partition) = partition else { return false };
-        self.held.insert(id, Held::new(partition, self.uses_prepared || is_saved(assignment, id)));
-        true
-    }
-
-    /// Whether the partitions that members lack are better built again than read. If one of them is not saved, the
-    /// members must go through their spools anyway. All members call this together.
-    fn rebuilding_is_quicker(&self, assignment: &Assignment, missing: &[PartitionId]) -> Result<bool> {
-        let has_unsaved = missing.iter().any(|&id| !is_saved(assignment, id));
-        let own = (GraphCosts { has_unsaved, ..self.graph_costs() }, missing.len());
-        let (costs, missing) = assignment.mesh.all_reduce(own, |a, b| (a.0.merge(b.0), a.1 + b.1))?;
-        let share = missing as f64 / assignment.plan.owners.len() as f64;
-        Ok((costs.has_unsaved && !costs.rebuilding.is_zero()) || costs.favours_rebuilding(share))
-    }
-
-    fn missing(&self, assignment: &Assignment) -> Vec<PartitionId> {
-        assignment.partitions().filter(|partition| !self.held.contains_key(partition)).collect()
+    pub fn drop_spools(&mut self) {
+        self.spools.clear();
     }
 
     /// All members call this together, even those that lack nothing, since they have edges for the others.
-    fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<()> {
+    /// Returns the time from the survey to the end of the shuffle.
+    fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Duration> {
         assignment.begin(Activity::Read);
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
         let splits = self.spools.fill(assignment, &spooled)?;
@@ -247,35 +190,34 @@ impl Loader {
         let share = Share { splits: &splits, replay: &replay };
         let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout };
         let (survey, renumbered, names) = self.agree_on_survey(&surveyor, inventories)?;
-        self.held.retain(|_, held| held.partition.renumbering() == survey.renumbering);
+        assignment.tell(Event::Surveyed(numbering_of(&survey)));
         let survey = self.survey.insert(Arc::new(survey)).clone();
         let room = budget.admit_surveyed(assignment, &survey)?;
 
         assignment.begin(Activity::Shuffle);
-        let wanted = inventory::wanted(inventories, &assignment.plan.owners, survey.renumbering);
+        let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
         let replay = move |split, take: TakeChunk| match &renumbered {
             Some(renumbered) => renumbered.replay(split, take),
             None => (share.replay)(split, take),
         };
-        let (share, missing) = (Share { replay: &replay, ..share }, self.missing(assignment));
+        let share = Share { replay: &replay, ..share };
+        let missing: Vec<PartitionId> = assignment.partitions().filter(|id| wanted[id.index()]).collect();
         let pages = shuffle::run(assignment, budget, &room, share, &survey.cuts, &wanted, &missing)?;
         // Building needs their memory.
         drop(replay);
         drop(numbers);
-        self.rebuilding = begun.elapsed();
+        let rebuilding = begun.elapsed();
 
         assignment.begin(Activity::Build);
-        let held = Mutex::new(&mut self.held);
         build::run(
             assignment,
             &survey.cuts,
             room.builders,
             pages,
             UsersIds { names, strings },
-            |id, partition| {
-                held.lock().insert(id, Held::new(partition, false));
-            },
-        )
+            |id, partition| assignment.tell(Event::PartitionBuilt(id, Arc::new(partition))),
+        )?;
+        Ok(rebuilding)
     }
 
     /// Takes the survey that most members have, or makes one. With a renumbered one come this member's
@@ -286,7 +228,7 @@ impl Loader {
         inventories: &[Inventory],
     ) -> Result<(Survey, Option<Renumbered<'a>>, BTreeMap<PartitionId, Names>)> {
         let (mesh, share) = (&surveyor.assignment.mesh, surveyor.share);
-        let (survey, grouping) = match survey_holder(inventories.iter().map(|it| it.renumbering)) {
+        let (survey, grouping) = match inventory::survey_holder(inventories) {
             Some(holder) => {
                 let survey = survey::of_holder(mesh, holder, self.survey.as_deref())?;
                 let grouping = survey.grouping;
@@ -324,12 +266,6 @@ pub fn agree_on_plan(
     Ok(plan)
 }
 
-fn is_saved(assignment: &Assignment, id: PartitionId) -> bool {
-    assignment.plan.graph.iter().any(|file| file.partitions.contains(&id))
-}
-
-impl Held {
-    fn new(partition: Partition, saved: bool) -> Held {
-        Held { partition: Arc::new(partition), saved: Arc::new(AtomicBool::new(saved)) }
-    }
+fn numbering_of(survey: &Survey) -> Numbering {
+    Numbering(survey.renumbering.map(|renumbering| renumbering.0))
 }

@@ -4,10 +4,9 @@
 //! checksum of all before it. The owner computes the checksum, and a holder passes the frame on unchanged.
 
 use lockstep_engine::Result;
+use lockstep_recovery::Item;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-
-use super::Item;
 
 const FRAME_BYTES: usize = 512 << 10;
 const MOST_TRAILER_BYTES: usize = 48;
@@ -65,9 +64,9 @@ pub fn is_sound(frame: &[u8]) -> bool {
 }
 
 /// Hands `take` the pieces of an item whose `frames` are sound.
-pub fn decode(frames: &[Vec<u8>], take: TakePiece) -> Result<()> {
+pub fn decode<'a>(frames: impl Iterator<Item = &'a [u8]>, take: TakePiece) -> Result<()> {
     let mut piece = Vec::new();
-    for (bytes, Label { ends, .. }) in frames.iter().filter_map(|frame| split(frame)) {
+    for (bytes, Label { ends, .. }) in frames.filter_map(split) {
         match ends {
             Ends::Piece if piece.is_empty() => take(bytes)?,
             Ends::Piece => {

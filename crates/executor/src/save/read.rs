@@ -4,34 +4,33 @@ use std::sync::Arc;
 
 use lockstep_engine::{Computation, Error, Result, parallel_map};
 use lockstep_graph::Partition;
-use lockstep_protocol::{CheckpointId, PartitionId, SavedFile, Trouble};
+use lockstep_protocol::{PartitionId, SavedFile, Trouble};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
 
 use super::HEADER_KEY;
 use crate::load::Survey;
-use crate::member::{Assignment, Need};
+use crate::member::{Assignment, Need, Restore};
 use crate::memory::Budget;
-use crate::replicas::Replicas;
+use crate::replicas;
 use crate::storage::{failure, overlap};
 
 type Found = Vec<(PartitionId, Partition)>;
 
-/// Reads those of the `missing` partitions that are saved and sound, and the `survey` if this member has none.
+/// Reads those of the `missing` partitions that are sound in `files`, and the `survey` if this member has none.
 pub fn read_graph(
     assignment: &Assignment,
     store: &Store,
     budget: &Budget,
     missing: &[PartitionId],
+    files: &[SavedFile],
     survey: &mut Option<Arc<Survey>>,
 ) -> Result<Found> {
-    let files: Vec<&SavedFile> =
-        assignment.plan.graph.iter().rev().filter(|file| holds_any(file, missing)).collect();
     if files.is_empty() {
         return Ok(Found::new());
     }
     transfer(assignment, store, budget, |pace| {
-        let opened = parallel_map(&files, |(), &file| unless_damaged(Opened::new(store, file, pace)))?;
+        let opened = parallel_map(files, |(), file| unless_damaged(Opened::new(store, file, pace)))?;
         let opened: Vec<Opened> = opened.into_iter().flatten().collect();
         if survey.is_none() {
             *survey =
@@ -52,26 +51,23 @@ pub fn read_graph(
     })
 }
 
-/// Brings a fresh computation to the checkpoint `id`. What the `replicas` lack of it is in the plan's checkpoint.
+/// Brings a fresh computation to a checkpoint.
 pub fn restore(
     assignment: &Assignment,
     store: &Store,
     budget: &Budget,
-    id: CheckpointId,
-    replicas: &Replicas,
+    Restore { in_memory, from_store, files, .. }: &Restore,
     computation: &mut dyn Computation,
 ) -> Result<()> {
-    let (held, missing): (Vec<_>, Vec<_>) =
-        assignment.partitions().partition(|&it| replicas.has_state(id, it));
     let incomplete = || failure::damaged("the checkpoint lacks a partition");
     let mut restore_with = |opened: &[Opened]| {
-        let header = match held.first() {
-            Some(&partition) => replicas.header(id, partition)?,
+        let header = match in_memory.first() {
+            Some((_, state)) => replicas::header(state)?,
             None => opened.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?,
         };
         computation.restore(&header, &|partition, take| {
-            if held.contains(&partition) {
-                return replicas.read_pieces(id, partition, take);
+            if let Some((_, state)) = in_memory.iter().find(|(id, _)| *id == partition) {
+                return replicas::read_state(state, partition, take);
             }
             let holder =
                 opened.iter().find(|it| it.file.partitions.contains(&partition)).ok_or_else(incomplete)?;
@@ -81,13 +77,11 @@ pub fn restore(
             })
         })
     };
-    if missing.is_empty() {
+    if from_store.is_empty() {
         return restore_with(&[]);
     }
-    let stored = assignment.plan.restore.as_ref().filter(|stored| stored.id == id).ok_or_else(incomplete)?;
-    let files: Vec<&SavedFile> = stored.files.iter().filter(|file| holds_any(file, &missing)).collect();
     transfer(assignment, store, budget, |pace| {
-        restore_with(&parallel_map(&files, |(), file| Opened::new(store, file, pace))?)
+        restore_with(&parallel_map(files, |(), file| Opened::new(store, file, pace))?)
     })
 }
 
@@ -99,15 +93,8 @@ fn transfer<T: Send>(
 ) -> Result<T> {
     let readers = if store.is_local() { 1 } else { budget.bucket_readers() };
     overlap::on_threads(readers, || {
-        assignment.retry(Need::Essential, || {
-            assignment.with_permit(|permit| read(&Pace::new(permit.bytes_per_second)))
-        })
+        assignment.retry(Need::Essential, || assignment.with_permit(|pace| read(&pace)))
     })
-}
-
-/// `partitions` ascend.
-fn holds_any(file: &SavedFile, partitions: &[PartitionId]) -> bool {
-    file.partitions.iter().any(|partition| partitions.binary_search(partition).is_ok())
 }
 
 struct Opened<'a> {

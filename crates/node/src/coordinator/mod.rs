@@ -39,8 +39,8 @@ pub struct CoordinatorOptions {
     /// How long a process or a link may be silent before it is taken for lost.
     pub failure_timeout: Duration,
     pub max_queued_jobs: u32,
-    /// How many workers may save to or restore from the store at once.
-    pub max_store_transfers: u32,
+    /// How many workers may save to or restore from the store at once. With `None`, this follows the store's speed.
+    pub max_store_transfers: Option<u32>,
     /// For all of those together.
     pub store_bytes_per_second: Option<u64>,
     /// How long an ended job stays listed, with its history.

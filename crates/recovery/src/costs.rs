@@ -32,7 +32,7 @@ impl GraphCosts {
     }
 
     /// From the quickest source, when one of so many `members` is lost.
-    pub fn of_a_loss(self, members: usize) -> Duration {
-        if self.has_unsaved { self.rebuilding } else { self.rebuilding.min(self.saving / members as u32) }
+    pub fn of_a_loss(self, members: u32) -> Duration {
+        if self.has_unsaved { self.rebuilding } else { self.rebuilding.min(self.saving / members) }
     }
 }

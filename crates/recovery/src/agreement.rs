@@ -7,24 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_graph::Renumbering;
 use lockstep_protocol::{Attempt, AttemptPlan, CheckpointId, PartitionId, Rank};
 use serde::{Deserialize, Serialize};
 
-/// What one member holds at the start of an attempt.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Inventory {
-    pub lineage: Option<Lineage>,
-    /// That of the member's survey, if it has a survey. All of its partitions have the same.
-    pub renumbering: Option<Option<Renumbering>>,
-    /// It is about to drop those of these partitions that it no longer owns.
-    pub graph: Vec<PartitionId>,
-    pub graph_copies: Vec<PartitionId>,
-    /// Its own snapshots and its copies of other members' count alike.
-    pub states: Vec<(CheckpointId, Vec<PartitionId>)>,
-    /// Whether the members have decided that the graph is worth copying to the holders.
-    pub copies_graph: bool,
-}
+use crate::inventory::{self, Inventory};
 
 /// The latest agreement that a member took part in. It abandoned every other checkpoint of earlier attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -87,7 +73,7 @@ impl Item {
 pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
     let from_peers = newest_covered(plan, inventories);
     let checkpoint = from_peers.or(plan.restore.as_ref().map(|stored| stored.id));
-    let renumbering = commonest_renumbering(inventories);
+    let numbering = inventory::survey_holder(inventories).and_then(|rank| inventories[rank].numbering);
     let members = || (0..).map(Rank).zip(inventories);
 
     let mut keepers: BTreeMap<Item, Vec<Rank>> = BTreeMap::new();
@@ -96,7 +82,7 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
             .graph
             .iter()
             .chain(&inventory.graph_copies)
-            .filter(|_| inventory.renumbering == renumbering);
+            .filter(|_| inventory.numbering == numbering);
         let states = inventory.states.iter().filter(|(id, _)| Some(*id) == checkpoint);
         let states = states.flat_map(|(id, partitions)| partitions.iter().map(|&it| Item::State(*id, it)));
         graph
@@ -111,9 +97,9 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
         copies_graph: inventories.iter().any(|inventory| inventory.copies_graph),
         ..Agreement::default()
     };
-    let with_survey = members().filter(|(_, it)| renumbering.is_some() && it.renumbering == renumbering);
+    let with_survey = members().filter(|(_, it)| numbering.is_some() && it.numbering == numbering);
     let senders = Vec::from_iter(with_survey.map(|(rank, _)| rank));
-    let without_survey = members().filter(|(_, inventory)| inventory.renumbering.is_none());
+    let without_survey = members().filter(|(_, inventory)| inventory.numbering.is_none());
     for ((to, _), &from) in without_survey.zip(senders.iter().cycle()) {
         agreement.transfers.push(Transfer { item: Item::Survey, from, to });
     }
@@ -127,7 +113,7 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
             agreement.replicated.insert(item);
         }
         // An owner whose graph has other ids builds all of its partitions again.
-        let has_other_ids = ![None, renumbering].contains(&inventories[owner.index()].renumbering);
+        let has_other_ids = ![None, numbering].contains(&inventories[owner.index()].numbering);
         if !keepers.contains(&owner) && !(has_other_ids && matches!(item, Item::Graph(_))) {
             let from = keepers.into_iter().min_by_key(is_remote).expect("an item is listed with a keeper");
             agreement.transfers.push(Transfer { item, from, to: owner });
@@ -153,16 +139,12 @@ fn newest_covered(plan: &AttemptPlan, inventories: &[Inventory]) -> Option<Check
     coverage.into_iter().rev().find(|(_, is_held)| !is_held.contains(&false)).map(|(id, _)| id)
 }
 
-fn commonest_renumbering(inventories: &[Inventory]) -> Option<Option<Renumbering>> {
-    let renumberings = inventories.iter().map(|inventory| inventory.renumbering);
-    crate::load::survey_holder(renumberings).and_then(|rank| inventories[rank].renumbering)
-}
-
 #[cfg(test)]
 mod tests {
     use lockstep_protocol::Checkpoint;
 
     use super::*;
+    use crate::inventory::Numbering;
 
     fn id(attempt: u32, superstep: u64) -> CheckpointId {
         CheckpointId { attempt: Attempt(attempt), superstep }
@@ -222,12 +204,12 @@ mod tests {
 
     #[test]
     fn partitions_under_other_ids_than_most_members_have_are_not_transferred() {
-        let member = |renumbering, graph: &[u32]| Inventory {
-            renumbering,
+        let member = |numbering, graph: &[u32]| Inventory {
+            numbering,
             graph: graph.iter().copied().map(PartitionId).collect(),
             ..Inventory::default()
         };
-        let (usual, other) = (Some(None), Some(Some(Renumbering(7))));
+        let (usual, other) = (Some(Numbering(None)), Some(Numbering(Some(7))));
         let all = [member(usual, &[0, 2]), member(usual, &[1]), member(other, &[3]), member(None, &[])];
         let agreement = agree(&plan(&[0; 4], None), &all);
         assert_eq!(agreement.transfers, [Transfer { item: Item::Survey, from: Rank(0), to: Rank(3) }]);

@@ -1,0 +1,94 @@
+//! A member's own snapshots, and when it wants one for the store.
+//!
+//! Members vote at each barrier, and all take a snapshot if all say yes, so a checkpoint's parts are
+//! always of one superstep although the coordinator's orders reach members at different times.
+//! A member wants none for the store while its last is incomplete there: a slow store makes those checkpoints rarer,
+//! and never the computation slower.
+
+use std::collections::BTreeMap;
+
+use lockstep_protocol::{CheckpointId, Orders};
+
+pub struct Snapshots<S> {
+    /// As in the job's spec.
+    every: Option<u64>,
+    kept: BTreeMap<CheckpointId, S>,
+    /// The newest snapshot that this attempt has sent to the store.
+    last: Option<CheckpointId>,
+    /// Those that are no longer needed, until the driver frees them.
+    pub released: Vec<S>,
+}
+
+impl<S> Snapshots<S> {
+    pub fn new(every: Option<u64>) -> Self {
+        Snapshots { every, kept: BTreeMap::new(), last: None, released: Vec::new() }
+    }
+
+    pub fn saves_anything(&self) -> bool {
+        self.every != Some(0)
+    }
+
+    pub fn begin_attempt(&mut self) {
+        self.last = None;
+    }
+
+    /// Whether this member would send the store a snapshot of the start of `superstep`.
+    pub fn vote(&self, superstep: u64, orders: &Orders) -> bool {
+        let due = orders.checkpoint_due || self.every.is_some_and(|every| superstep.is_multiple_of(every));
+        self.saves_anything() && due && !self.is_saving(orders)
+    }
+
+    /// Whether the last snapshot for the store is incomplete there.
+    pub fn is_saving(&self, orders: &Orders) -> bool {
+        self.last > orders.complete
+    }
+
+    pub fn last_for_store(&self) -> Option<CheckpointId> {
+        self.last
+    }
+
+    pub fn send_to_store(&mut self, id: CheckpointId) {
+        self.last = Some(id);
+    }
+
+    pub fn keep(&mut self, id: CheckpointId, snapshot: S) {
+        self.kept.insert(id, snapshot);
+    }
+
+    pub fn get(&self, id: CheckpointId) -> Option<&S> {
+        self.kept.get(&id)
+    }
+
+    /// Returns them oldest first.
+    pub fn all(&self) -> impl DoubleEndedIterator<Item = (CheckpointId, &S)> {
+        self.kept.iter().map(|(&id, snapshot)| (id, snapshot))
+    }
+
+    pub fn release(&mut self, is_useless: impl Fn(CheckpointId) -> bool) {
+        self.released.extend(self.kept.extract_if(.., |&id, _| is_useless(id)).map(|(_, it)| it));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_protocol::Attempt;
+
+    use super::*;
+
+    fn id(attempt: u32, superstep: u64) -> CheckpointId {
+        CheckpointId { attempt: Attempt(attempt), superstep }
+    }
+
+    fn complete(id: CheckpointId) -> Orders {
+        Orders { complete: Some(id), ..Orders::default() }
+    }
+
+    #[test]
+    fn no_snapshot_goes_to_the_store_while_the_last_is_incomplete() {
+        let mut snapshots = Snapshots::<()>::new(Some(5));
+        assert!(!snapshots.vote(4, &Orders::default()) && snapshots.vote(5, &Orders::default()));
+        snapshots.send_to_store(id(2, 5));
+        assert!(!snapshots.vote(10, &complete(id(1, 40))));
+        assert!(snapshots.vote(15, &complete(id(2, 5))));
+    }
+}
