@@ -22,6 +22,8 @@ sightings! {
     WorkerCutOffForGood, WorkerCutFromStoresForGood, LinksCutForGood, LeaderCutOffForGood,
     StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, WriteSucceededWithError, WriteLandedLate,
     SavedFileDamaged, ScratchFull, InputChanged, FaultsPassed,
+    // Faults that aim at copies and moves.
+    MachineLost, OwnerAndHoldersKilled, AllWorkersKilled, CopyDamaged, WorkerSlowed, MachineGivenNotice,
     // Links.
     LinkReset, LinkStalledForGood, CreditGranted,
     ReplacedInMidFrame, ReplacedTwiceInAFrame, ReplacedDuringCheckpoint, OldConnectionDeliveredLate,
@@ -33,6 +35,10 @@ sightings! {
     CheckpointOrderedWhileLeaving, Takeover, Rollback, SpareTookOver, SpreadOverSurvivors, Paused, Yielded, OutOfMemory,
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
     StaleFrameInItsRound, SleeperLeftFile,
+    // Copies on peers.
+    CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, DamagedCopyFound, PartitionAdopted,
+    PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers, ResumedFromPeersWithoutAMachine,
+    PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned,
     // Other answers and ends.
     SubmitRetried, QueueFull, OutputRefused, Stopping, Cancelled, CancelCameTooLate, LostRaceForOutput,
     LostRaceToPublish, UploadRecordRead, UploadWasSpent, OrphanAborted,

@@ -68,6 +68,10 @@ pub struct File {
 }
 
 impl File {
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        self.vertices.iter().map(|vertex| vertex.id).collect()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a file is plain data")
     }

@@ -27,6 +27,9 @@ struct Options {
     /// Only stall and reset the connections between workers and coordinators, which must cost no attempt
     #[arg(long, conflicts_with_all = ["workers", "overlapping"])]
     bad_control_connections: bool,
+    /// Run one longer job in each seed, with faults that aim at its copies on peers and at its moves
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections"])]
+    peers: bool,
     /// Run only this seed, and print all that happens
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds"])]
     trace: Option<u64>,
@@ -37,6 +40,7 @@ fn main() -> ExitCode {
     let small = match options {
         Options { overlapping: true, .. } => Scale::Overlapping,
         Options { bad_control_connections: true, .. } => Scale::BadControlConnections,
+        Options { peers: true, .. } => Scale::Peers,
         _ => Scale::Small,
     };
     let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };

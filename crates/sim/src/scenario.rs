@@ -29,6 +29,8 @@ pub enum Scale {
     Overlapping,
     /// As small, but the only faults are that workers' connections to coordinators stall or are reset.
     BadControlConnections,
+    /// One longer job on up to twelve workers, with faults that aim at its copies and its moves.
+    Peers,
     /// One job on this many workers, through each of the faults that a large cluster expects.
     Wide(usize),
     /// As wide, but most machines have eight workers, and some have fewer.
@@ -49,10 +51,13 @@ pub struct Scenario {
     pub store_delay: Duration,
     /// The longest that a member holds a permit for, besides the time that the store takes.
     pub transfer_time: Duration,
+    /// The longest that a member takes to encode what it copies or transfers.
+    pub copy_time: Duration,
     pub stores_are_remote: bool,
     pub links: LinkPlan,
     pub max_queued_jobs: u32,
-    pub max_store_transfers: u32,
+    /// With `None` the coordinator sets the bound by the speed of the store.
+    pub max_store_transfers: Option<u32>,
     pub store_bytes_per_second: Option<u64>,
     /// Faults aim at the first. A second shares only the output folders.
     pub clusters: Vec<ClusterPlan>,
@@ -71,6 +76,10 @@ pub enum Theme {
     Rift,
     /// Workers die sooner than the job's own checkpoint interval, for as long as it runs.
     Storm,
+    /// Any faults that pass, most of them in the middle of a copy, a transfer or a move.
+    Peers,
+    /// Workers join, are given notice and slow down, but none fails, so no superstep may be run twice.
+    Moves,
     /// See [`Scale::Wide`]. What the cluster asks of the coordinator and the store is bounded.
     Wide,
 }
@@ -118,6 +127,8 @@ pub struct JobPlan {
     /// The longest that a member takes for each.
     pub superstep_time: Duration,
     pub load_time: Duration,
+    /// Whether members have the memory for more than two snapshots.
+    pub has_spare_memory: bool,
     /// If the input is one. Its layout suits the job unless its edges lead both ways.
     pub prepared: Option<PreparedGraph>,
     /// The job whose output folder is emptied for this one, once it has ended.
@@ -130,6 +141,7 @@ impl Scenario {
             Scale::Small => Scenario::small(dice),
             Scale::Overlapping => Scenario::overlapping(dice),
             Scale::BadControlConnections => Scenario::bad_control_connections(dice),
+            Scale::Peers => Scenario::peers(dice),
             Scale::Wide(workers) => Scenario::wide(dice, workers, &[1]),
             Scale::WideSharing(workers) => Scenario::wide(dice, workers, &[8, 8, 7, 8, 1, 8, 5]),
         }
@@ -156,6 +168,7 @@ impl Scenario {
             last_superstep: 7,
             superstep_time: millis(1200),
             load_time: millis(500),
+            has_spare_memory: true,
             prepared: None,
             follows: None,
         };
@@ -168,10 +181,11 @@ impl Scenario {
             network_delay: millis(2),
             store_delay: millis(8),
             transfer_time: millis(8),
+            copy_time: Duration::ZERO,
             stores_are_remote: true,
             links: LinkPlan { are_lazy: true, ..LinkPlan::default() },
             max_queued_jobs: 16,
-            max_store_transfers: 32,
+            max_store_transfers: Some(32),
             store_bytes_per_second: None,
             clusters: vec![cluster],
             jobs: vec![job],
@@ -191,10 +205,11 @@ impl Scenario {
             network_delay: dice.pick(&[Duration::from_micros(200), millis(2), millis(20)]),
             store_delay: if is_storm { millis(2) } else { dice.pick(&[millis(1), millis(8), millis(40)]) },
             transfer_time: if !is_storm && dice.one_in(5) { seconds(2) } else { millis(1) },
+            copy_time: Duration::ZERO,
             stores_are_remote: dice.one_in(2),
             links: if is_storm { LinkPlan::default() } else { LinkPlan::draw(dice, theme) },
             max_queued_jobs: dice.pick(&[1, 8, 8]),
-            max_store_transfers: dice.among(1..=3) as u32,
+            max_store_transfers: Some(dice.among(1..=3) as u32),
             store_bytes_per_second: dice.one_in(3).then_some(1000),
             clusters: vec![ClusterPlan::draw(dice, STORES[0], theme)],
             jobs: Vec::new(),
@@ -217,6 +232,43 @@ impl Scenario {
             scenario.add_job(dice, has_second_cluster.into(), 0, (!is_rival).then_some(0));
         }
         scenario
+    }
+
+    fn peers(dice: &Dice) -> Scenario {
+        let theme = dice.pick(&[Theme::Peers, Theme::Peers, Theme::Peers, Theme::Moves]);
+        let shapes: [&[usize]; 10] =
+            [&[1; 2], &[1; 3], &[1; 4], &[1; 6], &[3], &[5], &[2, 2], &[3, 1], &[2, 3, 2], &[8, 2, 2]];
+        let machines = dice.pick(&shapes).iter().enumerate();
+        let worker_machines = Vec::from_iter(machines.flat_map(|(machine, &size)| vec![machine; size]));
+        let cluster = ClusterPlan {
+            store_url: STORES[0],
+            coordinators: dice.among(1..=2),
+            worker_memory_bytes: vec![AMPLE_MEMORY_BYTES; worker_machines.len()],
+            worker_machines,
+        };
+        let mut scenario = Scenario {
+            theme,
+            skew: millis(5),
+            transfer_time: dice.pick(&[millis(1), millis(300), seconds(2)]),
+            copy_time: dice.pick(&[Duration::ZERO, millis(5), millis(40)]),
+            max_store_transfers: dice.pick(&[None, Some(1), Some(3)]),
+            clusters: vec![cluster],
+            jobs: Vec::new(),
+            ..Scenario::small(dice)
+        };
+        scenario.add_job(dice, 0, 0, None);
+        let (workers, job) = (scenario.clusters[0].worker_machines.len(), &mut scenario.jobs[0]);
+        job.spec.workers = Some((workers - dice.pick(&[0, 0, 1])) as u32);
+        (job.spec.min_workers, job.spec.repeatable) = (Some(1), dice.one_in(8));
+        job.last_superstep = dice.among(10..=40) as u64;
+        job.superstep_time = dice.pick(&[millis(100), millis(250)]);
+        job.has_spare_memory = !dice.one_in(4);
+        scenario
+    }
+
+    /// Whether members report how busy they are, by which the coordinator relieves them and takes in others.
+    pub fn has_speeds(&self) -> bool {
+        matches!(self.theme, Theme::Peers | Theme::Moves)
     }
 
     fn overlapping(dice: &Dice) -> Scenario {
@@ -288,6 +340,7 @@ impl Scenario {
                 dice.pick(&[millis(10), millis(100), millis(400)])
             },
             load_time: dice.pick(&[millis(20), millis(500)]),
+            has_spare_memory: true,
             prepared: dice.one_in(5).then(|| prepared_graph(dice)),
             follows,
         });

@@ -103,7 +103,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             wide::check_attempt(world, job, &roster)?;
             world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
             let restore = job.checkpoints.last().map(|checkpoint| checkpoint.id);
-            job.attempts.push(AttemptFacts { roster, restore, logged_at: world.now(), has_paused: false });
+            job.attempts.push(AttemptFacts::new(roster, restore, world.now()));
         }
         JobEvent::GraphSaved(files) => {
             ensure!(!uses_prepared(world, job), "a prepared graph is saved again");
@@ -112,6 +112,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
         JobEvent::CheckpointComplete(checkpoint) => {
             check_checkpoint(world, job, &checkpoint)?;
             world.see(Seen::CheckpointLogged);
+            job.stored_supersteps.insert(checkpoint.id.superstep);
             job.checkpoints.push(checkpoint);
             if job.checkpoints.len() > 2 {
                 job.superseded.push((job.checkpoints.remove(0).id, world.now()));
@@ -124,6 +125,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
                 damaged.iter().any(|path| path.starts_with(&folder)),
                 "sound checkpoint {id:?} is given up"
             );
+            job.has_damaged_state = true;
             job.checkpoints.retain(|checkpoint| checkpoint.id != id);
             world.see(if job.checkpoints.is_empty() {
                 Seen::FellBackToStart

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `log` | At each entry: leadership, attempts, checkpoints, the commit |
 //! | `output` | At each change to an output folder |
+//! | `peers` | When a member calls a checkpoint complete on the peers, and when an attempt resumes |
 //! | `permits` | At the start of each transfer |
 //! | `replies` | At each answer that a client accepts |
 //! | `ending` | When a job ends, and when the run does |
@@ -26,6 +27,7 @@ mod ending;
 mod load;
 mod log;
 mod output;
+mod peers;
 mod permits;
 mod reach;
 mod replies;
@@ -33,16 +35,22 @@ mod wide;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use lockstep_control::ledger::{Commit, Roster, Start};
-use lockstep_protocol::{AttemptPlan, Checkpoint, CheckpointId, JobKey, JobState, Rank, SavedFile};
+use lockstep_protocol::{
+    AttemptPlan, Checkpoint, CheckpointId, Incarnation, JobKey, JobState, Rank, SavedFile,
+};
 
 pub use self::ending::at_the_end;
 pub use self::load::{Load, Measure, coordinator_hears, coordinator_says, linked, store_asked};
+use self::peers::{OnPeers, Participant};
+pub use self::peers::{progress_shown, resuming};
 pub use self::permits::Transfer;
 pub use self::replies::Witness;
 use crate::coverage::Seen;
+use crate::executor::Holdings;
 use crate::graph::{File, Vertex};
 use crate::scenario::{OUTPUTS, STORES};
 use crate::world::{Process, World};
@@ -85,6 +93,10 @@ struct JobFacts {
     checkpoints: Vec<Checkpoint>,
     /// Each with the time at which it stopped being one of those.
     superseded: Vec<(CheckpointId, Duration)>,
+    /// The supersteps of all checkpoints that the log has ever had.
+    stored_supersteps: BTreeSet<u64>,
+    /// Whether a fault has damaged a copy, or a checkpoint in the store that was needed.
+    has_damaged_state: bool,
     has_halted: bool,
     /// Whether the input changed between the job's start and its last superstep.
     must_notice_input: bool,
@@ -104,6 +116,32 @@ struct AttemptFacts {
     restore: Option<CheckpointId>,
     logged_at: Duration,
     has_paused: bool,
+    participants: BTreeMap<Rank, Participant>,
+    /// This is set when the first member restores.
+    resumed_from: Option<Option<CheckpointId>>,
+    /// Whether all members have restored.
+    has_run: bool,
+    /// The checkpoints that a member has called complete on the peers, oldest first.
+    on_peers: Vec<OnPeers>,
+}
+
+impl AttemptFacts {
+    fn new(roster: Roster, restore: Option<CheckpointId>, logged_at: Duration) -> AttemptFacts {
+        AttemptFacts {
+            roster,
+            restore,
+            logged_at,
+            has_paused: false,
+            participants: BTreeMap::new(),
+            resumed_from: None,
+            has_run: false,
+            on_peers: Vec::new(),
+        }
+    }
+
+    fn has_member(&self, worker: Incarnation) -> bool {
+        self.roster.seats.iter().any(|seat| seat.worker.incarnation == worker)
+    }
 }
 
 impl JobFacts {
@@ -188,19 +226,50 @@ fn needed_files_stay(world: &World, path: &str, bytes: Option<&[u8]>) -> Verdict
     Ok(())
 }
 
-/// An executor runs only what is in the log, and from the newest sound checkpoint.
-pub fn attempt_begun(executor: &Process, key: JobKey, plan: &AttemptPlan, rank: Rank) {
-    let jobs = executor.world.checks.jobs.borrow();
-    let job = jobs.values().find(|job| job.key == key);
-    let logged = job.and_then(|job| job.attempts.get(plan.attempt.0 as usize - 1));
-    let is_as_logged = logged.is_some_and(|logged| {
+/// An executor runs only what is in the log, and only if the job has not gone on without it since it started.
+pub fn attempt_begun(
+    executor: &Process,
+    holdings: &Rc<Holdings>,
+    key: JobKey,
+    plan: &AttemptPlan,
+    rank: Rank,
+) {
+    let mut jobs = executor.world.checks.jobs.borrow_mut();
+    let attempts = jobs.values_mut().find(|job| job.key == key).map_or(&mut [][..], |job| &mut job.attempts);
+    let member = Participant { process: executor.id, host: executor.host, holdings: holdings.clone() };
+    let verdict = check_beginning(&executor.world, attempts, member, plan, rank);
+    judge(&executor.world, verdict.map_err(|it| format!("{} begins an attempt {it}", executor.name)));
+}
+
+fn check_beginning(
+    world: &World,
+    attempts: &mut [AttemptFacts],
+    member: Participant,
+    plan: &AttemptPlan,
+    rank: Rank,
+) -> Verdict {
+    let logged = attempts.get_mut(..plan.attempt.0 as usize).and_then(|so_far| so_far.split_last_mut());
+    let Some((logged, earlier)) = logged.filter(|(logged, _)| {
         logged.roster.owners == plan.owners
-            && logged.roster.seats[rank.index()].worker.name == format!("worker{}", executor.host.0)
+            && logged.roster.seats[rank.index()].worker.name == format!("worker{}", member.host.0)
             && logged.restore == plan.restore.as_ref().map(|checkpoint| checkpoint.id)
-    });
-    if !is_as_logged {
-        judge(&executor.world, Err(format!("{} begins an attempt that is not the log's", executor.name)));
+    }) else {
+        return Err("that is not the log's".to_owned());
+    };
+    let worker = logged.roster.seats[rank.index()].worker.incarnation;
+    if let Some(missed) = earlier.iter().rposition(|attempt| !attempt.has_member(worker)) {
+        let mut before = earlier[..missed].iter().flat_map(|attempt| attempt.participants.values());
+        ensure!(
+            before.all(|it| it.process != member.process),
+            "with its state from before attempt {}, which it missed",
+            missed + 1
+        );
+        if missed + 1 == earlier.len() && earlier.iter().any(|attempt| attempt.has_member(worker)) {
+            world.see(Seen::WorkerReturned);
+        }
     }
+    logged.participants.insert(rank, member);
+    Ok(())
 }
 
 /// Whatever a member holds between supersteps is what one machine would have computed.

@@ -13,6 +13,9 @@ use super::{JobFacts, Verdict, judge};
 use crate::coverage::Seen;
 use crate::world::{Process, World};
 
+/// A bound that follows the store never rises above this in a cluster of up to twice as many workers.
+const HIGHEST_MEASURED_BOUND: u32 = 32;
+
 #[derive(Default)]
 pub struct Permits {
     transfers: RefCell<Vec<Weak<Transfer>>>,
@@ -54,7 +57,8 @@ impl Transfer {
 }
 
 fn check_limits(world: &World, transfers: &[Rc<Transfer>]) -> Verdict {
-    let (count, limit) = (transfers.len() as u32, world.scenario.max_store_transfers);
+    let (count, limit) =
+        (transfers.len() as u32, world.scenario.max_store_transfers.unwrap_or(HIGHEST_MEASURED_BOUND));
     ensure!(count <= limit, "{count} members move saved state at once, with {limit} permits");
     super::load::transferring(world, transfers.len());
     if count == limit {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus, Reply, Request, Term};
 
-use super::{JobFacts, Verdict, judge};
+use super::{JobFacts, Verdict, judge, peers};
 use crate::coverage::Seen;
 use crate::world::{World, seconds};
 
@@ -74,6 +74,7 @@ impl Witness {
         let logged_end = job.end.map(|(state, _)| state);
         ensure!(!status.state.has_ended() || logged_end == Some(status.state), "the log has no such end");
         ensure!(status.attempt.0 as usize <= job.attempts.len().max(1), "the log has no such attempt");
+        peers::check_status(world, job, status)?;
         let needs_reason = {
             use JobState::*;
             matches!(status.state, Queued | Recovering | Paused | Failed)

@@ -11,7 +11,7 @@ use lockstep_recovery::{Member, Need, Next};
 
 use super::{Data, Error, Event, Line, Neighbour, REPORT_EVERY, Result};
 use crate::Seen;
-use crate::checks::Transfer;
+use crate::checks::{self, Transfer};
 use crate::world::until;
 
 pub struct Assignment {
@@ -87,7 +87,9 @@ impl Assignment {
         if !matches!(event, Event::Stepped { .. }) {
             self.line.process.wake();
         }
+        let Line { process, member, job, .. } = &*self.line;
         self.line.drive(|member, now| member.handle(now, self.plan.attempt, event));
+        checks::progress_shown(process, job.key, member.borrow().progress());
         self.report(|_| {});
     }
 

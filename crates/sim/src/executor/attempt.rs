@@ -4,12 +4,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lockstep_control::io::{Operation, StoreCall};
-use lockstep_protocol::{Activity, PartitionId, Position, Trouble};
+use lockstep_protocol::{Activity, CheckpointId, PartitionId, Position, Trouble};
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
-use lockstep_recovery::{Member, Need, Restore, Task};
+use lockstep_recovery::{Item, Member, Need, Outcome, Restore, Task};
 use lockstep_store::Error as StoreError;
 
-use super::{Assignment, Data, Error, Event, Line, Result, save};
+use super::holdings::{Content, Replica};
+use super::{Assignment, Data, Error, Event, Line, Result, replicas, save};
 use crate::checks;
 use crate::coverage::Seen;
 use crate::graph::{File, Graph};
@@ -18,6 +19,9 @@ use crate::world::{World, storage};
 
 /// The vertices here always keep their ids.
 const NUMBERING: Numbering = Numbering(None);
+
+/// A member with this many partitions takes the time that the scenario gives for a superstep.
+const USUAL_PARTITIONS: u32 = 16;
 
 pub struct Executor {
     world: Rc<World>,
@@ -59,7 +63,15 @@ impl Executor {
         Ok(match task {
             Task::Link => {
                 assignment.wait_until_linked().await?;
-                Event::Linked { uses_prepared: self.plan().uses_prepared(self.graph.vertices) }
+                let holders =
+                    assignment.routes.holders(assignment.rank, assignment.partitions().count(), |_| true);
+                Event::Linked { uses_prepared: self.plan().uses_prepared(self.graph.vertices), holders }
+            }
+            Task::Adopt(copies) => self.adopt(assignment, copies),
+            Task::Transfer(outgoing) => replicas::transfer(assignment, outgoing).await?,
+            Task::Copy(outgoing) => replicas::copy(assignment, outgoing).await?,
+            Task::Conclude(outcome) => {
+                Event::Concluded(assignment.all_reduce(outcome, Outcome::merge).await?)
             }
             Task::ReadGraph { missing, files } => {
                 self.have_read(save::read_graph(assignment, &missing, &files).await?)
@@ -75,12 +87,12 @@ impl Executor {
             Task::Build(inventories) => self.build(assignment, &inventories).await?,
             Task::Plan(partitions) => {
                 assert!(
-                    partitions.iter().map(|&(id, ())| id).eq(assignment.partitions()),
+                    partitions.iter().map(|&(_, id)| id).eq(assignment.partitions()),
                     "a member plans with its own partitions"
                 );
                 self.admit(assignment)?;
                 assignment.report(|progress| progress.last_superstep = Some(self.graph.last_superstep));
-                Event::Planned
+                Event::Planned { has_spare_memory: self.plan().has_spare_memory }
             }
             Task::Restore(restore) => {
                 *state = self.restore(assignment, restore).await?;
@@ -89,7 +101,10 @@ impl Executor {
                 Event::Restored(self.position(assignment, state))
             }
             Task::Superstep => self.step(assignment, state).await?,
-            Task::Snapshot => Event::SnapshotTaken(Rc::new(state.clone())),
+            Task::Snapshot => {
+                let id = CheckpointId { attempt: assignment.plan.attempt, superstep: state.superstep };
+                Event::SnapshotTaken(assignment.line.holdings.new_snapshot(id, state.clone()))
+            }
             Task::DropSpools => Event::SpoolsDropped,
             Task::Write => {
                 self.world.see(Seen::MemberWriting);
@@ -104,25 +119,42 @@ impl Executor {
         &self.world.scenario.jobs[self.job]
     }
 
+    fn adopt(&mut self, assignment: &Assignment, copies: Vec<(Item, Rc<Replica>)>) -> Event {
+        let (mut partitions, mut states) = (Vec::new(), Vec::new());
+        for (item, copy) in copies {
+            match replicas::verified(assignment, &copy) {
+                Some(Content::Survey) => self.numbering = Some(NUMBERING),
+                Some(Content::Graph(id)) if self.numbering.is_some() => {
+                    self.world.see(Seen::PartitionAdopted);
+                    partitions.extend(item.partition().map(|named| (named, id)));
+                }
+                Some(Content::State(..)) => states.push((item, copy)),
+                Some(Content::Graph(_)) | None => {}
+            }
+        }
+        Event::Adopted { numbering: self.numbering, partitions, states }
+    }
+
     fn have_read(&mut self, partitions: Vec<PartitionId>) -> Event {
         self.numbering = self.numbering.or(partitions.first().map(|_| NUMBERING));
         Event::GraphRead {
             numbering: self.numbering,
-            partitions: partitions.into_iter().map(|id| (id, ())).collect(),
+            partitions: partitions.into_iter().map(|id| (id, id)).collect(),
         }
     }
 
     async fn build(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
+        let began = assignment.line.process.now();
         self.read_input(assignment).await?;
         self.numbering = Some(NUMBERING);
         assignment.tell(Event::Surveyed(NUMBERING));
         self.admit(assignment)?;
-        assignment.round(Vec::new(), false).await?;
+        assignment.barrier().await?;
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, NUMBERING);
         for id in assignment.partitions().filter(|id| wanted[id.index()]) {
-            assignment.tell(Event::PartitionBuilt(id, ()));
+            assignment.tell(Event::PartitionBuilt(id, id));
         }
-        Ok(Event::Built)
+        Ok(Event::Built { rebuilding: assignment.line.process.now() - began })
     }
 
     async fn open_input(&self, assignment: &Assignment) -> Result<()> {
@@ -158,6 +190,8 @@ impl Executor {
     }
 
     async fn restore(&self, assignment: &Assignment, restore: Option<Restore<Data>>) -> Result<File> {
+        let resumed_from = restore.as_ref().map(|restore| restore.id);
+        checks::resuming(&assignment.line.process, self.graph.job, assignment.plan.attempt, resumed_from);
         let state = match restore {
             Some(restore) => save::restore(assignment, restore).await?,
             None => File {
@@ -165,17 +199,18 @@ impl Executor {
                 vertices: assignment.partitions().map(|id| self.graph.initial(id)).collect(),
             },
         };
-        assignment.round(Vec::new(), false).await?;
+        assignment.barrier().await?;
         Ok(state)
     }
 
     async fn step(&self, assignment: &Assignment, state: &mut File) -> Result<Event> {
         let began = assignment.line.process.now();
-        assignment.work_for(self.plan().superstep_time).await?;
+        self.work_on_superstep(assignment).await?;
         let sent = state.vertices.iter_mut().flat_map(|vertex| self.graph.compute(state.superstep, vertex));
-        let vote = assignment.line.member.borrow().vote(assignment.plan.attempt);
-        let exchange = assignment.round(sent.collect(), vote).await?;
-        for (target, message) in exchange.messages {
+        let vote = assignment.line.drive(|member, now| member.vote(now, assignment.plan.attempt));
+        let owner = |&(target, _): &(PartitionId, u64)| assignment.plan.owners[target.index()];
+        let (messages, is_unanimous) = assignment.round(sent.collect(), owner, vote, |a, b| a && b).await?;
+        for (target, message) in messages {
             if let Ok(index) = state.vertices.binary_search_by_key(&target, |vertex| vertex.id) {
                 state.vertices[index].inbox = state.vertices[index].inbox.wrapping_add(message);
             }
@@ -187,8 +222,24 @@ impl Executor {
             progress.own.timing.superstep_micros +=
                 (assignment.line.process.now() - began).as_micros() as u64;
         });
-        let is_unanimous = exchange.ayes == assignment.plan.members as usize;
         Ok(Event::Stepped { position: self.position(assignment, state), is_unanimous })
+    }
+
+    /// Where speeds count, a superstep takes longer with more partitions and on a slow host, and is reported so.
+    async fn work_on_superstep(&self, assignment: &Assignment) -> Result<()> {
+        let Line { process, node, .. } = &*assignment.line;
+        if !self.world.scenario.has_speeds() {
+            return assignment.work_for(self.plan().superstep_time).await;
+        }
+        let (began, work) = (process.now(), assignment.partitions().count() as u32);
+        assignment
+            .work_for(self.plan().superstep_time * work / USUAL_PARTITIONS * node.slowness.get())
+            .await?;
+        assignment.report(|progress| {
+            progress.own.busy += process.now() - began;
+            progress.own.work += u64::from(work);
+        });
+        Ok(())
     }
 
     fn position(&self, assignment: &Assignment, state: &File) -> Position {

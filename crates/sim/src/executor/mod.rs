@@ -6,8 +6,10 @@
 mod assignment;
 mod attempt;
 mod connection;
+mod holdings;
 mod mesh;
 mod probe;
+mod replicas;
 mod round;
 mod save;
 
@@ -17,17 +19,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_net::Frame;
-use lockstep_protocol::{
-    AttemptPlan, JobSetup, PartitionId, PeerHello, Progress, Rank, Resources, ToExecutor, Trouble,
-};
+use lockstep_protocol::{AttemptPlan, JobSetup, PeerHello, Progress, Rank, Resources, ToExecutor, Trouble};
 use lockstep_recovery::Member;
 
 use self::assignment::Assignment;
 use self::attempt::Executor;
+use self::holdings::Data;
+pub use self::holdings::Holdings;
 use self::mesh::{End, Neighbour};
 pub use self::mesh::{PeerMessage, PeerSocket};
 pub use self::round::Exchanges;
-use crate::graph::File;
 use crate::node::Node;
 use crate::world::network::{Received, Socket};
 use crate::world::{Process, millis, until};
@@ -49,25 +50,6 @@ type Result<T> = std::result::Result<T, Error>;
 
 type Event = lockstep_recovery::Event<Data>;
 
-struct Data;
-
-impl lockstep_recovery::Data for Data {
-    /// A partition is one vertex, whose edge follows from its id.
-    type Partition = ();
-    type Snapshot = Rc<File>;
-
-    /// With this size a member saves several files, and an interrupted save leaves some of them.
-    const GRAPH_FILE_BYTES: usize = 12;
-
-    fn bytes_of((): &()) -> usize {
-        1
-    }
-
-    fn partitions_in(snapshot: &Rc<File>) -> Vec<PartitionId> {
-        snapshot.vertices.iter().map(|vertex| vertex.id).collect()
-    }
-}
-
 /// What an executor's threads share.
 struct Line {
     node: Rc<Node>,
@@ -75,6 +57,7 @@ struct Line {
     job: Arc<JobSetup>,
     resources: Resources,
     member: RefCell<Member<Data>>,
+    holdings: Rc<Holdings>,
     /// When the next report goes out, at the latest.
     report_by: Cell<Duration>,
     /// From earlier attempts, each with the frame that is held back. See [`round`].
@@ -119,6 +102,7 @@ async fn serve(node: Rc<Node>, process: Rc<Process>, worker: Socket<Progress, Fr
         member: RefCell::new(Member::new(job.clone())),
         job,
         resources,
+        holdings: Rc::default(),
         report_by: Cell::default(),
         stale_links: RefCell::default(),
     });
@@ -184,7 +168,7 @@ impl Listener {
             return;
         }
         line.process.trace(format_args!("begins attempt {} at rank {rank}", plan.attempt));
-        crate::checks::attempt_begun(&line.process, line.job.key, &plan, rank);
+        crate::checks::attempt_begun(&line.process, &line.holdings, line.job.key, &plan, rank);
         if let Some(older) = self.current.take() {
             older.abandon();
             older.retire_links();

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_net::{Arrival, Barrier, Frame, Header, Kind, Leg, Path};
-use lockstep_protocol::{Attempt, JobKey, PartitionId, Rank, Trouble};
+use lockstep_protocol::{Attempt, JobKey, Rank, Trouble};
 use lockstep_recovery::inventory::Inventory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,44 +18,53 @@ use super::mesh::Neighbour;
 use super::{Assignment, Error, Result};
 use crate::coverage::Seen;
 
-type Messages = Vec<(PartitionId, u64)>;
-
-/// What one round brings.
-pub struct Delivery {
-    pub messages: Messages,
-    pub ayes: usize,
-}
-
-struct Round<'a> {
+struct Round<'a, M, N> {
     member: &'a Assignment,
     number: u32,
-    /// By leg, as are the votes that have come by it.
+    /// By leg, as are the notes that have come by it.
     barriers: [Barrier; 2],
-    ayes: [usize; 2],
+    notes: [Vec<N>; 2],
     /// For this member, or to be passed on by it.
-    held: Messages,
+    held: Vec<M>,
 }
 
+/// What can travel in a frame.
+pub trait Plain: Clone + Serialize + DeserializeOwned {}
+
+impl<T: Clone + Serialize + DeserializeOwned> Plain for T {}
+
 impl Assignment {
-    /// Sends each message to the owner of its target and `vote` to all, and waits for the barrier.
-    pub async fn round(&self, messages: Messages, vote: bool) -> Result<Delivery> {
+    /// Sends each message to its `destination` and `note` to all, and waits for the barrier. Returns the messages
+    /// for this member, and all members' notes merged.
+    pub async fn round<M: Plain, N: Plain>(
+        &self,
+        messages: Vec<M>,
+        destination: impl Fn(&M) -> Rank,
+        mut note: N,
+        merge: impl Fn(N, N) -> N,
+    ) -> Result<(Vec<M>, N)> {
         self.check()?;
         let number = self.rounds.replace(self.rounds.get() + 1);
         let barrier = |leg| {
             let peers = self.neighbours.iter().filter(|it| it.leg == leg).map(|it| it.rank);
             Barrier::new(self.plan.attempt, number, peers)
         };
-        let mut round = Round {
-            member: self,
-            number,
-            barriers: [Leg::Along, Leg::Across].map(barrier),
-            ayes: [0; 2],
-            held: messages,
-        };
+        let barriers = [Leg::Along, Leg::Across].map(barrier);
+        let mut round = Round { member: self, number, barriers, notes: Default::default(), held: messages };
         self.neighbours.iter().for_each(|it| it.is_read.set(true));
-        let row_ayes = round.run(Leg::Along, vote.into()).await?;
-        let ayes = round.run(Leg::Across, row_ayes).await?;
-        Ok(Delivery { messages: round.held, ayes })
+        for leg in [Leg::Along, Leg::Across] {
+            round.run(leg, &destination, &note).await?;
+            note = round.notes[leg as usize].drain(..).fold(note, &merge);
+        }
+        Ok((round.held, note))
+    }
+
+    pub async fn all_reduce<N: Plain>(&self, note: N, merge: impl Fn(N, N) -> N) -> Result<N> {
+        Ok(self.round(Vec::new(), |&to: &Rank| to, note, merge).await?.1)
+    }
+
+    pub async fn barrier(&self) -> Result<()> {
+        self.all_reduce((), |(), ()| ()).await
     }
 }
 
@@ -76,7 +85,7 @@ impl Assignment {
         let Exchanges(exchanges) = &self.line.process.world.exchanges;
         let key = (self.line.job.key, self.plan.attempt, self.rounds.get());
         exchanges.borrow_mut().entry(key).or_default().given.insert(self.rank, inventory);
-        self.round(Vec::new(), false).await?;
+        self.barrier().await?;
         let mut exchanges = exchanges.borrow_mut();
         let Exchange { given, shared } = exchanges.entry(key).or_default();
         let all = shared.get_or_insert_with(|| std::mem::take(given).into_values().collect());
@@ -85,31 +94,27 @@ impl Assignment {
     }
 }
 
-impl Round<'_> {
-    /// Gives `ayes` together with those that come by this leg.
-    async fn run(&mut self, leg: Leg, ayes: usize) -> Result<usize> {
+impl<M: Plain, N: Plain> Round<'_, M, N> {
+    async fn run(&mut self, leg: Leg, destination: impl Fn(&M) -> Rank, note: &N) -> Result<()> {
         let member = self.member;
-        let hop = |(target, _): &(PartitionId, u64)| {
-            member.routes.next_hop(member.rank, member.plan.owners[target.index()])
-        };
+        let hop = |message: &M| member.routes.next_hop(member.rank, destination(message));
         let mut leaving: Vec<_> = self.held.drain(..).map(|message| (hop(&message), message)).collect();
         for to in member.in_turn().filter(|it| it.leg == leg) {
             let barrier = &mut self.barriers[leg as usize];
-            let batch: Messages =
+            let batch: Vec<M> =
                 leaving.extract_if(.., |(hop, _)| *hop == to.rank).map(|(_, it)| it).collect();
             if !batch.is_empty() {
                 send(member, to, barrier.data_for(to.rank, batch.len() as u64), &batch);
             }
             // A member may have links to several in another row, of whom one speaks for it.
             let speaks = leg == Leg::Along || member.routes.relay(member.rank, to.rank) == member.rank;
-            send(member, to, barrier.end_for(to.rank), &if speaks { ayes } else { 0 });
+            send(member, to, barrier.end_for(to.rank), &speaks.then_some(note));
         }
         self.held.extend(leaving.into_iter().map(|(_, message)| message));
         member.is_in_round.set(true);
         let ended = member.wait_for(|| self.pump(leg).map(|is_over| is_over.then_some(())).transpose()).await;
         member.is_in_round.set(false);
-        ended??;
-        Ok(ayes + self.ayes[leg as usize])
+        ended?
     }
 
     fn awaits(&self, peer: &Neighbour) -> bool {
@@ -118,8 +123,8 @@ impl Round<'_> {
 
     fn take(&mut self, from: &Neighbour, Frame { header, payload, .. }: Frame) -> Result<()> {
         match self.barriers[from.leg as usize].handle(from.rank, header).map_err(broken)? {
-            Arrival::Data => self.held.extend(decode::<Messages>(&payload)?),
-            Arrival::Note => self.ayes[from.leg as usize] += decode::<usize>(&payload)?,
+            Arrival::Data => self.held.extend(decode::<Vec<M>>(&payload)?),
+            Arrival::Note => self.notes[from.leg as usize].extend(decode::<Option<N>>(&payload)?),
             Arrival::Discard => {}
         }
         Ok(())

@@ -4,10 +4,11 @@ use std::rc::Rc;
 
 use lockstep_control::io::StoreCall;
 use lockstep_protocol::{PartitionId, SavedFile, Trouble};
-use lockstep_recovery::{Data as _, Need, Restore, Upload};
+use lockstep_recovery::{Member, Need, Restore, State, Upload};
 use lockstep_store::Error as StoreError;
 
 use super::attempt::of_store;
+use super::holdings::Content;
 use super::{Assignment, Data, Error, Event, Line, Result};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph};
@@ -16,17 +17,15 @@ use crate::world::{millis, storage};
 /// The uploading thread, which ends with the attempt.
 pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
     let world = &assignment.line.process.world;
-    while let Some(next) = assignment.next(|member, _, attempt| member.poll_upload(attempt)).await {
+    while let Some(next) = assignment.next(Member::poll_upload).await {
         let event = match next {
             Upload::Graph { path, partitions } => {
-                let vertices = partitions.iter().map(|&(id, ())| graph.initial(id)).collect();
-                upload(&assignment, path, &Rc::new(File { superstep: 0, vertices }))
-                    .await
-                    .map(Event::GraphSaved)
+                let vertices = partitions.iter().map(|&(_, id)| graph.initial(id)).collect();
+                upload(&assignment, path, &File { superstep: 0, vertices }).await.map(Event::GraphSaved)
             }
             Upload::Snapshot { path, snapshot } => {
                 assignment.is_saving_checkpoint.set(true);
-                let file = upload(&assignment, path, &snapshot)
+                let file = upload(&assignment, path, &snapshot.state)
                     .await
                     .inspect(|_| world.see(Seen::CheckpointFileSaved));
                 assignment.is_saving_checkpoint.set(false);
@@ -41,7 +40,7 @@ pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
     }
 }
 
-async fn upload(assignment: &Assignment, path: String, file: &Rc<File>) -> Result<SavedFile> {
+async fn upload(assignment: &Assignment, path: String, file: &File) -> Result<SavedFile> {
     let Line { process, resources, .. } = &*assignment.line;
     let put = async || {
         if assignment.line.member.borrow().is_overtaken(assignment.plan.attempt) {
@@ -52,7 +51,7 @@ async fn upload(assignment: &Assignment, path: String, file: &Rc<File>) -> Resul
         storage::call(process, &resources.store_url, &path, call).await.map_err(of_store)
     };
     assignment.retry(Need::Background, async || assignment.with_permit(put).await).await?;
-    Ok(SavedFile { path, partitions: Data::partitions_in(file), bytes: 1 })
+    Ok(SavedFile { path, partitions: file.partitions(), bytes: 1 })
 }
 
 /// Gives those of the `missing` partitions that are saved and sound.
@@ -78,7 +77,17 @@ pub async fn restore(
     Restore { id, in_memory, from_store, files }: Restore<Data>,
 ) -> Result<File> {
     let world = &assignment.line.process.world;
-    let mut known = in_memory.map_or(Vec::new(), |snapshot| snapshot.vertices.clone());
+    let mut known = Vec::new();
+    for (partition, state) in in_memory {
+        let content = match state {
+            State::Snapshot(snapshot) => snapshot.content(partition),
+            State::Copy(copy) => copy.content,
+        };
+        match content {
+            Content::State(taken_at, vertex) if taken_at == id => known.push(vertex),
+            _ => world.conclude(Err(format!("the state of partition {partition} is not that of {id:?}"))),
+        }
+    }
     world.see(if from_store.is_empty() { Seen::RestoredFromMemory } else { Seen::RestoredFromStore });
     let damaged = || Error::Trouble(Trouble::CheckpointDamaged("a file is missing or truncated".to_owned()));
     for file in read(assignment, &files).await? {

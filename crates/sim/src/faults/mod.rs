@@ -4,6 +4,7 @@ mod control_connections;
 mod lasting;
 mod notice;
 mod passing;
+mod peers;
 mod wide;
 
 use std::rc::Rc;
@@ -59,7 +60,8 @@ impl Saboteur {
     pub async fn run(&self) {
         let (world, dice) = (self.world(), self.dice());
         let (threads, most_faults) = match world.scenario.theme {
-            Theme::Calm | Theme::Rift | Theme::Storm | Theme::Wide => (0, 0),
+            Theme::Calm | Theme::Rift | Theme::Storm | Theme::Wide | Theme::Moves => (0, 0),
+            Theme::Peers => (dice.among(1..=2), 3),
             Theme::Sleeper => (dice.among(0..=1), 2),
             Theme::Faults => (dice.among(1..=4), 3),
         };
@@ -67,7 +69,10 @@ impl Saboteur {
             let saboteur = self.clone();
             self.process.spawn(async move {
                 for _ in 0..saboteur.dice().among(1..=most_faults) {
-                    saboteur.passing_fault().await;
+                    match saboteur.world().scenario.theme {
+                        Theme::Peers => saboteur.aimed_fault().await,
+                        _ => saboteur.passing_fault().await,
+                    }
                 }
                 saboteur.world().see(Seen::FaultsPassed);
             });
@@ -80,6 +85,7 @@ impl Saboteur {
             Theme::Rift => self.open_rift().await,
             Theme::Storm => self.storm().await,
             Theme::Wide => self.strike_wide().await,
+            Theme::Peers | Theme::Moves => self.cause_moves().await,
             Theme::Calm | Theme::Faults => {}
         }
         while world.times_seen(Seen::FaultsPassed) < threads as u64 {

@@ -13,6 +13,10 @@ use crate::world::{Host, Process, seconds};
 impl Saboteur {
     pub(super) async fn passing_fault(&self) {
         await_moment(&self.process).await;
+        self.any_passing_fault().await;
+    }
+
+    pub(super) async fn any_passing_fault(&self) {
         let (world, dice) = (self.world(), self.dice());
         match dice.among(1..=47) {
             1..=7 => self.kill(vec![self.victim()]).await,
@@ -35,7 +39,7 @@ impl Saboteur {
         }
     }
 
-    async fn kill(&self, victims: Vec<Rc<Node>>) {
+    pub(super) async fn kill(&self, victims: Vec<Rc<Node>>) {
         for victim in &victims {
             let is_coordinator = victim.role == Role::Coordinator;
             self.world().see(if is_coordinator { Seen::CoordinatorKilled } else { Seen::WorkerKilled });

@@ -28,6 +28,8 @@ pub struct Node {
     notice: RefCell<Rc<Notice>>,
     /// How many faults now fill the scratch disk.
     pub scratch_faults: Cell<u32>,
+    /// How many times as long as usual its supersteps take.
+    pub slowness: Cell<u32>,
     /// Whether the next data frame that leaves this host is lost or repeated.
     pub garbles_a_frame: Cell<bool>,
 }
@@ -57,6 +59,7 @@ pub fn cluster(world: &Rc<World>, plan: &ClusterPlan, first_host: usize) -> Vec<
         port: Cell::default(),
         notice: RefCell::default(),
         scratch_faults: Cell::default(),
+        slowness: Cell::new(1),
         garbles_a_frame: Cell::default(),
     };
     (first_host..).zip(roles).map(node).map(Rc::new).collect()

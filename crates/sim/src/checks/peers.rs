@@ -1,0 +1,192 @@
+//! A checkpoint on the peers is there when members say so, and an attempt resumes where it should.
+//!
+//! These checks go by the log, and by the snapshots and copies that executors really hold.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use lockstep_protocol::{Attempt, CheckpointId, JobKey, JobStatus, PartitionId, Phase, Progress};
+
+use super::{AttemptFacts, Checks, JobFacts, Verdict, judge};
+use crate::coverage::Seen;
+use crate::executor::Holdings;
+use crate::world::{Dice, Host, Process, World};
+
+/// An executor that has begun an attempt.
+pub(super) struct Participant {
+    pub process: u32,
+    pub host: Host,
+    pub holdings: Rc<Holdings>,
+}
+
+/// A checkpoint that a member has called complete on the peers.
+pub(super) struct OnPeers {
+    id: CheckpointId,
+    /// By partition, the ranks that had its state at that moment. It is empty if some member had gone by then.
+    keepers: Vec<BTreeSet<usize>>,
+}
+
+/// For faults that aim at copies.
+impl Checks {
+    /// Returns the hosts that have one partition's state in the first job's newest checkpoint on the peers.
+    pub fn keepers_of_a_partition(&self, dice: &Dice) -> Vec<Host> {
+        let jobs = self.jobs.borrow();
+        let Some((attempt, id)) = jobs.get(&0).and_then(|job| newest_on_peers(&job.attempts)) else {
+            return Vec::new();
+        };
+        let partition = PartitionId(dice.among(0..=attempt.roster.owners.len() - 1) as u32);
+        let keepers =
+            attempt.participants.values().filter(|it| it.holdings.states(id).any(|held| held == partition));
+        keepers.map(|keeper| keeper.host).collect()
+    }
+
+    pub fn damage_copies(&self, is_hit: impl Fn() -> bool) {
+        for job in self.jobs.borrow_mut().values_mut() {
+            let members = job.attempts.last().into_iter().flat_map(|attempt| attempt.participants.values());
+            for copy in members.flat_map(|member| member.holdings.copies()).filter(|_| is_hit()) {
+                copy.is_damaged.set(true);
+                job.has_damaged_state = true;
+            }
+        }
+    }
+}
+
+/// Returns the newest checkpoint that a member has called complete on the peers, and the attempt in which it did.
+fn newest_on_peers(attempts: &[AttemptFacts]) -> Option<(&AttemptFacts, CheckpointId)> {
+    attempts.iter().rev().find_map(|attempt| Some((attempt, attempt.on_peers.last()?.id)))
+}
+
+impl AttemptFacts {
+    /// Whether the members of these ranks could all be lost at once: they are one, or share one of several machines.
+    fn can_fail_together(&self, ranks: &BTreeSet<usize>) -> bool {
+        let machine = |rank: usize| &self.roster.seats[rank].worker.machine;
+        let Some(&first) = ranks.first() else { return true };
+        ranks.len() == 1
+            || (ranks.iter().all(|&rank| machine(rank) == machine(first))
+                && (0..self.roster.seats.len()).any(|rank| machine(rank) != machine(first)))
+    }
+}
+
+/// This is called after each event that a member handles.
+pub fn progress_shown(executor: &Process, key: JobKey, progress: &Progress) {
+    let mut jobs = executor.world.checks.jobs.borrow_mut();
+    let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
+    judge(&executor.world, check_progress(&executor.world, job, progress));
+}
+
+fn check_progress(world: &World, job: &mut JobFacts, progress: &Progress) -> Verdict {
+    let is_newest = progress.attempt.0 as usize == job.attempts.len();
+    let attempt = &mut job.attempts[progress.attempt.0 as usize - 1];
+    attempt.has_run |= progress.phase > Phase::Loading;
+    let Some(superstep) = progress.peer_checkpoint else { return Ok(()) };
+    if attempt.on_peers.iter().any(|it| it.id.superstep == superstep) {
+        return Ok(());
+    }
+    let held = attempt.participants.values().flat_map(|member| member.holdings.checkpoints());
+    let Some(id) = held.filter(|id| id.superstep == superstep).max() else {
+        return Err(format!("a member names a checkpoint of superstep {superstep}, which no member has"));
+    };
+    world.see(Seen::PeerCheckpointComplete);
+    // Members that have died, or have turned to a newer attempt, have let go of what they held.
+    if !is_newest || attempt.participants.values().any(|member| !world.is_alive(member.process)) {
+        attempt.on_peers.push(OnPeers { id, keepers: Vec::new() });
+        return Ok(());
+    }
+    let mut keepers = vec![BTreeSet::new(); attempt.roster.owners.len()];
+    for (rank, member) in &attempt.participants {
+        member.holdings.states(id).for_each(|partition| _ = keepers[partition.index()].insert(rank.index()));
+    }
+    let at_risk = keepers.iter().position(|ranks| attempt.can_fail_together(ranks));
+    attempt.on_peers.push(OnPeers { id, keepers });
+    match at_risk {
+        Some(partition) => Err(format!(
+            "{id:?} is called complete on the peers, but one loss would take partition {partition}"
+        )),
+        None => Ok(()),
+    }
+}
+
+/// A status names only checkpoints that exist. One on the peers must be whole among the members of the status's attempt.
+pub(super) fn check_status(world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
+    // The checkpoint after the last superstep shows as that superstep.
+    let last = world.scenario.jobs[job.index].last_superstep;
+    let is_named = |shown: u64, superstep: u64| shown == superstep || (shown, superstep) == (last, last + 1);
+    let is_stored = |shown| job.stored_supersteps.iter().any(|&superstep| is_named(shown, superstep));
+    ensure!(status.checkpoint_superstep.is_none_or(is_stored), "the store has no such checkpoint");
+    let Some(shown) = status.peer_checkpoint_superstep else { return Ok(()) };
+    let so_far = &job.attempts[..job.attempts.len().min(status.attempt.0 as usize)];
+    let is_there = |(index, copied_in): (usize, &AttemptFacts)| {
+        let has_stayed = |rank: &usize| {
+            so_far[index + 1..]
+                .iter()
+                .all(|later| later.has_member(copied_in.roster.seats[*rank].worker.incarnation))
+        };
+        let mut named = copied_in.on_peers.iter().filter(|it| is_named(shown, it.id.superstep));
+        named.any(|it| it.keepers.iter().all(|ranks| ranks.iter().any(has_stayed)))
+    };
+    ensure!(so_far.iter().enumerate().rev().any(is_there), "the members have no such checkpoint");
+    world.see(Seen::PeerCheckpointShown);
+    Ok(())
+}
+
+/// A member is about to restore this checkpoint, or to start from superstep 0.
+pub fn resuming(executor: &Process, key: JobKey, attempt: Attempt, checkpoint: Option<CheckpointId>) {
+    let mut jobs = executor.world.checks.jobs.borrow_mut();
+    let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
+    let index = attempt.0 as usize - 1;
+    let verdict = match job.attempts[index].resumed_from.replace(checkpoint) {
+        None => check_resumption(&executor.world, job, index, checkpoint),
+        Some(other) if other == checkpoint => Ok(()),
+        Some(other) => Err(format!("another member resumes from {other:?}")),
+    };
+    judge(
+        &executor.world,
+        verdict.map_err(|it| format!("attempt {attempt} resumes from {checkpoint:?}, but {it}")),
+    );
+}
+
+fn check_resumption(
+    world: &World,
+    job: &JobFacts,
+    index: usize,
+    checkpoint: Option<CheckpointId>,
+) -> Verdict {
+    let (earlier, attempt) = (&job.attempts[..index], &job.attempts[index]);
+    let superstep = |id: Option<CheckpointId>| id.map_or(0, |id| id.superstep);
+    ensure!(superstep(checkpoint) >= superstep(attempt.restore), "the store has {:?}", attempt.restore);
+    if checkpoint != attempt.restore {
+        world.see(Seen::ResumedFromPeers);
+        // An attempt that has run has abandoned all earlier checkpoints but the one that it resumed from.
+        let (index, last_run) =
+            earlier.iter().enumerate().rfind(|(_, it)| it.has_run).ok_or("no attempt has run")?;
+        let is_its_own = checkpoint.is_some_and(|id| id.attempt.0 as usize > index);
+        ensure!(
+            is_its_own || last_run.resumed_from == Some(checkpoint),
+            "attempt {} has abandoned that",
+            index + 1
+        );
+    }
+
+    let present = BTreeSet::from_iter(attempt.participants.values().map(|member| member.process));
+    let is_present = |member: &Participant| present.contains(&member.process);
+    if attempt.restore.is_some() && !earlier.iter().flat_map(|it| it.participants.values()).any(is_present) {
+        ensure!(checkpoint == attempt.restore, "no member is left that could have it");
+        world.see(Seen::ResumedFromStoreWithNoSurvivor);
+    }
+
+    let Some((copied_in, copied)) = newest_on_peers(earlier) else { return Ok(()) };
+    let lost = copied_in.participants.iter().filter(|(_, member)| !is_present(member));
+    let lost = BTreeSet::from_iter(lost.map(|(rank, _)| rank.index()));
+    if superstep(checkpoint) < copied.superstep {
+        // A member that is short of memory drops its own snapshot to take the next.
+        let is_excused = job.has_damaged_state || !world.scenario.jobs[job.index].has_spare_memory;
+        ensure!(
+            is_excused || !copied_in.can_fail_together(&lost),
+            "{copied:?} was complete, and only {lost:?} are lost"
+        );
+        world.see(Seen::PeerCheckpointLost);
+    } else if lost.len() > 1 && checkpoint != attempt.restore && copied_in.can_fail_together(&lost) {
+        world.see(Seen::ResumedFromPeersWithoutAMachine);
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! Performs the rounds in which members send each other partitions and their state.
+
+use std::rc::Rc;
+
+use lockstep_protocol::Rank;
+use lockstep_recovery::{Item, Outgoing, Source};
+
+use super::holdings::{Content, Data, Replica};
+use super::{Assignment, Event, Result};
+use crate::coverage::Seen;
+
+/// A holder whose scratch disk is full keeps only some of the copies.
+pub async fn copy(assignment: &Assignment, outgoing: Vec<Outgoing<Data>>) -> Result<Event> {
+    let (node, world) = (&assignment.line.node, &assignment.line.process.world);
+    let is_of_graph = outgoing.iter().any(|it| matches!(it.item, Item::Graph(_)));
+    world.see(if is_of_graph { Seen::GraphCopyBegun } else { Seen::CopyBegun });
+    exchange(assignment, outgoing, || node.scratch_faults.get() == 0 || world.dice.one_in(2)).await
+}
+
+pub async fn transfer(assignment: &Assignment, outgoing: Vec<Outgoing<Data>>) -> Result<Event> {
+    assignment.line.process.world.see(Seen::TransferBegun);
+    exchange(assignment, outgoing, || true).await
+}
+
+async fn exchange(
+    assignment: &Assignment,
+    outgoing: Vec<Outgoing<Data>>,
+    has_room: impl Fn() -> bool,
+) -> Result<Event> {
+    let (line, world) = (&assignment.line, &assignment.line.process.world);
+    let (mut sent, mut damaged) = (Vec::<(Rank, Item, Content)>::new(), Vec::new());
+    for Outgoing { item, to, source } in outgoing {
+        let content = match source {
+            Source::Survey => Some(Content::Survey),
+            Source::Partition(partition) => Some(Content::Graph(partition)),
+            Source::Snapshot(snapshot) => item.partition().map(|partition| snapshot.content(partition)),
+            Source::Copy(copy) => verified(assignment, &copy),
+        };
+        match content {
+            Some(content) => sent.push((to, item, content)),
+            None => damaged.push(item),
+        }
+    }
+    let sent_bytes = sent.len() as u64;
+    let arrived = async {
+        assignment.work_for(world.scenario.copy_time).await?;
+        assignment.round(sent, |&(to, ..)| to, (), |(), ()| ()).await
+    };
+    let (mut arrived, ()) = arrived.await.inspect_err(|_| world.see(Seen::CopyInterrupted))?;
+    let count = arrived.len();
+    arrived.retain(|_| has_room());
+    let has_kept_all = arrived.len() == count;
+    if !has_kept_all {
+        world.see(Seen::NoRoomForCopy);
+    }
+    let copies = arrived.into_iter().map(|(_, item, content)| (item, line.holdings.new_copy(content)));
+    Ok(Event::Received { copies: copies.collect(), has_kept_all, damaged, sent_bytes })
+}
+
+pub fn verified(assignment: &Assignment, copy: &Rc<Replica>) -> Option<Content> {
+    if copy.is_damaged.get() {
+        assignment.line.process.world.see(Seen::DamagedCopyFound);
+        return None;
+    }
+    Some(copy.content)
+}

@@ -1,0 +1,104 @@
+//! Faults that aim at copies on peers and at moves, and the changes that make a job move its partitions.
+
+use std::rc::Rc;
+
+use super::Saboteur;
+use crate::coverage::Seen;
+use crate::node::{Node, Role};
+use crate::world::{Host, millis, seconds};
+
+/// The moments after which these faults come.
+const MOMENTS: [Seen; 9] = [
+    Seen::CopyBegun,
+    Seen::CopyBegun,
+    Seen::GraphCopyBegun,
+    Seen::PeerCheckpointComplete,
+    Seen::CheckpointLogged,
+    Seen::TransferBegun,
+    Seen::Rollback,
+    Seen::ResumedFromPeers,
+    Seen::MemberWriting,
+];
+
+impl Saboteur {
+    pub(super) async fn aimed_fault(&self) {
+        let (world, dice) = (self.world(), self.dice());
+        self.await_running().await;
+        world.await_seeing(&self.process, dice.pick(&MOMENTS), dice.up_to(seconds(6))).await;
+        self.process.sleep(dice.at_any_scale(millis(60))).await;
+        match dice.among(1..=16) {
+            1..=3 => self.kill(vec![self.worker()]).await,
+            4..=5 => {
+                world.see(Seen::MachineLost);
+                self.kill(self.machine()).await;
+            }
+            6..=7 => {
+                world.see(Seen::OwnerAndHoldersKilled);
+                self.kill(self.workers_on(&world.checks.keepers_of_a_partition(dice))).await;
+            }
+            8 => {
+                world.see(Seen::AllWorkersKilled);
+                self.kill(self.workers().to_vec()).await;
+            }
+            9..=10 => self.damage_copies().await,
+            11 => self.fill_scratch_for_a_while().await,
+            12 => self.bring_back_sleepers().await,
+            _ => self.any_passing_fault().await,
+        }
+    }
+
+    /// Waits until the job computes, and for some of its supersteps.
+    async fn await_running(&self) {
+        if self.world().times_seen(Seen::Superstep) == 0 {
+            self.world().await_seeing(&self.process, Seen::Superstep, seconds(30)).await;
+        }
+        self.process.sleep(self.dice().at_any_scale(seconds(3))).await;
+    }
+
+    /// Returns the workers of one machine.
+    fn machine(&self) -> Vec<Rc<Node>> {
+        let machine_of = |node: &Node| match node.role {
+            Role::Worker { machine, .. } => Some(machine),
+            Role::Coordinator => None,
+        };
+        let machine = machine_of(&self.worker());
+        self.workers().iter().filter(|worker| machine_of(worker) == machine).cloned().collect()
+    }
+
+    fn workers_on(&self, hosts: &[Host]) -> Vec<Rc<Node>> {
+        self.workers().iter().filter(|worker| hosts.contains(&worker.host)).cloned().collect()
+    }
+
+    /// A worker is killed too, so that the copies are needed.
+    async fn damage_copies(&self) {
+        self.world().see(Seen::CopyDamaged);
+        let odds = self.dice().pick(&[1, 10, 50]);
+        self.world().checks.damage_copies(|| self.dice().one_in(odds));
+        self.kill(vec![self.worker()]).await;
+    }
+
+    async fn fill_scratch_for_a_while(&self) {
+        let victim = self.worker();
+        self.world().see(Seen::ScratchFull);
+        victim.scratch_faults.update(|count| count + 1);
+        self.process.sleep(self.dice().up_to(seconds(3))).await;
+        victim.scratch_faults.update(|count| count - 1);
+    }
+
+    /// Some workers sleep until the job has gone on without them. They wake with their old snapshots and copies
+    /// just as all the others die.
+    async fn bring_back_sleepers(&self) {
+        let (sleepers, others): (Vec<_>, Vec<_>) =
+            self.workers().iter().cloned().partition(|_| self.dice().one_in(2));
+        let processes =
+            Vec::from_iter(sleepers.iter().flat_map(|it| [it.process(), it.executor()]).flatten());
+        self.world().see(Seen::WorkerPaused);
+        processes.iter().for_each(|process| process.pause());
+        self.world().await_seeing(&self.process, Seen::Rollback, seconds(10)).await;
+        self.process.sleep(self.dice().at_any_scale(seconds(2))).await;
+        processes.iter().for_each(|process| process.resume());
+        self.kill(others).await;
+    }
+
+    pub(super) async fn cause_moves(&self) {}
+}
