@@ -3,6 +3,13 @@
 use std::mem::take;
 use std::ops::Range;
 
+use lockstep_graph::bytes::{put_array, take_array};
+
+/// The first byte of a saved [`Set`].
+const EMPTY: u8 = 0;
+const FULL: u8 = 1;
+const BITMAP: u8 = 2;
+
 pub fn none(vertices: usize) -> Vec<u64> {
     vec![0; vertices.div_ceil(64)]
 }
@@ -56,7 +63,7 @@ impl From<Vec<u64>> for Set {
 
 impl Set {
     /// `None` unless the `words` are those of a set among so many `vertices`.
-    pub fn of(words: Vec<u64>, vertices: usize) -> Option<Set> {
+    fn of(words: Vec<u64>, vertices: usize) -> Option<Set> {
         let has_strays = !vertices.is_multiple_of(64) && words.last()? >> (vertices % 64) != 0;
         (words.len() == vertices.div_ceil(64) && !has_strays).then(|| words.into())
     }
@@ -65,8 +72,25 @@ impl Set {
         Set { words: none(vertices), occupied: Vec::new() }
     }
 
-    pub fn words(&self) -> &[u64] {
-        &self.words
+    /// Appends this set among so many `vertices`. One that has none or all of them takes a single byte.
+    pub fn put(&self, vertices: usize, out: &mut Vec<u8>) {
+        match self.len() {
+            0 => out.push(EMPTY),
+            members if members == vertices => out.push(FULL),
+            _ => {
+                out.push(BITMAP);
+                put_array(out, &self.words);
+            }
+        }
+    }
+
+    pub fn take(vertices: usize, input: &mut &[u8]) -> Option<Set> {
+        match *input.split_off_first()? {
+            EMPTY => Some(Set::none(vertices)),
+            FULL => Some(all(vertices).into()),
+            BITMAP => Set::of(take_array(input)?, vertices),
+            _ => None,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -106,6 +130,11 @@ impl Set {
     pub fn members(&self) -> impl Iterator<Item = usize> {
         let words = self.occupied.iter().map(|&word| word as usize);
         words.flat_map(|word| ones(self.words[word]).map(move |bit| word * 64 + bit))
+    }
+
+    /// Returns the members in order, at the cost of passing over all words.
+    pub fn ascending(&self) -> impl Iterator<Item = usize> {
+        self.words.iter().enumerate().flat_map(|(word, &bits)| ones(bits).map(move |bit| word * 64 + bit))
     }
 
     /// Ranges of 64 that together hold all members.

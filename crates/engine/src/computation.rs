@@ -115,7 +115,8 @@ pub trait Computation: Send + Sync {
     /// Copies the state at the start of the next superstep.
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot>;
 
-    /// Takes up the state of snapshots that any members took of the same superstep.
+    /// Takes up the state of snapshots that any members took of the same superstep. It does not wait for peers: if
+    /// the snapshots left their inboxes out, the next step first sends those messages again.
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
 
     /// The results of some vertices of one of the plan's shards.

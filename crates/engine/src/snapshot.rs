@@ -9,8 +9,12 @@ use std::sync::Arc;
 use lockstep_program::Datum;
 use lockstep_protocol::PartitionId;
 
+use crate::bits::{self, Set};
 use crate::spill::sorter::Run;
 use crate::{Error, Plan, Result, Shard, parallel_map};
+
+/// Repeated values are left out if they are at least this share of all, which is worth a bit for each vertex.
+const LEAST_REPEATED_SHARE: usize = 16;
 
 /// Hands each piece of a partition, in order, to the function given.
 pub type ReadPieces<'a> = dyn Fn(PartitionId, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> + Sync + 'a;
@@ -83,6 +87,38 @@ pub(crate) fn read_shard(
         is_own.then(|| take_vertices(piece)).flatten().ok_or_else(misfit)
     })?;
     has_vertices.then_some(()).ok_or_else(misfit)
+}
+
+/// Appends `values` without those that repeat the one before, as the labels of one component do, or the distances of a
+/// region that no path has reached.
+pub(crate) fn put_values<V: Datum>(values: &[V], out: &mut Vec<u8>) {
+    let (mut changes, mut last, mut next) = (Set::none(values.len()), Vec::new(), Vec::new());
+    for (word, values) in values.chunks(64).enumerate() {
+        let mut changed = u64::from(word == 0);
+        for (bit, value) in values.iter().enumerate() {
+            next.clear();
+            value.encode(&mut next);
+            changed |= u64::from(next != last) << bit;
+            std::mem::swap(&mut last, &mut next);
+        }
+        changes.insert_word(word, changed);
+    }
+    if (values.len() - changes.len()) * LEAST_REPEATED_SHARE < values.len() {
+        Set::from(bits::all(values.len())).put(values.len(), out);
+        return V::encode_all(values, out);
+    }
+    changes.put(values.len(), out);
+    changes.members().for_each(|vertex| values[vertex].encode(out));
+}
+
+/// Fills `values` with what [`put_values`] has written of as many.
+pub(crate) fn take_values<V: Datum>(input: &mut &[u8], values: &mut [V]) -> Option<()> {
+    let changes = Set::take(values.len(), input)?;
+    for vertex in 0..values.len() {
+        values[vertex] =
+            if changes.contains(vertex) { V::decode(input)? } else { values[vertex.checked_sub(1)?].clone() };
+    }
+    Some(())
 }
 
 /// Guards against state that was saved for other vertices than a rebuilt partition has.

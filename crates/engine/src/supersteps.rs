@@ -1,6 +1,8 @@
 //! What strict and settling supersteps have in common: how one begins and ends, and what a snapshot must wait for.
 //!
-//! Invariant: a computation is neither saved nor finished until all members have taken in all that was sent.
+//! Invariant: no inbox is saved, and no computation finished, until all members have taken in all that was sent. A
+//! *light* snapshot has no inbox. Its totals count the last superstep's messages as sent but not yet received, which is
+//! how a computation that is restored from it knows to send them again.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +12,7 @@ use lockstep_program::{NamedColumn, Output, Program};
 use lockstep_protocol::Span;
 
 use crate::barrier::Tally;
-use crate::{Computation, Plan, Position, ReadPieces, Result, Snapshot, Step};
+use crate::{Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step};
 
 /// One way to call a program and to deliver its messages. It holds this member's vertices and their mail.
 pub(crate) trait Engine<P: Program>: Send + Sync {
@@ -24,6 +26,17 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
     /// The snapshot's header ends with the tally's.
     fn snapshot(&self, tally_header: Vec<u8>) -> Result<Snapshot>;
 
+    /// Returns a snapshot without inboxes, if all members can regenerate all that they sent in the last superstep.
+    fn light_snapshot(&self, _mesh: &Mesh, _tally: &mut Tally<P>) -> Result<Option<Snapshot>> {
+        Ok(None)
+    }
+
+    /// Sends the messages of `superstep` that were regenerated from a light snapshot, and returns how many all members
+    /// sent.
+    fn resend(&mut self, _mesh: &Mesh, _superstep: u64) -> Result<u64> {
+        Ok(0)
+    }
+
     /// Gives the tally's part of the `header`.
     fn restore<'a>(&mut self, header: &'a [u8], read: &ReadPieces) -> Result<&'a [u8]>;
 
@@ -35,11 +48,23 @@ pub(crate) struct Supersteps<P: Program> {
     program: Arc<P>,
     tally: Tally<P>,
     engine: Box<dyn Engine<P>>,
+    /// Whether it was restored from a light snapshot, and its inboxes are still empty.
+    must_resend: bool,
 }
 
 impl<P: Program> Supersteps<P> {
     pub fn new(program: Arc<P>, plan: &Plan, engine: Box<dyn Engine<P>>) -> Self {
-        Supersteps { program, tally: Tally::new(plan), engine }
+        Supersteps { program, tally: Tally::new(plan), engine, must_resend: false }
+    }
+
+    /// This is no part of a restore, because that may hold a permit of the store, and so must not wait for peers.
+    fn resend_if_restored(&mut self, mesh: &Mesh) -> Result<()> {
+        if std::mem::take(&mut self.must_resend)
+            && self.engine.resend(mesh, self.tally.position.superstep - 1)? != self.tally.in_flight()
+        {
+            return Err(Error::misfit("a checkpoint's count of messages"));
+        }
+        Ok(())
     }
 
     /// For when no next barrier will check what the last superstep delivered.
@@ -54,6 +79,7 @@ impl<P: Program> Computation for Supersteps<P> {
     }
 
     fn step(&mut self, mesh: &Mesh, vote: &dyn Fn() -> bool) -> Result<Step> {
+        self.resend_if_restored(mesh)?;
         self.tally.begin();
         let step = self.engine.step(mesh, &mut self.tally, vote)?;
         if self.tally.position.finished {
@@ -71,7 +97,13 @@ impl<P: Program> Computation for Supersteps<P> {
     }
 
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
+        self.resend_if_restored(mesh)?;
         self.tally.begin();
+        if self.tally.in_flight() > 0
+            && let Some(snapshot) = self.engine.light_snapshot(mesh, &mut self.tally)?
+        {
+            return Ok(snapshot);
+        }
         // The last superstep has seen to it.
         if !self.tally.position.finished {
             self.reconcile(mesh)?;
@@ -80,7 +112,9 @@ impl<P: Program> Computation for Supersteps<P> {
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
-        self.tally.restore(self.engine.restore(header, read)?)
+        self.tally.restore(self.engine.restore(header, read)?)?;
+        self.must_resend = self.tally.in_flight() > 0;
+        Ok(())
     }
 
     fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn> {

@@ -2,7 +2,7 @@
 //!
 //! Messages are counted three times over: by the vertices that send them, by the frames that carry
 //! them, and by the shards that take them in. The barrier checks each link's frames at once. The first
-//! and last counts meet at the next barrier, or before a snapshot, so no state that has lost or gained
+//! and last counts meet at the next barrier, or before an inbox is saved, so no state that has lost or gained
 //! a message is ever saved or finished.
 
 use std::time::Instant;
@@ -95,8 +95,21 @@ impl<P: Program> Tally<P> {
         self.reconcile(mesh.all_reduce(late, Late::add)?)
     }
 
-    /// Adds what all members have taken in since they last said, which must close the gap exactly.
-    fn reconcile(&mut self, late: Late) -> Result<()> {
+    /// Returns whether all members `vote` yes. The same round tells what the last superstep cost, so that a snapshot's
+    /// totals include that.
+    pub fn is_unanimous(&mut self, mesh: &Mesh, vote: bool) -> Result<bool> {
+        let own = (std::mem::take(&mut self.untold), vote);
+        let (late, is_unanimous) = mesh.all_reduce(own, |a, b| (a.0.add(b.0), a.1 && b.1))?;
+        self.add(late);
+        Ok(is_unanimous)
+    }
+
+    /// Returns how many of the last superstep's messages have not been counted as received yet.
+    pub fn in_flight(&self) -> u64 {
+        self.position.totals.messages_sent - self.position.totals.messages_received
+    }
+
+    fn add(&mut self, late: Late) {
         let Position { superstep, totals, .. } = &mut self.position;
         totals.messages_received += late.received;
         totals.network_bytes += late.network_bytes;
@@ -105,7 +118,13 @@ impl<P: Program> Tally<P> {
             let (first, network_bytes) = (*superstep - 1, late.network_bytes);
             self.latest_costs.push(Span { first, network_bytes, ..account.to_span() });
         }
-        let Totals { messages_sent: sent, messages_received: received, .. } = *totals;
+    }
+
+    /// Adds what all members have taken in since they last said, which must close the gap exactly.
+    fn reconcile(&mut self, late: Late) -> Result<()> {
+        self.add(late);
+        let Position { superstep, totals, .. } = self.position;
+        let Totals { messages_sent: sent, messages_received: received, .. } = totals;
         if sent != received {
             return Err(Error::broken(format!(
                 "before superstep {superstep}, {sent} messages were sent but {received} received"
@@ -124,6 +143,10 @@ impl<P: Program> Tally<P> {
     pub fn restore(&mut self, header: &[u8]) -> Result<()> {
         let decoded = postcard::take_from_bytes(header)
             .ok()
+            .filter(|(Position { superstep, totals, .. }, _)| match superstep {
+                0 => totals.messages_received == totals.messages_sent,
+                _ => totals.messages_received <= totals.messages_sent,
+            })
             .and_then(|(position, mut rest)| Some((position, Datum::decode(&mut rest)?)));
         (self.position, self.aggregated) = decoded.ok_or_else(|| Error::misfit("a checkpoint's header"))?;
         Ok(())

@@ -134,6 +134,14 @@ impl Shard {
         self.partition.senders.len() + self.hubs.len() + 1
     }
 
+    #[inline]
+    pub(crate) fn out_degree(&self, vertex: usize) -> u64 {
+        match self.outlets[vertex] {
+            outlet @ Outlet { degree: HUB, .. } => self.hub_at(outlet).degree,
+            Outlet { degree, .. } => degree.into(),
+        }
+    }
+
     /// For an outlet whose degree is [`HUB`].
     #[inline]
     pub(crate) fn hub_at(&self, outlet: Outlet) -> &Hub {

@@ -12,7 +12,7 @@ use super::mail::Mail;
 use super::queue::Key;
 use crate::cache::{prefetch_past, scattered};
 use crate::calls::Stint;
-use crate::{Caller, Error, InitialValues, Plan, Result, bits};
+use crate::{Caller, Error, InitialValues, Plan, Result, bits, snapshot};
 
 /// What a message costs that leaves the district, in edges within it.
 const EXIT_WORK: u64 = 8;
@@ -182,7 +182,7 @@ impl<P: Program> District<P> {
     pub fn put_state(&self, shard: usize, out: &mut Vec<u8>) {
         let vertices = self.adjacency.vertices_of(shard);
         out.reserve(size_of_val(&self.values[vertices.clone()]) / 16 * 17);
-        P::Value::encode_all(&self.values[vertices.clone()], out);
+        snapshot::put_values(&self.values[vertices.clone()], out);
         for (nth, vertex) in (0u32..).zip(vertices) {
             let (is_awake, message) = (bits::contains(&self.awake, vertex), self.mail.peek(vertex));
             if is_awake || message.is_some() {
@@ -194,9 +194,7 @@ impl<P: Program> District<P> {
 
     pub fn take_state(&mut self, program: &P, shard: usize, mut input: &[u8]) -> Option<()> {
         let vertices = self.adjacency.vertices_of(shard);
-        for value in &mut self.values[vertices.clone()] {
-            *value = Datum::decode(&mut input)?;
-        }
+        snapshot::take_values(&mut input, &mut self.values[vertices.clone()])?;
         while !input.is_empty() {
             let (nth, is_awake, has_mail): (u32, bool, bool) = Datum::decode(&mut input)?;
             let vertex = vertices.clone().nth(nth as usize)?;

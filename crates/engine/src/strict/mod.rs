@@ -21,22 +21,25 @@ mod inbox;
 mod neighbours;
 mod outbox;
 mod requests;
+mod resend;
 mod saved;
 mod state;
 
 use std::sync::Arc;
 
-use lockstep_net::{Forward, Mesh, Round};
+use lockstep_net::{Cost, Forward, Mesh, Round};
 use lockstep_program::host::Superstep;
 use lockstep_program::{Datum, Fold, Program};
 
 use self::hubs::FromHubs;
 use self::inbox::{Arrivals, Received, Trays};
 use self::outbox::{Outbox, Sent};
+use self::resend::Rule;
 use self::state::{Computed, State};
 use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
 use crate::coding::{Encoder, Policy};
+use crate::plan::shard::HUB;
 use crate::slots::bins::{Bins, Wave};
 use crate::slots::rows::Broadcast;
 use crate::slots::stripe::Sending;
@@ -64,6 +67,8 @@ pub(crate) struct Strict<P: Program> {
     waves: Vec<Wave>,
     bins: Bins<P::Message>,
     coding: Policy,
+    /// Whether the `broadcasts` hold all that this member sent in the last superstep.
+    only_broadcast: bool,
 }
 
 /// What becomes of a message or a request for an id that is no vertex.
@@ -82,38 +87,28 @@ struct Outcome<P: Program> {
     by_slot: u64,
 }
 
+impl<P: Program> Outcome<P> {
+    /// For a shard that calls no vertex, and only sends a `broadcast` that was regenerated from a snapshot.
+    fn of_regenerated((shard, broadcast): (&Shard, &Broadcast<P::Message>)) -> Self {
+        let degrees = broadcast.senders.members().map(|vertex| shard.outlets[vertex].degree);
+        let to_neighbours = degrees.filter(|&degree| degree != HUB).map(u64::from).sum();
+        let computed =
+            Computed { aggregate: P::Aggregator::identity(), calls: 0, any_awake: false, to_neighbours };
+        Outcome { received: Received::default(), computed, sent: Sent::default(), by_slot: 0 }
+    }
+}
+
+/// Fills the engine's broadcasts, and may send in the round.
+type Compute<'a, P> = &'a dyn Fn(&mut Strict<P>, &Round<Error>) -> Result<Vec<Outcome<P>>>;
+
 impl<P: Program> Engine<P> for Strict<P> {
     fn step(&mut self, mesh: &Mesh, tally: &mut Tally<P>, vote: &dyn Fn() -> bool) -> Result<Step> {
-        let plan = self.plan.clone();
-        let unknown_ids = match self.program.drops_unknown_ids() {
-            true => UnknownIds::Drop,
-            false => UnknownIds::Fail { superstep: tally.position.superstep },
-        };
-        let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), tally.position.superstep);
-        let arrivals = Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder);
-        let receive =
-            |from, messages, frame, forward: Forward| arrivals.receive::<P>(from, messages, frame, forward);
-        let round = mesh.relaying_round(&receive);
-
-        let mut shards = self.compute(mesh, &tally.superstep(), &round)?;
-        self.settings.initial = InitialValues::default();
-        self.send_to_neighbours(&mut shards, &round)?;
-        self.send_by_slot(&shards, &round, encoder)?;
-        let work = self.work(&shards);
-        let (crossing, row) = round.turn(self.note(shards, tally.note(vote())))?;
-        arrivals.relay.finish::<P>(mesh.rank(), &crossing)?;
-        let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
-        if rows.iter().any(|row| row.any_requests) {
-            let more =
-                requests::respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
-            cost = cost + more;
-        }
+        let superstep = tally.superstep();
+        let compute = |engine: &mut Self, round: &Round<Error>| engine.compute(mesh, &superstep, round);
+        let (rows, cost, work) = self.exchange(mesh, superstep.number, &compute, &|| tally.note(vote()))?;
         let (all, step) = tally.advance(&self.program, rows, cost, work)?;
         tally.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
         self.from_hubs.replace(&all.from_hubs)?;
-        for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
-            state.inbox.unopened = Some(arrived);
-        }
         Ok(step)
     }
 
@@ -125,12 +120,38 @@ impl<P: Program> Engine<P> for Strict<P> {
     }
 
     fn snapshot(&self, tally_header: Vec<u8>) -> Result<Snapshot> {
-        snapshot::take(tally_header, &self.plan, |shard, out| saved::put_state(&self.states[shard], out))
+        snapshot::take(tally_header, &self.plan, |shard, out| saved::put_with_inbox(&self.states[shard], out))
+    }
+
+    fn light_snapshot(&self, mesh: &Mesh, tally: &mut Tally<P>) -> Result<Option<Snapshot>> {
+        let shards = self.plan.shards.iter().zip(&self.states).zip(&self.broadcasts);
+        let rules = parallel_map(shards, |(), ((shard, state), broadcast)| {
+            Ok(self.only_broadcast.then(|| Rule::find(shard, &state.values, broadcast)).flatten())
+        })?;
+        let rules: Option<Vec<Rule>> = rules.into_iter().collect();
+        let all_have_rules = tally.is_unanimous(mesh, rules.is_some())?;
+        let Some(rules) = rules.filter(|_| all_have_rules) else { return Ok(None) };
+        let put = |index: usize, out: &mut Vec<u8>| {
+            let sent = (rules[index], &self.broadcasts[index].senders);
+            saved::put_with_rule(&self.plan.shards[index], &self.states[index], sent, out);
+            Vec::new()
+        };
+        snapshot::take(tally.header(), &self.plan, put).map(Some)
     }
 
     fn restore<'a>(&mut self, header: &'a [u8], read: &ReadPieces) -> Result<&'a [u8]> {
-        saved::restore(read, &self.plan, &self.settings.spill, &mut self.states)?;
+        saved::restore(read, &self.plan, &self.settings.spill, &mut self.states, &mut self.broadcasts)?;
         Ok(header)
+    }
+
+    fn resend(&mut self, mesh: &Mesh, superstep: u64) -> Result<u64> {
+        let regenerated = |engine: &mut Self, _: &Round<Error>| {
+            Ok(engine.plan.shards.iter().zip(&engine.broadcasts).map(Outcome::of_regenerated).collect())
+        };
+        let (rows, ..) = self.exchange(mesh, superstep, &regenerated, &Note::default)?;
+        let (all, _) = Note::merge::<P>(rows)?;
+        self.from_hubs.replace(&all.from_hubs)?;
+        Ok(all.sent)
     }
 
     fn values(&self, shard: usize) -> &[P::Value] {
@@ -156,7 +177,46 @@ impl<P: Program> Strict<P> {
             states,
             broadcasts,
             trays: Trays::default(),
+            only_broadcast: true,
         }
+    }
+
+    /// Runs the round of a `superstep`, and leaves what arrives in the inboxes, except for the hubs' messages. Returns
+    /// the notes of all rows, of which this member's begins as `note`, then what the round cost, and this member's work.
+    fn exchange(
+        &mut self,
+        mesh: &Mesh,
+        superstep: u64,
+        compute: Compute<P>,
+        note: &dyn Fn() -> Note,
+    ) -> Result<(Vec<Note>, Cost, u64)> {
+        let plan = self.plan.clone();
+        let unknown_ids =
+            if self.program.drops_unknown_ids() { UnknownIds::Drop } else { UnknownIds::Fail { superstep } };
+        let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), superstep);
+        let arrivals = Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder);
+        let receive =
+            |from, messages, frame, forward: Forward| arrivals.receive::<P>(from, messages, frame, forward);
+        let round = mesh.relaying_round(&receive);
+
+        let mut shards = compute(self, &round)?;
+        self.only_broadcast = shards.iter().all(|it| it.sent.addressed == 0 && it.sent.from_hubs.is_empty());
+        self.settings.initial = InitialValues::default();
+        self.send_to_neighbours(&mut shards, &round)?;
+        self.send_by_slot(&shards, &round, encoder)?;
+        let work = self.work(&shards);
+        let (crossing, row) = round.turn(self.note(shards, note()))?;
+        arrivals.relay.finish::<P>(mesh.rank(), &crossing)?;
+        let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
+        if rows.iter().any(|row| row.any_requests) {
+            let more =
+                requests::respond(mesh, &plan, arrivals.take_requests(), unknown_ids, &mut self.states)?;
+            cost = cost + more;
+        }
+        for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
+            state.inbox.unopened = Some(arrived);
+        }
+        Ok((rows, cost, work))
     }
 
     fn compute(

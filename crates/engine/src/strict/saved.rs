@@ -1,37 +1,65 @@
-//! A shard's [`State`] as a snapshot has it: flags, values, responses and combined messages in the first
-//! piece, and uncombined messages in the rest.
+//! A shard's [`State`] as a snapshot has it. The first piece has flags, values and responses, and then either the
+//! combined messages that wait, or the [`Rule`] by which those that were sent are regenerated. Uncombined messages that
+//! wait are in the other pieces.
 
 use std::sync::Arc;
 
-use lockstep_graph::bytes::{put_array, take_array};
-use lockstep_program::{Datum, Program};
+use lockstep_program::{Combiner, Datum, Program};
 
 use super::inbox::Waiting;
 use super::requests::Responses;
+use super::resend::{self, Rule};
 use super::state::State;
-use crate::bits::Set;
-use crate::snapshot::read_shard;
+use crate::bits::{self, Set};
+use crate::slots::rows::Broadcast;
+use crate::snapshot::{put_values, read_shard, take_values};
 use crate::spill::sorter::{Run, Sorter};
 use crate::{Plan, ReadPieces, Result, Shard, Spill, parallel_map};
 
+/// The byte after the responses says which of the two follows.
+const INBOX: u8 = 0;
+const RULE: u8 = 1;
+
 /// The inbox must be open.
-pub(super) fn put_state<P: Program>(
-    State { values, awake, inbox, responses }: &State<P>,
+pub(super) fn put_with_inbox<P: Program>(state: &State<P>, out: &mut Vec<u8>) -> Vec<Arc<Run>> {
+    let (mail, vertices) = (&state.inbox.mail, state.values.len());
+    let is_combined = matches!(state.inbox.messages, Waiting::Combined(_));
+    put_vertices(state, if is_combined { mail.len() * size_of::<P::Message>() } else { 0 }, out);
+    out.push(INBOX);
+    mail.put(vertices, out);
+    match &state.inbox.messages {
+        Waiting::Combined(combined) => {
+            mail.ascending().for_each(|vertex| combined[vertex].encode(out));
+            Vec::new()
+        }
+        Waiting::Singly(runs) => runs.clone(),
+    }
+}
+
+/// The `rule` must hold for all that the `senders` have just sent.
+pub(super) fn put_with_rule<P: Program>(
+    shard: &Shard,
+    state: &State<P>,
+    (rule, senders): (Rule, &Set),
     out: &mut Vec<u8>,
-) -> Vec<Arc<Run>> {
-    let (combined, runs) = match &inbox.messages {
-        Waiting::Combined(combined) if !inbox.mail.is_empty() => (&combined[..values.len()], Vec::new()),
-        Waiting::Combined(_) => (&[][..], Vec::new()),
-        Waiting::Singly(runs) => (&[][..], runs.clone()),
-    };
-    let flag_bytes = 2 * size_of_val(awake.words());
-    out.reserve(96 + flag_bytes + size_of_val(&**values) + responses.bytes() + size_of_val(combined));
-    put_array(out, awake.words());
-    put_array(out, inbox.mail.words());
-    P::Value::encode_all(values, out);
+) {
+    put_vertices(state, 0, out);
+    out.push(RULE);
+    rule.put(out);
+    // It makes no difference whether a vertex without edges has sent.
+    let all = Set::from(bits::all(shard.ids.len()));
+    let all_sent = resend::with_edges(shard, &all).all(|vertex| senders.contains(vertex));
+    if all_sent { &all } else { senders }.put(shard.ids.len(), out);
+}
+
+/// Also reserves room for the `message_bytes` that will follow.
+fn put_vertices<P: Program>(state: &State<P>, message_bytes: usize, out: &mut Vec<u8>) {
+    let State { values, awake, responses, .. } = state;
+    let flag_bytes = 3 * values.len().div_ceil(8);
+    out.reserve(128 + flag_bytes + size_of_val(&**values) + responses.bytes() + message_bytes);
+    awake.put(values.len(), out);
+    put_values(values, out);
     responses.put(out);
-    P::Message::encode_all(combined, out);
-    runs
 }
 
 /// `states` must not have run a superstep. After an error this may be called on them again.
@@ -40,8 +68,9 @@ pub(super) fn restore<P: Program>(
     plan: &Plan,
     spill: &Arc<Spill>,
     states: &mut [State<P>],
+    broadcasts: &mut [Broadcast<P::Message>],
 ) -> Result<()> {
-    parallel_map(plan.shards.iter().zip(states), |(), (shard, state)| {
+    parallel_map(plan.shards.iter().zip(states).zip(broadcasts), |(), ((shard, state), broadcast)| {
         let mut sorter = Sorter::new(spill, plan.shards.len());
         let take_page = |mut page: &[u8]| {
             while !page.is_empty() {
@@ -53,7 +82,7 @@ pub(super) fn restore<P: Program>(
             }
             Ok(Some(()))
         };
-        read_shard(read, shard, |input| restore_vertices(input, shard, state), take_page)?;
+        read_shard(read, shard, |input| restore_vertices(input, shard, state, broadcast), take_page)?;
         if let Waiting::Singly(runs) = &mut state.inbox.messages {
             *runs = sorter.finish()?;
         }
@@ -62,19 +91,32 @@ pub(super) fn restore<P: Program>(
     .map(drop)
 }
 
-fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut State<P>) -> Option<()> {
-    fn decode_into<T: Datum>(data: &mut [T], input: &mut &[u8]) -> Option<()> {
-        data.iter_mut().try_for_each(|datum| T::decode(input).map(|decoded| *datum = decoded))
-    }
-    state.awake = Set::of(take_array(&mut input)?, shard.ids.len())?;
-    state.inbox.mail = Set::of(take_array(&mut input)?, shard.ids.len())?;
-    decode_into(&mut state.values, &mut input)?;
-    state.responses = Responses::take(&mut input)?;
-    if let Waiting::Combined(combined) = &mut state.inbox.messages
-        && !state.inbox.mail.is_empty()
-    {
-        combined.resize(shard.ids.len(), P::Message::default());
-        decode_into(combined, &mut input)?;
+fn restore_vertices<P: Program>(
+    mut input: &[u8],
+    shard: &Shard,
+    state: &mut State<P>,
+    broadcast: &mut Broadcast<P::Message>,
+) -> Option<()> {
+    let (input, vertices) = (&mut input, shard.ids.len());
+    state.awake = Set::take(vertices, input)?;
+    take_values(input, &mut state.values)?;
+    state.responses = Responses::take(input)?;
+    match u8::decode(input)? {
+        INBOX => {
+            state.inbox.mail = Set::take(vertices, input)?;
+            if let Waiting::Combined(combined) = &mut state.inbox.messages
+                && !state.inbox.mail.is_empty()
+            {
+                combined.resize(vertices, P::Combiner::empty());
+                for vertex in state.inbox.mail.ascending() {
+                    combined[vertex] = Datum::decode(input)?;
+                }
+            }
+        }
+        RULE => {
+            Rule::take(input)?.regenerate(shard, &state.values, &Set::take(vertices, input)?, broadcast)?
+        }
+        _ => return None,
     }
     input.is_empty().then_some(())
 }

@@ -94,8 +94,8 @@ fn a_note_must_name_only_hubs_that_there_are() {
 
 #[test]
 fn saved_state_that_names_a_vertex_beyond_its_partition_is_a_damaged_checkpoint() {
-    /// After the fingerprint, and the number of words.
-    const AWAKE_AT: usize = 33;
+    /// After the fingerprint. All vertices are awake, which takes one byte.
+    const AWAKE_AT: usize = 32;
     let mesh = &Mesh::on_loopback(1, Direct, Duration::from_secs(60)).unwrap()[0];
     let mut computation = start(mesh).unwrap();
     let snapshot = computation.snapshot(mesh).unwrap();
@@ -103,7 +103,8 @@ fn saved_state_that_names_a_vertex_beyond_its_partition_is_a_damaged_checkpoint(
         computation.restore(&snapshot.header, &|partition, take| {
             snapshot.read(partition, &mut |piece| {
                 let mut piece = piece.to_vec();
-                piece[AWAKE_AT + 7] |= bit;
+                // In its place comes a bitmap of one word, which has the first vertex.
+                piece.splice(AWAKE_AT..=AWAKE_AT, [2, 1, 1, 0, 0, 0, 0, 0, 0, bit]);
                 take(&piece)
             })?;
             take(page)

@@ -9,6 +9,7 @@ mod master;
 mod names;
 mod quiet;
 mod requests;
+mod resending;
 mod serial;
 mod settling;
 mod unknown_ids;
