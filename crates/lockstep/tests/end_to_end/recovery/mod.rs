@@ -12,6 +12,7 @@ mod machines;
 mod partitions;
 mod regions;
 mod relays;
+mod replicas;
 mod settling;
 mod silence;
 mod sleepers;

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use lockstep_protocol::JobState;
 
@@ -148,5 +149,28 @@ fn a_job_goes_on_without_a_worker_that_has_no_room_to_spill() {
         rig.add_worker("roomy", &memory);
         let report = rig.finish(&job);
         assert!(report.workers[0].name == "roomy" && report.spilled_bytes > 0, "{report:?}");
+    });
+}
+
+#[test]
+fn short_of_memory_copies_go_to_scratch_and_a_full_scratch_disk_costs_only_the_copies() {
+    in_each_case([(FOLDER, false), (FOLDER, true)], |rig, is_full| {
+        rig.start("", 0);
+        let memory = least_memory(rig, 2, "--workers 2");
+        let disk = Disk::at(rig, "scratch");
+        if is_full {
+            disk.fill(rig);
+        }
+        rig.set_brake(Duration::from_millis(50));
+        let options = format!("{memory} --scratch {}/scratch", rig.volume.url());
+        ["w0", "w1", "spare"].iter().for_each(|name| rig.add_worker(name, &options));
+        rig.cluster.await_workers(3);
+        let job = rig.submit("--workers 2 --checkpoint-every 2");
+        let before = job.statuses.until(|status| status.checkpoint_superstep >= Some(4));
+        assert_eq!(before.peer_checkpoint_superstep.is_none(), is_full, "{before:?}");
+        rig.worker_tap.hold_reads(if is_full { "/nothing/" } else { CHECKPOINTS });
+        rig.kill_worker(&before.workers[0].name);
+        assert!(job.until_running_after(&before).superstep >= 4);
+        assert_eq!(rig.finish(&job).attempt.0, 2);
     });
 }

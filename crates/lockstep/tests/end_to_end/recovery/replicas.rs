@@ -1,0 +1,240 @@
+//! Members keep checkpoints among themselves, and go back to the store's only when those are lost too.
+
+use lockstep_node::Client;
+use lockstep_protocol::{Attempt, JobId, JobState, JobStatus};
+
+use crate::support::Storage::{Bucket, Folder};
+use crate::support::graphs::{self, long_road};
+use crate::support::network_rig::{
+    CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, SUPERSTEPS, Target, WCC,
+};
+use crate::support::{Signal, eventually, names, side_by_side};
+
+/// Keeps all workers from saving the graph or any checkpoint.
+fn block_saving(rig: &NetworkRig) {
+    let workers = rig.names().into_iter().filter(|name| name.starts_with('w'));
+    workers.for_each(|name| rig.hold_writes(&name, "/jobs/job/"));
+}
+
+/// Brings the job to a standstill past a checkpoint on the peers of `superstep` or later, and gives that of the newest.
+#[track_caller]
+fn advance_past_copy(job: &Job, superstep: u64) -> u64 {
+    let status = job.advance_until(|status| status.peer_checkpoint_superstep >= Some(superstep));
+    assert!(status.state == JobState::Running && status.superstep < SUPERSTEPS, "{status:?}");
+    status.peer_checkpoint_superstep.unwrap()
+}
+
+/// Finishes the job, and gives the superstep from which each attempt after the first has resumed.
+#[track_caller]
+fn finish(rig: &NetworkRig, job: &mut Job) -> (JobStatus, Vec<u64>) {
+    let (report, mut client) = (job.finish(), Client::of(rig.place.store("store")));
+    let history = eventually(|| client.history(&JobId("job".into())).map_err(|error| error.to_string()));
+    let rollbacks = history.events.iter().filter_map(|event| Some((event.superstep, event.to_superstep?)));
+    let (reached, resumed): (Vec<u64>, Vec<u64>) = rollbacks.unzip();
+    if let ([reached], [resumed]) = (&reached[..], &resumed[..]) {
+        assert!(report.supersteps_redone >= reached.saturating_sub(*resumed), "{report:?}");
+        assert!(report.supersteps_redone <= (reached + 1).saturating_sub(*resumed), "{report:?}");
+    }
+    (report, resumed)
+}
+
+#[test]
+fn with_nothing_in_the_store_a_lost_worker_costs_only_the_supersteps_since_the_last_copy() {
+    let cases = [
+        (CHECKSUM, 4, ""),
+        (CHECKSUM_UNCOMBINED, 4, ""),
+        (CHECKSUM, 5, "--exchange relayed"),
+        (CHECKSUM_UNCOMBINED, 5, "--checkpoint-every 1000"),
+        (("checksum --iterations 300 --ids string", ""), 5, "--output-format tsv"),
+    ];
+    side_by_side(cases, |(program, workers, how)| {
+        let mut rig = NetworkRig::start(Bucket, workers);
+        block_saving(&rig);
+        let mut job = rig.submit("job", program, [2, 4], how);
+        let copied = advance_past_copy(&job, 20);
+        rig.kill(&job.statuses.latest().unwrap().workers[1].name, Target::Both);
+        let (report, resumed) = finish(&rig, &mut job);
+        assert_eq!((report.checkpoint_superstep, report.workers.len()), (None, workers - 1));
+        assert!(resumed.len() == 1 && resumed[0] >= copied, "resumed from {resumed:?}, not from {copied}");
+    });
+}
+
+#[test]
+fn a_spare_is_sent_the_copies_and_pagerank_keeps_its_bits() {
+    let mut rig = NetworkRig::start(Bucket, 4);
+    block_saving(&rig);
+    let mut job = rig.submit("job", PAGERANK, [2, 3], "");
+    let copied = advance_past_copy(&job, 20);
+    let before = job.statuses.latest().unwrap();
+    rig.kill(&before.workers[0].name, Target::Both);
+    assert!(job.await_recovery(&before).superstep >= copied);
+    assert!(job.finish_with_the_same_bits().supersteps_redone < before.superstep);
+}
+
+#[test]
+fn a_renumbered_graph_is_copied_so_that_a_loss_does_not_renumber_it_again() {
+    side_by_side([3, 4], |workers| {
+        let mut rig = NetworkRig::with_timeout(Bucket, workers, FAILURE_TIMEOUT);
+        rig.put_edges(long_road().tsv());
+        block_saving(&rig);
+        let mut job = rig.submit("job", ("sssp --source 0", ""), [2, 3], "");
+        // The graph is copied right after the first checkpoint.
+        let before = job.advance_until(|status| status.superstep >= 2);
+        assert!(before.phases.regions > 0.0 && before.state == JobState::Running);
+        rig.kill(&before.workers[1].name, Target::Both);
+        let (report, resumed) = finish(&rig, &mut job);
+        assert!(resumed[0] >= 1 && report.checkpoint_superstep.is_none(), "{resumed:?}");
+        assert_eq!(
+            (report.phases.regions, report.input_bytes_read),
+            (before.phases.regions, before.input_bytes_read)
+        );
+    });
+}
+
+#[test]
+fn components_resume_from_the_copies() {
+    let mut rig = NetworkRig::start(Bucket, 3);
+    rig.put_edges(graphs::chain(3000).renamed(|place| place * 337 % 3001).tsv());
+    block_saving(&rig);
+    let mut job = rig.submit("job", WCC, [2, 3], "");
+    let before =
+        job.advance_by(1024, |status| status.superstep >= 4 && status.peer_checkpoint_superstep.is_some());
+    rig.kill("w1", Target::Both);
+    let (report, resumed) = finish(&rig, &mut job);
+    assert!(before.superstep + 4 < report.superstep, "the kill came too late");
+    assert!(Some(resumed[0]) >= before.peer_checkpoint_superstep, "{resumed:?}");
+}
+
+#[test]
+fn a_second_loss_before_the_next_superstep_resumes_from_the_same_copies() {
+    let mut rig = NetworkRig::start(Bucket, 4);
+    block_saving(&rig);
+    let mut job = rig.submit("job", CHECKSUM, [2, 4], "");
+    let copied = advance_past_copy(&job, 20);
+    let before = job.statuses.latest().unwrap();
+    rig.kill("w1", Target::Both);
+    // The members plan once they have copied again what had lost its copy.
+    let planning = job.creep_until(|_| 256, |status| status.phases.plan > before.phases.plan);
+    assert_eq!(planning.attempt, Attempt(2));
+    // It was the holder of some of the first victim's partitions, and the other way round.
+    rig.kill("w2", Target::Both);
+    let (report, resumed) = finish(&rig, &mut job);
+    assert_eq!((names(&report).len(), report.checkpoint_superstep), (2, None));
+    assert!(resumed.len() == 2 && resumed.iter().all(|it| *it >= copied), "{resumed:?}, not {copied}");
+}
+
+#[test]
+fn a_loss_in_the_middle_of_a_copy_goes_back_to_the_copy_before() {
+    side_by_side([Signal::KILL, Signal::STOP], |signal| {
+        let mut rig = NetworkRig::with_timeout(Bucket, 3, FAILURE_TIMEOUT);
+        // These vertices send nothing to other workers, so a copy has far more bytes than a superstep.
+        rig.put_edges(graphs::self_loops(60_000).and(graphs::random(1000, 300)).tsv());
+        block_saving(&rig);
+        let mut job = rig.submit("job", ("checksum --iterations 8", ""), [2, 3], "");
+        let is_running = |status: &JobStatus| status.superstep >= 2;
+        let tick_bytes = |status: &JobStatus| if is_running(status) { 256 } else { 4096 };
+        let copying = job.creep_until(tick_bytes, |status| status.phases.final_checkpoint > 0.3);
+        let copied = copying.peer_checkpoint_superstep.unwrap();
+        assert_eq!(copying.state, JobState::Running);
+        match signal {
+            Signal::KILL => rig.kill("w1", Target::Both),
+            _ => assert!(rig.signal("w1", Target::Both, signal)),
+        }
+        job.until(|status| status.attempt > copying.attempt);
+        let (report, resumed) = finish(&rig, &mut job);
+        assert_eq!((resumed, report.supersteps_redone), (vec![copied], 8 - copied));
+    });
+}
+
+#[test]
+fn a_loss_while_writing_repeats_no_superstep_though_the_store_has_no_checkpoint() {
+    let mut rig = NetworkRig::start(Bucket, 3);
+    block_saving(&rig);
+    let is_held =
+        |line: &str| line.starts_with('P') && ["/jobs/job/", "/staging-"].iter().any(|it| line.contains(it));
+    rig.store_proxy("w1").hold_requests(is_held);
+    let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
+    rig.network().set_gate_open(true);
+    rig.await_write("w1", "/staging-");
+    job.until(|status| status.state == JobState::Writing);
+    rig.kill("w1", Target::Both);
+    let report = job.finish();
+    assert_eq!(
+        (report.attempt, report.supersteps_redone, report.checkpoint_superstep),
+        (Attempt(2), 0, None)
+    );
+}
+
+/// Runs a job until the store has a checkpoint, which stays its last, and the peers a newer one. Gives the store's.
+fn outrun_the_store(rig: &NetworkRig, workers: [u32; 2]) -> (Job, u64) {
+    let job = rig.submit("job", CHECKSUM, workers, "--checkpoint-every 10");
+    job.advance_past_checkpoint(10);
+    block_saving(rig);
+    let blocked_at = job.statuses.latest().unwrap().superstep;
+    advance_past_copy(&job, blocked_at + 25);
+    let stored = job.statuses.latest().unwrap().checkpoint_superstep.unwrap();
+    (job, stored)
+}
+
+#[test]
+fn losing_an_owner_and_its_holder_or_all_workers_resumes_from_the_store() {
+    side_by_side([&["w1", "w2"][..], &["w0", "w1", "w2", "w3"]], |victims| {
+        let mut rig = NetworkRig::start(Bucket, 4);
+        let (mut job, stored) = outrun_the_store(&rig, [4, 4]);
+        victims.iter().for_each(|victim| rig.kill(victim, Target::Both));
+        job.until(|status| status.state == JobState::Paused && status.peer_checkpoint_superstep.is_none());
+        // They come back with their scratch folders as they left them.
+        victims.iter().for_each(|victim| rig.launch(victim));
+        assert_eq!(finish(&rig, &mut job).1, [stored]);
+    });
+}
+
+#[test]
+fn a_whole_machine_of_eight_workers_is_lost_and_the_job_resumes_from_the_other_machines() {
+    let mut rig = NetworkRig::start(Bucket, 0);
+    let machines = [("a", 0..3), ("b", 3..11), ("c", 11..13)];
+    for (machine, numbers) in machines.clone() {
+        numbers.for_each(|number| rig.launch_with(&format!("w{number}"), &format!("--machine {machine}")));
+    }
+    rig.await_workers(13);
+    block_saving(&rig);
+    let mut job = rig.submit("job", CHECKSUM, [5, 13], "");
+    let copied = advance_past_copy(&job, 10);
+    machines[1].1.clone().for_each(|number| rig.kill(&format!("w{number}"), Target::Both));
+    let (report, resumed) = finish(&rig, &mut job);
+    assert_eq!((report.workers.len(), report.checkpoint_superstep), (5, None));
+    assert!(resumed.iter().all(|it| *it >= copied), "resumed from {resumed:?}, not from {copied}");
+}
+
+#[test]
+fn the_copies_of_a_worker_that_wakes_after_the_job_went_on_are_not_used() {
+    let mut rig = NetworkRig::start(Bucket, 4);
+    let (mut job, stored) = outrun_the_store(&rig, [2, 4]);
+    let before = job.statuses.latest().unwrap();
+    // With the sleeper's copies, the checkpoint that the job is about to abandon would be whole again.
+    assert!(rig.signal("w1", Target::Both, Signal::STOP));
+    rig.kill("w2", Target::Both);
+    job.until(|status| status.attempt > before.attempt && status.workers.len() == 2);
+    let planning = job.creep_until(|_| 256, |status| status.phases.plan > before.phases.plan);
+    assert!(rig.signal("w1", Target::Both, Signal::CONT));
+    rig.await_workers(3);
+    rig.kill("w0", Target::Executor);
+    job.until(|status| status.attempt > planning.attempt);
+    let (report, resumed) = finish(&rig, &mut job);
+    assert!(names(&report).contains(&"w1"), "{report:?}");
+    let abandoned = before.peer_checkpoint_superstep.unwrap();
+    assert!(
+        resumed.last().is_some_and(|it| (stored..abandoned).contains(it)),
+        "{resumed:?}, with {stored} stored"
+    );
+}
+
+#[test]
+fn a_job_that_saves_nothing_copies_nothing() {
+    let mut rig = NetworkRig::start(Folder, 3);
+    let mut job = rig.submit("job", CHECKSUM, [2, 3], "--checkpoint-every 0");
+    job.advance_until(|status| status.superstep >= 20);
+    rig.kill("w1", Target::Both);
+    assert_eq!(finish(&rig, &mut job).1, [0]);
+    assert!(job.statuses.statuses().iter().all(|status| status.peer_checkpoint_superstep.is_none()));
+}
