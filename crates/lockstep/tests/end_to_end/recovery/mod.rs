@@ -12,6 +12,8 @@ mod machines;
 mod partitions;
 mod regions;
 mod relays;
+mod replicas;
 mod settling;
+mod silence;
 mod sleepers;
 mod slow_links;
