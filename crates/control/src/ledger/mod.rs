@@ -219,8 +219,11 @@ impl JobRecord {
 
     fn begin_attempt(&mut self, roster: Roster, reason: Option<String>) {
         let stored = self.newest_checkpoint().map(|id| id.superstep);
+        // If the last attempt never said where it resumed, what was expected of it is still the best guess.
+        let expected_before = self.tally.rolled_back_from.and(Some(self.tally.status.superstep));
+        let on_peers = self.tally.status.peer_checkpoint_superstep.or(expected_before);
         let plan = Plan {
-            expected_superstep: stored.max(self.tally.status.peer_checkpoint_superstep).unwrap_or(0),
+            expected_superstep: stored.max(on_peers).unwrap_or(0),
             attempt: self.next_attempt(),
             owners: roster.owners,
             graph: self.graph.clone(),

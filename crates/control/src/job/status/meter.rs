@@ -123,10 +123,8 @@ impl Meter {
         (status.exchange, status.exchange_rows) =
             (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);
         status.checkpoint_superstep = record.newest_checkpoint().map(|id| shown(id.superstep, status));
-        // Until the members have taken stock, the copies that the last attempt left are taken to be there.
-        let has_taken_stock = attempt.resumed_superstep().is_some();
-        let on_peers =
-            if has_taken_stock { attempt.peer_checkpoint() } else { status.peer_checkpoint_superstep };
+        // What an earlier attempt left may have gone with its members, so only this attempt's word counts.
+        let on_peers = attempt.peer_checkpoint();
         self.tally.has_peer_checkpoints |= on_peers.is_some();
         let on_peers = on_peers.filter(|_| attempt.has_all_copies(membership));
         status.peer_checkpoint_superstep = on_peers.map(|superstep| shown(superstep, status));
