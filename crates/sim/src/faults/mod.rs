@@ -5,6 +5,7 @@ mod lasting;
 mod notice;
 mod passing;
 mod peers;
+mod silences;
 mod wide;
 
 use std::rc::Rc;
@@ -84,6 +85,7 @@ impl Saboteur {
             Theme::Sleeper => self.sleep_into_next_job().await,
             Theme::Rift => self.open_rift().await,
             Theme::Storm => self.storm().await,
+            Theme::Wide if world.scenario.has_one_silence => self.silence_a_member().await,
             Theme::Wide => self.strike_wide().await,
             Theme::Peers | Theme::Moves => self.cause_moves().await,
             Theme::Calm | Theme::Faults => {}
