@@ -237,6 +237,12 @@ impl Membership {
         self.expect(&contact.worker, deadline, Some(probe));
     }
 
+    /// Whether the worker is taken for lost although its connection is still open.
+    pub fn is_given_up(&self, worker: Incarnation) -> bool {
+        let contact = self.by_incarnation.get(&worker).and_then(|connection| self.contacts.get(connection));
+        contact.is_some_and(|contact| contact.given_up_at.is_some())
+    }
+
     /// Takes a worker for lost until it speaks again.
     pub fn give_up(&mut self, worker: Incarnation) {
         self.expected.retain(|_, absentee| absentee.incarnation != worker);

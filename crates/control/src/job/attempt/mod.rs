@@ -169,8 +169,11 @@ impl LiveAttempt {
         Some((self.transfer(rank, work.transfer), work.permit))
     }
 
+    /// A member that was given up early may well be alive, so it keeps its permit until its attempt is replaced.
     pub fn wishes(&self, membership: &Membership) -> impl Iterator<Item = Wish> {
-        self.ranks().filter_map(|rank| self.wish(rank).filter(|_| !self.is_lost(rank, membership)))
+        let is_gone =
+            |rank| self.is_lost(rank, membership) && !membership.is_given_up(self.worker(rank).incarnation);
+        self.ranks().filter_map(move |rank| self.wish(rank).filter(|_| !is_gone(rank)))
     }
 
     pub fn rank_of(&self, worker: Incarnation) -> Option<Rank> {
