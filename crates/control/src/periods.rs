@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use crate::time::WAKE_INTERVAL;
 
+/// How long it takes workers that got the same signal to say so.
+pub(crate) const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
+
 /// How often signs of life cross each connection to a coordinator: less often where it would otherwise
 /// get over a thousand a second, but always five times in a failure timeout.
 pub(crate) fn heartbeat_interval(failure_timeout: Duration, workers: u32) -> Duration {

@@ -42,6 +42,7 @@ const JOB_METRICS: &[JobMetric] = &[
     ("spilled_bytes", "Messages written to scratch; a rollback lowers it.", |job| job.spilled_bytes as f64),
     ("input_bytes_total", "Input read, over all attempts.", |job| job.input_bytes_read as f64),
     ("rollbacks_total", "Attempts that were given up.", |job| job.attempt.0.saturating_sub(1).into()),
+    ("moves_total", "Times that partitions moved between live workers.", |job| job.moves.into()),
     ("supersteps_redone_total", "Supersteps lost to rollbacks.", |job| job.supersteps_redone as f64),
     ("recovery_seconds_total", "Time spent recovering or paused.", |job| job.seconds.recovery),
     ("checkpoints_total", "Complete checkpoints.", |job| job.saving.checkpoints.into()),

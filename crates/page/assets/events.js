@@ -8,6 +8,7 @@ function describe(event) {
   const told = (what) => [el("strong", { class: event.kind }, what), event.reason && `: ${event.reason}`];
   if (event.kind === "takeover") return told("another coordinator took over");
   if (event.kind === "rollback") return told(`rolled back to superstep ${exact(event.to_superstep)}`);
+  if (event.kind === "move") return told("partitions moved");
   return told(event.state);
 }
 

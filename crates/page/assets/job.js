@@ -132,6 +132,7 @@ function totals(job) {
   const { total, ...phases } = job.seconds;
   const spent = Object.entries(phases).filter(([, seconds]) => seconds > 0);
   const phase = ([name, seconds]) => el("span", {}, `${name} ${duration(seconds)}`);
+  const moves = job.moves > 0 ? `; ${plural(job.moves, "move")}` : "";
   const saved = job.checkpoint_superstep;
   return figures(
     ["Time", duration(total), spent.map(phase)],
@@ -143,7 +144,7 @@ function totals(job) {
     [
       "Rollbacks",
       exact(Math.max(job.attempt - 1, 0)),
-      `${plural(job.supersteps_redone, "superstep")} redone`,
+      `${plural(job.supersteps_redone, "superstep")} redone${moves}`,
     ],
     ["Edges", count(job.edges), `${count(job.vertices)} vertices`],
     ["Messages", count(job.messages_sent), `${bytes(job.spilled_bytes)} spilled`],

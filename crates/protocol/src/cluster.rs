@@ -121,6 +121,7 @@ impl Work {
         let (old, new) = (&before.progress, &self.progress);
         (before.halted, old.phase, old.graph.len()) != (self.halted, new.phase, new.graph.len())
             || old.checkpoint != new.checkpoint
+            || old.stopped != new.stopped
             || old.trouble != new.trouble
     }
 

@@ -133,13 +133,29 @@ pub struct Orders {
     pub complete: Option<CheckpointId>,
     /// A snapshot is taken at the first barrier where this holds for every member. That is besides
     /// those at the job's own interval and after the last superstep, which need no order. For a job with
-    /// its own interval it is set only while failures come faster than checkpoints, or a member is leaving.
+    /// its own interval it is set only while failures come faster than checkpoints, or a member is leaving
+    /// that the job cannot go on without.
     pub checkpoint_due: bool,
+    /// Partitions are to move. Taking this back lets members that have stopped compute on.
+    pub stop: Option<Stop>,
     /// The job is paused: give this attempt up, keep partitions and snapshots, and wait for the next.
     /// It is never taken back.
     pub halt: bool,
     /// Leave to move saved state to or from the store. Held until `wants_permit` is false.
     pub permit: Option<Permit>,
+}
+
+/// Members that have stopped compute on if the next attempt has not begun within this time.
+pub const STOP_PATIENCE: Duration = Duration::from_secs(3);
+
+/// At the first barrier where all members have this order, they take a checkpoint on their peers, report
+/// [`crate::Stopped`], and wait for the next attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stop {
+    /// The members stop only once for each id.
+    pub id: u64,
+    /// This member will not be in the next attempt, so it copies its partitions to members that will.
+    pub is_leaving: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

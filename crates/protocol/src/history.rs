@@ -64,7 +64,7 @@ pub struct HistoryEvent {
     pub reason: Option<String>,
     /// Where a rollback went.
     pub to_superstep: Option<u64>,
-    /// The workers that a rollback went on without.
+    /// The workers that a rollback or a move went on without.
     pub lost: Vec<String>,
 }
 
@@ -78,6 +78,8 @@ pub enum EventKind {
     Rollback,
     /// Another coordinator began to lead.
     Takeover,
+    /// Partitions moved between live workers, and no superstep was done again.
+    Move,
 }
 
 /// Counts and times are of the supersteps of one attempt.

@@ -16,6 +16,8 @@ pub struct Progress {
     /// The superstep being computed, which is also how many are behind.
     pub superstep: u64,
     pub last_superstep: Option<u64>,
+    /// Where this attempt resumes, once its members have agreed on that.
+    pub resumed_superstep: Option<u64>,
     /// Of this member's loading, from 0 to 1.
     pub loaded_fraction: f64,
     /// Of the whole job, as agreed at the last barrier.
@@ -28,6 +30,8 @@ pub struct Progress {
     pub uses_prepared_partitions: bool,
     /// This member's file of the newest snapshot of this attempt, once it is durable.
     pub checkpoint: Option<CheckpointPart>,
+    /// Set while this member waits at a barrier for a move.
+    pub stopped: Option<Stopped>,
     /// The names in the staging folder of this member's durable parts; set with [`Phase::Finished`].
     pub parts: Vec<String>,
     /// Set while work that the job cannot do without is retried: the store is down, a disk is full.
@@ -46,6 +50,13 @@ pub struct Progress {
     pub series: Option<Box<Series>>,
     /// What this member has measured on each of its links to other machines.
     pub links: Vec<LinkUse>,
+}
+
+/// A member has carried out the [`crate::Stop`] with this id, and its peers hold the start of this superstep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stopped {
+    pub id: u64,
+    pub superstep: u64,
 }
 
 /// One member's measurements of one link, added up since the attempt began.

@@ -101,7 +101,11 @@ pub struct JobStatus {
     pub submitted_unix_seconds: f64,
     /// By the clock of the coordinator that saw it end.
     pub ended_unix_seconds: Option<f64>,
+    /// This is 1 and rises with each rollback. A move does not raise it.
     pub attempt: Attempt,
+    /// How often partitions have moved between live workers.
+    #[serde(default)]
+    pub moves: u32,
     pub superstep: u64,
     /// The last superstep, for a program that knows it in advance.
     pub last_superstep: Option<u64>,

@@ -11,10 +11,8 @@ use super::Config;
 use super::membership::Membership;
 use super::presence::say_farewell;
 use crate::io::{Io, Task};
+use crate::periods::SIGNAL_SPREAD;
 use crate::{GRACE, Tick};
-
-/// For workers that got the same signal to say so.
-const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
 
 /// For the last beacon. Without it, the standbys wait for the failure timeout.
 const FAREWELL_PATIENCE: Duration = Duration::from_secs(2);

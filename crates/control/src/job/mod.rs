@@ -11,6 +11,7 @@
 //! | `checkpoints` | When state is saved, when it is complete, and when it is deleted |
 //! | `pace` | How long its supersteps take |
 //! | `health` | Whether the attempt can go on, and who is to blame |
+//! | `moves` | When partitions move between live workers, and where to |
 //! | `staffing` | The members of the next attempt, and their partitions |
 //! | `ending` | The commit, or the way out after a failure |
 //! | `status`, `history` | What users see, now and afterwards. These decide nothing |
@@ -22,6 +23,7 @@ mod ending;
 mod health;
 pub(crate) mod history;
 mod input;
+mod moves;
 mod pace;
 mod staffing;
 pub(crate) mod status;
@@ -40,6 +42,7 @@ use self::checkpoints::{Pacer, Sweeper};
 use self::ending::{Ending, Precommit};
 use self::health::{Health, Monitor};
 use self::history::Historian;
+use self::moves::{Mover, Step};
 use self::pace::Pace;
 use self::staffing::{Prospects, Staffing, Vacancies};
 use self::status::{Holdup, Meter, Narrator, Unsaved};
@@ -88,6 +91,7 @@ pub(crate) struct Job {
     keeps_workers: bool,
     pace: Pace,
     monitor: Monitor,
+    mover: Mover,
     holdup: Holdup,
     unsaved: Unsaved,
     vacancies: Vacancies,
@@ -114,6 +118,7 @@ impl Job {
             keeps_workers: false,
             pace: Pace::default(),
             monitor: Monitor::new(io, record),
+            mover: Mover::default(),
             holdup: Holdup::default(),
             unsaved: Unsaved::default(),
             vacancies: Vacancies::default(),
@@ -217,20 +222,28 @@ impl Job {
             return;
         }
         let Some(logged) = &record.attempt else { return };
-        if self.attempt.as_ref().is_some_and(|attempt| attempt.plan().attempt == logged.plan.attempt) {
+        if let Some(attempt) = self.attempt.as_mut().filter(|it| it.plan().attempt == logged.plan.attempt) {
+            // A move may have turned into a rollback.
+            if self.meter.follow_attempt(record) {
+                attempt.count_as_rollback();
+                self.narrator.tell_attempt(record);
+            }
             return;
         }
         let is_inherited = self.preparation.take().is_none() && self.attempt.is_none();
         if !is_inherited {
-            self.narrator.tell_attempt(logged);
+            self.narrator.tell_attempt(record);
         }
         self.retire_attempt(context.membership);
-        self.attempt = Some(LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited));
-        self.meter.begin_attempt(&logged.plan);
+        let attempt = LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited);
+        let is_move = logged.moved.is_some();
+        self.mover.begin_attempt(&attempt, is_move);
+        self.attempt = Some(attempt);
+        self.meter.begin_attempt(record);
         self.pace.begin_attempt();
         self.monitor.begin_attempt(&logged.seats);
         self.holdup = Holdup::default();
-        self.pacer.begin_attempt();
+        self.pacer.begin_attempt(is_move);
         self.vacancies = Vacancies::default();
         self.precommit = None;
     }
@@ -272,12 +285,21 @@ impl Job {
         let (timeout, log_obstacle) = (context.config.failure_timeout, context.log_obstacle.as_ref());
         self.unsaved.observe(&self.io, &self.id, attempt, timeout, log_obstacle);
         self.sweeper.step(&self.io, &context.config.store_url, record);
-        let health = self.monitor.examine(record, attempt, context, &mut self.meter);
+        let health = self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter);
         let is_due = self.pacer.is_due(&self.io, context.config, record, attempt, self.meter.age());
         attempt.order(record.newest_checkpoint(), is_due || self.monitor.wants_checkpoint());
         if let Health::Hopeless(reason) = health {
             return vec![failure(reason)];
         }
+        if let Some(resumed_superstep) = self.meter.failed_move(record, attempt) {
+            let reason = format!("a move could not resume at superstep {}", self.meter.counters().superstep);
+            self.meter.show_recovery(record, attempt, reason);
+            return vec![JobEvent::MoveFailed { resumed_superstep }];
+        }
+        // A checkup is to name a fault, not to get round it.
+        let may_change = matches!(health, Health::Sound) && record.spec.checkup.is_none();
+        let moved = self.step_moves(record, may_change, context);
+        let attempt = self.attempt.as_mut().expect("the caller has checked");
 
         if attempt.furthest_phase() >= Phase::Halted {
             let start = || Precommit::start(&self.io, record, &self.output);
@@ -290,7 +312,8 @@ impl Job {
             }
         }
 
-        let mut events = checkpoints::news(record, attempt, matches!(health, Health::Over(_)));
+        let mut events =
+            checkpoints::news(record, attempt, matches!(health, Health::Over(_)) || moved.is_some());
         for event in &events {
             if let JobEvent::CheckpointComplete(checkpoint) = event {
                 self.meter.count_checkpoint(checkpoint, attempt.upload_time());
@@ -304,8 +327,8 @@ impl Job {
             Health::Over(reason) => events.extend(self.replace_attempt(record, reason, context)),
             _ => {
                 self.meter.show_progress(record, attempt);
-                // A checkup is to name a fault, not to get round it.
-                if record.spec.checkup.is_none() {
+                events.extend(moved);
+                if may_change {
                     let footprint = self.meter.footprint();
                     self.monitor.shed_members(record, attempt, footprint, &self.pace, &self.output, context);
                     let congestion = || self.monitor.congestion(attempt);
@@ -319,6 +342,30 @@ impl Job {
             }
         }
         events
+    }
+
+    /// Gives the move to log, once the members have stopped for it.
+    fn step_moves(&mut self, record: &JobRecord, may_move: bool, context: &mut Context) -> Option<JobEvent> {
+        let attempt = self.attempt.as_mut().expect("the caller has checked");
+        let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
+        let prospects = Prospects { record, attempt, bars, footprint, context };
+        let step = match may_move {
+            true => self.mover.step(&self.io, &prospects, &self.pace, self.monitor.departure(&prospects)),
+            false => self.mover.withdraw(),
+        };
+        attempt.order_stop(self.mover.stop_order());
+        match step {
+            Step::Nothing => None,
+            Step::Evict(stragglers) => {
+                let timeout = context.config.failure_timeout;
+                self.monitor.evict_stragglers(&stragglers, record, attempt, &self.pace, timeout);
+                None
+            }
+            Step::Stop { roster, reason, stopped_at } => {
+                context.take_workers(&roster);
+                stopped_at.map(|superstep| JobEvent::Move { roster, reason, superstep })
+            }
+        }
     }
 
     fn replace_attempt(

@@ -45,6 +45,16 @@ pub enum JobEvent {
         roster: Roster,
         reason: Option<String>,
     },
+    /// The next attempt, after the members have stopped at the start of this superstep. It fences all before it too.
+    Move {
+        roster: Roster,
+        reason: String,
+        superstep: u64,
+    },
+    /// The attempt that a move began has had to resume from this superstep, so it counts as a rollback.
+    MoveFailed {
+        resumed_superstep: u64,
+    },
     /// The attempt is over for this reason, and the job lacks the workers for the next.
     Paused(String),
     /// The paused job lets its workers go, since an older job is paused too and they might otherwise

@@ -42,6 +42,8 @@ pub struct JobRecord {
     pub ended_at_position: Option<u64>,
     pub start: Option<Start>,
     pub attempt: Option<AttemptRecord>,
+    /// The attempts that moves have begun, oldest first, without those that turned into rollbacks.
+    pub moves: Vec<Attempt>,
     pub graph: Vec<SavedFile>,
     /// The last two, oldest first.
     pub checkpoints: Vec<Checkpoint>,
@@ -81,7 +83,9 @@ pub struct AttemptRecord {
     pub seats: Vec<Seat>,
     /// Why the attempt before this one ended.
     pub reason: Option<String>,
-    /// How far that one had come, and the names of its members that are not in this one.
+    /// Set if a move began this attempt.
+    pub moved: Option<Moved>,
+    /// How far the one before had come, and the names of its members that are not in this one.
     pub superstep_before: u64,
     pub lost: Vec<String>,
     /// Why this one ended, if the job has paused since.
@@ -92,6 +96,25 @@ pub struct AttemptRecord {
     /// By all workers, in all attempts before this one.
     pub input_bytes_before: u64,
     pub phases_before: Phases,
+}
+
+/// What has become of a move.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Moved {
+    /// The attempt is to resume where the one before it stopped, at this superstep.
+    At(u64),
+    /// It has gone back to this superstep.
+    BackTo(u64),
+}
+
+impl AttemptRecord {
+    /// Gives the superstep at which the log expects this attempt to begin.
+    pub fn first_superstep(&self) -> u64 {
+        match self.moved {
+            Some(Moved::At(superstep) | Moved::BackTo(superstep)) => superstep,
+            None => self.plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep),
+        }
+    }
 }
 
 impl Ledger {
@@ -153,6 +176,7 @@ impl JobRecord {
             ended_at_position: None,
             start: None,
             attempt: None,
+            moves: Vec::new(),
             graph: Vec::new(),
             checkpoints: Vec::new(),
             commit: None,
@@ -173,6 +197,19 @@ impl JobRecord {
         Attempt(self.attempt.as_ref().map_or(1, |attempt| attempt.plan.attempt.0 + 1))
     }
 
+    /// Gives the number by which users know an attempt. It counts rollbacks, and not moves.
+    pub fn shown_attempt(&self, attempt: Attempt) -> Attempt {
+        Attempt(attempt.0 - self.moves.partition_point(|&moved| moved <= attempt) as u32)
+    }
+
+    /// Gives the superstep at which a move began the present attempt, unless that has turned into a rollback.
+    pub fn moved_at(&self) -> Option<u64> {
+        match self.attempt.as_ref()?.moved? {
+            Moved::At(superstep) => Some(superstep),
+            Moved::BackTo(_) => None,
+        }
+    }
+
     pub fn newest_checkpoint(&self) -> Option<CheckpointId> {
         self.checkpoints.last().map(|checkpoint| checkpoint.id)
     }
@@ -191,6 +228,19 @@ impl JobRecord {
         match event {
             JobEvent::Started(start) => self.start = Some(start),
             JobEvent::Attempt { roster, reason } => self.begin_attempt(roster, reason),
+            JobEvent::Move { roster, reason, superstep } => {
+                self.moves.push(self.next_attempt());
+                self.tally.status.moves += 1;
+                self.begin_attempt(roster, Some(reason));
+                self.attempt_mut().moved = Some(Moved::At(superstep));
+            }
+            JobEvent::MoveFailed { resumed_superstep } => {
+                self.moves.pop();
+                let attempt = self.attempt_mut();
+                attempt.moved = Some(Moved::BackTo(resumed_superstep));
+                attempt.reason =
+                    attempt.reason.take().map(|why| format!("a move failed, which was made as {why}"));
+            }
             JobEvent::Paused(reason) => self.attempt_mut().paused_for = Some(reason),
             JobEvent::Yielded => self.attempt_mut().has_yielded = true,
             JobEvent::GraphSaved(files) => self.graph.extend(files),
@@ -211,7 +261,7 @@ impl JobRecord {
     }
 
     fn attempt_mut(&mut self) -> &mut AttemptRecord {
-        self.attempt.as_mut().expect("only a job with an attempt pauses")
+        self.attempt.as_mut().expect("only a job with an attempt has such an event")
     }
 
     fn begin_attempt(&mut self, roster: Roster, reason: Option<String>) {
@@ -230,6 +280,7 @@ impl JobRecord {
             plan: Arc::new(plan),
             seats: roster.seats,
             reason,
+            moved: None,
             paused_for: None,
             has_yielded: false,
             began_after: Duration::from_secs_f64(self.tally.status.seconds.total),

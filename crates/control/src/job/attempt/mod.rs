@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use lockstep_net::Routes;
 use lockstep_protocol::{
-    Assignment, CheckpointId, Duty, Incarnation, JobSetup, Orders, Permit, Phase, Progress, Rank, Trouble,
-    Wait, Work, WorkerInfo,
+    Assignment, Attempt, CheckpointId, Duty, Incarnation, JobSetup, Orders, Permit, Phase, Progress, Rank,
+    Stop, Trouble, Wait, Work, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -30,14 +30,23 @@ pub(crate) struct LiveAttempt {
     io: Io,
     setup: Arc<JobSetup>,
     plan: Arc<Plan>,
+    shown: Attempt,
     briefing: Briefing,
     seats: Vec<Seat>,
     ranks: FxHashMap<Incarnation, Rank>,
     /// Indexed by rank. A lost member's last report stays: what it made durable still counts.
     heard: Vec<Option<Heard>>,
     orders: Orders,
+    stop: Option<StopOrder>,
     known_since: Tick,
     is_inherited: bool,
+}
+
+/// An order to all members to stop for a move.
+pub(super) struct StopOrder {
+    pub id: u64,
+    /// Those that will not be in the next attempt, ascending.
+    pub leavers: Vec<Rank>,
 }
 
 struct Heard {
@@ -83,6 +92,7 @@ impl LiveAttempt {
             io: io.clone(),
             setup: Arc::new(setup),
             plan: logged.plan.clone(),
+            shown: record.shown_attempt(logged.plan.attempt),
             briefing: Briefing::new(
                 logged.plan.clone(),
                 &logged.seats,
@@ -97,6 +107,7 @@ impl LiveAttempt {
                 halt: logged.paused_for.is_some(),
                 ..Orders::default()
             },
+            stop: None,
             known_since: io.now(),
             is_inherited,
         }
@@ -161,7 +172,8 @@ impl LiveAttempt {
         let rank = *self.ranks.get(&worker)?;
         let transfer = self.work(rank).map_or(0, |work| work.transfer);
         let permit = permit_for(self.transfer(rank, transfer));
-        Some(Duty { job: self.setup.key, orders: Orders { permit, ..self.orders }, transfer })
+        let stop = self.stop.as_ref().map(|it| Stop { id: it.id, is_leaving: it.leavers.contains(&rank) });
+        Some(Duty { job: self.setup.key, orders: Orders { permit, stop, ..self.orders }, transfer })
     }
 
     pub fn wish(&self, rank: Rank) -> Option<Wish> {
@@ -186,6 +198,15 @@ impl LiveAttempt {
         self.orders = Orders { complete, checkpoint_due, ..self.orders };
     }
 
+    pub(super) fn order_stop(&mut self, stop: Option<StopOrder>) {
+        self.stop = stop;
+    }
+
+    /// This is called when the move that began the attempt has turned into a rollback.
+    pub(super) fn count_as_rollback(&mut self) {
+        self.shown = Attempt(self.shown.0 + 1);
+    }
+
     pub(super) fn halt(&mut self) {
         self.orders.halt = true;
     }
@@ -195,6 +216,11 @@ impl LiveAttempt {
 impl LiveAttempt {
     pub(super) fn plan(&self) -> &Plan {
         &self.plan
+    }
+
+    /// The number by which users know this attempt.
+    pub(super) fn shown(&self) -> Attempt {
+        self.shown
     }
 
     pub(super) fn is_halted(&self) -> bool {
@@ -219,6 +245,11 @@ impl LiveAttempt {
 
     pub(super) fn is_lost(&self, rank: Rank, membership: &Membership) -> bool {
         membership.standing(self.worker(rank)) == Standing::Lost
+    }
+
+    /// The members that have been given notice, ascending.
+    pub(super) fn leavers(&self, membership: &Membership) -> impl Iterator<Item = Rank> {
+        self.ranks().filter(|&rank| membership.standing(self.worker(rank)) == Standing::Leaving)
     }
 
     pub(super) fn work(&self, rank: Rank) -> Option<&Work> {
@@ -310,6 +341,35 @@ impl LiveAttempt {
         let computing =
             self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase >= Phase::Running);
         computing.max_by_key(|progress| (progress.phase, progress.superstep))
+    }
+
+    /// Whether every member is between its first superstep and its last.
+    pub(super) fn all_compute(&self) -> bool {
+        self.ranks().all(|rank| self.progress(rank).is_some_and(|it| it.phase == Phase::Running))
+    }
+
+    /// This is known if the program has a last superstep.
+    pub(super) fn supersteps_left(&self) -> Option<u64> {
+        self.furthest().and_then(|it| Some(it.last_superstep?.saturating_sub(it.superstep)))
+    }
+
+    /// By rank.
+    pub(super) fn partition_counts(&self) -> Vec<u32> {
+        let mut counts = vec![0; self.seats.len()];
+        self.plan.owners.iter().for_each(|owner| counts[owner.index()] += 1);
+        counts
+    }
+
+    /// The superstep at whose start every member now waits, under the order with this id.
+    pub(super) fn stopped_at(&self, id: u64) -> Option<u64> {
+        let stop_of = |rank| self.progress(rank)?.stopped.filter(|stopped| stopped.id == id);
+        let first = stop_of(Rank(0))?;
+        self.ranks().all(|rank| stop_of(rank) == Some(first)).then_some(first.superstep)
+    }
+
+    /// All members agree on this, so one's word is enough.
+    pub(super) fn resumed_superstep(&self) -> Option<u64> {
+        self.reports().find_map(|(_, work)| work.progress.resumed_superstep)
     }
 
     /// A member that has finished, by its own account with more or fewer messages read than sent.

@@ -33,7 +33,7 @@ pub(crate) struct Pacer {
     cost: Duration,
     /// From ordering the last checkpoint to its being in the log.
     latency: Duration,
-    /// `None` until all members of this attempt compute.
+    /// `None` until all members of this attempt compute. It lasts through moves.
     run: Option<Run>,
     fruitless_attempts: u32,
     hurry: Option<Hurry>,
@@ -57,7 +57,11 @@ struct Hurry {
 }
 
 impl Pacer {
-    pub fn begin_attempt(&mut self) {
+    /// A move is no failure, and does not put the next checkpoint off.
+    pub fn begin_attempt(&mut self, is_move: bool) {
+        if is_move {
+            return;
+        }
         let Some(run) = self.run.take().filter(|run| !run.has_checkpointed) else { return };
         self.fruitless_attempts += 1;
         if self.fruitless_attempts >= FRUITLESS_ATTEMPTS_BEFORE_HURRY {
@@ -81,7 +85,8 @@ impl Pacer {
             Some(_) => hurried,
             None if self.newest.is_none() => Some(Duration::ZERO),
             None => {
-                let usual = default_interval(self.cost, self.latency, job_age, attempt.plan().attempt.0 - 1);
+                let failures = record.shown_attempt(attempt.plan().attempt).0 - 1;
+                let usual = default_interval(self.cost, self.latency, job_age, failures);
                 Some(hurried.map_or(usual, |hurried| hurried.min(usual)))
             }
         };

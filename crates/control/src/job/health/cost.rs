@@ -1,18 +1,19 @@
-//! Whether it pays to evict members that slow a job down, whatever makes them slow.
+//! Whether it pays to evict or relieve members that slow a job down, whatever makes them slow.
 //!
-//! This is the rule of ski rental: the job puts up with them until they have cost as much as the rollback will.
+//! This is the rule of ski rental: the job puts up with them until they have cost as much as the remedy will.
 
 use std::time::Duration;
 
+use crate::job::LiveAttempt;
 use crate::job::pace::Pace;
-use crate::job::staffing::Prospects;
+use crate::ledger::JobRecord;
 
 /// The least that it takes to begin an attempt, for each member.
-const RESTART_PER_MEMBER: Duration = Duration::from_millis(2);
+pub(crate) const RESTART_PER_MEMBER: Duration = Duration::from_millis(2);
 
 /// What some slow members cost the job. All times are in seconds.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Loss {
+pub(crate) struct Loss {
     /// The time that a superstep takes, and how much of it is their doing.
     pub pace: f64,
     pub delay: f64,
@@ -32,8 +33,7 @@ pub(super) struct Rollback {
 }
 
 impl Rollback {
-    pub fn of(prospects: &Prospects, pace: &Pace) -> Rollback {
-        let Prospects { record, attempt, .. } = *prospects;
+    pub fn of(record: &JobRecord, attempt: &LiveAttempt, pace: &Pace) -> Rollback {
         let furthest = attempt.furthest();
         let saved = record.newest_checkpoint().map_or(0, |id| id.superstep);
         // Only an attempt that began with a rollback shows what the next would take.
@@ -42,22 +42,31 @@ impl Rollback {
             members: attempt.seats().len() as u32,
             last_took: pace.computing_since().filter(|_| is_rollback).map(|it| it - attempt.known_since()),
             supersteps_to_redo: furthest.map_or(0, |it| it.superstep.saturating_sub(saved)),
-            supersteps_left: furthest.and_then(|it| Some(it.last_superstep?.saturating_sub(it.superstep))),
+            supersteps_left: attempt.supersteps_left(),
         }
+    }
+
+    /// Gives its cost in seconds, if supersteps then take `pace` seconds.
+    pub fn seconds(&self, pace: f64) -> f64 {
+        let restart = (RESTART_PER_MEMBER * self.members).max(self.last_took.unwrap_or_default());
+        restart.as_secs_f64() + self.supersteps_to_redo as f64 * pace
     }
 }
 
 impl Loss {
-    /// Whether the loss is `caution` times the cost of the rollback, and the job has time to win that cost back.
-    pub fn is_worth(&self, rollback: &Rollback, caution: u32) -> bool {
-        let restart = (RESTART_PER_MEMBER * rollback.members).max(rollback.last_took.unwrap_or_default());
-        let cost = restart.as_secs_f64() + rollback.supersteps_to_redo as f64 * (self.pace - self.delay);
+    /// Whether the loss is worth the rollback.
+    pub(super) fn is_worth(&self, rollback: &Rollback, caution: u32) -> bool {
+        self.outweighs(rollback.seconds(self.pace - self.delay), rollback.supersteps_left, caution)
+    }
+
+    /// Whether the loss is `caution` times the seconds that its remedy would `cost`, and the job has time to win them back.
+    pub fn outweighs(&self, cost: f64, supersteps_left: Option<u64>, caution: u32) -> bool {
         self.total >= cost * f64::from(caution)
-            && rollback.supersteps_left.is_none_or(|left| left as f64 * self.delay > cost)
+            && supersteps_left.is_none_or(|left| left as f64 * self.delay > cost)
     }
 }
 
 /// If ever more of `all` workers or machines turn out slow, the cause more likely lies in the graph or the network.
-pub(super) fn are_few(evicted: usize, all: usize) -> bool {
+pub(crate) fn are_few(evicted: usize, all: usize) -> bool {
     evicted <= all.div_ceil(4)
 }

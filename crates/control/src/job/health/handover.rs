@@ -1,18 +1,23 @@
 //! How long an attempt goes on with members that are leaving.
 //!
-//! It goes on until a checkpoint holds all that was computed before the notice or, past the last superstep,
-//! until their parts are written. What is computed meanwhile is lost if that fails. So a job waits only if it
-//! expects to gain, and for no longer than a rollback at the notice would have set it back.
+//! If the job can go on without them, they leave by a move, which loses nothing however long it is waited for.
+//!
+//! Otherwise the job is about to pause. It then goes on until a checkpoint in the store holds all that was computed
+//! before the notice or, past the last superstep, until their parts are written. What is computed meanwhile is lost if
+//! that fails. So it waits only if it expects to gain, and for no longer than a rollback at the notice would have set
+//! it back.
 
 use std::time::Duration;
 
-use lockstep_protocol::{Activity, Phase, Progress, Saving};
+use lockstep_protocol::{Activity, JobStatus, Phase, Progress, Rank};
 
+use super::Departure;
 use crate::Tick;
-use crate::coordinator::membership::{Membership, Standing};
 use crate::io::Io;
-use crate::job::LiveAttempt;
-use crate::ledger::{JobRecord, Seat};
+use crate::job::pace::Pace;
+use crate::job::staffing::Prospects;
+use crate::ledger::JobRecord;
+use crate::periods::SIGNAL_SPREAD;
 
 /// Leaves enough of [`crate::GRACE`] to log the next attempt.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
@@ -26,50 +31,77 @@ pub(super) enum Handover {
         since: Tick,
         /// How many were behind at the notice.
         supersteps: u64,
+        is_by_move: bool,
     },
     /// The attempt is not to count on those that are leaving any more.
     Over,
 }
 
 impl Handover {
-    pub fn step(
-        &mut self,
-        io: &Io,
-        record: &JobRecord,
-        attempt: &LiveAttempt,
-        saving: &Saving,
-        membership: &Membership,
-    ) {
-        let is_leaving = |seat: &&Seat| membership.standing(&seat.worker) == Standing::Leaving;
+    pub fn step(&mut self, io: &Io, prospects: &Prospects, pace: &Pace, status: &JobStatus) {
+        let Prospects { record, attempt, context, .. } = *prospects;
+        let leavers = Vec::from_iter(attempt.leavers(context.membership));
         if *self == Handover::NobodyLeaves
-            && let Some(first) = attempt.seats().iter().find(is_leaving)
+            && let Some(&first) = leavers.first()
         {
-            let worker = &first.worker.name;
+            let worker = attempt.name(first);
             tracing::info!(
                 event = "handover",
                 worker,
                 "worker {worker} has been given notice, and hands over"
             );
-            let supersteps = attempt.furthest().map_or(0, |progress| progress.superstep);
-            *self = Handover::Waiting { since: io.now(), supersteps };
+            *self = Handover::Waiting { since: io.now(), supersteps: status.superstep, is_by_move: false };
         }
-        if let Handover::Waiting { since, supersteps } = *self {
-            let patience = attempt.furthest().map(|progress| patience(record, progress, saving, supersteps));
-            if io.has_reached(since + patience.unwrap_or_default()) {
-                *self = Handover::Over;
+        let Handover::Waiting { since, supersteps, .. } = *self else { return };
+        // An attempt that a move has begun is about to compute, whereas any other may load for long.
+        let is_under_way = attempt.furthest().is_some() || record.moved_at().is_some();
+        let has_barrier_ahead = is_under_way && attempt.furthest_phase() <= Phase::Running;
+        let is_by_move = has_barrier_ahead && prospects.can_spare(&leavers);
+        let superstep_time = attempt.furthest().and_then(mean_superstep).or(pace.usual()).unwrap_or_default();
+        let patience = match attempt.furthest() {
+            Some(progress) if !is_by_move => {
+                patience_to_save(record, progress, status, supersteps, superstep_time)
             }
-        }
+            _ if is_under_way && superstep_time <= LONGEST_WAIT => LONGEST_WAIT,
+            _ => Duration::ZERO,
+        };
+        *self = match io.has_reached(since + patience) {
+            true => Handover::Over,
+            false => Handover::Waiting { since, supersteps, is_by_move },
+        };
     }
 
     pub fn wants_checkpoint(self) -> bool {
-        matches!(self, Handover::Waiting { .. })
+        matches!(self, Handover::Waiting { is_by_move: false, .. })
+    }
+
+    /// Workers that were signalled together leave by one move. If they prove to be too many, none should be made.
+    pub fn departure(self, io: &Io, prospects: &Prospects) -> Option<Departure> {
+        let Handover::Waiting { since, is_by_move: true, .. } = self else { return None };
+        let leavers: Vec<Rank> = prospects.attempt.leavers(prospects.context.membership).collect();
+        let first = prospects.attempt.name(*leavers.first()?);
+        let reason = match leavers.len() - 1 {
+            0 => format!("worker {first} is leaving"),
+            others => format!("worker {first} and {others} more are leaving"),
+        };
+        io.has_reached(since + SIGNAL_SPREAD).then_some(Departure { leavers, reason })
     }
 }
 
-/// From a notice that came with `supersteps` behind.
-fn patience(record: &JobRecord, progress: &Progress, saving: &Saving, supersteps: u64) -> Duration {
+fn mean_superstep(progress: &Progress) -> Option<Duration> {
     let timing = &progress.own.timing;
-    let superstep_time = Duration::from_micros(timing.superstep_micros / timing.supersteps.max(1));
+    timing.superstep_micros.checked_div(timing.supersteps).map(Duration::from_micros)
+}
+
+/// From a notice that came with `supersteps` behind.
+fn patience_to_save(
+    record: &JobRecord,
+    progress: &Progress,
+    status: &JobStatus,
+    supersteps: u64,
+    superstep_time: Duration,
+) -> Duration {
+    let (timing, saving) = (&progress.own.timing, &status.saving);
     let start_time =
         Duration::from_micros(timing.activity_micros[..Activity::Supersteps as usize].iter().sum());
     let saved = record.newest_checkpoint().map(|id| id.superstep);
@@ -78,8 +110,9 @@ fn patience(record: &JobRecord, progress: &Progress, saving: &Saving, supersteps
         // There is no rollback at all if they finish.
         return LONGEST_WAIT.min(start_time + redo_time);
     }
-    // Until the first checkpoint, the loading is at stake too.
-    let at_stake = if saved.is_some() { redo_time } else { start_time + redo_time };
+    // Until the first checkpoint, the loading is at stake too. That may have been an earlier attempt's.
+    let load_time = start_time.max(Duration::from_secs_f64(status.seconds.load));
+    let at_stake = if saved.is_some() { redo_time } else { load_time + redo_time };
     let upload_time = Duration::from_secs_f64(saving.checkpoint_seconds / saving.checkpoints.max(1) as f64);
     let patience = LONGEST_WAIT.min(at_stake);
     let can_save_in_time =

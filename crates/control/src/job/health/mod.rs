@@ -3,32 +3,32 @@
 //! | A member | Is found by | Its attempt ends | Evicted |
 //! |---|---|---|---|
 //! | Is lost, or its executor dies | `evidence` | By the `diagnosis` | No |
-//! | Has been given notice | `handover`, at the next checkpoint | By the `diagnosis` | No |
+//! | Has been given notice | `handover` | By a move, or else by the `diagnosis` | No |
 //! | Says that its machine is unfit | `evidence` | By the `diagnosis` | Yes |
 //! | Cannot reach the store | `store_silence` | By the `diagnosis` | Yes |
 //! | Cannot reach its peers | `links` | By the `diagnosis` | If that persists |
-//! | Is far slower than the rest | `stragglers` | Only if the job can spare it | Yes |
-//! | Is on a machine with a slow or lossy link | `slow_links` | Only if the job can spare it | Yes, with its machine |
+//! | Is far slower than the rest | The job's mover | By a move, if the job can spare it | Yes |
+//! | Is on a machine with a slow or lossy link | `slow_links` | By a move, if the job can spare it | Yes, with its machine |
 //! | Cannot reach the input or the output | `stranded` | Only if the job can spare it | Yes |
 //!
 //! An eviction for slowness must be worth its `cost`, and those that do not help become rarer by `backoff`.
 //!
-//! All end in [`Health::Over`], so recovery takes one way whatever the cause. A `checkup` is to name a fault
-//! rather than get round it, and has a judge of its own.
+//! A move that is not made in time, and all else, ends in [`Health::Over`], so recovery takes one way whatever the
+//! cause. A `checkup` is to name a fault rather than get round it, and has a judge of its own.
 
 mod backoff;
 mod checkup;
-mod cost;
+pub(super) mod cost;
 mod diagnosis;
 mod evidence;
 mod handover;
 mod links;
 mod slow_links;
 mod store_silence;
-mod stragglers;
 mod stranded;
 mod vertex_cover;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lockstep_protocol::{Footprint, Rank};
@@ -36,10 +36,10 @@ use lockstep_protocol::{Footprint, Rank};
 use self::backoff::Backoff;
 use self::checkup::Checkup;
 pub(super) use self::checkup::enforce_time_limit;
+use self::cost::Rollback;
 use self::diagnosis::Diagnosis;
 use self::handover::Handover;
 use self::slow_links::SlowLinks;
-use self::stragglers::Stragglers;
 use self::stranded::Stranded;
 use super::pace::Pace;
 use super::staffing::{Bars, Prospects};
@@ -50,6 +50,9 @@ use crate::io::Io;
 use crate::ledger::{JobRecord, Seat};
 use crate::output::Output;
 
+/// Members that are evicted for slowness have as long to leave by a move as a rollback would cost, and at least this.
+const LEAST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
+
 #[derive(Clone)]
 pub(super) enum Health {
     Sound,
@@ -59,6 +62,14 @@ pub(super) enum Health {
     Over(String),
     /// The job must fail.
     Hopeless(String),
+}
+
+/// Members that are to leave by a move.
+#[derive(Clone)]
+pub(super) struct Departure {
+    /// Ascending.
+    pub leavers: Vec<Rank>,
+    pub reason: String,
 }
 
 /// A member to go on without, and why, in words that follow its name.
@@ -75,6 +86,10 @@ struct Verdict {
 }
 
 impl Verdict {
+    fn reason(&self, attempt: &LiveAttempt) -> Option<String> {
+        self.evictions.last().map(|(rank, why)| format!("worker {} {why}", attempt.name(*rank)))
+    }
+
     fn impose(&self, bars: &mut Bars, attempt: &LiveAttempt, now: Tick, failure_timeout: Duration) {
         for (rank, why) in &self.evictions {
             bars.impose(attempt.worker(*rank), why, now, failure_timeout);
@@ -92,7 +107,8 @@ pub(super) struct Monitor {
     /// If the job is one, this judges it in place of the diagnosis.
     checkup: Option<Checkup>,
     handover: Handover,
-    stragglers: Stragglers,
+    /// Evicted members that may yet leave by a move, and until when.
+    evicted: Option<(Departure, Tick)>,
     slow_links: SlowLinks,
     stranded: Stranded,
     backoff: Backoff,
@@ -106,7 +122,7 @@ impl Monitor {
             diagnosis: Diagnosis::default(),
             checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
             handover: Handover::default(),
-            stragglers: Stragglers::default(),
+            evicted: None,
             slow_links: SlowLinks::default(),
             stranded: Stranded::default(),
             backoff: Backoff::default(),
@@ -117,7 +133,7 @@ impl Monitor {
     pub fn begin_attempt(&mut self, seats: &[Seat]) {
         self.diagnosis.begin_attempt();
         self.handover = Handover::default();
-        self.stragglers.begin_attempt();
+        self.evicted = None;
         self.slow_links.begin_attempt();
         self.stranded.begin_attempt();
         seats.iter().for_each(|seat| self.bars.lift(seat.worker.incarnation, &seat.worker.machine));
@@ -140,9 +156,15 @@ impl Monitor {
         record: &JobRecord,
         attempt: &LiveAttempt,
         context: &Context,
+        pace: &Pace,
         meter: &mut Meter,
     ) -> Health {
-        self.handover.step(&self.io, record, attempt, &meter.counters().saving, context.membership);
+        let prospects =
+            Prospects { record, attempt, bars: &self.bars, footprint: meter.footprint(), context };
+        self.handover.step(&self.io, &prospects, pace, meter.counters());
+        if let Some((departure, _)) = self.evicted.take_if(|(_, deadline)| self.io.has_reached(*deadline)) {
+            self.diagnosis.end_attempt(departure.reason);
+        }
         match &mut self.checkup {
             Some(checkup) => checkup.examine(&self.io, record, attempt, context, meter),
             None => {
@@ -153,7 +175,18 @@ impl Monitor {
         }
     }
 
-    /// Ends an attempt that is sound, if the job is better off without some members and can go on at once.
+    /// Gives the members that are to leave by a move now, if the job can go on without them.
+    pub fn departure(&self, prospects: &Prospects) -> Option<Departure> {
+        let evicted = self.evicted.as_ref().map(|(departure, _)| departure.clone());
+        let join = |one: Departure, other: Departure| Departure {
+            leavers: Vec::from_iter(BTreeSet::from_iter([one.leavers, other.leavers].concat())),
+            reason: one.reason,
+        };
+        let departure = self.handover.departure(&self.io, prospects).into_iter().chain(evicted).reduce(join);
+        departure.filter(|departure| prospects.can_spare(&departure.leavers))
+    }
+
+    /// Evicts members of an attempt that is sound, if the job is better off without them and can go on at once.
     pub fn shed_members(
         &mut self,
         record: &JobRecord,
@@ -166,22 +199,59 @@ impl Monitor {
         let (now, timeout) = (self.io.now(), context.config.failure_timeout);
         self.backoff.review(now, pace, timeout);
         self.slow_links.observe(now, attempt, pace);
+        if self.evicted.is_some() {
+            // Past the last superstep there is no barrier to move at, and slowness matters little.
+            self.evicted.take_if(|_| !attempt.all_compute());
+            return;
+        }
         let prospects = Prospects { record, attempt, bars: &self.bars, footprint, context };
         let caution = self.backoff.caution_for_slowness();
-        let slow = self.stragglers.examine(now, &prospects, pace, caution);
-        let slow = slow.or_else(|| self.slow_links.examine(now, &prospects, pace, caution));
-        if let Some(verdict) = &slow {
+        if let Some(verdict) = self.slow_links.examine(now, &prospects, pace, caution) {
             self.backoff.count_eviction(now, verdict.pace);
-        }
-        let stranded = || {
-            let evictions = self.stranded.examine(&self.io, output, &prospects)?;
-            Some(Verdict { evictions, ..Verdict::default() })
-        };
-        let Some(verdict) = slow.or_else(stranded) else { return };
-        verdict.impose(&mut self.bars, attempt, now, timeout);
-        if let Some((rank, why)) = verdict.evictions.last() {
-            self.diagnosis.end_attempt(format!("worker {} {why}", attempt.name(*rank)));
+            self.evict_for_slowness(&verdict, record, attempt, pace, timeout);
+        } else if let Some(evictions) = self.stranded.examine(&self.io, output, &prospects) {
+            let verdict = Verdict { evictions, ..Verdict::default() };
+            verdict.impose(&mut self.bars, attempt, now, timeout);
+            verdict.reason(attempt).into_iter().for_each(|reason| self.diagnosis.end_attempt(reason));
             self.io.step_soon();
         }
+    }
+
+    /// Each of the stragglers comes with its slowness.
+    pub fn evict_stragglers(
+        &mut self,
+        stragglers: &[(Rank, f64)],
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        pace: &Pace,
+        failure_timeout: Duration,
+    ) {
+        let eviction =
+            |&(rank, slowness): &_| (rank, format!("is {slowness:.1} times as slow as the others"));
+        let verdict = Verdict { evictions: stragglers.iter().map(eviction).collect(), ..Verdict::default() };
+        self.evict_for_slowness(&verdict, record, attempt, pace, failure_timeout);
+    }
+
+    /// The members leave by a move, unless waiting for the next barrier would cost more than a rollback.
+    fn evict_for_slowness(
+        &mut self,
+        verdict: &Verdict,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        pace: &Pace,
+        failure_timeout: Duration,
+    ) {
+        let Some(reason) = verdict.reason(attempt) else { return };
+        verdict.impose(&mut self.bars, attempt, self.io.now(), failure_timeout);
+        let rollback =
+            Rollback::of(record, attempt, pace).seconds(pace.usual().unwrap_or_default().as_secs_f64());
+        let patience = LEAST_TIME_TO_LEAVE.max(Duration::from_secs_f64(rollback));
+        if attempt.all_compute() && verdict.pace.is_none_or(|pace| 2.0 * pace <= patience.as_secs_f64()) {
+            let leavers = verdict.evictions.iter().map(|&(rank, _)| rank).collect();
+            self.evicted = Some((Departure { leavers, reason }, self.io.now() + patience));
+        } else {
+            self.diagnosis.end_attempt(reason);
+        }
+        self.io.step_soon();
     }
 }

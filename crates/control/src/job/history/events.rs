@@ -45,7 +45,7 @@ fn is_known(events: &[HistoryEvent], event: &HistoryEvent) -> bool {
     match event.kind {
         EventKind::State => alike.next().is_some_and(|last| last.state == event.state),
         EventKind::Takeover => false,
-        EventKind::Checkpoint | EventKind::Rollback => {
+        EventKind::Checkpoint | EventKind::Rollback | EventKind::Move => {
             alike.any(|other| (other.attempt, other.superstep) == (event.attempt, event.superstep))
         }
     }

@@ -9,7 +9,8 @@ pub fn take_in(history: &mut JobHistory, attempt: &LiveAttempt, membership: &Mem
     if let Some(series) = attempt.progress(Rank(0)).and_then(|progress| progress.series.as_ref()) {
         history.engine = Some(series.engine);
         history.aggregator_names.clone_from(&series.aggregator_names);
-        extend(&mut history.supersteps, &series.spans);
+        let shown = |span: &Span| Span { attempt: attempt.shown(), ..span.clone() };
+        extend(&mut history.supersteps, &Vec::from_iter(series.spans.iter().map(shown)));
     }
     let member = |rank: Rank| {
         let worker = attempt.worker(rank);
@@ -49,10 +50,11 @@ pub fn take_over(history: &mut JobHistory, newer: &JobHistory) {
     attempts.for_each(|spans| extend(&mut history.supersteps, spans));
 }
 
-/// Puts in all of one attempt's spans, in place of any older account of it. Earlier attempts make room.
+/// Puts in all of one attempt's spans, in place of any older account of it. Earlier attempts make room. After a
+/// move, the spans have the same number as those before them and go on from there.
 fn extend(spans: &mut Vec<Span>, newest: &[Span]) {
     let Some(first) = newest.first() else { return };
-    spans.retain(|span| span.attempt < first.attempt);
+    spans.retain(|span| (span.attempt, span.first) < (first.attempt, first.first));
     while spans.len() > MOST_SPANS {
         let before = spans.len();
         Span::merge_pairs(spans);

@@ -41,7 +41,8 @@ pub(crate) struct Historian {
     has_takeover_to_note: bool,
     /// The newest that the events have.
     noted_state: Option<JobState>,
-    noted_attempt: Attempt,
+    /// The attempt, and the number by which users know it.
+    noted_attempt: (Attempt, Attempt),
     noted_checkpoint: Option<CheckpointId>,
     /// At most one is in flight, so none overtakes a later one. Gives the checksum of what it saved.
     saving: Option<Task<Option<u64>>>,
@@ -69,7 +70,7 @@ impl Historian {
             history: JobHistory::default(),
             has_takeover_to_note: is_inherited,
             noted_state: None,
-            noted_attempt: Attempt(1),
+            noted_attempt: (Attempt(1), Attempt(1)),
             noted_checkpoint: None,
             saving: None,
             saved_checksum: None,
@@ -149,28 +150,26 @@ impl Historian {
         let checkpoint = newest.map(|CheckpointId { attempt, superstep }| HistoryEvent {
             kind: EventKind::Checkpoint,
             at_seconds: record.tally.status.seconds.total,
-            attempt,
+            attempt: record.shown_attempt(attempt),
             superstep,
             ..HistoryEvent::default()
         });
-        let attempt = logged.plan.attempt;
-        let rollback =
-            (std::mem::replace(&mut self.noted_attempt, attempt) < attempt).then(|| HistoryEvent {
-                kind: EventKind::Rollback,
-                at_seconds: logged.began_after.as_secs_f64(),
-                attempt,
-                superstep: logged.superstep_before,
-                state: None,
-                reason: logged.reason.clone(),
-                to_superstep: Some(
-                    logged.plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep),
-                ),
-                lost: logged.lost.clone(),
-            });
-        // A rollback begins its attempt, so it comes before that attempt's checkpoints, and after any others.
-        let mut news = Vec::from_iter(rollback.into_iter().chain(checkpoint));
-        news.sort_by_key(|event| event.attempt);
-        news.into_iter().for_each(|event| self.note(event));
+        let attempt = (logged.plan.attempt, record.shown_attempt(logged.plan.attempt));
+        let moved_at = record.moved_at();
+        let change = (std::mem::replace(&mut self.noted_attempt, attempt) < attempt).then(|| HistoryEvent {
+            kind: if moved_at.is_some() { EventKind::Move } else { EventKind::Rollback },
+            at_seconds: logged.began_after.as_secs_f64(),
+            attempt: attempt.1,
+            superstep: moved_at.unwrap_or(logged.superstep_before),
+            state: None,
+            reason: logged.reason.clone(),
+            to_superstep: moved_at.is_none().then(|| logged.first_superstep()),
+            lost: logged.lost.clone(),
+        });
+        // A rollback or a move begins its attempt, so it comes before that attempt's checkpoints, and after any others.
+        let is_later = newest.is_some_and(|id| id.attempt == logged.plan.attempt);
+        let news = if is_later { [change, checkpoint] } else { [checkpoint, change] };
+        news.into_iter().flatten().for_each(|event| self.note(event));
     }
 
     fn note(&mut self, event: HistoryEvent) {

@@ -1,4 +1,5 @@
-//! Keeps evicted workers out of a job, unless it cannot go on without them and they have served their time.
+//! Keeps evicted workers out of a job, unless they have served their time and the job cannot go on without them,
+//! or has missed them for long enough to try them again.
 //!
 //! That time doubles with each eviction of the same worker. Where the fault lies in a machine, its other
 //! workers are kept out too, and so are those that join there later.
@@ -44,6 +45,16 @@ impl Bars {
     pub fn lift(&mut self, worker: Incarnation, machine: &str) {
         self.standing.remove(&worker);
         self.machines.remove(machine);
+    }
+
+    /// Whether the worker is under no bar, or has served its time.
+    pub fn is_served(&self, worker: &WorkerInfo, now: Tick) -> bool {
+        self.on(worker).is_none_or(|bar| now >= bar.until)
+    }
+
+    /// Gives how often the worker has been evicted. A bar on its machine counts as once at least.
+    pub fn evictions_of(&self, worker: &WorkerInfo) -> u32 {
+        self.evictions.get(&worker.incarnation).copied().unwrap_or(self.on(worker).is_some().into())
     }
 
     pub(super) fn on(&self, worker: &WorkerInfo) -> Option<&Bar> {

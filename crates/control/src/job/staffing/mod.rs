@@ -8,6 +8,7 @@ mod placement;
 mod shortage;
 mod team;
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use lockstep_protocol::{Attempt, Footprint, Rank, WorkerInfo};
@@ -56,8 +57,43 @@ pub(super) struct Prospects<'a> {
 impl<'a> Prospects<'a> {
     /// Whether a next attempt could begin now without the members at `ranks`.
     pub fn can_spare(&self, ranks: &[Rank]) -> bool {
-        let unwanted: Vec<_> = ranks.iter().map(|&rank| self.attempt.worker(rank).incarnation).collect();
-        self.can_do_without(|worker| unwanted.contains(&worker.incarnation))
+        self.team_without(ranks).is_some()
+    }
+
+    /// Gives the roster of such an attempt.
+    pub fn roster_without(&self, ranks: &[Rank]) -> Option<Roster> {
+        Some(self.roster(&self.team_without(ranks)?))
+    }
+
+    /// Gives up to `wanted` of the free workers that could be added to the members.
+    pub fn newcomers(&self, wanted: usize, is_eligible: &dyn Fn(&WorkerInfo) -> bool) -> Vec<WorkerInfo> {
+        let build = self.record.started().build;
+        let fits =
+            |worker: &&WorkerInfo| worker.build == build && self.room_of(worker) > 0 && is_eligible(worker);
+        let mut spares = Vec::from_iter(self.context.free.iter().copied().filter(fits));
+        spares.sort_by_key(|spare| Reverse(spare.memory_bytes));
+        team::take_newcomers(&mut spares.into(), wanted).into_iter().cloned().collect()
+    }
+
+    /// Gives the most partitions that a move may leave a worker with. A move is optional, so it leaves some slack.
+    pub fn room_of(&self, worker: &WorkerInfo) -> u32 {
+        placement::capacity(self.footprint, worker.memory_bytes / 10 * 9)
+    }
+
+    /// Gives a worker's seat in the next attempt.
+    pub fn next_seat(&self, worker: &WorkerInfo) -> Seat {
+        next_seat(self.attempt, self.record.next_attempt(), worker)
+    }
+
+    fn roster(&self, team: &Team) -> Roster {
+        team::roster(self.record.started(), team, |worker| self.next_seat(worker))
+    }
+
+    fn team_without(&self, ranks: &[Rank]) -> Option<Team<'a>> {
+        let is_unwanted = |worker: &WorkerInfo| {
+            self.attempt.rank_of(worker.incarnation).is_some_and(|it| ranks.contains(&it))
+        };
+        self.team(|worker| !is_unwanted(worker) && self.bars.on(worker).is_none()).ok()
     }
 
     /// Whether a next attempt could begin now without these workers, be they members or spares.
@@ -116,8 +152,7 @@ impl Vacancies {
                 "some members have yet to find this coordinator; waiting a moment for the rest".into(),
             );
         }
-        let seat = |worker: &WorkerInfo| next_seat(attempt, record.next_attempt(), worker);
-        Staffing::Ready(team::roster(record.started(), &team, seat))
+        Staffing::Ready(prospects.roster(&team))
     }
 }
 

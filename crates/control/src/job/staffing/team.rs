@@ -134,7 +134,10 @@ fn replace<'a>(
 ///
 /// Among spares of one size, a machine that has enough of them is preferred, since the job then needs no network.
 /// Otherwise all machines give about as many. Each link then carries the least, and each machine keeps spares.
-fn take_newcomers<'a>(spares: &mut VecDeque<&'a WorkerInfo>, wanted: usize) -> Vec<&'a WorkerInfo> {
+pub(super) fn take_newcomers<'a>(
+    spares: &mut VecDeque<&'a WorkerInfo>,
+    wanted: usize,
+) -> Vec<&'a WorkerInfo> {
     // For each machine, this has the position of its first spare and the number of its spares.
     let mut machines: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
     let (mut candidates, mut large_enough) = (Vec::new(), None);

@@ -13,7 +13,7 @@ use crate::Tick;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
 use crate::job::LiveAttempt;
-use crate::ledger::{JobEvent, JobRecord, Plan, Stage, Tally};
+use crate::ledger::{JobEvent, JobRecord, Stage, Tally};
 
 pub(crate) struct Meter {
     io: Io,
@@ -25,6 +25,8 @@ pub(crate) struct Meter {
     /// Where a halted attempt stood. If all turn out to have finished, it moves on only with the job's end,
     /// since the store can hold the job up again after the commit.
     halted_superstep: Option<u64>,
+    /// Where the job stood when this leader learned of the present attempt.
+    superstep_at_move: u64,
     /// The last superstep is behind, so time counts as writing even while the state is `running`.
     has_halted: bool,
     /// All parts are durable.
@@ -39,6 +41,7 @@ impl Meter {
             counted_to: Some(io.clock().real),
             obstacle: None,
             halted_superstep: record.tally.halted_superstep,
+            superstep_at_move: 0,
             has_halted: false,
             is_publishing: false,
         }
@@ -73,19 +76,36 @@ impl Meter {
         self.counted_to = None;
     }
 
-    /// Rolls the counters back, unless the leader that began the attempt has done so in the log.
-    pub fn begin_attempt(&mut self, plan: &Plan) {
+    pub fn begin_attempt(&mut self, record: &JobRecord) {
         self.halted_superstep = None;
-        let status = &mut self.tally.status;
-        if status.attempt < plan.attempt {
-            let restored = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
-            status.attempt = plan.attempt;
-            status.supersteps_redone += status.superstep.saturating_sub(restored);
-            status.superstep = restored;
+        self.superstep_at_move = self.tally.status.superstep;
+        self.tally.status.moves = record.tally.status.moves;
+        self.follow_attempt(record);
+    }
+
+    /// Rolls the counters back if the record has a rollback that they do not have yet, and says whether it has.
+    pub fn follow_attempt(&mut self, record: &JobRecord) -> bool {
+        let logged = record.attempt.as_ref().expect("the job has an attempt");
+        let (status, shown) = (&mut self.tally.status, record.shown_attempt(logged.plan.attempt));
+        let is_rollback = status.attempt < shown;
+        if is_rollback {
+            status.attempt = shown;
+            status.supersteps_redone += status.superstep.saturating_sub(logged.first_superstep());
+            status.superstep = logged.first_superstep();
         }
+        is_rollback
+    }
+
+    /// Gives the superstep from which a move's attempt has resumed, if that is a step back that the log lacks.
+    /// The members that stopped may also have gone on, if the move was logged late.
+    pub fn failed_move(&self, record: &JobRecord, attempt: &LiveAttempt) -> Option<u64> {
+        let reached = record.moved_at()?.max(self.superstep_at_move);
+        attempt.resumed_superstep().filter(|&resumed| resumed < reached)
     }
 
     pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+        // The superstep falls only together with a rise of the attempt, and that must be in the log.
+        let awaits_log = self.failed_move(record, attempt).is_some();
         let status = &mut self.tally.status;
         // An earlier leader may have shown a pause that it could not log.
         let is_halted = attempt.is_halted() || attempt.reports().any(|(_, work)| work.halted);
@@ -94,7 +114,7 @@ impl Meter {
         }
         // What a member reports after the pause began will be rolled back, unless all have finished.
         let is_void = is_halted && attempt.common_phase() < Phase::Finished;
-        if let Some(progress) = attempt.furthest().filter(|_| !is_void) {
+        if let Some(progress) = attempt.furthest().filter(|_| !is_void && !awaits_log) {
             let totals = progress.totals;
             (status.superstep, status.last_superstep) = (progress.superstep, progress.last_superstep);
             (status.vertices, status.edges) = (totals.vertices, totals.edges);
@@ -165,6 +185,11 @@ impl Meter {
                 .show_waiting(attempt, "a new coordinator is waiting to hear from the workers".to_owned());
         }
         match (attempt.common_phase(), attempt.furthest_phase()) {
+            (Phase::Loading, _) if record.moved_at().is_some() => {
+                let reason =
+                    logged.reason.as_ref().map(|why| format!("partitions are moving, because {why}"));
+                self.show(JobState::Running, reason);
+            }
             (Phase::Loading, _) => {
                 let unheard = || "waiting to hear from all workers".to_owned();
                 self.show_waiting(attempt, logged.reason.clone().unwrap_or_else(unheard));

@@ -8,7 +8,7 @@ use lockstep_protocol::{Attempt, CheckpointId, JobState, JobStatus};
 use tracing::Span;
 
 use crate::Tick;
-use crate::ledger::{AttemptRecord, JobRecord};
+use crate::ledger::JobRecord;
 
 /// Checkpoints that follow a line about one sooner than this show only at the debug level.
 const CHECKPOINT_LINE_GAP: Duration = Duration::from_secs(10);
@@ -40,10 +40,19 @@ impl Narrator {
     }
 
     /// Only for an attempt that this leader has logged.
-    pub fn tell_attempt(&mut self, logged: &AttemptRecord) {
+    pub fn tell_attempt(&mut self, record: &JobRecord) {
+        let Some(logged) = &record.attempt else { return };
         self.next_checkpoint_line = Tick::default();
-        let (attempt, workers) = (logged.plan.attempt.0, logged.seats.len());
-        let restored = logged.plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
+        let (attempt, workers) = (record.shown_attempt(logged.plan.attempt).0, logged.seats.len());
+        let restored = logged.first_superstep();
+        if let (Some(superstep), Some(reason)) = (record.moved_at(), &logged.reason) {
+            return tracing::info!(
+                event = "move",
+                attempt,
+                superstep,
+                "partitions move, and the job goes on with {workers} workers, because {reason}"
+            );
+        }
         if let Some(reason) = &logged.reason {
             let (attempt, superstep) = (attempt - 1, logged.superstep_before);
             for worker in logged.lost.iter().take(MOST_LOSSES_NAMED) {
@@ -73,7 +82,7 @@ impl Narrator {
     pub fn tell_checkpoint(&mut self, now: Tick, record: &JobRecord) {
         let Some(id) = record.newest_checkpoint().filter(|&id| Some(id) > self.checkpoint) else { return };
         self.checkpoint = Some(id);
-        let (attempt, superstep) = (id.attempt.0, id.superstep);
+        let (attempt, superstep) = (record.shown_attempt(id.attempt).0, id.superstep);
         if now < self.next_checkpoint_line {
             return tracing::debug!(event = "checkpoint", attempt, superstep, "a checkpoint is complete");
         }

@@ -107,7 +107,7 @@ impl SlowLinks {
     ) -> Option<Verdict> {
         let (attempt, machines) = (prospects.attempt, prospects.attempt.machines());
         let is_worth = |finding: &Finding| {
-            let mut rollback = Rollback::of(prospects, pace);
+            let mut rollback = Rollback::of(prospects.record, attempt, pace);
             if pace.usual().is_none() || attempt.furthest().is_none() {
                 // The next attempt would have to do again all that this one has done.
                 let lost = Duration::from_secs_f64(finding.loss.total);

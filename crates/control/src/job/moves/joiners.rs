@@ -1,0 +1,101 @@
+//! When a job that has fewer workers than it asked for should take in those that are free.
+//!
+//! It does so if the supersteps that are left would gain more than a move costs. A worker that has let the job down
+//! may do so again, so it must first have been missed for as much time as that would cost, and for twice as much
+//! after each further time. Workers that arrive together are taken in by one move.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::WorkerInfo;
+
+use super::balance::{self, Candidate};
+use crate::Tick;
+use crate::job::LiveAttempt;
+use crate::job::staffing::Prospects;
+
+/// The job waits for more arrivals for as long as a move costs, within these bounds.
+const SHORTEST_GATHERING: Duration = Duration::from_millis(250);
+const LONGEST_GATHERING: Duration = Duration::from_secs(2);
+
+/// The busy times that members report are trusted once they cover this many supersteps.
+const LEAST_SUPERSTEPS: u64 = 2;
+
+#[derive(Default)]
+pub(super) struct Joiners {
+    /// How often each name has been taken in by a move. A worker that restarts keeps its name.
+    admissions: BTreeMap<String, u32>,
+    /// The superstep since which this attempt has had free workers to take.
+    waiting_since: Option<u64>,
+}
+
+impl Joiners {
+    pub fn begin_attempt(&mut self) {
+        self.waiting_since = None;
+    }
+
+    pub fn count_admissions(&mut self, workers: &[WorkerInfo]) {
+        workers.iter().for_each(|worker| *self.admissions.entry(worker.name.clone()).or_default() += 1);
+    }
+
+    /// Gives the workers to take in now, and the quotas of the members followed by theirs. `candidates` gives the
+    /// attempt's members followed by some workers, and `cost` is that of a move.
+    pub fn examine(
+        &mut self,
+        now: Tick,
+        prospects: &Prospects,
+        candidates: impl Fn(&[WorkerInfo]) -> Vec<Candidate>,
+        cost: Duration,
+    ) -> Option<(Vec<WorkerInfo>, Vec<u32>)> {
+        let Prospects { record, attempt, bars, context, .. } = *prospects;
+        let vacancies = record.started().workers as usize - attempt.seats().len();
+        if vacancies == 0 || context.ahead.is_some() {
+            return None;
+        }
+        let weigh = |is_eligible: &dyn Fn(&WorkerInfo) -> bool| {
+            let workers = Some(prospects.newcomers(vacancies, is_eligible)).filter(|it| !it.is_empty())?;
+            let candidates = candidates(&workers);
+            let quotas = balance::quotas(&candidates, 0.0)?;
+            Some((gain(attempt, &candidates, &quotas)?, workers, quotas))
+        };
+        let Some((best_gain, ..)) = weigh(&|worker| bars.is_served(worker, now)) else {
+            self.waiting_since = None;
+            return None;
+        };
+        let superstep = attempt.furthest()?.superstep;
+        let lost_seconds = best_gain * (superstep - *self.waiting_since.get_or_insert(superstep)) as f64;
+        let relapse_seconds = (context.config.failure_timeout + 2 * cost).as_secs_f64();
+        let is_missed_enough = |worker: &WorkerInfo| {
+            let setbacks =
+                bars.evictions_of(worker).max(self.admissions.get(&worker.name).map_or(0, |it| *it));
+            lost_seconds >= relapse_seconds * (f64::from(setbacks).exp2() - 1.0)
+        };
+        let (gain, workers, quotas) =
+            weigh(&|worker| bars.is_served(worker, now) && is_missed_enough(worker))?;
+
+        // A job whose length is unknown is expected to run for as long again.
+        let supersteps_left = attempt.supersteps_left().unwrap_or(superstep);
+        let gathering = cost.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
+        let are_gathered = workers.len() == vacancies || context.membership.arrivals_have_stopped(gathering);
+        (gain * supersteps_left as f64 > cost.as_secs_f64() && are_gathered).then_some((workers, quotas))
+    }
+}
+
+/// Gives the seconds by which the quotas would shorten a superstep, if enough of them have been measured.
+fn gain(attempt: &LiveAttempt, candidates: &[Candidate], quotas: &[u32]) -> Option<f64> {
+    let busy_seconds = |rank| {
+        let progress = attempt.progress(rank)?;
+        let supersteps = progress.superstep.saturating_sub(progress.resumed_superstep.unwrap_or(0));
+        (supersteps >= LEAST_SUPERSTEPS).then(|| progress.own.busy.as_secs_f64() / supersteps as f64)
+    };
+    let busiest = attempt.ranks().try_fold(0.0, |most: f64, rank| Some(most.max(busy_seconds(rank)?)))?;
+    let highest_load = |partitions: &dyn Fn(usize) -> u32| {
+        (0..candidates.len())
+            .map(|index| f64::from(partitions(index)) * candidates[index].slowness)
+            .fold(0.0, f64::max)
+    };
+    Some(
+        busiest
+            * (1.0 - highest_load(&|index| quotas[index]) / highest_load(&|index| candidates[index].held)),
+    )
+}

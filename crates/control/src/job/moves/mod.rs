@@ -1,0 +1,282 @@
+//! Moves partitions between live workers at a barrier, with no rollback.
+//!
+//! The leader orders a stop. The members take a checkpoint on their peers at one barrier, report that, and wait. The
+//! leader then logs the next attempt as a move, and its members find that checkpoint as they would after a loss.
+//!
+//! Invariant: no answer depends on what is decided here. A move is an attempt like any other, so the worst that a fault
+//! can do is to make it resume from an older checkpoint. Members wait for [`STOP_PATIENCE`] at most, and an order that
+//! cannot be followed up is withdrawn.
+//!
+//! | Module | Subject |
+//! |---|---|
+//! | `speeds`, `relief` | Members that stay slow, or recover |
+//! | `joiners` | Workers that join or return |
+//! | `balance` | Which partitions move for those two purposes |
+//!
+//! The job's monitor decides which members leave. Their partitions are assigned as those of lost members are.
+
+mod balance;
+mod joiners;
+mod relief;
+mod speeds;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{Phases, Rank, STOP_PATIENCE, WorkerInfo};
+
+use self::balance::Candidate;
+use self::joiners::Joiners;
+use self::relief::{Relief, Remedy};
+use super::LiveAttempt;
+use super::attempt::StopOrder;
+use super::health::Departure;
+use super::health::cost::RESTART_PER_MEMBER;
+use super::pace::Pace;
+use super::staffing::Prospects;
+use crate::Tick;
+use crate::io::Io;
+use crate::ledger::Roster;
+
+/// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore.
+const UNMEASURED_COST_FACTOR: f64 = 1.5;
+
+/// An order for relief or for joiners is withdrawn if the members have not stopped within this many supersteps, on top
+/// of the time for which they wait.
+const STOP_SUPERSTEPS: u32 = 3;
+
+/// What the job should do about moves in this step.
+pub(super) enum Step {
+    Nothing,
+    /// These members are so slow that they should leave. Each comes with its slowness.
+    Evict(Vec<(Rank, f64)>),
+    /// The members are to stop, and the workers of this roster are spoken for. Once all have stopped at one
+    /// superstep, the move is to be logged.
+    Stop {
+        roster: Roster,
+        reason: String,
+        stopped_at: Option<u64>,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Mover {
+    relief: Relief,
+    joiners: Joiners,
+    order: Option<Order>,
+    /// The time of the last barrier before a move, until the members compute again.
+    last_barrier_at: Option<Tick>,
+    /// How long the job stood still for its last move.
+    measured_cost: Option<Duration>,
+    /// No order for relief or for joiners is given before this, because the last one failed.
+    next_order: Tick,
+    failed_orders: u32,
+}
+
+struct Order {
+    id: u64,
+    purpose: Purpose,
+    reason: String,
+    is_followed_up: bool,
+}
+
+enum Purpose {
+    /// These members leave, in ascending order. The monitor sets the deadline.
+    Departure(Vec<Rank>),
+    /// Nobody leaves. Either there are joiners, or there are new slownesses by rank.
+    Balance { roster: Roster, joiners: Vec<WorkerInfo>, slownesses: Option<Vec<f64>>, deadline: Tick },
+}
+
+impl Mover {
+    pub fn begin_attempt(&mut self, attempt: &LiveAttempt, is_move: bool) {
+        self.relief.begin_attempt(attempt);
+        self.joiners.begin_attempt();
+        self.order = None;
+        self.last_barrier_at.take_if(|_| !is_move);
+    }
+
+    /// Gives what the members are to be told.
+    pub fn stop_order(&self) -> Option<StopOrder> {
+        let Order { id, purpose, .. } = self.order.as_ref()?;
+        let leavers = match purpose {
+            Purpose::Departure(leavers) => leavers.clone(),
+            Purpose::Balance { .. } => Vec::new(),
+        };
+        Some(StopOrder { id: *id, leavers })
+    }
+
+    /// This is called while the attempt is not sound.
+    pub fn withdraw(&mut self) -> Step {
+        self.order = None;
+        Step::Nothing
+    }
+
+    /// This is called while the attempt is sound.
+    pub fn step(
+        &mut self,
+        io: &Io,
+        prospects: &Prospects,
+        pace: &Pace,
+        departure: Option<Departure>,
+    ) -> Step {
+        let Prospects { record, attempt, context, .. } = *prospects;
+        if !attempt.all_compute() || context.log_obstacle.is_some() {
+            return self.withdraw();
+        }
+        if self.order.is_none() {
+            self.measured_cost = self.last_barrier_at.take().map(|it| io.now() - it).or(self.measured_cost);
+        }
+        match departure {
+            Some(departure) => self.order_departure(io, departure),
+            None => drop(self.order.take_if(|order| matches!(order.purpose, Purpose::Departure(_)))),
+        }
+        let anyone_leaves = attempt.leavers(context.membership).next().is_some();
+        let may_order = self.order.is_none() && io.now() >= self.next_order && !anyone_leaves;
+        if may_order && !self.order_intake(io, prospects, pace) && !record.spec.repeatable {
+            let (members, cost) = (|| candidates(prospects, &[], |_| 1.0), self.cost(attempt));
+            match self.relief.examine(io.now(), prospects, members, cost) {
+                Some(Remedy::Evict(stragglers)) => return Step::Evict(stragglers),
+                Some(Remedy::Rebalance { slownesses, quotas }) => {
+                    self.order_relief(io, prospects, pace, slownesses, &quotas)
+                }
+                None => {}
+            }
+        }
+        self.follow_up(io, prospects, pace).unwrap_or(Step::Nothing)
+    }
+
+    fn cost(&self, attempt: &LiveAttempt) -> Duration {
+        self.measured_cost.unwrap_or_else(|| {
+            let phases =
+                Phases::default().with_attempt(attempt.reports().map(|(_, it)| &it.progress.own.timing));
+            let start = Duration::from_secs_f64(
+                (phases.link + phases.plan + phases.restore) * UNMEASURED_COST_FACTOR,
+            );
+            start.max(RESTART_PER_MEMBER * attempt.seats().len() as u32)
+        })
+    }
+
+    fn give_order(&mut self, io: &Io, purpose: Purpose, reason: String) {
+        tracing::debug!("the members are to stop for a move, because {reason}");
+        self.order = Some(Order { id: io.nonce(), purpose, reason, is_followed_up: false });
+    }
+
+    /// A further leaver makes a new order, since it has not handed its partitions over under the old one.
+    fn order_departure(&mut self, io: &Io, Departure { leavers, reason }: Departure) {
+        if !matches!(&self.order, Some(Order { purpose: Purpose::Departure(ordered), .. }) if *ordered == leavers)
+        {
+            self.give_order(io, Purpose::Departure(leavers), reason);
+        }
+    }
+
+    /// Says whether there were joiners that are worth a move.
+    fn order_intake(&mut self, io: &Io, prospects: &Prospects, pace: &Pace) -> bool {
+        let (relief, cost) = (&self.relief, self.cost(prospects.attempt));
+        let with = |joiners: &[WorkerInfo]| {
+            candidates(prospects, joiners, |it| relief.assumed_slowness(it.incarnation))
+        };
+        let Some((joiners, quotas)) = self.joiners.examine(io.now(), prospects, with, cost) else {
+            return false;
+        };
+        let reason = match joiners.len() - 1 {
+            0 => format!("worker {} joins", joiners[0].name),
+            others => format!("worker {} and {others} more join", joiners[0].name),
+        };
+        let (roster, deadline) = (roster(prospects, &joiners, &quotas), deadline(io, pace, cost));
+        self.give_order(io, Purpose::Balance { roster, joiners, slownesses: None, deadline }, reason);
+        true
+    }
+
+    fn order_relief(
+        &mut self,
+        io: &Io,
+        prospects: &Prospects,
+        pace: &Pace,
+        slownesses: Vec<f64>,
+        quotas: &[u32],
+    ) {
+        let attempt = prospects.attempt;
+        let held = attempt.partition_counts();
+        let change = |rank: &Rank| quotas[rank.index()].abs_diff(held[rank.index()]);
+        let rank = attempt.ranks().max_by_key(change).expect("an attempt has members");
+        let (name, slowness) = (attempt.name(rank), slownesses[rank.index()]);
+        let reason = match slowness.total_cmp(&1.0) {
+            std::cmp::Ordering::Greater => {
+                format!("worker {name} is {slowness:.1} times as slow as the others")
+            }
+            std::cmp::Ordering::Equal => format!("worker {name} is as fast as most, but has another share"),
+            std::cmp::Ordering::Less => {
+                format!("worker {name} is {:.1} times as fast as the others", slowness.recip())
+            }
+        };
+        let (roster, deadline) = (roster(prospects, &[], quotas), deadline(io, pace, self.cost(attempt)));
+        let purpose =
+            Purpose::Balance { roster, joiners: Vec::new(), slownesses: Some(slownesses), deadline };
+        self.give_order(io, purpose, reason);
+    }
+
+    fn follow_up(&mut self, io: &Io, prospects: &Prospects, pace: &Pace) -> Option<Step> {
+        let (order, attempt) = (self.order.as_mut()?, prospects.attempt);
+        let roster = match &order.purpose {
+            Purpose::Departure(leavers) => prospects.roster_without(leavers),
+            Purpose::Balance { roster, joiners, deadline, .. } => {
+                let are_free = joiners.iter().all(|joiner| prospects.context.free.contains(&joiner));
+                (are_free && !io.has_reached(*deadline)).then(|| roster.clone())
+            }
+        };
+        let Some(roster) = roster else {
+            tracing::info!(
+                event = "move_withdrawn",
+                "a move is called off; it was ordered because {}",
+                order.reason
+            );
+            self.next_order = io.now() + STOP_PATIENCE * ((1 << self.failed_orders.min(8)) - 1);
+            (self.order, self.last_barrier_at, self.failed_orders) = (None, None, self.failed_orders + 1);
+            return None;
+        };
+        let stopped_at = attempt.stopped_at(order.id);
+        // The entry is proposed in every step until it is logged.
+        if stopped_at.is_some() && !std::mem::replace(&mut order.is_followed_up, true) {
+            (self.last_barrier_at, self.failed_orders) = (pace.superstep_began(), 0);
+            if let Purpose::Balance { joiners, slownesses, .. } = &order.purpose {
+                self.joiners.count_admissions(joiners);
+                slownesses.iter().for_each(|slownesses| self.relief.assume(attempt, slownesses));
+            }
+        }
+        Some(Step::Stop { roster, reason: order.reason.clone(), stopped_at })
+    }
+}
+
+fn deadline(io: &Io, pace: &Pace, cost: Duration) -> Tick {
+    let superstep = pace.usual().max(pace.recent()).unwrap_or_default();
+    io.now() + superstep * STOP_SUPERSTEPS + cost + STOP_PATIENCE
+}
+
+/// Gives the attempt's members, by rank, followed by the joiners.
+fn candidates(
+    prospects: &Prospects,
+    joiners: &[WorkerInfo],
+    slowness: impl Fn(&WorkerInfo) -> f64,
+) -> Vec<Candidate> {
+    let workers = prospects.attempt.seats().iter().map(|seat| &seat.worker).chain(joiners);
+    let held = prospects.attempt.partition_counts().into_iter().chain(std::iter::repeat(0));
+    let mut machines = BTreeMap::new();
+    let candidate = |(worker, held): (&WorkerInfo, u32)| {
+        let next = machines.len();
+        let machine = *machines.entry(worker.machine.clone()).or_insert(next);
+        Candidate { machine, held, capacity: prospects.room_of(worker).max(held), slowness: slowness(worker) }
+    };
+    workers.zip(held).map(candidate).collect()
+}
+
+/// Members keep their ranks, and the joiners follow them.
+fn roster(prospects: &Prospects, joiners: &[WorkerInfo], quotas: &[u32]) -> Roster {
+    let attempt = prospects.attempt;
+    let owners = Vec::from_iter(attempt.plan().owners.iter().map(|owner| owner.index()));
+    let owners = balance::assign(&owners, &candidates(prospects, joiners, |_| 1.0), quotas);
+    let workers = attempt.seats().iter().map(|seat| &seat.worker).chain(joiners);
+    Roster {
+        seats: workers.map(|worker| prospects.next_seat(worker)).collect(),
+        owners: owners.into_iter().map(|owner| Rank(owner as u32)).collect(),
+    }
+}

@@ -1,0 +1,170 @@
+//! When members that stay slow should hold fewer partitions, or none, and when they should get them back.
+//!
+//! The gain of a move is worked out for each recent window from that window's speeds. Among many machines a different
+//! one is often the slowest, and relieving one then gains little. The job puts up with uneven speeds until they have
+//! cost as much as a move would, and moves only if it has the supersteps left to win that back.
+//!
+//! Each move by speed doubles the evidence that the next one needs, and a calm period halves it again. Speeds that keep
+//! changing therefore cause ever fewer moves.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{Incarnation, Phase, Rank};
+
+use super::balance::{self, Candidate};
+use super::speeds::{Effort, Speeds, Window, lasting_slowness};
+use crate::Tick;
+use crate::job::LiveAttempt;
+use crate::job::health::cost::{Loss, are_few};
+use crate::job::staffing::Prospects;
+
+/// A speed has lasted when it shows in this many windows in a row.
+const WINDOWS_IN_A_ROW: usize = 3;
+
+/// See [`balance::quotas`].
+const LOAD_TOLERANCE: f64 = 0.03;
+
+/// A move must shorten supersteps by at least this share.
+const LEAST_GAIN: f64 = 0.02;
+
+/// A member that is this slow also delays every barrier, however little it holds. It leaves if spares replace it, or
+/// if it adds no more than the share below to the speed of the job.
+const STRAGGLER_SLOWNESS: f64 = 2.5;
+const NEGLIGIBLE_SHARE: f64 = 0.1;
+
+const MOST_DOUBLINGS: u32 = 5;
+
+/// A calm period lasts this many times the cost of a move, and at least the time below, both times the caution.
+const CALM_COSTS: u32 = 20;
+const SHORTEST_CALM: Duration = Duration::from_secs(15);
+
+pub(super) enum Remedy {
+    /// The partitions are assigned anew by these slownesses, which are by rank.
+    Rebalance { slownesses: Vec<f64>, quotas: Vec<u32> },
+    /// These members leave. Each comes with its slowness.
+    Evict(Vec<(Rank, f64)>),
+}
+
+#[derive(Default)]
+pub(super) struct Relief {
+    speeds: Speeds,
+    /// The seconds that uneven speeds have lately cost this attempt.
+    lost_seconds: f64,
+    /// The slownesses other than 1 by which members' shares were last set.
+    assumed: BTreeMap<Incarnation, f64>,
+    doublings: u32,
+    calm_since: Tick,
+    evicted: usize,
+}
+
+impl Relief {
+    pub fn begin_attempt(&mut self, attempt: &LiveAttempt) {
+        (self.speeds, self.lost_seconds) = Default::default();
+        self.assumed.retain(|&worker, _| attempt.rank_of(worker).is_some());
+    }
+
+    pub fn assumed_slowness(&self, worker: Incarnation) -> f64 {
+        self.assumed.get(&worker).copied().unwrap_or(1.0)
+    }
+
+    /// This is called once a move by these slownesses is on its way to the log.
+    pub fn assume(&mut self, attempt: &LiveAttempt, slownesses: &[f64]) {
+        let workers = attempt.seats().iter().map(|seat| seat.worker.incarnation);
+        self.assumed = workers.zip(slownesses.iter().copied()).filter(|&(_, it)| it != 1.0).collect();
+    }
+
+    /// `members` are the attempt's, by rank, and `cost` is that of a move.
+    pub fn examine(
+        &mut self,
+        now: Tick,
+        prospects: &Prospects,
+        members: impl FnOnce() -> Vec<Candidate>,
+        cost: Duration,
+    ) -> Option<Remedy> {
+        let (attempt, caution) = (prospects.attempt, self.caution(now, cost));
+        let windows = self.speeds.observe(now, WINDOWS_IN_A_ROW * caution as usize, || efforts(attempt))?;
+        let mut members = members();
+        for (index, member) in members.iter_mut().enumerate() {
+            let worker = attempt.seats()[index].worker.incarnation;
+            member.slowness =
+                lasting_slowness(windows, index, self.assumed.get(&worker).map_or(1.0, |it| *it));
+        }
+        let stragglers = stragglers(&members, prospects, self.evicted);
+        let mut staying = members.clone();
+        stragglers.iter().for_each(|(rank, _)| staying[rank.index()].capacity = 0);
+        let quotas = balance::quotas(&staying, LOAD_TOLERANCE)
+            .or_else(|| balance::quotas(&members, LOAD_TOLERANCE))?;
+
+        let gains = Vec::from_iter(windows.iter().map(|window| gain(window, &members, &quotas)));
+        let mean = |sum: f64| sum / windows.len() as f64;
+        let (delay, pace) = (mean(gains.iter().sum()), mean(windows.iter().map(|window| window.pace).sum()));
+        if delay < pace * LEAST_GAIN {
+            self.lost_seconds /= 2.0;
+            return None;
+        }
+        let losses = Vec::from_iter(gains.iter().zip(windows).map(|(gain, window)| gain * window.supersteps));
+        self.lost_seconds = (self.lost_seconds + losses.last()?).max(losses.iter().sum());
+        let loss = Loss { pace, delay, total: self.lost_seconds };
+        if !loss.outweighs(cost.as_secs_f64(), attempt.supersteps_left(), caution) {
+            return None;
+        }
+        (self.doublings, self.calm_since) = ((self.doublings + 1).min(MOST_DOUBLINGS), now);
+        (self.speeds, self.lost_seconds) = Default::default();
+        self.evicted += stragglers.len();
+        Some(match stragglers.is_empty() {
+            true => Remedy::Rebalance { slownesses: members.iter().map(|it| it.slowness).collect(), quotas },
+            false => Remedy::Evict(stragglers),
+        })
+    }
+
+    /// Gives how many times the usual evidence a move needs now.
+    fn caution(&mut self, now: Tick, cost: Duration) -> u32 {
+        let calm_period = SHORTEST_CALM.max(cost * CALM_COSTS) * (1 << self.doublings);
+        if now - self.calm_since >= calm_period {
+            (self.doublings, self.calm_since) = (self.doublings.saturating_sub(1), now);
+        }
+        1 << self.doublings
+    }
+}
+
+/// Gives every member's effort, if all are computing.
+fn efforts(attempt: &LiveAttempt) -> Option<Vec<Effort>> {
+    let effort = |(rank, partitions)| {
+        let progress = attempt.progress(rank).filter(|it| it.phase == Phase::Running)?;
+        Some(Effort {
+            superstep: progress.superstep,
+            busy: progress.own.busy,
+            work: progress.own.work,
+            partitions,
+        })
+    };
+    attempt.ranks().zip(attempt.partition_counts()).map(effort).collect()
+}
+
+/// Gives the members that should hold nothing, if the job can go on without them.
+fn stragglers(members: &[Candidate], prospects: &Prospects, evicted_before: usize) -> Vec<(Rank, f64)> {
+    let slownesses = prospects.attempt.ranks().zip(members.iter().map(|member| member.slowness));
+    let slow = Vec::from_iter(slownesses.filter(|&(_, slowness)| slowness >= STRAGGLER_SLOWNESS));
+    if slow.is_empty() || !are_few(evicted_before + slow.len(), members.len()) {
+        return Vec::new();
+    }
+    let their_speed: f64 = slow.iter().map(|(_, slowness)| slowness.recip()).sum();
+    let is_negligible =
+        their_speed <= NEGLIGIBLE_SHARE * members.iter().map(|it| it.slowness.recip()).sum::<f64>();
+    let without_them = prospects.roster_without(&Vec::from_iter(slow.iter().map(|&(rank, _)| rank)));
+    match without_them {
+        Some(roster) if is_negligible || roster.seats.len() >= members.len() => slow,
+        _ => Vec::new(),
+    }
+}
+
+/// Gives the seconds by which the quotas would have shortened each superstep of the window.
+fn gain(window: &Window, members: &[Candidate], quotas: &[u32]) -> f64 {
+    let longest = |partitions: &dyn Fn(usize) -> u32| {
+        let load =
+            |index: usize| f64::from(partitions(index)) * window.slowness_or(index, members[index].slowness);
+        (0..members.len()).map(load).fold(0.0, f64::max) * window.partition_seconds
+    };
+    longest(&|index| members[index].held).min(window.pace) - longest(&|index| quotas[index])
+}
