@@ -22,9 +22,74 @@ fn seldom_saved() -> JobSpec {
     JobSpec { checkpoint_every: Some(100), ..spec("out", 3) }
 }
 
+/// The job cannot go on without any of its three members, and has no spare.
+fn indispensable_at(superstep: u64, spec: JobSpec) -> World {
+    let mut world = running_at(superstep, JobSpec { min_workers: Some(3), ..spec });
+    world.kill_worker(3);
+    world
+}
+
+#[test]
+fn a_worker_that_the_job_can_spare_leaves_by_a_move_even_if_nothing_is_ever_saved() {
+    for checkpoint_every in [Some(100), Some(0)] {
+        let mut world = running_at(150, JobSpec { checkpoint_every, ..spec("out", 3) });
+        world.ignores_stops = true;
+        world.give_notice(1);
+        world.run(MOMENT);
+        let orders = [0, 1, 2].map(|worker| world.executor(worker).orders);
+        assert_eq!(
+            orders.map(|it| (it.stop.unwrap().is_leaving, it.checkpoint_due)),
+            [(false, false), (true, false), (false, false)]
+        );
+        world.ignores_stops = false;
+        world.run(MOMENT);
+        assert!(world.workers[1].is_dead);
+        assert_eq!(world.member_names(), ["w0", "w3", "w2"]);
+        let status = world.status();
+        assert_eq!(
+            (status.attempt.0, status.moves, status.superstep, status.supersteps_redone),
+            (1, 1, 150, 0)
+        );
+    }
+}
+
+#[test]
+fn a_worker_whose_notice_comes_during_a_stop_or_a_move_also_hands_over() {
+    let mut world = World::running(6, spec("out", 6));
+    (world.ignores_stops, world.begins_by_loading) = (true, true);
+    world.give_notice(1);
+    world.run(MOMENT);
+    // The members stop just as the second notice comes, so that worker has not handed anything over.
+    world.executors.values_mut().for_each(|executor| _ = executor.obey_stop());
+    world.give_notice(2);
+    world.run(MOMENT);
+    assert_eq!(world.status().moves, 0);
+    world.ignores_stops = false;
+    world.run(MOMENT);
+    assert_eq!(world.plan().members, 4);
+    world.give_notice(3);
+    world.run(SECOND);
+    world.executors.values_mut().for_each(|executor| executor.progress.phase = Phase::Running);
+    world.run(MOMENT);
+    let status = world.status();
+    assert_eq!((status.attempt.0, status.moves, status.workers.len()), (1, 2, 3));
+}
+
+#[test]
+fn a_job_waits_for_a_move_no_longer_than_the_grace_allows() {
+    let mut world = running_at(104, seldom_saved());
+    world.ignores_stops = true;
+    world.give_notice(1);
+    world.run(15 * SECOND - MOMENT);
+    world.assert_job(Running, 1, "");
+    world.run(2 * MOMENT);
+    world.assert_job(Running, 2, "");
+    assert!(world.workers[1].is_dead);
+}
+
 #[test]
 fn a_worker_stays_until_a_checkpoint_holds_all_that_came_before_its_notice() {
-    let mut world = running_at(150, seldom_saved());
+    let mut world = indispensable_at(150, seldom_saved());
     world.give_notice(1);
     world.run(MOMENT);
     assert!(world.executor(0).orders.checkpoint_due);
@@ -34,7 +99,9 @@ fn a_worker_stays_until_a_checkpoint_holds_all_that_came_before_its_notice() {
     world.assert_job(Running, 1, "");
     world.checkpoint(151);
     assert!(world.workers[1].is_dead);
-    assert_eq!(world.member_names(), ["w0", "w3", "w2"]);
+    world.add_worker();
+    world.run(MOMENT);
+    assert_eq!(world.member_names(), ["w0", "w4", "w2"]);
     assert_eq!(world.plan().restore.unwrap().id.superstep, 151);
     assert!(!world.executor(0).orders.checkpoint_due);
 }
@@ -42,12 +109,12 @@ fn a_worker_stays_until_a_checkpoint_holds_all_that_came_before_its_notice() {
 #[test]
 fn a_job_waits_no_longer_than_a_rollback_would_set_it_back_nor_beyond_the_grace() {
     for (superstep, patience) in [(104, 4 * SECOND), (199, 15 * SECOND)] {
-        let mut world = running_at(superstep, seldom_saved());
+        let mut world = indispensable_at(superstep, seldom_saved());
         world.give_notice(1);
         world.run(patience - MOMENT);
         world.assert_job(Running, 1, "");
         world.run(2 * MOMENT);
-        world.assert_job(Running, 2, "");
+        world.assert_job(Paused, 1, "worker w1 is leaving");
         assert!(world.workers[1].is_dead);
     }
 }
@@ -55,13 +122,20 @@ fn a_job_waits_no_longer_than_a_rollback_would_set_it_back_nor_beyond_the_grace(
 #[test]
 fn a_job_that_can_gain_nothing_lets_a_worker_go_at_once() {
     let never_saved = JobSpec { checkpoint_every: Some(0), ..spec("out", 3) };
-    let mut slow = running_at(150, seldom_saved());
-    slow.executors.values_mut().for_each(|executor| executor.progress.own.timing.superstep_micros *= 16);
-    slow.run(MOMENT);
-    for mut world in [running_at(100, seldom_saved()), running_at(150, never_saved), slow] {
+    let slowed = |mut world: World| {
+        world.executors.values_mut().for_each(|executor| executor.progress.own.timing.superstep_micros *= 16);
+        world.run(MOMENT);
+        world
+    };
+    for (mut world, state, attempt) in [
+        (indispensable_at(100, seldom_saved()), Paused, 1),
+        (indispensable_at(150, never_saved), Paused, 1),
+        (slowed(indispensable_at(150, seldom_saved())), Paused, 1),
+        (slowed(running_at(150, seldom_saved())), Running, 2),
+    ] {
         world.give_notice(1);
         world.run(MOMENT);
-        world.assert_job(Running, 2, "");
+        world.assert_job(state, attempt, "");
         assert!(world.workers[1].is_dead);
     }
 }

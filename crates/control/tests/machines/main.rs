@@ -7,6 +7,7 @@ mod handover;
 mod history;
 mod leadership;
 mod log_faults;
+mod moves;
 mod output;
 mod recovery;
 mod resubmission;

@@ -197,13 +197,13 @@ impl Monitor {
         context: &Context,
     ) {
         let (now, timeout) = (self.io.now(), context.config.failure_timeout);
-        self.backoff.review(now, pace, timeout);
         self.slow_links.observe(now, attempt, pace);
         if self.evicted.is_some() {
             // Past the last superstep there is no barrier to move at, and slowness matters little.
             self.evicted.take_if(|_| !attempt.all_compute());
             return;
         }
+        self.backoff.review(now, pace, timeout);
         let prospects = Prospects { record, attempt, bars: &self.bars, footprint, context };
         let caution = self.backoff.caution_for_slowness();
         if let Some(verdict) = self.slow_links.examine(now, &prospects, pace, caution) {

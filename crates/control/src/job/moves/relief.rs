@@ -13,7 +13,7 @@ use std::time::Duration;
 use lockstep_protocol::{Incarnation, Phase, Rank};
 
 use super::balance::{self, Candidate};
-use super::speeds::{Effort, Speeds, Window, lasting_slowness};
+use super::speeds::{COARSE_FACTOR, Effort, Speeds, Window, round_to};
 use crate::Tick;
 use crate::job::LiveAttempt;
 use crate::job::health::cost::{Loss, are_few};
@@ -83,12 +83,15 @@ impl Relief {
         cost: Duration,
     ) -> Option<Remedy> {
         let (attempt, caution) = (prospects.attempt, self.caution(now, cost));
-        let windows = self.speeds.observe(now, WINDOWS_IN_A_ROW * caution as usize, || efforts(attempt))?;
-        let mut members = members();
-        for (index, member) in members.iter_mut().enumerate() {
-            let worker = attempt.seats()[index].worker.incarnation;
-            member.slowness =
-                lasting_slowness(windows, index, self.assumed.get(&worker).map_or(1.0, |it| *it));
+        let recent = WINDOWS_IN_A_ROW * caution as usize;
+        if !self.speeds.observe(now, recent, || efforts(attempt)) {
+            return None;
+        }
+        let assumed =
+            Vec::from_iter(attempt.seats().iter().map(|it| self.assumed_slowness(it.worker.incarnation)));
+        let (windows, mut members) = (self.speeds.latest(recent), members());
+        for (member, slowness) in members.iter_mut().zip(self.speeds.estimate(recent, &assumed)) {
+            member.slowness = slowness;
         }
         let stragglers = stragglers(&members, prospects, self.evicted);
         let mut staying = members.clone();
@@ -96,7 +99,7 @@ impl Relief {
         let quotas = balance::quotas(&staying, LOAD_TOLERANCE)
             .or_else(|| balance::quotas(&members, LOAD_TOLERANCE))?;
 
-        let gains = Vec::from_iter(windows.iter().map(|window| gain(window, &members, &quotas)));
+        let gains = Vec::from_iter(windows.iter().map(|window| gain(window, &members, &assumed, &quotas)));
         let mean = |sum: f64| sum / windows.len() as f64;
         let (delay, pace) = (mean(gains.iter().sum()), mean(windows.iter().map(|window| window.pace).sum()));
         if delay < pace * LEAST_GAIN {
@@ -160,11 +163,18 @@ fn stragglers(members: &[Candidate], prospects: &Prospects, evicted_before: usiz
 }
 
 /// Gives the seconds by which the quotas would have shortened each superstep of the window.
-fn gain(window: &Window, members: &[Candidate], quotas: &[u32]) -> f64 {
-    let longest = |partitions: &dyn Fn(usize) -> u32| {
-        let load =
-            |index: usize| f64::from(partitions(index)) * window.slowness_or(index, members[index].slowness);
-        (0..members.len()).map(load).fold(0.0, f64::max) * window.partition_seconds
+///
+/// Some of a member's time does not shrink with its share, so one that holds little seems slower than it is. It gets
+/// the benefit of that doubt, or it could never have its partitions back.
+fn gain(window: &Window, members: &[Candidate], assumed: &[f64], quotas: &[u32]) -> f64 {
+    let slowness = |index: usize| match assumed[index] > members[index].slowness {
+        true => round_to(members[index].slowness, window.slownesses[index], COARSE_FACTOR),
+        false => window.slownesses[index],
     };
-    longest(&|index| members[index].held).min(window.pace) - longest(&|index| quotas[index])
+    let longest = |partitions: &dyn Fn(usize) -> u32| {
+        let loads = (0..members.len()).map(|index| f64::from(partitions(index)) * slowness(index));
+        loads.fold(0.0, f64::max) * window.partition_seconds
+    };
+    let present = longest(&|index| members[index].held);
+    (1.0 - longest(&|index| quotas[index]) / present) * present.min(window.pace)
 }

@@ -5,7 +5,7 @@
 //! a partition and for a unit of work. So neither the owner of a hub's inbox nor a member with nearly nothing to do is
 //! slow, and on a machine that is overloaded as a whole all are alike.
 
-use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::Tick;
@@ -15,8 +15,12 @@ const WINDOW: Duration = Duration::from_millis(500);
 /// A window lasts until every member has finished this many supersteps in it.
 const WINDOW_SUPERSTEPS: u64 = 2;
 
-/// Two slownesses that differ by less than this factor count as the same.
-const TOLERATED_FACTOR: f64 = 1.25;
+/// A speed must change by this factor to cause a move.
+pub(super) const COARSE_FACTOR: f64 = 1.25;
+
+/// A move also evens out speeds that have differed by this factor, in the median of so many windows.
+const FINE_FACTOR: f64 = 1.1;
+const FINE_WINDOWS: RangeInclusive<usize> = 6..=12;
 
 /// One member's counters for this attempt.
 #[derive(Clone, Copy)]
@@ -42,28 +46,58 @@ pub(super) struct Speeds {
     /// When the open window began, and the counters at that time.
     open: Option<(Tick, Vec<Effort>)>,
     /// Oldest first.
-    windows: VecDeque<Window>,
+    windows: Vec<Window>,
 }
 
 impl Speeds {
-    /// Gives the latest `count` windows each time that one more has ended, once there are so many. `efforts` gives
-    /// every member's, by rank, or `None` unless all are computing.
+    /// Says whether one more window has ended and there are at least `recent`. `efforts` gives every member's, by
+    /// rank, or `None` unless all are computing.
     pub fn observe(
         &mut self,
         now: Tick,
-        count: usize,
+        recent: usize,
         efforts: impl FnOnce() -> Option<Vec<Effort>>,
-    ) -> Option<&[Window]> {
+    ) -> bool {
         if self.open.as_ref().is_some_and(|(began, _)| now - *began < WINDOW) {
-            return None;
+            return false;
         }
-        let efforts = efforts()?;
+        let Some(efforts) = efforts() else { return false };
         if let Some((began, before)) = &self.open {
-            self.windows.push_back(Window::between(before, &efforts, now - *began)?);
+            let Some(window) = Window::between(before, &efforts, now - *began) else { return false };
+            self.windows.push(window);
         }
         self.open = Some((now, efforts));
-        self.windows.drain(..self.windows.len().saturating_sub(count));
-        (self.windows.len() == count).then(|| &*self.windows.make_contiguous())
+        self.windows.drain(..self.windows.len().saturating_sub(recent.max(*FINE_WINDOWS.end())));
+        self.windows.len() >= recent
+    }
+
+    pub fn latest(&self, recent: usize) -> &[Window] {
+        &self.windows[self.windows.len() - recent..]
+    }
+
+    /// Gives the slownesses by which the members' shares should be set.
+    ///
+    /// The `assumed` ones, by which the shares were last set, stand until all `recent` windows contradict one of them
+    /// in the same direction. This hysteresis keeps noise from moving partitions. If partitions are then to move
+    /// anyway, smaller differences count too, provided that they have been seen for longer.
+    pub fn estimate(&self, recent: usize, assumed: &[f64]) -> Vec<f64> {
+        let of = |member: usize, windows: &[Window]| {
+            Vec::from_iter(windows.iter().map(|it| it.slownesses[member]))
+        };
+        let changed = |(member, &assumed): (usize, &f64)| {
+            let measured = of(member, self.latest(recent));
+            let has_changed = measured.iter().all(|&it| it >= assumed * COARSE_FACTOR)
+                || measured.iter().all(|&it| it <= assumed / COARSE_FACTOR);
+            has_changed.then(|| round_to(1.0, median(measured), COARSE_FACTOR))
+        };
+        let changes = Vec::from_iter(assumed.iter().enumerate().map(changed));
+        let is_refined = changes.iter().any(Option::is_some) && self.windows.len() >= *FINE_WINDOWS.start();
+        let estimate = |member: usize| match changes[member] {
+            Some(slowness) => slowness,
+            None if is_refined => round_to(assumed[member], median(of(member, &self.windows)), FINE_FACTOR),
+            None => assumed[member],
+        };
+        (0..assumed.len()).map(estimate).collect()
     }
 }
 
@@ -92,25 +126,11 @@ impl Window {
         let slownesses = for_a_partition.iter().zip(&for_work).map(slowness).collect();
         Some(Window { supersteps, pace: length.as_secs_f64() / supersteps, partition_seconds, slownesses })
     }
-
-    /// Gives a member's slowness in this window, or the `assumed` one if that is about the same.
-    pub fn slowness_or(&self, member: usize, assumed: f64) -> f64 {
-        Some(self.slownesses[member]).filter(|&measured| !are_alike(measured, assumed)).unwrap_or(assumed)
-    }
 }
 
-/// Gives the slowness by which a member's share should be set. The `assumed` one, by which it was last set, stands
-/// unless every window contradicts it in the same direction. This hysteresis keeps noise from moving partitions.
-pub(super) fn lasting_slowness(windows: &[Window], member: usize, assumed: f64) -> f64 {
-    let measured = Vec::from_iter(windows.iter().map(|window| window.slowness_or(member, assumed)));
-    if !measured.iter().all(|&it| it > assumed) && !measured.iter().all(|&it| it < assumed) {
-        return assumed;
-    }
-    Some(median(measured)).filter(|&slowness| !are_alike(slowness, 1.0)).unwrap_or(1.0)
-}
-
-fn are_alike(one: f64, other: f64) -> bool {
-    one.max(other) < one.min(other) * TOLERATED_FACTOR
+/// Gives `expected` if `measured` differs from it by less than the factor.
+pub(super) fn round_to(expected: f64, measured: f64, factor: f64) -> f64 {
+    if expected.max(measured) < expected.min(measured) * factor { expected } else { measured }
 }
 
 /// Of two in the middle this takes the lower, so that of two members the slower stands out.

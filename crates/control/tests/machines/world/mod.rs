@@ -1,5 +1,6 @@
 //! Machines joined by a network without delay. Processes are known by their indices.
 
+mod computing;
 mod network;
 mod process;
 mod script;
@@ -11,8 +12,9 @@ use lockstep_control::coordinator::{self, Coordinator};
 use lockstep_control::io::{Answer, Operation, OperationId};
 use lockstep_control::worker::{self, Worker};
 use lockstep_control::{ConnectionId, Tick};
-use lockstep_protocol::{Build, FromCoordinator, Phase, Reply, Request, ToCoordinator};
+use lockstep_protocol::{Build, CheckpointId, FromCoordinator, Phase, Reply, Request, ToCoordinator};
 
+pub use self::computing::ComputingJob;
 pub use self::network::{HOST, Host, NetworkJob};
 pub use self::process::Executor;
 use self::process::Process;
@@ -33,6 +35,10 @@ pub struct World {
     pub executors: BTreeMap<usize, Executor>,
     /// Unless this is set, members compute as soon as their attempt begins.
     pub begins_by_loading: bool,
+    /// Unless this is set, members stop as soon as they are ordered to.
+    pub ignores_stops: bool,
+    /// Where members last stopped. The attempt after that one resumes from there.
+    pub last_stop: Option<CheckpointId>,
     /// The reason of each coordinator that has given up.
     pub exits: BTreeMap<usize, String>,
     /// Coordinators that workers cannot reach, and ones that cannot reach any store.
@@ -64,7 +70,7 @@ impl World {
             build: Build::default(),
             failure_timeout: TIMEOUT,
             max_queued_jobs: 2,
-            max_store_transfers: 2,
+            max_store_transfers: Some(2),
             store_bytes_per_second: Some(1000),
             retention: 30 * DAY,
             ephemeral: None,
@@ -157,6 +163,9 @@ impl World {
     pub fn run(&mut self, duration: Duration) {
         let end = self.now + duration;
         while self.now < end {
+            for executor in self.executors.values_mut().filter(|it| !it.is_frozen && !self.ignores_stops) {
+                self.last_stop = executor.obey_stop().or(self.last_stop);
+            }
             for (worker, executor) in self.executors.iter().filter(|(_, executor)| !executor.is_frozen) {
                 let progress = Box::new(executor.progress.clone());
                 self.workers[*worker].inbox.push_back(worker::Event::Progress(executor.id, progress));
@@ -267,7 +276,8 @@ impl World {
             }
             worker::Action::Instruct(_, message) => {
                 let first_phase = if self.begins_by_loading { Phase::Loading } else { Phase::Running };
-                self.executor(index).hear(message, first_phase);
+                let last_stop = self.last_stop;
+                self.executor(index).hear(message, first_phase, last_stop);
             }
             worker::Action::KillExecutor(_) => drop(self.executors.remove(&index)),
             worker::Action::Leave => self.kill_worker(index),

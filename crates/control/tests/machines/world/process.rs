@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use lockstep_control::worker::ExecutorId;
 use lockstep_control::{Machine, Tick};
-use lockstep_protocol::{AttemptPlan, JobSetup, Orders, Phase, Progress, Rank, ToExecutor};
+use lockstep_protocol::{
+    AttemptPlan, CheckpointId, JobSetup, Orders, Phase, Progress, Rank, Stopped, ToExecutor,
+};
 
 pub struct Process<M: Machine> {
     pub machine: M,
@@ -44,15 +46,30 @@ impl Executor {
         Executor { id, setup: None, plan: None, rank: Rank(0), orders, progress, is_frozen: false }
     }
 
+    /// Stops where it stands if it has that order, or goes on if it has not. Gives where it has stopped.
+    pub fn obey_stop(&mut self) -> Option<CheckpointId> {
+        let Progress { attempt, superstep, phase, .. } = self.progress;
+        let stop = self.orders.stop.filter(|_| self.orders.attempt == attempt && phase == Phase::Running);
+        self.progress.stopped = stop.map(|stop| Stopped { id: stop.id, superstep });
+        stop.map(|_| CheckpointId { attempt, superstep })
+    }
+
     /// It loads in no time, and then stays in the superstep that it restored.
-    pub fn hear(&mut self, message: ToExecutor, first_phase: Phase) {
+    pub fn hear(&mut self, message: ToExecutor, first_phase: Phase, last_stop: Option<CheckpointId>) {
         match message {
             ToExecutor::Setup(setup, _) => self.setup = Some(setup),
             ToExecutor::Begin(plan, rank) => {
                 assert!(plan.attempt > self.progress.attempt, "an attempt is begun once");
-                let superstep = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
-                self.progress =
-                    Progress { attempt: plan.attempt, phase: first_phase, superstep, ..Progress::default() };
+                let stored = plan.restore.as_ref().map_or(0, |checkpoint| checkpoint.id.superstep);
+                let stop = last_stop.filter(|stop| stop.attempt.0 + 1 == plan.attempt.0);
+                let superstep = stop.map_or(stored, |stop| stop.superstep);
+                self.progress = Progress {
+                    attempt: plan.attempt,
+                    phase: first_phase,
+                    superstep,
+                    resumed_superstep: Some(superstep),
+                    ..Progress::default()
+                };
                 (self.plan, self.rank) = (Some(plan), rank);
             }
             ToExecutor::Orders(orders) => self.orders = orders,
