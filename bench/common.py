@@ -1,6 +1,7 @@
 """What the benchmarks share: building Lockstep, running it through its public commands, and its report."""
 
 import argparse
+import contextlib
 import json
 import os
 import platform
@@ -8,9 +9,12 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+ENDED = {"done", "failed", "cancelled"}
+START_UP_PATIENCE_SECONDS = 60
 
 
 def option_parser(description, scale=24, trials=3, has_one_graph=True):
@@ -69,6 +73,47 @@ def call(*words, **how):
     if result.returncode != 0:
         sys.exit(f"{' '.join(command)} exited with {result.returncode}:\n{result.stderr}")
     return result.stdout.strip()
+
+
+class Cluster(contextlib.ExitStack):
+    """A coordinator and workers that a benchmark can signal. Each leads a process group, with its children."""
+
+    def __init__(self, binary, store, worker_options):
+        super().__init__()
+        self.binary, self.store, self.worker_options, self.workers = binary, store, worker_options, {}
+
+    def start(self, words, cores):
+        """The process is killed when the cluster ends."""
+        process = subprocess.Popen(
+            list(map(str, words)),
+            env={"LOCKSTEP_LOG": "error", **os.environ},
+            start_new_session=True,
+            preexec_fn=lambda: os.sched_setaffinity(0, cores),
+        )
+        self.callback(process.wait)
+        self.callback(os.killpg, process.pid, signal.SIGKILL)
+        return process
+
+    def add_workers(self, cores_by_name):
+        """Returns once they have joined. The coordinator starts with the first workers, on all of their cores."""
+        if not self.workers:
+            self.start([self.binary, "coordinator", "--store", self.store], set().union(*cores_by_name.values()))
+        for name, cores in cores_by_name.items():
+            words = [self.binary, "worker", "--store", self.store, "--name", name, *self.worker_options]
+            self.workers[name] = self.start(words, cores)
+        deadline = time.monotonic() + START_UP_PATIENCE_SECONDS
+        while not cores_by_name.keys() <= {worker["name"] for worker in self.status()["workers"]}:
+            if time.monotonic() > deadline:
+                sys.exit("the workers did not all join")
+
+    def signal(self, name, number):
+        os.killpg(self.workers[name].pid, number)
+
+    def call(self, command, *words):
+        return call(self.binary, command, "--store", self.store, *words)
+
+    def status(self, *job):
+        return json.loads(self.call("status", *job, "--json"))
 
 
 def build():

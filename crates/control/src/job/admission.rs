@@ -1,7 +1,8 @@
 //! When a queued job starts, and on how many workers.
 //!
 //! Jobs start in the order of submission. A job waits for as long as waiting could give it all the
-//! workers that it asked for: while others hold them, or while more are arriving.
+//! workers that it asked for: while others hold them, or while more are arriving. A job that has started on
+//! fewer takes the others in as they join.
 //!
 //! A job takes the build of the coordinator that starts it. Workers of other builds count as workers that the cluster
 //! has but that are not free, so a job does not start on the first few that an upgrade has replaced.
@@ -149,10 +150,10 @@ fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
     let min_workers = spec.min_workers.unwrap_or(workers.div_ceil(2));
     if free >= workers {
         Size::Now { workers, min_workers }
-    } else if is_complete && workers > most {
+    } else if is_complete && spec.min_workers.unwrap_or(workers) > most {
         Size::Never(format!(
             "the job needs {workers} workers, and this cluster has never had more than {most}; \
-             start more workers, or ask for fewer"
+             start more workers, ask for fewer, or let it begin on fewer with --min-workers"
         ))
     } else if is_complete && free + of_other_builds == present && free >= min_workers {
         Size::Now { workers, min_workers }

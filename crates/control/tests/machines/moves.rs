@@ -214,6 +214,17 @@ fn workers_that_join_together_are_taken_in_by_one_move_and_no_more_than_were_ask
 }
 
 #[test]
+fn a_job_that_says_how_few_will_do_starts_in_a_small_cluster_and_grows_with_it() {
+    let mut world = World::with_workers(2);
+    world.submit("job", JobSpec { min_workers: Some(2), ..spec("out", 4) });
+    world.run(2 * TIMEOUT);
+    let mut job = ComputingJob::of(world);
+    (0..2).for_each(|_| job.world.add_worker());
+    job.run(SECOND);
+    assert_eq!((counts(&mut job), job.share(0), job.share(3)), ((1, 1, 0), 16, 16));
+}
+
+#[test]
 fn a_joiner_stands_by_if_the_job_is_too_near_its_end_or_it_has_no_room() {
     for (supersteps_left, memory_bytes, moves) in
         [(8, 100 << 20, 0), (1000, 1 << 20, 0), (1000, 100 << 20, 1)]
