@@ -47,6 +47,7 @@ pub(super) struct StopOrder {
     pub id: u64,
     /// Those that will not be in the next attempt, ascending.
     pub leavers: Vec<Rank>,
+    pub reason: String,
 }
 
 struct Heard {
@@ -221,6 +222,11 @@ impl LiveAttempt {
     /// The number by which users know this attempt.
     pub(super) fn shown(&self) -> Attempt {
         self.shown
+    }
+
+    /// Why the members are ordered to stop, if they are.
+    pub(super) fn stop_reason(&self) -> Option<&String> {
+        self.stop.as_ref().map(|order| &order.reason)
     }
 
     pub(super) fn is_halted(&self) -> bool {

@@ -97,12 +97,12 @@ impl Mover {
 
     /// Gives what the members are to be told.
     pub fn stop_order(&self) -> Option<StopOrder> {
-        let Order { id, purpose, .. } = self.order.as_ref()?;
+        let Order { id, purpose, reason, .. } = self.order.as_ref()?;
         let leavers = match purpose {
             Purpose::Departure(leavers) => leavers.clone(),
             Purpose::Balance { .. } => Vec::new(),
         };
-        Some(StopOrder { id: *id, leavers })
+        Some(StopOrder { id: *id, leavers, reason: reason.clone() })
     }
 
     /// This is called while the attempt is not sound.

@@ -185,16 +185,12 @@ impl Meter {
                 .show_waiting(attempt, "a new coordinator is waiting to hear from the workers".to_owned());
         }
         match (attempt.common_phase(), attempt.furthest_phase()) {
-            (Phase::Loading, _) if record.moved_at().is_some() => {
-                let reason =
-                    logged.reason.as_ref().map(|why| format!("partitions are moving, because {why}"));
-                self.show(JobState::Running, reason);
-            }
+            (Phase::Loading, _) if record.moved_at().is_some() => self.show_move(logged.reason.as_ref()),
             (Phase::Loading, _) => {
                 let unheard = || "waiting to hear from all workers".to_owned();
                 self.show_waiting(attempt, logged.reason.clone().unwrap_or_else(unheard));
             }
-            (_, Phase::Running | Phase::Halted) => self.show(JobState::Running, None),
+            (_, Phase::Running | Phase::Halted) => self.show_move(attempt.stop_reason()),
             _ => self.show(JobState::Writing, None),
         }
         self.make_up_for_takeover(record, attempt);
@@ -295,6 +291,11 @@ impl Meter {
             _ => {}
         }
         tally
+    }
+
+    /// A job is running during a move, as it is when there is no reason for one.
+    fn show_move(&mut self, reason: Option<&String>) {
+        self.show(JobState::Running, reason.map(|why| format!("partitions are moving, because {why}")));
     }
 
     fn show_waiting(&mut self, attempt: &LiveAttempt, reason: String) {

@@ -1,12 +1,10 @@
 //! Hubs, awkward ids and slow workers cost neither balance nor memory.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus, MemberStatus};
 
-use crate::support::{Cluster, ENDLESS, Signal, Site, graphs};
+use crate::support::{Cluster, ENDLESS, Site, graphs};
 
 fn busiest_over_mean(report: &JobStatus, figure: fn(&MemberStatus) -> u64) -> f64 {
     let figures = || report.workers.iter().map(figure);
@@ -111,22 +109,11 @@ fn a_worker_that_stays_slow_is_left_behind() {
     let job = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output out"));
     cluster.await_status(&job, |status| status.checkpoint_superstep.is_some());
 
-    let (straggler, done) = (&cluster.workers["w1"], AtomicBool::new(false));
-    let status = thread::scope(|scope| {
-        scope.spawn(|| {
-            while !done.load(Ordering::SeqCst) {
-                for (signal, milliseconds) in [(Signal::STOP, 60), (Signal::CONT, 2)] {
-                    straggler.signal_group(signal);
-                    thread::sleep(Duration::from_millis(milliseconds));
-                }
-            }
-        });
-        let went_on = |status: &JobStatus| status.attempt.0 > 1 && status.state == JobState::Running;
-        let status =
-            std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| cluster.await_status(&job, went_on)));
-        done.store(true, Ordering::SeqCst);
-        status.unwrap()
-    });
+    let went_on = |status: &JobStatus| {
+        status.attempt.0 + status.moves > 1 && status.state == JobState::Running && status.workers.len() < 3
+    };
+    let cycle = [60, 2].map(Duration::from_millis);
+    let status = cluster.workers["w1"].slowed_down(cycle, || cluster.await_status(&job, went_on));
     assert_eq!(status.workers.iter().map(|worker| &*worker.name).filter(|&name| name != "w1").count(), 2);
     assert_eq!(status.workers.len(), 2);
     assert!(cluster.coordinators[0].log().contains("times as slow"));

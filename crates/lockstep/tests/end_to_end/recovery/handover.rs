@@ -71,11 +71,12 @@ fn a_spare_goes_on_from_the_notice() {
     let mut job = rig.submit("job", PAGERANK, [2, 3], SELDOM);
     let before = hold_with_much_at_stake(&job);
     give_notice(&rig, &["w1"], Target::Both);
-    let after = job.creep_until(|_| 256, |status| status.attempt == Attempt(2));
-    assert!(after.checkpoint_superstep >= Some(before.superstep), "{after:?}");
+    let after = job.creep_until(|_| 256, |status| status.moves == 1);
+    assert!(after.superstep >= before.superstep, "{after:?}");
     await_leaving(&mut rig, &["w1"]);
     let report = job.finish_with_the_same_bits();
-    assert_eq!((report.attempt, names(&report)), (Attempt(2), vec!["w0", "w2", "w3"]));
+    assert_eq!((report.attempt, names(&report)), (Attempt(1), vec!["w0", "w2", "w3"]));
+    assert_eq!(report.supersteps_redone, 0);
     assert_eq!(report.input_bytes_read, before.input_bytes_read);
 }
 
@@ -87,11 +88,12 @@ fn survivors_go_on_from_the_notice() {
     let leavers = ["w0", "w2", "w3", "w5"];
     give_notice(&rig, &leavers, Target::Parent);
     leavers.iter().for_each(|worker| rig.await_log(worker, "given notice"));
-    let after = job.creep_until(|_| 256, |status| status.attempt == Attempt(2));
-    assert!(after.checkpoint_superstep >= Some(before.superstep), "{after:?}");
+    let after = job.creep_until(|_| 256, |status| status.moves == 1);
+    assert!(after.superstep >= before.superstep, "{after:?}");
     await_leaving(&mut rig, &leavers);
     let report = job.finish();
-    assert_eq!((report.attempt, names(&report)), (Attempt(2), vec!["w1", "w4"]));
+    assert_eq!((report.attempt, names(&report)), (Attempt(1), vec!["w1", "w4"]));
+    assert_eq!(report.supersteps_redone, 0);
     eventually(|| {
         rig.place.site.processes_running("execute").is_empty().then_some(()).ok_or("orphans".into())
     });
@@ -133,14 +135,16 @@ fn a_worker_finishes_its_part() {
 fn a_handover_that_is_cut_short_is_a_plain_loss(signal: Signal) {
     let mut rig = patient_rig(Bucket, 3);
     rig.hold_writes("w1", "/checkpoints/");
-    let mut job = rig.submit("job", CHECKSUM, [2, 3], SELDOM);
+    // The job cannot do without the worker, so it saves to the store instead of making a move.
+    let mut job = rig.submit("job", CHECKSUM, [3, 3], SELDOM);
     hold_with_much_at_stake(&job);
     give_notice(&rig, &["w1"], Target::Both);
     job.creep_until(|_| 256, |_| rig.count_writes("w1", "/checkpoints/") > 0);
     assert!(rig.signal("w1", Target::Parent, signal));
     assert_eq!(rig.await_exit("w1").code, (signal == Signal::TERM).then_some(143));
+    rig.launch("w3");
     assert_eq!(job.until(|status| status.attempt == Attempt(2)).checkpoint_superstep, None);
-    assert_eq!(names(&job.finish()), ["w0", "w2"]);
+    assert_eq!(names(&job.finish()), ["w0", "w2", "w3"]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod crashes;
 mod handover;
 mod handshakes;
 mod machines;
+mod moves;
 mod partitions;
 mod regions;
 mod relays;

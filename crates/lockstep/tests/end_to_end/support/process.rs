@@ -4,6 +4,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, TryRecvError};
+use std::thread;
+use std::time::Duration;
 
 use rustix::process::{self, Pid, Signal};
 use serde::de::DeserializeOwned;
@@ -42,6 +45,24 @@ impl Process {
     /// Signals the whole group: a worker with its executor, or a command as a terminal would.
     pub fn signal_group(&self, signal: Signal) {
         process::kill_process_group(self.pid(), signal).unwrap();
+    }
+
+    /// While `meanwhile` runs, the group is stopped for the first time of the cycle and runs for the second, in turn.
+    pub fn slowed_down<T>(&self, cycle: [Duration; 2], meanwhile: impl FnOnce() -> T) -> T {
+        let (lasts, has_ended) = mpsc::channel::<()>();
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                while has_ended.try_recv() == Err(TryRecvError::Empty) {
+                    for (signal, time) in [Signal::STOP, Signal::CONT].into_iter().zip(cycle) {
+                        self.signal_group(signal);
+                        thread::sleep(time);
+                    }
+                }
+            });
+            // It is dropped by a panic too.
+            let _lasts = lasts;
+            meanwhile()
+        })
     }
 
     /// What it has written to standard error so far.
