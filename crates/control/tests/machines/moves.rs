@@ -121,6 +121,35 @@ fn nothing_moves_for_more_work_for_noise_for_a_short_spell_or_for_slowness_that_
 }
 
 #[test]
+fn a_slow_worker_that_holds_nobody_up_keeps_its_share() {
+    let mut job = sixteen();
+    job.loads.insert(3, 5.0);
+    job.slownesses.insert(5, 5.0);
+    job.run(30 * SECOND);
+    job.loads.clear();
+    (job.partition_time, job.exchange_time) = (Duration::from_micros(25), SECOND / 5);
+    job.run(60 * SECOND);
+    assert_eq!(counts(&mut job), (1, 0, 0));
+}
+
+#[test]
+fn the_slowest_of_many_stays_if_the_next_is_nearly_as_slow() {
+    let mut job = ComputingJob::of(World::on_machines(100, 100, spec("out", 100)));
+    job.slownesses = (0..20).map(|worker| (worker, 3.0 - worker as f64 / 10.0)).collect();
+    job.run(20 * SECOND);
+    assert_eq!((counts(&mut job), job.world.plan().members), ((1, 1, 0), 100));
+    assert!(job.share(0) < 8);
+}
+
+#[test]
+fn several_workers_that_are_far_slower_than_the_rest_leave_together() {
+    let mut job = ComputingJob::of(World::on_machines(100, 100, spec("out", 100)));
+    job.slownesses = [(7, 5.0), (50, 4.0), (90, 6.0)].into();
+    job.run(20 * SECOND);
+    assert_eq!((counts(&mut job), job.world.plan().members), ((1, 1, 0), 97));
+}
+
+#[test]
 fn a_move_by_speed_must_have_been_paid_for_and_have_time_to_pay_back() {
     let moves_after = |seconds, start_seconds, last_superstep| {
         let mut job = sixteen();

@@ -98,7 +98,7 @@ pub struct JobArgs<P: Choice> {
     /// When to compress the values that workers send each other; auto does so where it saves time
     #[arg(long, value_name = "WHEN", value_parser = values::compress(), default_value = "auto")]
     compress: Compress,
-    /// Round no values, so that the same workers give the same bits in every run
+    /// Round no values and move no partitions by speed, so that the same workers give the same bits in every run
     #[arg(long)]
     repeatable: bool,
     /// Fail the job if a program of your own computes or sleeps for longer than this in one call [default: 5m]

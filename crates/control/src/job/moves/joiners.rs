@@ -90,9 +90,7 @@ fn gain(attempt: &LiveAttempt, candidates: &[Candidate], quotas: &[u32]) -> Opti
     };
     let busiest = attempt.ranks().try_fold(0.0, |most: f64, rank| Some(most.max(busy_seconds(rank)?)))?;
     let highest_load = |partitions: &dyn Fn(usize) -> u32| {
-        (0..candidates.len())
-            .map(|index| f64::from(partitions(index)) * candidates[index].slowness)
-            .fold(0.0, f64::max)
+        (0..candidates.len()).map(|index| candidates[index].load(partitions(index))).fold(0.0, f64::max)
     };
     Some(
         busiest

@@ -152,6 +152,15 @@ fn stragglers(members: &[Candidate], prospects: &Prospects, evicted_before: usiz
     if slow.is_empty() || !are_few(evicted_before + slow.len(), members.len()) {
         return Vec::new();
     }
+    // If the next slowest would take their place, all of them are better relieved together.
+    let (theirs, others): (Vec<&Candidate>, Vec<_>) =
+        members.iter().partition(|it| it.slowness >= STRAGGLER_SLOWNESS);
+    let load = |member: &Candidate| member.load(member.held);
+    if theirs.into_iter().map(load).fold(f64::MAX, f64::min)
+        < others.into_iter().map(load).fold(0.0, f64::max) * COARSE_FACTOR
+    {
+        return Vec::new();
+    }
     let their_speed: f64 = slow.iter().map(|(_, slowness)| slowness.recip()).sum();
     let is_negligible =
         their_speed <= NEGLIGIBLE_SHARE * members.iter().map(|it| it.slowness.recip()).sum::<f64>();
@@ -167,12 +176,12 @@ fn stragglers(members: &[Candidate], prospects: &Prospects, evicted_before: usiz
 /// Some of a member's time does not shrink with its share, so one that holds little seems slower than it is. It gets
 /// the benefit of that doubt, or it could never have its partitions back.
 fn gain(window: &Window, members: &[Candidate], assumed: &[f64], quotas: &[u32]) -> f64 {
-    let slowness = |index: usize| match assumed[index] > members[index].slowness {
-        true => round_to(members[index].slowness, window.slownesses[index], COARSE_FACTOR),
-        false => window.slownesses[index],
+    let time = |index: usize| match assumed[index] > members[index].slowness {
+        true => round_to(members[index].slowness, window.partition_times[index], COARSE_FACTOR),
+        false => window.partition_times[index],
     };
     let longest = |partitions: &dyn Fn(usize) -> u32| {
-        let loads = (0..members.len()).map(|index| f64::from(partitions(index)) * slowness(index));
+        let loads = (0..members.len()).map(|index| f64::from(partitions(index)) * time(index));
         loads.fold(0.0, f64::max) * window.partition_seconds
     };
     let present = longest(&|index| members[index].held);

@@ -37,8 +37,10 @@ pub(super) struct Window {
     pub pace: f64,
     /// The time that the median member is busy with one partition.
     pub partition_seconds: f64,
+    /// By rank, how many times that each member takes for one of its partitions, however much work they are.
+    pub partition_times: Vec<f64>,
     /// By rank. The median member has 1.
-    pub slownesses: Vec<f64>,
+    slownesses: Vec<f64>,
 }
 
 #[derive(Default)]
@@ -121,10 +123,12 @@ impl Window {
         let (partition_seconds, for_a_partition) =
             busy_per(|before, after| (after.superstep - before.superstep) * u64::from(after.partitions));
         let (work_seconds, for_work) = busy_per(|before, after| after.work.saturating_sub(before.work));
+        let partition_times = Vec::from_iter(for_a_partition.iter().map(|it| it / partition_seconds));
         // Of the two measures this takes the one that is nearer to 1, or 1 if they disagree.
-        let slowness = |(a, b): (&f64, &f64)| median(vec![1.0, a / partition_seconds, b / work_seconds]);
-        let slownesses = for_a_partition.iter().zip(&for_work).map(slowness).collect();
-        Some(Window { supersteps, pace: length.as_secs_f64() / supersteps, partition_seconds, slownesses })
+        let slowness = |(&time, for_work): (&f64, &f64)| median(vec![1.0, time, for_work / work_seconds]);
+        let slownesses = partition_times.iter().zip(&for_work).map(slowness).collect();
+        let pace = length.as_secs_f64() / supersteps;
+        Some(Window { supersteps, pace, partition_seconds, partition_times, slownesses })
     }
 }
 

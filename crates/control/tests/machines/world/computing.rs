@@ -17,6 +17,8 @@ pub struct ComputingJob {
     pub loads: BTreeMap<usize, f64>,
     /// In each superstep, each member takes up to this share longer, at random.
     pub noise: f64,
+    /// What a superstep takes beyond its computing.
+    pub exchange_time: Duration,
     /// How long each attempt takes before it computes.
     pub start_time: Duration,
     pub last_superstep: Option<u64>,
@@ -44,6 +46,7 @@ impl ComputingJob {
             slownesses: BTreeMap::new(),
             loads: BTreeMap::new(),
             noise: 0.0,
+            exchange_time: Duration::ZERO,
             start_time: Duration::from_millis(200),
             last_superstep: Some(100_000),
             footprint: None,
@@ -97,7 +100,12 @@ impl ComputingJob {
             let busy = self.partition_time.mul_f64(partitions_of(executor) as f64 * factor);
             self.busy.entry(*worker).or_insert(busy);
         }
-        let Some(rest) = self.busy.values().max().and_then(|&longest| self.spent.checked_sub(longest)) else {
+        let Some(rest) = self
+            .busy
+            .values()
+            .max()
+            .and_then(|&longest| self.spent.checked_sub(longest + self.exchange_time))
+        else {
             return false;
         };
         for (worker, executor) in &mut self.world.executors {

@@ -24,7 +24,7 @@ pub(super) struct Candidate {
 }
 
 impl Candidate {
-    fn load(&self, partitions: u32) -> f64 {
+    pub fn load(&self, partitions: u32) -> f64 {
         f64::from(partitions) * self.slowness
     }
 
