@@ -9,6 +9,7 @@ use lockstep_engine::{
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{Activity, Engine, Ids, JobSetup, ProgramSpec, Rank, Resources};
+use lockstep_recovery::Outcome;
 use lockstep_store::Store;
 
 use crate::compute::Running;
@@ -17,6 +18,7 @@ use crate::load::{self, Loader, Partitions, initial};
 use crate::member::{Assignment, Event, Restore, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
+use crate::replicas::{self, Holdings};
 use crate::save;
 use crate::storage::failure;
 use crate::strings::{self, Spellings};
@@ -36,6 +38,7 @@ pub struct Executor {
     budget: Budget,
     spill: Arc<Spill>,
     loader: Loader,
+    holdings: Holdings,
     /// For the log, once.
     note: Option<String>,
 }
@@ -57,6 +60,7 @@ impl Executor {
         Ok(Executor {
             note: loader.consider_prepared(&traits),
             loader,
+            holdings: Holdings::new(resources.scratch.clone()),
             spill: Arc::new(Spill::new(resources.scratch)),
             job,
             store,
@@ -75,8 +79,9 @@ impl Executor {
         assignment.perform_tasks(|task| match task {
             Task::Link => self.link(assignment),
             Task::Plan(partitions) => {
-                planned = Some(self.plan(assignment, partitions, build)?);
-                Ok(Event::Planned)
+                let (_, room) = planned.insert(self.plan(assignment, partitions, build)?);
+                self.holdings.allow_memory(room.replicas.copy_bytes);
+                Ok(Event::Planned { has_spare_memory: room.replicas.has_spare_snapshots })
             }
             Task::Restore(restore) => {
                 let (plan, room) = planned.as_ref().expect(IN_ORDER);
@@ -87,6 +92,18 @@ impl Executor {
             }
             Task::Superstep => running.as_mut().expect(IN_ORDER).superstep(),
             Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
+            Task::Copy(outgoing) => replicas::copy(&assignment.mesh, &mut self.holdings, outgoing),
+            Task::Conclude(outcome) => {
+                let outcome = assignment.mesh.all_reduce(outcome, Outcome::merge)?;
+                tracing::debug!(?outcome, "a round of copies has ended");
+                running.iter_mut().for_each(Running::resume);
+                Ok(Event::Concluded(outcome))
+            }
+            Task::Build(_) => {
+                // Loading plans with all the memory that there is.
+                self.holdings.allow_memory(0);
+                self.loader.perform(assignment, task)
+            }
             Task::DropSpools => {
                 self.loader.drop_spools();
                 Ok(Event::SpoolsDropped)
@@ -100,13 +117,16 @@ impl Executor {
     }
 
     fn link(&mut self, assignment: &Assignment) -> Result<Event> {
+        if let Some(footprint) = assignment.footprint() {
+            self.holdings.allow_memory(self.budget.room_for_replicas_after(assignment, footprint).copy_bytes);
+        }
         memory::free_eagerly();
         assignment.link()?;
         if let Some(note) = self.note.take().filter(|_| assignment.mesh.rank() == Rank(0)) {
             tracing::warn!("{note}");
         }
         assignment.begin(Activity::ReadSaved);
-        Ok(self.loader.linked())
+        Ok(self.loader.linked(assignment))
     }
 
     fn plan(

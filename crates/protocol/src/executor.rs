@@ -136,6 +136,8 @@ pub struct Orders {
     /// its own interval it is set only while failures come faster than checkpoints, or a member is leaving
     /// that the job cannot go on without.
     pub checkpoint_due: bool,
+    /// How often the job has rolled back, by which checkpoints become more frequent. Moves do not count.
+    pub rollbacks: u32,
     /// Partitions are to move. Taking this back lets members that have stopped compute on.
     pub stop: Option<Stop>,
     /// The job is paused: give this attempt up, keep partitions and snapshots, and wait for the next.

@@ -16,8 +16,6 @@ pub struct Progress {
     /// The superstep being computed, which is also how many are behind.
     pub superstep: u64,
     pub last_superstep: Option<u64>,
-    /// Where this attempt resumes, once its members have agreed on that.
-    pub resumed_superstep: Option<u64>,
     /// Of this member's loading, from 0 to 1.
     pub loaded_fraction: f64,
     /// Of the whole job, as agreed at the last barrier.
@@ -32,6 +30,10 @@ pub struct Progress {
     pub uses_prepared_partitions: bool,
     /// This member's file of the newest snapshot of this attempt, once it is durable.
     pub checkpoint: Option<CheckpointPart>,
+    /// The superstep from which the members have agreed to resume in this attempt.
+    pub resumed_superstep: Option<u64>,
+    /// The superstep of the newest checkpoint of which every partition has a copy at its holder.
+    pub peer_checkpoint: Option<u64>,
     /// Set while this member waits at a barrier for a move.
     pub stopped: Option<Stopped>,
     /// The names in the staging folder of this member's durable parts; set with [`Phase::Finished`].

@@ -13,14 +13,23 @@
 //! Every call names the attempt that its caller works for, because a thread may still be busy with an
 //! attempt that a newer one has replaced.
 
+mod agreement;
 mod attempt;
+mod costs;
 pub mod inventory;
+mod kept;
 mod member;
 mod partitions;
+mod replicas;
 mod retry;
+mod schedule;
 mod snapshots;
+mod stop;
 mod task;
 
+pub use self::agreement::Item;
 pub use self::member::{Member, Released};
+pub use self::replicas::Outcome;
 pub use self::retry::{Need, Retry};
-pub use self::task::{Data, Event, Next, Restore, Task, Upload};
+pub use self::stop::Stopping;
+pub use self::task::{Data, Event, Next, Outgoing, Restore, Source, State, Task, Upload};

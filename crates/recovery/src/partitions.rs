@@ -4,9 +4,11 @@
 //! numbering they are dropped, and built again.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use lockstep_protocol::{Attempt, PartitionId};
 
+use crate::costs::GraphCosts;
 use crate::inventory::Numbering;
 use crate::task::Data;
 
@@ -14,19 +16,31 @@ pub struct Partitions<D: Data> {
     /// This is `None` until the member has a survey.
     numbering: Option<Numbering>,
     held: BTreeMap<PartitionId, Held<D>>,
+    /// See [`GraphCosts`].
+    pub rebuilding: Duration,
+    saving: Duration,
+    /// When the upload of the graph that is under way began.
+    saving_since: Option<Duration>,
     /// Those that are no longer needed, until the driver frees them.
     pub released: Vec<D::Partition>,
 }
 
 struct Held<D: Data> {
     partition: D::Partition,
-    /// The attempt in which it was built here, for as long as it is not in the store.
+    /// The attempt in which it came here, for as long as it is not in the store.
     unsaved_since: Option<Attempt>,
 }
 
 impl<D: Data> Partitions<D> {
     pub fn new() -> Self {
-        Partitions { numbering: None, held: BTreeMap::new(), released: Vec::new() }
+        Partitions {
+            numbering: None,
+            held: BTreeMap::new(),
+            rebuilding: Duration::ZERO,
+            saving: Duration::ZERO,
+            saving_since: None,
+            released: Vec::new(),
+        }
     }
 
     pub fn numbering(&self) -> Option<Numbering> {
@@ -47,6 +61,29 @@ impl<D: Data> Partitions<D> {
 
     pub fn insert(&mut self, id: PartitionId, partition: D::Partition, unsaved_since: Option<Attempt>) {
         self.held.insert(id, Held { partition, unsaved_since });
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = PartitionId> {
+        self.held.keys().copied()
+    }
+
+    pub fn get(&self, id: PartitionId) -> Option<&D::Partition> {
+        self.held.get(&id).map(|held| &held.partition)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.held.values().map(|held| D::bytes_of(&held.partition)).sum()
+    }
+
+    pub fn costs(&self) -> GraphCosts {
+        let has_unsaved = self.held.values().any(|held| held.unsaved_since.is_some());
+        GraphCosts { rebuilding: self.rebuilding, saving: self.saving, has_unsaved }
+    }
+
+    /// Counts the time of the upload of the graph that was under way, if any, and notes whether another begins.
+    pub fn time_saving(&mut self, now: Duration, begins: bool) {
+        let since = std::mem::replace(&mut self.saving_since, begins.then_some(now));
+        self.saving += since.map_or(Duration::ZERO, |since| now - since);
     }
 
     pub fn missing(&self, wanted: &[PartitionId]) -> Vec<PartitionId> {

@@ -46,11 +46,13 @@ impl<'a> Meter<'a> {
         }
     }
 
-    /// A snapshot's time is no superstep's.
-    pub fn record_snapshot(&mut self, computation: &dyn Computation) {
+    pub fn record_snapshot(&self, computation: &dyn Computation) {
         if let Some(recorder) = &self.recorder {
             recorder.record_snapshot(computation);
         }
+    }
+
+    pub fn resume(&mut self) {
         self.stopwatch = Stopwatch::start();
     }
 

@@ -1,5 +1,5 @@
-//! Performs the tasks that get a member the partitions that it lacks: from the saved or prepared graph,
-//! or from the input by way of its peers' spools.
+//! Performs the tasks that get a member the partitions that it lacks: from its peers, from the saved or prepared
+//! graph, or from the input by way of its peers' spools.
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
 //! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber/`,
@@ -21,11 +21,13 @@ mod survey;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use lockstep_engine::{Plan, Result};
 use lockstep_graph::{Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
+use lockstep_recovery::Item;
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
 
@@ -37,6 +39,7 @@ pub use self::survey::Survey;
 use self::survey::Surveyor;
 use crate::member::{Assignment, Event, Task};
 use crate::memory::Budget;
+use crate::replicas::{self, Replica};
 use crate::save;
 
 pub type Partitions = Vec<(PartitionId, Arc<Partition>)>;
@@ -70,13 +73,19 @@ impl Loader {
     }
 
     /// Returns the event that ends [`Task::Link`].
-    pub fn linked(&self) -> Event {
-        Event::Linked { uses_prepared: self.uses_prepared }
+    pub fn linked(&self, assignment: &Assignment) -> Event {
+        let mesh = &assignment.mesh;
+        let holders = mesh.routes().holders(mesh.rank(), assignment.partitions().count(), |_| true);
+        Event::Linked { uses_prepared: self.uses_prepared, holders }
     }
 
     /// Performs one of the tasks between linking and planning.
     pub fn perform(&mut self, assignment: &Assignment, task: Task) -> Result<Event> {
         let read = match task {
+            Task::Adopt(copies) => return Ok(self.adopt(copies)),
+            Task::Transfer(outgoing) => {
+                return replicas::transfer(&assignment.mesh, self.survey.as_deref(), outgoing);
+            }
             Task::ReadGraph { missing, files } => {
                 save::read_graph(assignment, &self.store, &self.budget, &missing, &files, &mut self.survey)?
             }
@@ -86,7 +95,9 @@ impl Loader {
                 return Ok(Event::Inventories(assignment.mesh.all_gather(inventory)?.into()));
             }
             Task::Build(inventories) => {
-                return self.build_missing(assignment, &inventories).map(|()| Event::Built);
+                return self
+                    .build_missing(assignment, &inventories)
+                    .map(|rebuilding| Event::Built { rebuilding });
             }
             _ => unreachable!("this task is no part of loading"),
         };
@@ -94,6 +105,33 @@ impl Loader {
             numbering: self.survey.as_deref().map(numbering_of),
             partitions: read.into_iter().map(|(id, partition)| (id, Arc::new(partition))).collect(),
         })
+    }
+
+    /// The survey sorts first among the `copies`, and the partitions need it.
+    fn adopt(&mut self, copies: Vec<(Item, Arc<Replica>)>) -> Event {
+        let (mut partitions, mut states) = (Vec::new(), Vec::new());
+        for (item, copy) in copies {
+            let adopted = copy.verified().and_then(|copy| match item {
+                Item::Survey => {
+                    copy.decode(Survey::from_bytes).map(|it| _ = self.survey.get_or_insert(Arc::new(it)))
+                }
+                Item::Graph(id) => {
+                    let renumbering = self.survey.as_ref()?.renumbering;
+                    let partition = copy.decode(|mut bytes| Partition::take(&mut bytes));
+                    partition
+                        .filter(|it| it.renumbering() == renumbering)
+                        .map(|it| partitions.push((id, Arc::new(it))))
+                }
+                Item::State(..) => {
+                    states.push((item, Arc::new(copy)));
+                    Some(())
+                }
+            });
+            if adopted.is_none() {
+                replicas::warn_of_damage(item);
+            }
+        }
+        Event::Adopted { numbering: self.survey.as_deref().map(numbering_of), partitions, states }
     }
 
     pub fn survey(&self) -> &Arc<Survey> {
@@ -136,12 +174,14 @@ impl Loader {
     }
 
     /// All members call this together, even those that lack nothing, since they have edges for the others.
-    fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<()> {
+    /// Returns the time from the survey to the end of the shuffle.
+    fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Duration> {
         assignment.begin(Activity::Read);
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
         let splits = self.spools.fill(assignment, &spooled)?;
 
         assignment.begin(Activity::Survey);
+        let begun = Instant::now();
         let (spools, budget, layout) = (&self.spools, &self.budget, self.layout);
         let (numbers, strings) = StringNumbers::agree(assignment, budget, spools, &splits)?;
         let replay = |split, take: TakeChunk| {
@@ -166,6 +206,7 @@ impl Loader {
         // Building needs their memory.
         drop(replay);
         drop(numbers);
+        let rebuilding = begun.elapsed();
 
         assignment.begin(Activity::Build);
         build::run(
@@ -175,7 +216,8 @@ impl Loader {
             pages,
             UsersIds { names, strings },
             |id, partition| assignment.tell(Event::PartitionBuilt(id, Arc::new(partition))),
-        )
+        )?;
+        Ok(rebuilding)
     }
 
     /// Takes the survey that most members have, or makes one. With a renumbered one come this member's

@@ -84,7 +84,7 @@ impl Pacer {
             Some(_) => hurried,
             None if self.newest.is_none() => Some(Duration::ZERO),
             None => {
-                let failures = record.shown_attempt(attempt.plan().attempt).0 - 1;
+                let failures = attempt.shown().0 - 1;
                 let usual = default_interval(self.cost, self.latency, job_age, failures);
                 Some(hurried.map_or(usual, |hurried| hurried.min(usual)))
             }

@@ -56,7 +56,7 @@ impl Handover {
         // An attempt that a move has begun is about to compute, whereas any other may load for long.
         let is_under_way = attempt.furthest().is_some() || record.moved_at().is_some();
         let has_barrier_ahead = is_under_way && attempt.furthest_phase() <= Phase::Running;
-        let is_by_move = has_barrier_ahead && prospects.can_spare(&leavers);
+        let is_by_move = has_barrier_ahead && prospects.can_move_without(&leavers);
         let superstep_time = attempt.furthest().and_then(mean_superstep).or(pace.usual()).unwrap_or_default();
         let patience = match attempt.furthest() {
             Some(progress) if !is_by_move => {

@@ -183,7 +183,7 @@ impl Monitor {
             reason: one.reason,
         };
         let departure = self.handover.departure(&self.io, prospects).into_iter().chain(evicted).reduce(join);
-        departure.filter(|departure| prospects.can_spare(&departure.leavers))
+        departure.filter(|departure| prospects.can_move_without(&departure.leavers))
     }
 
     /// Evicts members of an attempt that is sound, if the job is better off without them and can go on at once.

@@ -137,6 +137,12 @@ impl Historian {
             self.note(HistoryEvent { kind: EventKind::Takeover, ..now.clone() });
         }
         self.note_log(record);
+        if let Some((attempt, superstep)) = attempt
+            .and_then(|it| Some((it.shown(), it.resumed_superstep()?)))
+            .filter(|_| record.moved_at().is_none())
+        {
+            self.has_news |= events::amend_rollback(&mut self.history, attempt, superstep);
+        }
         if self.noted_state.replace(state) != Some(state) {
             self.note(HistoryEvent { state: Some(state), reason: reason.cloned(), ..now });
         }

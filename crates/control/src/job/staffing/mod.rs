@@ -60,7 +60,12 @@ impl<'a> Prospects<'a> {
         self.team_without(ranks).is_some()
     }
 
-    /// Gives the roster of such an attempt.
+    /// Whether those members could also leave by a move, for which some other member must take their partitions.
+    pub fn can_move_without(&self, ranks: &[Rank]) -> bool {
+        ranks.len() < self.attempt.seats().len() && self.can_spare(ranks)
+    }
+
+    /// Gives the roster of an attempt without those members.
     pub fn roster_without(&self, ranks: &[Rank]) -> Option<Roster> {
         Some(self.roster(&self.team_without(ranks)?))
     }

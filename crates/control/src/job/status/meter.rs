@@ -90,8 +90,11 @@ impl Meter {
         let is_rollback = status.attempt < shown;
         if is_rollback {
             status.attempt = shown;
-            status.supersteps_redone += status.superstep.saturating_sub(logged.first_superstep());
-            status.superstep = logged.first_superstep();
+            let reached = std::mem::replace(&mut status.superstep, logged.first_superstep());
+            self.tally.rolled_back_from.get_or_insert(reached);
+            if !self.tally.has_peer_checkpoints || logged.moved.is_some() {
+                self.count_rollback(logged.first_superstep());
+            }
         }
         is_rollback
     }
@@ -103,7 +106,15 @@ impl Meter {
         attempt.resumed_superstep().filter(|&resumed| resumed < reached)
     }
 
-    pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
+    fn count_rollback(&mut self, resumed_superstep: u64) {
+        if let Some(reached) = self.tally.rolled_back_from.take() {
+            self.tally.status.supersteps_redone += reached.saturating_sub(resumed_superstep);
+            self.tally.status.superstep = resumed_superstep;
+        }
+    }
+
+    pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
+        attempt.resumed_superstep().inspect(|&superstep| self.count_rollback(superstep));
         // The superstep falls only together with a rise of the attempt, and that must be in the log.
         let awaits_log = self.failed_move(record, attempt).is_some();
         let status = &mut self.tally.status;
@@ -126,6 +137,13 @@ impl Meter {
         (status.exchange, status.exchange_rows) =
             (Some(attempt.routes().exchange()), attempt.routes().rows() as u32);
         status.checkpoint_superstep = record.newest_checkpoint().map(|id| shown(id.superstep, status));
+        // Until the members have taken stock, the copies that the last attempt left are taken to be there.
+        let has_taken_stock = attempt.resumed_superstep().is_some();
+        let on_peers =
+            if has_taken_stock { attempt.peer_checkpoint() } else { status.peer_checkpoint_superstep };
+        self.tally.has_peer_checkpoints |= on_peers.is_some();
+        let on_peers = on_peers.filter(|_| attempt.has_all_copies(membership));
+        status.peer_checkpoint_superstep = on_peers.map(|superstep| shown(superstep, status));
         status.saving.graph_bytes = record.graph.iter().map(|file| file.bytes).sum();
         let mut input_bytes = record.attempt.as_ref().map_or(0, |logged| logged.input_bytes_before);
         let mut loaded = 0.0;

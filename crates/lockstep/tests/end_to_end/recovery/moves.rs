@@ -1,6 +1,6 @@
 //! Partitions move between live workers with no rollback, and a fault in a move costs no more than one.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_protocol::{Attempt, EventKind, JobState, JobStatus, STOP_PATIENCE};
 
@@ -257,9 +257,10 @@ fn members_that_have_stopped_compute_on_when_their_coordinator_is_frozen() {
     job.advance_until(|status| status.superstep >= 3);
     give_notice(&rig, &job, &["w1"]);
     assert!(rig.signal("c0", Target::Parent, Signal::STOP));
+    let opened_at = Instant::now();
     rig.network().set_gate_open(true);
     rig.await_write("w0", "/staging-");
-    assert!(rig.logs()["w0"].contains("no move followed"));
+    assert!(opened_at.elapsed() >= STOP_PATIENCE, "the members never stopped");
     assert!(rig.signal("c0", Target::Parent, Signal::CONT));
     job.finish();
     rig.await_exit("w1").succeeded();
