@@ -54,6 +54,9 @@ pub struct Progress {
     pub series: Option<Box<Series>>,
     /// What this member has measured on each of its links to other machines.
     pub links: Vec<LinkUse>,
+    /// The neighbours that this member has no link to yet, or that have let a ping fall overdue. It is `None` if this
+    /// member cannot tell, because it misses most of its neighbours or does not attend to its links.
+    pub silent_peers: Option<Vec<Rank>>,
 }
 
 /// A member has carried out the [`crate::Stop`] with this id, and its peers hold the start of this superstep.

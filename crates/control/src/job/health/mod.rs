@@ -3,6 +3,7 @@
 //! | A member | Is found by | Its attempt ends | Evicted |
 //! |---|---|---|---|
 //! | Is lost, or its executor dies | `evidence` | By the `diagnosis` | No |
+//! | Is frozen or cut off, by its peers' word | `silence` | As if it were lost, if the job can spare it | No |
 //! | Has been given notice | `handover` | By a move, or else by the `diagnosis` | No |
 //! | Says that its machine is unfit | `evidence` | By the `diagnosis` | Yes |
 //! | Cannot reach the store | `store_silence` | By the `diagnosis` | Yes |
@@ -23,6 +24,8 @@ mod diagnosis;
 mod evidence;
 mod handover;
 mod links;
+mod loss;
+mod silence;
 mod slow_links;
 mod store_silence;
 mod stranded;
@@ -31,7 +34,7 @@ mod vertex_cover;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{Footprint, Rank};
+use lockstep_protocol::{Footprint, Incarnation, Rank};
 
 use self::backoff::Backoff;
 use self::checkup::Checkup;
@@ -39,6 +42,7 @@ pub(super) use self::checkup::enforce_time_limit;
 use self::cost::Rollback;
 use self::diagnosis::Diagnosis;
 use self::handover::Handover;
+use self::silence::Silences;
 use self::slow_links::SlowLinks;
 use self::stranded::Stranded;
 use super::pace::Pace;
@@ -107,6 +111,7 @@ pub(super) struct Monitor {
     /// If the job is one, this judges it in place of the diagnosis.
     checkup: Option<Checkup>,
     handover: Handover,
+    silences: Silences,
     /// Evicted members that may yet leave by a move, and until when.
     evicted: Option<(Departure, Tick)>,
     slow_links: SlowLinks,
@@ -122,6 +127,7 @@ impl Monitor {
             diagnosis: Diagnosis::default(),
             checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
             handover: Handover::default(),
+            silences: Silences::default(),
             evicted: None,
             slow_links: SlowLinks::default(),
             stranded: Stranded::default(),
@@ -133,6 +139,7 @@ impl Monitor {
     pub fn begin_attempt(&mut self, seats: &[Seat]) {
         self.diagnosis.begin_attempt();
         self.handover = Handover::default();
+        self.silences.begin_attempt();
         self.evicted = None;
         self.slow_links.begin_attempt();
         self.stranded.begin_attempt();
@@ -141,6 +148,10 @@ impl Monitor {
 
     pub fn bars(&self) -> &Bars {
         &self.bars
+    }
+
+    pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
+        self.silences.take_given_up()
     }
 
     pub fn congestion(&self, attempt: &LiveAttempt) -> Option<Congestion> {
@@ -168,8 +179,10 @@ impl Monitor {
         match &mut self.checkup {
             Some(checkup) => checkup.examine(&self.io, record, attempt, context, meter),
             None => {
+                let (bars, footprint) = (&self.bars, meter.footprint());
+                self.silences.examine(&self.io, &Prospects { record, attempt, bars, footprint, context });
                 let sanctions = (&mut self.bars, &mut self.backoff);
-                let observations = (self.handover, &self.slow_links);
+                let observations = (self.handover, &self.slow_links, &self.silences);
                 self.diagnosis.examine(&self.io, record, attempt, observations, sanctions, context)
             }
         }
