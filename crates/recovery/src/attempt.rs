@@ -4,6 +4,7 @@
 //! link ─▶ adopt ─▶ exchange ─▶ (read ─▶ exchange) ─▶ (build) ─▶ (copy) ─▶ plan ─▶ restore ─▶ superstep ─▶ write
 //!           ▲         │                                                                       ▲     │
 //!           └─ transfer                                                                    copy ◀─ snapshot
+//!                                                                                             └─▶ (hand over) ─▶ stop
 //! ```
 //!
 //! Invariant: whether a collective task comes next depends only on what all members know alike, which is the
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     AttemptPlan, CheckpointId, CheckpointPart, JobSetup, Orders, PartitionId, Phase, Position, Rank,
-    SavedFile, Trouble,
+    STOP_PATIENCE, SavedFile, Stop, Stopped, Trouble,
 };
 
 use crate::agreement::{Agreement, Item, Lineage, agree};
@@ -23,6 +24,7 @@ use crate::inventory::{self, Inventory};
 use crate::kept::Kept;
 use crate::replicas::Outcome;
 use crate::schedule;
+use crate::stop::Stopping;
 use crate::task::{Data, Event, Next, Outgoing, Restore, Task, Upload};
 
 /// How long writing waits for a last checkpoint that only the store can have, however little is at stake.
@@ -52,6 +54,8 @@ pub struct Course<D: Data> {
     position: Option<Position>,
     has_spare_memory: bool,
     has_dropped_spools: bool,
+    /// The id of the last order to stop that the members have carried out.
+    last_stop: Option<u64>,
     /// When the last two snapshots for the store were taken, the earlier one first, or else when the supersteps began.
     snapshot_times: [Duration; 2],
     /// The newest snapshot for the store, and the time from which it may be uploaded, until its upload begins.
@@ -74,6 +78,7 @@ enum Stage {
     Snapshot,
     Copy(Copying),
     Conclude(Copying, Outcome),
+    AwaitMove { deadline: Duration },
     AwaitLastCheckpoint { id: CheckpointId, deadline: Duration },
     Write,
     Finished,
@@ -83,6 +88,8 @@ enum Stage {
 struct Copying {
     purpose: Purpose,
     items: Vec<Item>,
+    /// Where each of this member's partitions is copied to, in their order.
+    recipients: Vec<Rank>,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +98,8 @@ enum Purpose {
     Repair,
     Checkpoint(Taken),
     Graph,
+    /// Members that are leaving copy whatever would leave with them.
+    HandOver,
 }
 
 #[derive(Clone, Copy)]
@@ -116,6 +125,7 @@ impl<D: Data> Course<D> {
             position: None,
             has_spare_memory: false,
             has_dropped_spools: false,
+            last_stop: None,
             snapshot_times: [Duration::ZERO; 2],
             queued: None,
             uploading: None,
@@ -154,16 +164,27 @@ impl<D: Data> Course<D> {
             Stage::Plan => Task::Plan(kept.partitions.all()),
             Stage::Restore => Task::Restore(self.choose_restore(kept)),
             Stage::Superstep => Task::Superstep,
+            &Stage::AwaitMove { deadline }
+                if orders.stop.map(|it| it.id) == self.last_stop && now < deadline =>
+            {
+                return Next::Wait(Some(deadline));
+            }
+            // Each member decides this alone, since the next barrier waits for those that are still stopped.
+            Stage::AwaitMove { .. } => {
+                (self.stage, kept.announce().stopped) = (Stage::Superstep, None);
+                Task::Superstep
+            }
             Stage::Snapshot => {
                 self.make_room_for_snapshot(orders, kept);
                 Task::Snapshot
             }
-            Stage::Copy(Copying { items, .. }) => {
+            Stage::Copy(Copying { items, recipients, .. }) => {
+                let recipient = |item: Item| recipients.get(self.own.binary_search(&item.partition()?).ok()?);
                 let outgoing =
-                    |&item| Some(Outgoing { item, to: self.holder(item)?, source: kept.source(item) });
+                    |&item| Some(Outgoing { item, to: *recipient(item)?, source: kept.source(item) });
                 Task::Copy(items.iter().filter_map(outgoing).collect())
             }
-            Stage::Conclude(_, outcome) => Task::Conclude(*outcome),
+            Stage::Conclude(_, outcome) => Task::Conclude(outcome.clone()),
             &Stage::AwaitLastCheckpoint { id, deadline } if orders.complete != Some(id) && now < deadline => {
                 return Next::Wait(Some(deadline));
             }
@@ -186,11 +207,14 @@ impl<D: Data> Course<D> {
             && !kept.partitions.costs().favours_rebuilding(1.0 / f64::from(self.plan.members))
     }
 
-    /// Whether this member would take a snapshot, for the store or for its peers.
+    /// Whether this member would take a snapshot, for the store, for its peers or for a move.
     pub fn vote(&self, now: Duration, orders: &Orders, kept: &Kept<D>) -> bool {
         let for_peers =
             kept.snapshots.saves_anything() && !self.holders.is_empty() && kept.schedule.is_due(now);
-        self.position.is_some_and(|position| for_peers || kept.snapshots.vote(position.superstep + 1, orders))
+        let for_move = self.pending_stop(orders, kept).is_some();
+        self.position.is_some_and(|position| {
+            for_move || for_peers || kept.snapshots.vote(position.superstep + 1, orders)
+        })
     }
 
     /// Takes an event of this attempt, after the member has taken in what outlives the attempt.
@@ -238,7 +262,8 @@ impl<D: Data> Course<D> {
             Event::Restored(position) => {
                 self.snapshot_times = [now; 2];
                 let is_copied = kept.progress.peer_checkpoint.is_some();
-                kept.schedule.begin_attempt(now, self.plan.attempt.0 - 1, is_copied);
+                kept.schedule.begin_attempt(now, orders.rollbacks, is_copied);
+                self.forget_checkpoints_unless_saving(kept);
                 self.reach(position, kept);
                 kept.announce();
                 // A computation that is restored at its end has its last checkpoint already.
@@ -369,7 +394,8 @@ impl<D: Data> Course<D> {
     }
 
     fn repair(&self, kept: &Kept<D>) -> Stage {
-        match (self.checkpoint_on_peers(), kept.replicas.copies_graph) {
+        let state = self.checkpoint_on_peers().filter(|_| kept.snapshots.saves_anything());
+        match (state, kept.replicas.copies_graph) {
             (None, false) => Stage::Plan,
             (state, graph) => self.copy(Purpose::Repair, state, graph, kept),
         }
@@ -392,10 +418,6 @@ impl<D: Data> Course<D> {
 
 /// Checkpoints, on the peers and in the store.
 impl<D: Data> Course<D> {
-    fn holder(&self, item: Item) -> Option<Rank> {
-        self.holders.get(self.own.binary_search(&item.partition()?).ok()?).copied()
-    }
-
     /// Without spare memory a member has two snapshots at most, with the one that is to come. An upload holds on to
     /// its snapshot, and the holders have the state of any other.
     fn make_room_for_snapshot(&self, orders: &Orders, kept: &mut Kept<D>) {
@@ -407,7 +429,8 @@ impl<D: Data> Course<D> {
     }
 
     fn copy(&self, purpose: Purpose, state: Option<CheckpointId>, graph: bool, kept: &Kept<D>) -> Stage {
-        Stage::Copy(Copying { purpose, items: kept.replicas.unreplicated(&self.own, state, graph) })
+        let items = kept.replicas.unreplicated(&self.own, state, graph);
+        Stage::Copy(Copying { purpose, items, recipients: self.holders.clone() })
     }
 
     fn own_outcome(
@@ -422,6 +445,7 @@ impl<D: Data> Course<D> {
         let (position, copying) = (self.position(), now - self.task_began);
         Outcome {
             for_store: position.finished || kept.snapshots.vote(position.superstep, orders),
+            stopping: self.pending_stop(orders, kept).map(|order| Stopping::of(order, self.rank)),
             cost: taken.cost + copying,
             graph_copy_cost: copying.mul_f64(kept.partitions.bytes() as f64 / sent_bytes.max(1) as f64),
             graph_costs: kept.partitions.costs(),
@@ -438,7 +462,7 @@ impl<D: Data> Course<D> {
         orders: &Orders,
         kept: &mut Kept<D>,
     ) -> Stage {
-        if outcome.is_copied {
+        if outcome.is_copied && !matches!(copying.purpose, Purpose::HandOver) {
             if let Purpose::Checkpoint(taken) = copying.purpose {
                 kept.replicas.complete = Some(taken.id);
                 kept.replicas.replicated.retain(|item| item.checkpoint().is_none());
@@ -451,6 +475,7 @@ impl<D: Data> Course<D> {
         match copying.purpose {
             Purpose::Repair => Stage::Plan,
             Purpose::Graph => Stage::Superstep,
+            Purpose::HandOver => self.await_move(now, kept),
             Purpose::Checkpoint(taken) => self.conclude_checkpoint(now, taken, outcome, orders, kept),
         }
     }
@@ -484,7 +509,10 @@ impl<D: Data> Course<D> {
                 id: taken.id,
                 deadline: now + ((now - saved_at) / 2).max(LEAST_PATIENCE),
             }
+        } else if let Some(stopping) = outcome.stopping {
+            self.stop(now, taken.id, &stopping, kept)
         } else if outcome.is_copied
+            && kept.snapshots.saves_anything()
             && !kept.replicas.copies_graph
             && schedule::is_graph_worth_copying(outcome.graph_copy_cost, without_copies)
         {
@@ -520,6 +548,44 @@ impl<D: Data> Course<D> {
 
     pub fn is_overtaken(&self) -> bool {
         self.uploading.is_some() && self.queued.is_some()
+    }
+}
+
+/// Stopping for a move.
+impl<D: Data> Course<D> {
+    /// A job that saves nothing has set no memory aside for a snapshot.
+    fn pending_stop(&self, orders: &Orders, kept: &Kept<D>) -> Option<Stop> {
+        let has_room = kept.snapshots.saves_anything() || self.has_spare_memory;
+        orders.stop.filter(|order| has_room && Some(order.id) != self.last_stop)
+    }
+
+    /// All members have just taken the checkpoint `id` under one order to stop.
+    fn stop(&mut self, now: Duration, id: CheckpointId, stopping: &Stopping, kept: &mut Kept<D>) -> Stage {
+        self.last_stop = Some(stopping.id);
+        if stopping.leavers.is_empty() {
+            return self.await_move(now, kept);
+        }
+        let items = match (stopping.is_leaving(self.rank), stopping.spares_all_copies(&self.plan.machines)) {
+            (false, _) => Vec::new(),
+            (true, true) => kept.replicas.unreplicated(&self.own, Some(id), true),
+            (true, false) => self.own.iter().flat_map(|&it| [Item::State(id, it), Item::Graph(it)]).collect(),
+        };
+        let recipients = stopping.recipients(&self.own, &self.holders, self.plan.members);
+        Stage::Copy(Copying { purpose: Purpose::HandOver, items, recipients })
+    }
+
+    fn await_move(&self, now: Duration, kept: &mut Kept<D>) -> Stage {
+        kept.announce().stopped =
+            self.last_stop.map(|id| Stopped { id, superstep: self.position().superstep });
+        Stage::AwaitMove { deadline: now + STOP_PATIENCE }
+    }
+
+    /// A job that saves nothing has a checkpoint only for the length of a move.
+    fn forget_checkpoints_unless_saving(&self, kept: &mut Kept<D>) {
+        if !kept.snapshots.saves_anything() {
+            kept.release_checkpoints(|_| true);
+            kept.replicas.complete = None;
+        }
     }
 }
 

@@ -24,10 +24,12 @@ mod replicas;
 mod retry;
 mod schedule;
 mod snapshots;
+mod stop;
 mod task;
 
 pub use self::agreement::Item;
 pub use self::member::{Member, Released};
 pub use self::replicas::Outcome;
 pub use self::retry::{Need, Retry};
+pub use self::stop::Stopping;
 pub use self::task::{Data, Event, Next, Outgoing, Restore, Source, State, Task, Upload};

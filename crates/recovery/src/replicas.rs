@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Item, Lineage};
 use crate::costs::GraphCosts;
+use crate::stop::Stopping;
 
 pub struct Replicas<C> {
     pub copies: BTreeMap<Item, C>,
@@ -30,12 +31,14 @@ pub struct Replicas<C> {
 }
 
 /// How a round of copies went, on one member or on all.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Outcome {
     /// Every copy has been kept by its holder.
     pub is_copied: bool,
     /// The checkpoint goes to the store too.
     pub for_store: bool,
+    /// The members stop for a move after the checkpoint.
+    pub stopping: Option<Stopping>,
     /// The time that the checkpoint has kept the computation waiting.
     pub cost: Duration,
     /// What copying the graph would take, at the speed of this round.
@@ -48,6 +51,7 @@ impl Outcome {
         Outcome {
             is_copied: self.is_copied && other.is_copied,
             for_store: self.for_store && other.for_store,
+            stopping: Stopping::merge(self.stopping, other.stopping),
             cost: self.cost.max(other.cost),
             graph_copy_cost: self.graph_copy_cost.max(other.graph_copy_cost),
             graph_costs: self.graph_costs.merge(other.graph_costs),

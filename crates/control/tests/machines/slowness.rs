@@ -34,6 +34,8 @@ fn a_machine_with_a_slow_link_goes_with_all_its_workers_and_its_spare_is_not_tak
     assert!(job.run(4).is_some());
     assert_eq!(job.run(20), None);
     assert_eq!((job.machines(), job.world.plan().members), (vec![1, 2, 3, 4, 5, 6, 7], 14));
+    let status = job.world.status();
+    assert_eq!((status.attempt.0, status.moves, status.supersteps_redone), (1, 1, 0));
 }
 
 #[test]
