@@ -159,6 +159,6 @@ impl<P: Program> AnyProgram for P {
             }
             _ => Box::new(Strict::new(program, own_plan, settings)),
         };
-        Box::new(Supersteps::new(self, &plan, engine))
+        Box::new(Supersteps::new(self, plan, engine))
     }
 }

@@ -35,6 +35,7 @@ pub use lockstep_protocol::Position;
 pub use parallel::{parallel_map, parallel_map_on};
 pub use plan::Plan;
 pub use plan::shard::Shard;
+pub use plan::vertices::KnownVertices;
 pub use settle::settling_pays;
 pub use slots::bins::{span_bytes, useful_bin_bytes};
 pub use snapshot::{ReadPieces, Snapshot};

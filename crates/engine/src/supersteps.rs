@@ -2,7 +2,8 @@
 //!
 //! Invariant: no inbox is saved, and no computation finished, until all members have taken in all that was sent. A
 //! *light* snapshot has no inbox. Its totals count the last superstep's messages as sent but not yet received, which is
-//! how a computation that is restored from it knows to send them again.
+//! how a computation that is restored from it knows to send them again. The snapshot of a finished computation has
+//! only its values, so either engine can take it up, on a plan that has only the vertices.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use lockstep_program::{NamedColumn, Output, Program};
 use lockstep_protocol::Span;
 
 use crate::barrier::Tally;
-use crate::{Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step};
+use crate::{Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, parallel_map, snapshot};
 
 /// One way to call a program and to deliver its messages. It holds this member's vertices and their mail.
 pub(crate) trait Engine<P: Program>: Send + Sync {
@@ -23,7 +24,7 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
     /// to this member.
     fn take_in(&mut self) -> Result<u64>;
 
-    /// The snapshot's header ends with the tally's.
+    /// The snapshot's header begins with the tally's.
     fn snapshot(&self, tally_header: Vec<u8>) -> Result<Snapshot>;
 
     /// Returns a snapshot without inboxes, if all members can regenerate all that they sent in the last superstep.
@@ -37,15 +38,19 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
         Ok(0)
     }
 
-    /// Gives the tally's part of the `header`.
-    fn restore<'a>(&mut self, header: &'a [u8], read: &ReadPieces) -> Result<&'a [u8]>;
+    /// `header` is what follows the tally's part.
+    fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
 
     /// Of one of the plan's shards.
     fn values(&self, shard: usize) -> &[P::Value];
+
+    /// Returns those of each shard.
+    fn values_mut(&mut self) -> Vec<&mut [P::Value]>;
 }
 
 pub(crate) struct Supersteps<P: Program> {
     program: Arc<P>,
+    plan: Arc<Plan>,
     tally: Tally<P>,
     engine: Box<dyn Engine<P>>,
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
@@ -53,8 +58,8 @@ pub(crate) struct Supersteps<P: Program> {
 }
 
 impl<P: Program> Supersteps<P> {
-    pub fn new(program: Arc<P>, plan: &Plan, engine: Box<dyn Engine<P>>) -> Self {
-        Supersteps { program, tally: Tally::new(plan), engine, must_resend: false }
+    pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<dyn Engine<P>>) -> Self {
+        Supersteps { program, tally: Tally::new(&plan), plan, engine, must_resend: false }
     }
 
     /// This is no part of a restore, because that may hold a permit of the store, and so must not wait for peers.
@@ -99,22 +104,33 @@ impl<P: Program> Computation for Supersteps<P> {
     fn snapshot(&mut self, mesh: &Mesh) -> Result<Snapshot> {
         self.resend_if_restored(mesh)?;
         self.tally.begin();
+        if self.tally.position.finished {
+            return snapshot::take(self.tally.header(), &self.plan, |shard, out| {
+                snapshot::put_values(self.engine.values(shard), out);
+                Vec::new()
+            });
+        }
         if self.tally.in_flight() > 0
             && let Some(snapshot) = self.engine.light_snapshot(mesh, &mut self.tally)?
         {
             return Ok(snapshot);
         }
-        // The last superstep has seen to it.
-        if !self.tally.position.finished {
-            self.reconcile(mesh)?;
-        }
+        self.reconcile(mesh)?;
         self.engine.snapshot(self.tally.header())
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
-        self.tally.restore(self.engine.restore(header, read)?)?;
-        self.must_resend = self.tally.in_flight() > 0;
-        Ok(())
+        let header = self.tally.restore(header)?;
+        if !self.tally.position.finished {
+            self.must_resend = self.tally.in_flight() > 0;
+            return self.engine.restore(header, read);
+        }
+        parallel_map(self.plan.shards.iter().zip(self.engine.values_mut()), |(), (shard, values)| {
+            let take =
+                |mut piece: &[u8]| snapshot::take_values(&mut piece, values).filter(|()| piece.is_empty());
+            snapshot::read_shard(read, shard, take, |_| Ok(None))
+        })
+        .map(drop)
     }
 
     fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn> {

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, Error, InitialValues, Plan, Result, Settings, Spill, Traits,
-    settling_pays,
+    AnyProgram, Compression, Computation, Error, InitialValues, KnownVertices, Plan, Result, Settings, Spill,
+    Traits, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{Activity, Engine, Ids, JobSetup, ProgramSpec, Rank, Resources};
@@ -13,7 +13,7 @@ use lockstep_store::Store;
 
 use crate::compute::Running;
 use crate::id_writer::IdWriter;
-use crate::load::{self, Loader, Partitions, initial};
+use crate::load::{self, Loader, Partitions, Purpose, initial};
 use crate::member::{Assignment, Event, Restore, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
@@ -36,12 +36,17 @@ pub struct Executor {
     budget: Budget,
     spill: Arc<Spill>,
     loader: Loader,
+    /// The one that runs the job's supersteps. It is known once there is a plan.
+    engine: Engine,
+    /// Those of the last plan.
+    vertices: KnownVertices,
     /// For the log, once.
     note: Option<String>,
 }
 
 impl Executor {
     pub fn new(job: Arc<JobSetup>, resources: Resources, build: BuildProgram) -> Result<Executor> {
+        memory::free_eagerly();
         let options = job.spec.program.with(job.spec.input.ids.with_stand_ins(&job.spec.program.parameters));
         let program = build(&options)?;
         let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
@@ -57,6 +62,8 @@ impl Executor {
         Ok(Executor {
             note: loader.consider_prepared(&traits),
             loader,
+            engine: Engine::Strict,
+            vertices: KnownVertices::default(),
             spill: Arc::new(Spill::new(resources.scratch)),
             job,
             store,
@@ -74,8 +81,8 @@ impl Executor {
         let (mut planned, mut running) = (None, None);
         assignment.perform_tasks(|task| match task {
             Task::Link => self.link(assignment),
-            Task::Plan(partitions) => {
-                planned = Some(self.plan(assignment, partitions, build)?);
+            Task::Plan { partitions, resumes_at_end } => {
+                planned = Some(self.plan(assignment, partitions, resumes_at_end, build)?);
                 Ok(Event::Planned)
             }
             Task::Restore(restore) => {
@@ -100,7 +107,7 @@ impl Executor {
     }
 
     fn link(&mut self, assignment: &Assignment) -> Result<Event> {
-        memory::free_eagerly();
+        self.budget.begin_attempt();
         assignment.link()?;
         if let Some(note) = self.note.take().filter(|_| assignment.mesh.rank() == Rank(0)) {
             tracing::warn!("{note}");
@@ -113,14 +120,23 @@ impl Executor {
         &mut self,
         assignment: &Assignment,
         partitions: Partitions,
+        resumes_at_end: bool,
         build: BuildProgram,
     ) -> Result<(Arc<Plan>, Room)> {
         assignment.begin(Activity::Plan);
         let survey = self.loader.survey();
-        self.budget.settles = self.traits.may_settle(&self.job.spec)
+        let settles = self.traits.may_settle(&self.job.spec)
             && settling_pays(&assignment.mesh, &survey.cuts, &partitions)?;
-        let by_slot = self.combine && !self.budget.settles;
-        let plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, by_slot)?;
+        self.engine = if settles { Engine::Settling } else { Engine::Strict };
+        let only_writes = assignment.mesh.all_reduce(resumes_at_end, |a, b| a || b)?;
+        // Either engine can hold the results, and the strict one takes less to set up.
+        self.budget.settles = settles && !only_writes;
+        let purpose = match only_writes {
+            true => Purpose::Writing(&self.vertices),
+            false => Purpose::Supersteps { by_slot: self.combine && !settles },
+        };
+        let plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, purpose)?;
+        self.vertices = plan.known_vertices();
         self.rebuild_program(assignment, &plan, build)?;
         if let Some(id) = plan.first_unknown(&assignment.mesh, &self.traits.required_vertices)? {
             let (program, id) = (&self.job.spec.program.name, plan.signedness.number(id));
@@ -206,8 +222,7 @@ impl Executor {
     ) -> Result<(Running<'a>, Event)> {
         assignment.begin(Activity::Supersteps);
         save::start_uploads(assignment.clone(), self.store.clone(), self.loader.survey().clone())?;
-        let engine = if self.budget.settles { Engine::Settling } else { Engine::Strict };
-        Ok(Running::start(assignment, computation, engine, self.loader.copies_of_edge()))
+        Ok(Running::start(assignment, computation, self.engine, self.loader.copies_of_edge()))
     }
 
     fn write(

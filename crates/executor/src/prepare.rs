@@ -53,7 +53,7 @@ impl Preparer {
                 spooled = Some(self.loader.spool_input(assignment)?);
                 Ok(self.loader.linked())
             }
-            Task::Plan(partitions) => {
+            Task::Plan { partitions, .. } => {
                 planned = Some(self.plan(assignment, partitions)?);
                 Ok(Event::Planned)
             }
@@ -72,7 +72,8 @@ impl Preparer {
     fn plan(&self, assignment: &Assignment, partitions: Partitions) -> Result<(Plan, Room)> {
         assignment.begin(Activity::Plan);
         let (budget, copies) = (self.loader.budget(), self.loader.copies_of_edge());
-        let plan = load::agree_on_plan(assignment, &budget, self.loader.survey(), partitions, false)?;
+        let purpose = load::Purpose::Supersteps { by_slot: false };
+        let plan = load::agree_on_plan(assignment, &budget, self.loader.survey(), partitions, purpose)?;
         let room = budget.admit_planned(assignment, &plan, Compression::NONE)?;
         assignment.report(|progress| {
             (progress.own.vertices, progress.own.edges) = (plan.own_vertices(), plan.own_edges() / copies);

@@ -28,6 +28,7 @@ pub use layout::names::{Names, Renumbering};
 pub use layout::partition::Partition;
 pub use prefetch::prefetch_past;
 pub use route::chunk::Chunk;
+pub use route::demand::{Demand, SourceBounds};
 pub use route::router::{Bin, Emit, Router};
 pub use route::spooling::SpoolCoder;
 

@@ -102,7 +102,10 @@ impl<D: Data> Course<D> {
                 spooled: Vec::new(),
             }),
             Stage::Build(inventories) => Task::Build(std::mem::take(inventories)),
-            Stage::Plan => Task::Plan(kept.partitions.all()),
+            Stage::Plan => Task::Plan {
+                partitions: kept.partitions.all(),
+                resumes_at_end: self.resumed_from().is_some_and(|id| Some(id) == kept.final_checkpoint),
+            },
             Stage::Restore => Task::Restore(self.choose_restore(kept)),
             Stage::Superstep => Task::Superstep,
             Stage::Snapshot => Task::Snapshot,
@@ -118,6 +121,10 @@ impl<D: Data> Course<D> {
             }
             Stage::Finished => return Next::Over,
         })
+    }
+
+    fn resumed_from(&self) -> Option<CheckpointId> {
+        self.plan.restore.as_ref().map(|checkpoint| checkpoint.id)
     }
 
     fn choose_restore(&self, kept: &mut Kept<D>) -> Option<Restore<D>> {
@@ -154,6 +161,7 @@ impl<D: Data> Course<D> {
                 self.stage = if self.job.spec.prepare.is_some() { Stage::Write } else { Stage::Restore };
             }
             Event::Restored(position) => {
+                kept.final_checkpoint = self.resumed_from().filter(|_| position.finished);
                 self.snapshot_times = [now; 2];
                 self.reach(position, kept);
                 kept.announce();
@@ -204,6 +212,7 @@ impl<D: Data> Course<D> {
     fn keep_snapshot(&mut self, now: Duration, snapshot: D::Snapshot, orders: &Orders, kept: &mut Kept<D>) {
         let position = self.position.expect("only a running computation takes snapshots");
         let id = CheckpointId { attempt: self.plan.attempt, superstep: position.superstep };
+        kept.final_checkpoint = position.finished.then_some(id);
         let [earlier_at, last_at] = self.snapshot_times;
         let saved_at = if kept.snapshots.is_saving(orders) { earlier_at } else { last_at };
         kept.snapshots.keep(id, snapshot.clone());

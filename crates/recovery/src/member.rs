@@ -6,7 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, AttemptPlan, JobSetup, Orders, Permit, Progress, Rank, Share};
+use lockstep_protocol::{
+    Attempt, AttemptPlan, CheckpointId, JobSetup, Orders, Permit, Progress, Rank, Share,
+};
 
 use crate::attempt::Course;
 use crate::partitions::Partitions;
@@ -29,6 +31,8 @@ pub struct Member<D: Data> {
 pub(crate) struct Kept<D: Data> {
     pub partitions: Partitions<D>,
     pub snapshots: Snapshots<D::Snapshot>,
+    /// The checkpoint of the finished computation, if this member has taken or restored one.
+    pub final_checkpoint: Option<CheckpointId>,
     pub progress: Progress,
     /// Whether the progress has changed in a way that should not wait for the next regular report.
     is_urgent: bool,
@@ -73,6 +77,7 @@ impl<D: Data> Member<D> {
         let kept = Kept {
             partitions: Partitions::new(),
             snapshots: Snapshots::new(job.spec.checkpoint_every),
+            final_checkpoint: None,
             progress: Progress::default(),
             is_urgent: false,
         };

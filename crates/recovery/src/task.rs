@@ -48,7 +48,12 @@ pub enum Task<D: Data> {
     /// [`Event::Surveyed`], then [`Event::PartitionBuilt`] for each of this member's, and ends with [`Event::Built`].
     Build(Arc<[Inventory]>),
     /// Agree on how messages reach these partitions, which are all of this member's. Collective; ends with [`Event::Planned`].
-    Plan(Vec<(PartitionId, D::Partition)>),
+    Plan {
+        partitions: Vec<(PartitionId, D::Partition)>,
+        /// Whether this member knows that the attempt resumes from a checkpoint of the finished computation. If any
+        /// member does, no message will be sent, and the plan may leave them out.
+        resumes_at_end: bool,
+    },
     /// Bring the computation to a checkpoint, or to superstep 0 if there is none, and wait until all members have.
     /// Collective; ends with [`Event::Restored`].
     Restore(Option<Restore<D>>),

@@ -140,15 +140,17 @@ impl<P: Program> Tally<P> {
         header
     }
 
-    pub fn restore(&mut self, header: &[u8]) -> Result<()> {
+    /// Returns what follows its own part of the `header`.
+    pub fn restore<'a>(&mut self, header: &'a [u8]) -> Result<&'a [u8]> {
         let decoded = postcard::take_from_bytes(header)
             .ok()
             .filter(|(Position { superstep, totals, .. }, _)| match superstep {
                 0 => totals.messages_received == totals.messages_sent,
                 _ => totals.messages_received <= totals.messages_sent,
             })
-            .and_then(|(position, mut rest)| Some((position, Datum::decode(&mut rest)?)));
-        (self.position, self.aggregated) = decoded.ok_or_else(|| Error::misfit("a checkpoint's header"))?;
-        Ok(())
+            .and_then(|(position, mut rest)| Some((position, Datum::decode(&mut rest)?, rest)));
+        let (position, aggregated, rest) = decoded.ok_or_else(|| Error::misfit("a checkpoint's header"))?;
+        (self.position, self.aggregated) = (position, aggregated);
+        Ok(rest)
     }
 }

@@ -6,6 +6,7 @@
 //! A plan is cheap next to loading, so a new attempt makes a new one rather than patching the old.
 
 pub(crate) mod shard;
+pub(crate) mod vertices;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -81,33 +82,32 @@ impl Plan {
         };
         let partitions: Vec<(_, Arc<Partition>, Vec<Piece>, _)> =
             partitions.into_iter().zip(inner).map(&mut with_lists).collect();
-        let named_ids = partitions.iter().map(|(_, partition, inner, lists)| {
-            partition.senders.len() as u64
-                + partition.hub_rows()
-                + partition.listed.len() as u64
-                + rows_in(inner)
-                + ids_in(lists)
-        });
+        let named_ids =
+            partitions.iter().map(|(_, partition, inner, lists)| named_ids(partition, inner, lists));
         let threads = threads_for(working_bytes, named_ids);
         let shards = parallel_map_on(threads, partitions, |memory, (id, partition, inner, lists)| {
             let shard = Shard::new(id, partition, inner, lists, (&cuts, &hub_degrees), memory);
             Ok(if by_slot { shard } else { Shard { inflows: Inflows::default(), ..shard } })
         })?;
-        let (vertices, edges, first_occupied) = count_and_check(mesh, &shards)?;
         let slots = stripes.iter().map(|stripe| stripe.slots as u64).sum();
-        let signedness = Signedness::Unsigned;
+        Ok(Plan { stripes, slots, junctions, arrivals, ..Plan::of_shards(mesh, cuts, owners, shards)? })
+    }
+
+    /// Returns a plan without slots. All members call this together.
+    fn of_shards(mesh: &Mesh, cuts: Arc<Cuts>, owners: Vec<Rank>, shards: Vec<Shard>) -> Result<Plan> {
+        let (vertices, edges, first_occupied) = count_and_check(mesh, &shards)?;
         Ok(Plan {
             cuts,
             owners,
             shards,
-            stripes,
-            slots,
-            junctions,
-            arrivals,
+            stripes: Vec::new(),
+            slots: 0,
+            junctions: Junctions::default(),
+            arrivals: 0,
             vertices,
             edges,
             first_occupied,
-            signedness,
+            signedness: Signedness::Unsigned,
         })
     }
 
@@ -240,8 +240,12 @@ fn count_and_check(mesh: &Mesh, shards: &[Shard]) -> Result<(u64, u64, Option<Pa
     }
 }
 
-fn rows_in(pieces: &[Piece]) -> u64 {
-    pieces.iter().map(|piece| piece.rows.range().len() as u64).sum()
+/// Returns how many ids are numbered to find the vertices of a `partition`.
+fn named_ids(partition: &Partition, inner: &[Piece], lists: &SlotLists) -> u64 {
+    let inner_rows: usize = inner.iter().map(Piece::len).sum();
+    (partition.senders.len() + partition.listed.len() + inner_rows) as u64
+        + partition.hub_rows()
+        + ids_in(lists)
 }
 
 fn ids_in(lists: &SlotLists) -> u64 {

@@ -17,7 +17,7 @@ pub struct Shard {
     pub(crate) block_edges: u64,
     pub(crate) hub_edges: u64,
     /// The vertices, ascending. Within the shard a vertex is known by its index here.
-    pub ids: Packed,
+    pub ids: Arc<Packed>,
     /// For each vertex.
     pub(crate) outlets: Vec<Outlet>,
     /// Those among the vertices, ascending.
@@ -102,7 +102,7 @@ impl Shard {
             block_edges: partition.block_edges(),
             hub_edges: partition.hub_edges(),
             partition,
-            ids: Packed::new(&numbering.distinct),
+            ids: Arc::new(Packed::new(&numbering.distinct)),
             outlets,
             hubs,
             inflows,
@@ -113,10 +113,28 @@ impl Shard {
         }
     }
 
+    /// Returns a shard that can hold results, but not send or receive.
+    pub(crate) fn of_vertices(id: PartitionId, partition: Arc<Partition>, ids: Arc<Packed>) -> Shard {
+        Shard {
+            id,
+            block_edges: partition.block_edges(),
+            hub_edges: partition.hub_edges(),
+            partition,
+            ids,
+            outlets: Vec::new(),
+            hubs: Vec::new(),
+            inflows: Inflows::default(),
+            reached: Vec::new(),
+            inner_rows: RowMap::new([], &[]),
+            hub_rows: RowMap::new([], &[]),
+            reached_by_hubs: Vec::new(),
+        }
+    }
+
     /// What programs and their output call each vertex: its id, unless the graph is renumbered.
     #[inline]
     pub fn names(&self) -> &Packed {
-        self.partition.names.as_ref().map_or(&self.ids, |names| &names.by_vertex)
+        self.partition.names.as_ref().map_or(&*self.ids, |names| &names.by_vertex)
     }
 
     /// Removes from `names` those that its vertices have.

@@ -94,13 +94,13 @@ impl<P: Program> Engine<P> for Settling<P> {
 
     fn snapshot(&self, tally_header: Vec<u8>) -> Result<Snapshot> {
         let limit = postcard::to_stdvec(&self.limit).expect("a limit is plain data");
-        snapshot::take([limit, tally_header].concat(), &self.plan, |shard, out| {
+        snapshot::take([tally_header, limit].concat(), &self.plan, |shard, out| {
             self.district_of(shard).put_state(shard, out);
             Vec::new()
         })
     }
 
-    fn restore<'a>(&mut self, header: &'a [u8], read: &ReadPieces) -> Result<&'a [u8]> {
+    fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
         let (program, plan) = (&*self.program, &*self.plan);
         parallel_map(&mut self.districts, |(), district| {
             district.adjacency.shards.clone().try_for_each(|shard| {
@@ -108,15 +108,23 @@ impl<P: Program> Engine<P> for Settling<P> {
                 snapshot::read_shard(read, &plan.shards[shard], take_state, |_| Ok(None))
             })
         })?;
-        let header_misfit = |_| Error::misfit("a checkpoint's header");
-        let (limit, header) = postcard::take_from_bytes(header).map_err(header_misfit)?;
-        self.limit = limit;
-        Ok(header)
+        self.limit = postcard::from_bytes(header).map_err(|_| Error::misfit("a checkpoint's header"))?;
+        Ok(())
     }
 
     fn values(&self, shard: usize) -> &[P::Value] {
         let district = self.district_of(shard);
         &district.values[district.adjacency.vertices_of(shard)]
+    }
+
+    fn values_mut(&mut self) -> Vec<&mut [P::Value]> {
+        let mut by_shard = Vec::new();
+        for District { adjacency, values, .. } in &mut self.districts {
+            let mut rest = &mut values[..];
+            let of_shard = |shard| rest.split_off_mut(..adjacency.vertices_of(shard).len());
+            by_shard.extend(adjacency.shards.clone().map_while(of_shard));
+        }
+        by_shard
     }
 }
 

@@ -70,7 +70,7 @@ pub(crate) struct Placement<'a> {
 }
 
 impl Placement<'_> {
-    fn block(&self, piece: &Piece) -> &Block {
+    pub fn block(&self, piece: &Piece) -> &Block {
         &self.own[piece.shard as usize].blocks[piece.block as usize]
     }
 

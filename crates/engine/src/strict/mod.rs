@@ -139,9 +139,8 @@ impl<P: Program> Engine<P> for Strict<P> {
         snapshot::take(tally.header(), &self.plan, put).map(Some)
     }
 
-    fn restore<'a>(&mut self, header: &'a [u8], read: &ReadPieces) -> Result<&'a [u8]> {
-        saved::restore(read, &self.plan, &self.settings.spill, &mut self.states, &mut self.broadcasts)?;
-        Ok(header)
+    fn restore(&mut self, _: &[u8], read: &ReadPieces) -> Result<()> {
+        saved::restore(read, &self.plan, &self.settings.spill, &mut self.states, &mut self.broadcasts)
     }
 
     fn resend(&mut self, mesh: &Mesh, superstep: u64) -> Result<u64> {
@@ -156,6 +155,10 @@ impl<P: Program> Engine<P> for Strict<P> {
 
     fn values(&self, shard: usize) -> &[P::Value] {
         &self.states[shard].values
+    }
+
+    fn values_mut(&mut self) -> Vec<&mut [P::Value]> {
+        self.states.iter_mut().map(|state| &mut state.values[..]).collect()
     }
 }
 

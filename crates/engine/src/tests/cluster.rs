@@ -12,7 +12,8 @@ use lockstep_protocol::{Exchange, Footprint, PartitionId, Rank, Totals};
 
 use crate::slots::bins::Wave;
 use crate::{
-    AnyProgram, Compression, InitialValues, Plan, Result, Settings, Shard, Snapshot, Spill, Traits, erase,
+    AnyProgram, Compression, InitialValues, KnownVertices, Plan, Result, Settings, Shard, Snapshot, Spill,
+    Traits, erase,
 };
 
 const PARTITIONS: u32 = 12;
@@ -33,6 +34,8 @@ pub struct Cluster<'a> {
     pub stop_at: Option<u64>,
     pub initial: fn(u64) -> Option<Number>,
     pub resume_from: &'a [Snapshot],
+    /// If it is set, the plan has only the vertices, of which the member of each rank knows these already.
+    pub known_vertices: Option<&'a [KnownVertices]>,
     /// For a partition that has one, a vertex's name is the complement of its id.
     pub renumbering: fn(PartitionId) -> Option<Renumbering>,
 }
@@ -50,6 +53,7 @@ pub const THREE: Cluster = Cluster {
     stop_at: None,
     initial: |_| None,
     resume_from: &[],
+    known_vertices: None,
     renumbering: |_| None,
 };
 
@@ -60,6 +64,8 @@ pub struct Outcome {
     pub supersteps: u64,
     pub totals: Totals,
     pub snapshots: Vec<Snapshot>,
+    /// By rank.
+    pub vertices: Vec<KnownVertices>,
     /// Of each superstep that was run.
     pub work: Vec<u64>,
     /// Of the member whose plan has the most.
@@ -85,8 +91,13 @@ impl Cluster<'_> {
         let member = |mesh: &Mesh| {
             let own =
                 partitions.iter().filter(|(id, _)| owners[id.index()] == mesh.rank()).cloned().collect();
-            let plan =
-                Arc::new(Plan::agree(mesh, cuts.clone(), owners.clone(), own, combine && !settle, 1 << 30)?);
+            let (cuts, owners) = (cuts.clone(), owners.clone());
+            let plan = Arc::new(match self.known_vertices {
+                None => Plan::agree(mesh, cuts, owners, own, combine && !settle, 1 << 30)?,
+                Some(known) => {
+                    Plan::agree_on_vertices(mesh, cuts, owners, own, &known[mesh.rank().index()], 1 << 30)?
+                }
+            });
             let spill = Arc::new(Spill::new(scratch.path().into()));
             spill.allow(self.allowance_bytes);
             let values_of = |shard: &Shard| shard.names().iter().map(self.initial).collect();
@@ -125,6 +136,7 @@ impl Cluster<'_> {
                 supersteps: computation.position().superstep,
                 totals: computation.position().totals,
                 snapshots: vec![snapshot],
+                vertices: vec![plan.known_vertices()],
                 work,
                 arrivals: plan.arrivals,
                 waves: Wave::all::<u64>(&plan, self.bin_bytes).len(),
@@ -147,6 +159,7 @@ impl Cluster<'_> {
             all.arrivals = all.arrivals.max(outcome.arrivals);
             all.waves = all.waves.max(outcome.waves);
             all.snapshots.extend(outcome.snapshots);
+            all.vertices.extend(outcome.vertices);
             all.work.resize(outcome.work.len(), 0);
             all.work.iter_mut().zip(outcome.work).for_each(|(all, own)| *all += own);
             (all.supersteps, all.totals) = (outcome.supersteps, outcome.totals);

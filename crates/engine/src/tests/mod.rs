@@ -2,6 +2,7 @@ mod bins;
 mod cluster;
 mod coding;
 mod components;
+mod finished;
 mod initial;
 mod large_counts;
 mod malformed;

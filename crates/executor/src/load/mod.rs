@@ -22,8 +22,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use lockstep_engine::{Plan, Result};
-use lockstep_graph::{Names, Partition};
+use lockstep_engine::{KnownVertices, Plan, Result};
+use lockstep_graph::{Demand, Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
@@ -145,7 +145,7 @@ impl Loader {
         let (spools, budget, layout) = (&self.spools, &self.budget, self.layout);
         let (numbers, strings) = StringNumbers::agree(assignment, budget, spools, &splits)?;
         let replay = |split, take: TakeChunk| {
-            spools.replay(assignment, split, &mut |chunk| take(numbers.apply(split, chunk)))
+            spools.replay(assignment, split, None, &mut |chunk| take(numbers.apply(split, chunk)))
         };
         let share = Share { splits: &splits, replay: &replay };
         let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout };
@@ -156,9 +156,12 @@ impl Loader {
 
         assignment.begin(Activity::Shuffle);
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
+        let demand = Demand::new(&survey.cuts, &wanted);
+        // The spools' bounds say nothing of the ids that strings or a renumbering have been given since.
         let replay = move |split, take: TakeChunk| match &renumbered {
             Some(renumbered) => renumbered.replay(split, take),
-            None => (share.replay)(split, take),
+            None if spools.input().has_string_ids => (share.replay)(split, take),
+            None => spools.replay(assignment, split, Some(&demand), &mut |chunk| take(chunk)),
         };
         let share = Share { replay: &replay, ..share };
         let missing: Vec<PartitionId> = assignment.partitions().filter(|id| wanted[id.index()]).collect();
@@ -188,7 +191,7 @@ impl Loader {
         let (mesh, share) = (&surveyor.assignment.mesh, surveyor.share);
         let (survey, grouping) = match inventory::survey_holder(inventories) {
             Some(holder) => {
-                let survey = survey::of_holder(mesh, holder, self.survey.as_deref())?;
+                let survey = survey::of_holder(mesh, inventories, holder, self.survey.as_deref())?;
                 let grouping = survey.grouping;
                 (survey, grouping)
             }
@@ -209,17 +212,33 @@ impl Loader {
     }
 }
 
+/// What a plan is for.
+pub enum Purpose<'a> {
+    /// See [`Plan::agree`].
+    Supersteps { by_slot: bool },
+    /// See [`Plan::agree_on_vertices`].
+    Writing(&'a KnownVertices),
+}
+
 /// What loading leads to. All members call this together, with what they have acquired.
 pub fn agree_on_plan(
     assignment: &Assignment,
     budget: &Budget,
     survey: &Survey,
     partitions: Partitions,
-    by_slot: bool,
+    purpose: Purpose,
 ) -> Result<Plan> {
     let working_bytes = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
     let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
-    let mut plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, by_slot, working_bytes)?;
+    let mesh = &assignment.mesh;
+    let mut plan = match purpose {
+        Purpose::Supersteps { by_slot } => {
+            Plan::agree(mesh, cuts, owners, partitions, by_slot, working_bytes)?
+        }
+        Purpose::Writing(known) => {
+            Plan::agree_on_vertices(mesh, cuts, owners, partitions, known, working_bytes)?
+        }
+    };
     plan.signedness = survey.ids.signedness();
     Ok(plan)
 }

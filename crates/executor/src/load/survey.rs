@@ -7,6 +7,7 @@ use lockstep_formats::IdType;
 use lockstep_graph::{Cuts, Renumbering, Resample, Sample, Sampler, Team};
 use lockstep_net::Mesh;
 use lockstep_protocol::{JobSetup, Layout, Rank};
+use lockstep_recovery::inventory::Inventory;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -171,10 +172,29 @@ impl Team for Members<'_> {
     }
 }
 
-/// Gives every member the survey of the member at rank `holder`.
-pub fn of_holder(mesh: &Mesh, holder: usize, own: Option<&Survey>) -> Result<Survey> {
-    let note = own.filter(|_| mesh.rank().index() == holder).map(Survey::to_bytes).unwrap_or_default();
-    Survey::from_bytes(&mesh.all_gather(note)?[holder]).ok_or_else(Error::malformed_frame)
+/// Returns the survey of the member at rank `holder`. It grows with the number of partitions, so it is sent only to the
+/// members that lack it, and those that have it take turns at that.
+pub fn of_holder(
+    mesh: &Mesh,
+    inventories: &[Inventory],
+    holder: usize,
+    own: Option<&Survey>,
+) -> Result<Survey> {
+    let has_it = |rank: &Rank| inventories[rank.index()].numbering == inventories[holder].numbering;
+    let (holders, others): (Vec<Rank>, Vec<Rank>) = (0..inventories.len() as u32).map(Rank).partition(has_it);
+    let (own, received) = (own.filter(|_| has_it(&mesh.rank())), Mutex::new(None));
+    let receive = |_, _, frame: Vec<u8>| -> Result<()> {
+        *received.lock() = Survey::from_bytes(&frame);
+        Ok(())
+    };
+    let round = mesh.round(&receive);
+    for (&from, to) in holders.iter().cycle().zip(others) {
+        if let Some(own) = own.filter(|_| from == mesh.rank()) {
+            round.send(to, 1, own.to_bytes())?;
+        }
+    }
+    round.finish()?;
+    own.cloned().or(received.into_inner()).ok_or_else(Error::malformed_frame)
 }
 
 #[cfg(test)]

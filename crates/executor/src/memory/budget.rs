@@ -147,6 +147,19 @@ impl Budget {
         self.weight_bytes = 0;
     }
 
+    /// At the start of an attempt. The last one's plan and state have been freed, and the next are much the same size, so
+    /// the allocator keeps their pages if it can: returning them and faulting them in again takes as long as planning.
+    pub fn begin_attempt(&self) {
+        self.return_freed_memory_unless_room_for(resident_bytes());
+    }
+
+    /// The limit must hold even if none of the freed pages can be used for these `bytes`.
+    fn return_freed_memory_unless_room_for(&self, bytes: u64) {
+        if BASE_BYTES + resident_bytes() + bytes > self.limit_bytes {
+            free_eagerly();
+        }
+    }
+
     /// How many threads may read from a bucket at once, in half of the memory that is free just now.
     pub fn bucket_readers(&self) -> usize {
         let free_bytes = self.limit_bytes.saturating_sub(BASE_BYTES + resident_bytes());
@@ -373,6 +386,7 @@ impl Budget {
         let spare =
             self.limit_bytes.checked_sub(need_bytes(footprint, assignment.partitions().count() as u64));
         let spare = spare.ok_or(Error::Trouble(Trouble::OutOfMemory(footprint)))?;
+        self.return_freed_memory_unless_room_for(self.limit_bytes - spare);
         Ok(lend_to_links(assignment, spare))
     }
 }

@@ -2,5 +2,6 @@
 
 pub mod chunk;
 pub mod coding;
+pub mod demand;
 pub mod router;
 pub mod spooling;

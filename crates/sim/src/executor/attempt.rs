@@ -73,7 +73,7 @@ impl Executor {
             }
             Task::Exchange(inventory) => Event::Inventories(assignment.all_gather(inventory).await?),
             Task::Build(inventories) => self.build(assignment, &inventories).await?,
-            Task::Plan(partitions) => {
+            Task::Plan { partitions, .. } => {
                 assert!(
                     partitions.iter().map(|&(id, ())| id).eq(assignment.partitions()),
                     "a member plans with its own partitions"

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lockstep_engine::{Extent, Result, Scratch, parallel_map};
-use lockstep_graph::{Chunk, Sample, Sampler, SpoolCoder};
+use lockstep_graph::{Chunk, Demand, Sample, Sampler, SourceBounds, SpoolCoder};
 use lockstep_program::Weights;
 use lockstep_protocol::{InputWeights, JobSetup};
 use lockstep_store::Store;
@@ -51,7 +51,7 @@ pub(super) struct Spool {
     /// At the guessed stride, unless that took too much.
     sample: Option<Sample>,
     /// The first chunks of the split: all of them, unless scratch ran out.
-    extents: Vec<Extent>,
+    extents: Vec<(Extent, SourceBounds)>,
     chunks: usize,
     pub strings: SpooledStrings,
 }
@@ -84,7 +84,8 @@ impl Spool {
         self.counts.listed += chunk.vertices.len() as u64;
         self.counts.chunk_bytes += bytes.len() as u64;
         if self.extents.len() == self.chunks {
-            self.extents.extend(scratch.and_then(|scratch| scratch.append(bytes).ok()));
+            let extent = scratch.and_then(|scratch| scratch.append(bytes).ok());
+            self.extents.extend(extent.map(|extent| (extent, SourceBounds::of(chunk))));
         }
         self.chunks += 1;
     }
@@ -213,9 +214,15 @@ impl Spools {
         self.of(split).sample.as_ref().filter(|_| stride == self.input().guessed_stride).cloned()
     }
 
-    /// Hands each chunk of a spooled split to `take`.
-    pub fn replay(&self, assignment: &Assignment, split: usize, take: UseChunk) -> Result<()> {
-        self.replay_as_spooled(assignment, split, &mut |chunk| {
+    /// Hands each chunk of a spooled split to `take`, but may skip those that have nothing for a `demand`.
+    pub fn replay(
+        &self,
+        assignment: &Assignment,
+        split: usize,
+        demand: Option<&Demand>,
+        take: UseChunk,
+    ) -> Result<()> {
+        self.replay_as_spooled(assignment, split, demand, &mut |chunk| {
             if self.keep_weights() {
                 chunk.weights.resize(chunk.sources.len(), 1.0);
             }
@@ -225,7 +232,7 @@ impl Spools {
 
     /// As [`Self::replay`], without the reversed copies and the weights of 1 that loading adds.
     pub fn replay_as_read(&self, assignment: &Assignment, split: usize, take: UseChunk) -> Result<()> {
-        self.replay_as_spooled(assignment, split, &mut |chunk| {
+        self.replay_as_spooled(assignment, split, None, &mut |chunk| {
             if self.both_ways {
                 chunk.remove_reversed();
             }
@@ -233,14 +240,22 @@ impl Spools {
         })
     }
 
-    fn replay_as_spooled(&self, assignment: &Assignment, split: usize, take: UseChunk) -> Result<()> {
+    fn replay_as_spooled(
+        &self,
+        assignment: &Assignment,
+        split: usize,
+        demand: Option<&Demand>,
+        take: UseChunk,
+    ) -> Result<()> {
         let spool = self.of(split);
         let (mut bytes, mut chunk, mut replayed) = (Vec::new(), Chunk::default(), 0);
-        for extent in &spool.extents {
-            if extent.read(&mut bytes).is_err() || SpoolCoder::take(&bytes, &mut chunk).is_none() {
-                break;
+        for (extent, bounds) in &spool.extents {
+            if demand.is_none_or(|demand| demand.may_need(*bounds)) {
+                if extent.read(&mut bytes).is_err() || SpoolCoder::take(&bytes, &mut chunk).is_none() {
+                    break;
+                }
+                take(&mut chunk)?;
             }
-            take(&mut chunk)?;
             replayed += 1;
         }
         if replayed < spool.chunks {

@@ -1,0 +1,85 @@
+//! Tells which chunks a rebuild of some partitions can skip without decoding them.
+//!
+//! An edge belongs to the partition of its source, unless that is a hub. So a chunk is of no use if the ids from its
+//! least source to its greatest include neither a hub nor any id of a wanted partition. This is a zone map, as in a
+//! column store, and like one it helps only if the rows are roughly sorted.
+
+use multiversion::multiversion;
+
+use crate::{Chunk, Cuts};
+
+/// The least and the greatest of a chunk's sources and listed vertices.
+#[derive(Clone, Copy)]
+pub struct SourceBounds {
+    least: u64,
+    most: u64,
+}
+
+impl SourceBounds {
+    pub fn of(chunk: &Chunk) -> SourceBounds {
+        widen(widen(SourceBounds { least: u64::MAX, most: 0 }, &chunk.sources), &chunk.vertices)
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+fn widen(SourceBounds { mut least, mut most }: SourceBounds, ids: &[u64]) -> SourceBounds {
+    for &id in ids {
+        (least, most) = (least.min(id), most.max(id));
+    }
+    SourceBounds { least, most }
+}
+
+/// The partitions that are to be built.
+pub struct Demand<'a> {
+    cuts: &'a Cuts,
+    /// Their places in the order of ids, ascending.
+    ranges: Vec<usize>,
+}
+
+impl<'a> Demand<'a> {
+    /// `wanted` has a flag for each partition.
+    pub fn new(cuts: &'a Cuts, wanted: &[bool]) -> Demand<'a> {
+        let is_wanted = |&range: &usize| wanted[cuts.in_id_order()[range].index()];
+        Demand { cuts, ranges: (0..cuts.partitions()).filter(is_wanted).collect() }
+    }
+
+    /// Returns false only if a chunk with these bounds has nothing for a wanted partition.
+    pub fn may_need(&self, SourceBounds { least, most }: SourceBounds) -> bool {
+        any_between(&self.ranges, self.cuts.range_of(least), self.cuts.range_of(most))
+            || any_between(self.cuts.hubs().ids(), least, most)
+    }
+}
+
+fn any_between<T: Ord>(ascending: &[T], least: T, most: T) -> bool {
+    ascending.get(ascending.partition_point(|item| *item < least)).is_some_and(|item| *item <= most)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use super::*;
+    use crate::{Hubs, Router};
+
+    #[test]
+    fn a_chunk_is_skipped_only_if_a_router_would_drop_all_of_it() {
+        let cuts = Cuts::new(vec![10, 20, 20, 30], Hubs::new(vec![35]), vec![1; 5], vec![1; 5], true);
+        let mut skipped = 0;
+        for (wanted, first, second) in (0..5).flat_map(|it| (0..1600).map(move |n| (it, n / 40, n % 40))) {
+            let wanted = Vec::from_iter((0..5).map(|partition| partition == wanted));
+            let edges = Chunk { sources: vec![first, second], targets: vec![5, 25], ..Chunk::default() };
+            let mut both_ways = edges.clone();
+            both_ways.add_reversed();
+            for chunk in [Chunk { vertices: vec![first, second], ..Chunk::default() }, edges, both_ways] {
+                if !Demand::new(&cuts, &wanted).may_need(SourceBounds::of(&chunk)) {
+                    let refuse = |_, _: &[u8], _| -> Result<(), Infallible> { panic!("{chunk:?} is needed") };
+                    let mut router = Router::new(&cuts, &wanted, 0);
+                    let Ok(()) = router.route(&chunk, refuse);
+                    let Ok(()) = router.finish(cuts.in_id_order()[0], refuse);
+                    skipped += 1;
+                }
+            }
+        }
+        assert!(skipped > 5000, "{skipped}");
+    }
+}
