@@ -14,7 +14,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [signed-ids](signed-ids.md): The engine holds ids modulo 2^64, and the survey decides their type from what all readers have met.
 - [loading](loading.md): Dense ids are numbered through a bitmap, and loading keeps the system's allocator, with pages of 4 MiB.
 - [unordered-input](unordered-input.md): Edges are sorted by source in large batches, and cross the network as gaps and distances.
-- [planning](planning.md): Lists of slots are coded as Elias-Fano, and a plan keeps nothing from the attempt before.
+- [planning](planning.md): Lists of slots are coded as Elias-Fano, and a plan keeps no slots from the attempt before.
 - [prepared-graphs](prepared-graphs.md): A prepared graph is the partitions as they are, and a plain copy of the edges for jobs that need another layout.
 - [output-format](output-format.md): Parts are Parquet with delta-coded ids, and no compression.
 - [bucket-io](bucket-io.md): A thread reads four splits at once, nothing saved is compressed, and a busy store is asked again for one request only.
@@ -53,6 +53,8 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 ## Failures and control
 
 - [recovery](recovery.md): The graph is saved once and the state often, and loading and recovery are one mechanism.
+- [light-checkpoints](light-checkpoints.md): A snapshot has no inbox if the engine finds that the messages follow from the values, and programs declare nothing.
+- [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
 - [store-writers](store-writers.md): The bound on writers climbs towards the number that fills the store.
 - [stragglers](stragglers.md): A worker that stays slow is evicted like a lost one, not relieved of some partitions.

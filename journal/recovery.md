@@ -17,7 +17,7 @@ lay out edges during recovery, and state keyed by something finer than a partiti
 partitions a worker, adoption is reading a file. The cost is more rows, since rows do not combine across
 partitions; slots still do, so the traffic is the same. Only this one was built.
 
-**Checkpoints** hold values, flags and the inbox, by partition. Members vote at the barrier, so all
+**Checkpoints** hold values, flags and [sometimes](light-checkpoints.md) the inbox, by partition. Members vote at the barrier, so all
 snapshot the same superstep without the coordinator on the path. The bytes that are uploaded are the
 bytes that a survivor rolls back from, so both ways run the same code. One more is taken after the last
 superstep, so that a loss while writing redoes nothing.

@@ -101,6 +101,7 @@ impl Set {
         self.occupied.iter().map(|&word| self.words[word as usize].count_ones() as usize).sum()
     }
 
+    #[inline]
     pub fn contains(&self, vertex: usize) -> bool {
         contains(&self.words, vertex)
     }

@@ -98,7 +98,7 @@ pub(crate) fn put_values<V: Datum>(values: &[V], out: &mut Vec<u8>) {
         for (bit, value) in values.iter().enumerate() {
             next.clear();
             value.encode(&mut next);
-            changed |= u64::from(next != last) << bit;
+            changed |= u64::from(!are_equal::<V>(&next, &last)) << bit;
             std::mem::swap(&mut last, &mut next);
         }
         changes.insert_word(word, changed);
@@ -109,6 +109,13 @@ pub(crate) fn put_values<V: Datum>(values: &[V], out: &mut Vec<u8>) {
     }
     changes.put(values.len(), out);
     changes.members().for_each(|vertex| values[vertex].encode(out));
+}
+
+/// Returns whether both encodings are the same, and as long as a `T`. Comparing a known length takes one instruction,
+/// and data that have another are merely not recognised.
+#[inline(always)]
+pub(crate) fn are_equal<T>(a: &[u8], b: &[u8]) -> bool {
+    a.len() == size_of::<T>() && b.len() == size_of::<T>() && a[..size_of::<T>()] == b[..size_of::<T>()]
 }
 
 /// Fills `values` with what [`put_values`] has written of as many.

@@ -11,6 +11,7 @@ use lockstep_program::Datum;
 use crate::Shard;
 use crate::bits::Set;
 use crate::slots::rows::Broadcast;
+use crate::snapshot::are_equal;
 
 /// Fields are looked for in so many of a value's first bytes.
 const SEARCHED_VALUE_BYTES: usize = 64;
@@ -35,7 +36,8 @@ impl Rule {
             with_edges(shard, &broadcast.senders).all(|vertex| {
                 sent.clear();
                 broadcast.messages[shard.outlets[vertex].place as usize].encode(&mut sent);
-                rule.apply::<V, M>(&values[vertex], shard.out_degree(vertex), &mut predicted) == Some(&sent)
+                rule.apply::<V, M>(&values[vertex], shard.out_degree(vertex), &mut predicted)
+                    .is_some_and(|predicted| are_equal::<M>(predicted, &sent))
             })
         })
     }

@@ -1,5 +1,9 @@
 //! What the system says of this process's memory, and how the allocator should treat it in each stage.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
+static KEEPS_FREED_MEMORY: AtomicBool = AtomicBool::new(false);
+
 pub fn resident_and_peak_bytes() -> [u64; 2] {
     status_bytes(["VmRSS:", "VmHWM:"])
 }
@@ -40,12 +44,16 @@ pub fn allowing_huge_pages<T>(make: impl FnOnce() -> T) -> T {
 /// For loading, which frees the raw edges bit by bit: they must leave the process as they go. And after a
 /// superstep that spilled, or each thread's arena would come to keep the most messages that it ever held.
 pub fn free_eagerly() {
+    KEEPS_FREED_MEMORY.store(false, Ordering::Relaxed);
     tune_allocator(512 << 10, 4 << 20);
 }
 
 /// For supersteps and the steps of renumbering, which each allocate much the same again: fresh pages would cost a fault apiece.
+/// What was freed under the other policy is returned first.
 pub fn keep_freed_memory() {
-    tune_allocator(32 << 20, i32::MAX);
+    if !KEEPS_FREED_MEMORY.swap(true, Ordering::Relaxed) {
+        tune_allocator(32 << 20, i32::MAX);
+    }
 }
 
 fn tune_allocator(map_from_bytes: i32, keep_bytes: i32) {
