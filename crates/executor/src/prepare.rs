@@ -51,11 +51,11 @@ impl Preparer {
                 assignment.link()?;
                 assignment.begin(Activity::Read);
                 spooled = Some(self.loader.spool_input(assignment)?);
-                Ok(self.loader.linked())
+                Ok(self.loader.linked(assignment))
             }
             Task::Plan { partitions, .. } => {
                 planned = Some(self.plan(assignment, partitions)?);
-                Ok(Event::Planned)
+                Ok(Event::Planned { has_spare_memory: false })
             }
             Task::Write => {
                 let ((splits, weights), (plan, room)) = spooled

@@ -110,6 +110,8 @@ pub struct Work {
     pub halted: bool,
     /// The time since this worker began the attempt, from which a new leader learns how much it missed.
     pub attempt_age: Duration,
+    /// For how long the executor has said nothing, while the worker was running.
+    pub executor_silence: Duration,
     /// Counts the times that the executor has stopped wanting a permit.
     pub transfer: u32,
     pub permit: Option<Permit>,
@@ -121,6 +123,7 @@ impl Work {
         let (old, new) = (&before.progress, &self.progress);
         (before.halted, old.phase, old.graph.len()) != (self.halted, new.phase, new.graph.len())
             || old.checkpoint != new.checkpoint
+            || old.resumed_superstep != new.resumed_superstep
             || old.trouble != new.trouble
     }
 

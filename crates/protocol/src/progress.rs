@@ -30,6 +30,10 @@ pub struct Progress {
     pub uses_prepared_partitions: bool,
     /// This member's file of the newest snapshot of this attempt, once it is durable.
     pub checkpoint: Option<CheckpointPart>,
+    /// The superstep from which the members have agreed to resume in this attempt.
+    pub resumed_superstep: Option<u64>,
+    /// The superstep of the newest checkpoint of which every partition has a copy at its holder.
+    pub peer_checkpoint: Option<u64>,
     /// The names in the staging folder of this member's durable parts; set with [`Phase::Finished`].
     pub parts: Vec<String>,
     /// Set while work that the job cannot do without is retried: the store is down, a disk is full.
@@ -48,6 +52,9 @@ pub struct Progress {
     pub series: Option<Box<Series>>,
     /// What this member has measured on each of its links to other machines.
     pub links: Vec<LinkUse>,
+    /// The neighbours that this member has no link to yet, or that have let a ping fall overdue. It is `None` if this
+    /// member cannot tell, because it misses most of its neighbours or does not attend to its links.
+    pub silent_peers: Option<Vec<Rank>>,
 }
 
 /// One member's measurements of one link, added up since the attempt began.

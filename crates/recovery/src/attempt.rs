@@ -1,7 +1,9 @@
 //! The course of one attempt: which task follows which.
 //!
 //! ```text
-//! link ─▶ read ─▶ exchange ─▶ (build) ─▶ plan ─▶ restore ─▶ superstep ⇄ (snapshot) ─▶ last checkpoint ─▶ write
+//! link ─▶ adopt ─▶ exchange ─▶ (read ─▶ exchange) ─▶ (build) ─▶ (copy) ─▶ plan ─▶ restore ─▶ superstep ─▶ write
+//!           ▲         │                                                                       ▲     │
+//!           └─ transfer                                                                    copy ◀─ snapshot
 //! ```
 //!
 //! Invariant: whether a collective task comes next depends only on what all members know alike, which is the
@@ -13,15 +15,24 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     AttemptPlan, CheckpointId, CheckpointPart, JobSetup, Orders, PartitionId, Phase, Position, Rank,
-    SavedFile,
+    SavedFile, Trouble,
 };
 
+use crate::agreement::{Agreement, Item, Lineage, agree};
 use crate::inventory::{self, Inventory};
-use crate::member::Kept;
-use crate::task::{Data, Event, Next, Restore, Task, Upload};
+use crate::kept::Kept;
+use crate::replicas::Outcome;
+use crate::schedule;
+use crate::task::{Data, Event, Next, Outgoing, Restore, Task, Upload};
 
-/// How long writing waits for the last checkpoint, however little is at stake.
+/// How long writing waits for a last checkpoint that only the store can have, however little is at stake.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A last checkpoint that is on the peers leaves the store to the output, unless writing takes this many times as long.
+const LAST_UPLOAD_DELAY: u32 = 20;
+
+/// Each transfer after the first is for a copy that turned out damaged, so this many have some other cause.
+const MOST_TRANSFERS: u32 = 4;
 
 pub struct Course<D: Data> {
     job: Arc<JobSetup>,
@@ -29,33 +40,57 @@ pub struct Course<D: Data> {
     rank: Rank,
     /// This member's partitions, ascending.
     own: Vec<PartitionId>,
+    /// The holder of each of those, unless this is the only member.
+    holders: Vec<Rank>,
     stage: Stage,
+    transfers: u32,
+    /// This is `None` until the members have agreed, and have made all the transfers.
+    agreement: Option<Agreement>,
     /// When the computing thread was given its present task.
     task_began: Duration,
     /// This is `None` until the computation is restored.
     position: Option<Position>,
+    has_spare_memory: bool,
     has_dropped_spools: bool,
-    /// When the last two snapshots were taken, the earlier one first, or else when the supersteps began.
+    /// When the last two snapshots for the store were taken, the earlier one first, or else when the supersteps began.
     snapshot_times: [Duration; 2],
-    /// The newest snapshot, until its upload begins.
-    queued: Option<(Taken, D::Snapshot)>,
+    /// The newest snapshot for the store, and the time from which it may be uploaded, until its upload begins.
+    queued: Option<(Taken, D::Snapshot, Duration)>,
     uploading: Option<Taken>,
 }
 
 /// What the computing thread does next, or is doing.
 enum Stage {
     Link,
+    Adopt,
+    Exchange,
+    Transfer(Vec<(Item, Rank)>),
     ReadGraph,
     ReadPrepared,
-    Exchange,
     Build(Arc<[Inventory]>),
     Plan,
     Restore,
     Superstep,
     Snapshot,
+    Copy(Copying),
+    Conclude(Copying, Outcome),
     AwaitLastCheckpoint { id: CheckpointId, deadline: Duration },
     Write,
     Finished,
+}
+
+/// A round of copies to the holders.
+struct Copying {
+    purpose: Purpose,
+    items: Vec<Item>,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    /// What has lost its copy gets another before anything is computed, so that a second loss costs no more than the first.
+    Repair,
+    Checkpoint(Taken),
+    Graph,
 }
 
 #[derive(Clone, Copy)]
@@ -70,12 +105,16 @@ impl<D: Data> Course<D> {
         let owned = (0..).map(PartitionId).zip(&*plan.owners).filter(|&(_, &owner)| owner == rank);
         Course {
             own: owned.map(|(id, _)| id).collect(),
+            holders: Vec::new(),
             job,
             plan,
             rank,
             stage: Stage::Link,
+            transfers: 0,
+            agreement: None,
             task_began: Duration::ZERO,
             position: None,
+            has_spare_memory: false,
             has_dropped_spools: false,
             snapshot_times: [Duration::ZERO; 2],
             queued: None,
@@ -85,33 +124,50 @@ impl<D: Data> Course<D> {
 
     pub fn poll_task(&mut self, now: Duration, orders: &Orders, kept: &mut Kept<D>) -> Next<Task<D>> {
         self.task_began = now;
-        // A checkpoint is complete only once the whole graph is saved. From then on, spools are only of use against damage to it.
-        if self.position.is_some() && orders.complete.is_some() && !self.has_dropped_spools {
+        if self.has_no_use_for_spools(orders, kept) {
             return Next::Run(Task::DropSpools);
         }
-        Next::Run(match &mut self.stage {
-            Stage::Link => Task::Link,
+        Next::Run(match &self.stage {
+            Stage::Link => {
+                kept.partitions.time_saving(now, false);
+                Task::Link
+            }
+            Stage::Adopt => {
+                let own = kept.replicas.copies.extract_if(.., |&item, _| self.is_own(item));
+                Task::Adopt(own.collect())
+            }
+            Stage::Exchange => {
+                let missing = kept.partitions.missing(&self.own);
+                let missing_but_saved = missing.iter().filter(|&&id| self.is_saved(id)).count();
+                Task::Exchange(Inventory { missing, missing_but_saved, ..kept.inventory() })
+            }
+            Stage::Transfer(sends) => {
+                let outgoing = |&(item, to)| Outgoing { item, to, source: kept.source(item) };
+                Task::Transfer(sends.iter().map(outgoing).collect())
+            }
             Stage::ReadGraph => {
                 let missing = kept.partitions.missing(&self.own);
                 Task::ReadGraph { files: files_with(self.plan.graph.iter().rev(), &missing), missing }
             }
             Stage::ReadPrepared => Task::ReadPrepared { missing: kept.partitions.missing(&self.own) },
-            Stage::Exchange => Task::Exchange(Inventory {
-                numbering: kept.partitions.numbering(),
-                missing: kept.partitions.missing(&self.own),
-                spooled: Vec::new(),
-            }),
-            Stage::Build(inventories) => Task::Build(std::mem::take(inventories)),
+            Stage::Build(inventories) => Task::Build(inventories.clone()),
             Stage::Plan => Task::Plan {
                 partitions: kept.partitions.all(),
                 resumes_at_end: self.resumed_from().is_some_and(|id| Some(id) == kept.final_checkpoint),
             },
             Stage::Restore => Task::Restore(self.choose_restore(kept)),
             Stage::Superstep => Task::Superstep,
-            Stage::Snapshot => Task::Snapshot,
-            &mut Stage::AwaitLastCheckpoint { id, deadline }
-                if orders.complete != Some(id) && now < deadline =>
-            {
+            Stage::Snapshot => {
+                self.make_room_for_snapshot(orders, kept);
+                Task::Snapshot
+            }
+            Stage::Copy(Copying { items, .. }) => {
+                let outgoing =
+                    |&item| Some(Outgoing { item, to: self.holder(item)?, source: kept.source(item) });
+                Task::Copy(items.iter().filter_map(outgoing).collect())
+            }
+            Stage::Conclude(_, outcome) => Task::Conclude(*outcome),
+            &Stage::AwaitLastCheckpoint { id, deadline } if orders.complete != Some(id) && now < deadline => {
                 return Next::Wait(Some(deadline));
             }
             Stage::AwaitLastCheckpoint { .. } | Stage::Write => {
@@ -123,46 +179,70 @@ impl<D: Data> Course<D> {
         })
     }
 
-    fn resumed_from(&self) -> Option<CheckpointId> {
-        self.plan.restore.as_ref().map(|checkpoint| checkpoint.id)
+    /// A checkpoint is complete in the store only once the whole graph is saved. From then on, spools are only of use
+    /// against damage to it, unless the store is slower than a rebuild.
+    fn has_no_use_for_spools(&self, orders: &Orders, kept: &Kept<D>) -> bool {
+        matches!(self.stage, Stage::Superstep | Stage::Write)
+            && self.position.is_some()
+            && orders.complete.is_some()
+            && !self.has_dropped_spools
+            && !kept.partitions.costs().favours_rebuilding(1.0 / f64::from(self.plan.members))
     }
 
-    fn choose_restore(&self, kept: &mut Kept<D>) -> Option<Restore<D>> {
-        let checkpoint = self.plan.restore.as_ref();
-        let in_memory = kept.snapshots.begin_attempt(checkpoint.map(|it| it.id)).cloned();
-        let remembered = in_memory.as_ref().map_or(Vec::new(), D::partitions_in);
-        let from_store: Vec<_> = self.own.iter().copied().filter(|id| !remembered.contains(id)).collect();
-        checkpoint.map(|it| Restore {
-            id: it.id,
-            in_memory,
-            files: files_with(&it.files, &from_store),
-            from_store,
-        })
+    /// Whether this member would take a snapshot, for the store or for its peers.
+    pub fn vote(&self, now: Duration, orders: &Orders, kept: &Kept<D>) -> bool {
+        let for_peers =
+            kept.snapshots.saves_anything() && !self.holders.is_empty() && kept.schedule.is_due(now);
+        self.position.is_some_and(|position| for_peers || kept.snapshots.vote(position.superstep + 1, orders))
     }
 
-    pub fn vote(&self, orders: &Orders, kept: &Kept<D>) -> bool {
-        self.position.is_some_and(|position| kept.snapshots.vote(position.superstep + 1, orders))
-    }
-
-    /// Takes an event of this attempt, after the member has taken the partitions out of it.
+    /// Takes an event of this attempt, after the member has taken in what outlives the attempt.
     pub fn handle(&mut self, now: Duration, event: Event<D>, orders: &Orders, kept: &mut Kept<D>) {
         match event {
-            Event::Linked { uses_prepared } => {
-                kept.partitions.keep_only(&self.own);
+            Event::Linked { uses_prepared, holders } => {
                 kept.progress.uses_prepared_partitions = uses_prepared;
-                self.stage = if uses_prepared { Stage::ReadPrepared } else { Stage::ReadGraph };
+                (self.holders, self.stage) = (holders, Stage::Adopt);
+            }
+            Event::Adopted { partitions, .. } => {
+                let is_durable =
+                    |id: &PartitionId| kept.progress.uses_prepared_partitions || self.is_saved(*id);
+                let saved = Vec::from_iter(partitions.iter().map(|&(id, _)| id).filter(is_durable));
+                kept.partitions.mark_saved(&saved, self.plan.attempt);
+                self.stage = Stage::Exchange;
             }
             Event::GraphRead { .. } => self.stage = Stage::Exchange,
-            Event::Inventories(all) if inventory::is_complete(&all) => self.stage = Stage::Plan,
-            Event::Inventories(all) => self.stage = Stage::Build(all),
-            Event::Built => self.stage = Stage::Plan,
-            Event::Planned => {
-                kept.progress.loaded_fraction = 1.0;
+            Event::Inventories(all) => self.stage = self.take_stock(all, kept),
+            Event::Received { copies, has_kept_all, damaged, sent_bytes } => {
+                kept.replicas.release_copies(|item| damaged.contains(&item));
+                kept.replicas.keep(copies);
+                self.stage = match std::mem::replace(&mut self.stage, Stage::Adopt) {
+                    Stage::Copy(copying) => {
+                        let is_copied = has_kept_all && damaged.is_empty() && !self.holders.is_empty();
+                        let outcome = self.own_outcome(now, copying.purpose, sent_bytes, orders, kept);
+                        Stage::Conclude(copying, Outcome { is_copied, ..outcome })
+                    }
+                    _ => Stage::Adopt,
+                };
+            }
+            Event::Concluded(outcome) => {
+                let Stage::Conclude(copying, _) = std::mem::replace(&mut self.stage, Stage::Finished) else {
+                    unreachable!("an event ends the task that was given")
+                };
+                self.stage = self.conclude(now, copying, outcome, orders, kept);
+            }
+            Event::Built { rebuilding } => {
+                kept.partitions.rebuilding = rebuilding;
+                self.stage = self.repair(kept);
+            }
+            Event::Planned { has_spare_memory } => {
+                (kept.progress.loaded_fraction, self.has_spare_memory) = (1.0, has_spare_memory);
                 self.stage = if self.job.spec.prepare.is_some() { Stage::Write } else { Stage::Restore };
             }
             Event::Restored(position) => {
                 kept.final_checkpoint = self.resumed_from().filter(|_| position.finished);
                 self.snapshot_times = [now; 2];
+                let is_copied = kept.progress.peer_checkpoint.is_some();
+                kept.schedule.begin_attempt(now, self.plan.attempt.0 - 1, is_copied);
                 self.reach(position, kept);
                 kept.announce();
                 // A computation that is restored at its end has its last checkpoint already.
@@ -170,7 +250,7 @@ impl<D: Data> Course<D> {
             }
             Event::Stepped { position, is_unanimous } => {
                 self.reach(position, kept);
-                kept.snapshots.prune(orders);
+                kept.prune(orders.complete);
                 self.stage = match position.finished {
                     false if is_unanimous => Stage::Snapshot,
                     false => Stage::Superstep,
@@ -182,7 +262,13 @@ impl<D: Data> Course<D> {
                     true => Stage::Write,
                 };
             }
-            Event::SnapshotTaken(snapshot) => self.keep_snapshot(now, snapshot, orders, kept),
+            Event::SnapshotTaken(snapshot) => {
+                let id = CheckpointId { attempt: self.plan.attempt, superstep: self.position().superstep };
+                kept.snapshots.keep(id, snapshot);
+                kept.final_checkpoint = self.position().finished.then_some(id);
+                let purpose = Purpose::Checkpoint(Taken { id, cost: now - self.task_began });
+                self.stage = self.copy(purpose, Some(id), false, kept);
+            }
             Event::SpoolsDropped => self.has_dropped_spools = true,
             Event::Staged(parts) => {
                 let progress = kept.announce();
@@ -194,9 +280,24 @@ impl<D: Data> Course<D> {
                 let (superstep, cost) = (taken.id.superstep, taken.cost + cost);
                 kept.announce().checkpoint = Some(CheckpointPart { superstep, file, cost });
             }
-            Event::GaveUp(trouble) => kept.announce().trouble = Some(trouble),
+            Event::GaveUp(trouble) => self.give_up(trouble, kept),
             Event::Surveyed(_) | Event::PartitionBuilt(..) | Event::GraphSaved(_) => {}
         }
+    }
+
+    fn give_up(&self, trouble: Trouble, kept: &mut Kept<D>) {
+        kept.announce().trouble = Some(match (trouble, self.checkpoint_on_peers()) {
+            // The coordinator would take this for news of the store's checkpoint.
+            (Trouble::CheckpointDamaged(why), Some(misfit)) => {
+                kept.release_checkpoints(|id| id == misfit);
+                Trouble::Broken(why)
+            }
+            (trouble, _) => trouble,
+        });
+    }
+
+    fn position(&self) -> Position {
+        self.position.expect("only a running computation takes snapshots")
     }
 
     fn reach(&mut self, position: Position, kept: &mut Kept<D>) {
@@ -209,35 +310,219 @@ impl<D: Data> Course<D> {
         }
     }
 
-    fn keep_snapshot(&mut self, now: Duration, snapshot: D::Snapshot, orders: &Orders, kept: &mut Kept<D>) {
-        let position = self.position.expect("only a running computation takes snapshots");
-        let id = CheckpointId { attempt: self.plan.attempt, superstep: position.superstep };
-        kept.final_checkpoint = position.finished.then_some(id);
-        let [earlier_at, last_at] = self.snapshot_times;
-        let saved_at = if kept.snapshots.is_saving(orders) { earlier_at } else { last_at };
-        kept.snapshots.keep(id, snapshot.clone());
-        self.queued = Some((Taken { id, cost: now - self.task_began }, snapshot));
-        self.snapshot_times = [last_at, now];
-        // The last checkpoint is worth waiting for only as long as it would save much more.
-        let deadline = now + ((now - saved_at) / 2).max(LEAST_PATIENCE);
-        self.stage =
-            if position.finished { Stage::AwaitLastCheckpoint { id, deadline } } else { Stage::Superstep };
+    /// Every member needs the survey.
+    fn is_own(&self, item: Item) -> bool {
+        item.partition().is_none_or(|id| self.own.binary_search(&id).is_ok())
+    }
+}
+
+/// Getting the partitions and their state.
+impl<D: Data> Course<D> {
+    fn is_saved(&self, id: PartitionId) -> bool {
+        self.plan.graph.iter().any(|file| file.partitions.contains(&id))
     }
 
-    /// The graph goes first, since no checkpoint is complete without it.
-    pub fn poll_upload(&mut self, kept: &Kept<D>) -> Next<Upload<D>> {
+    /// Returns the checkpoint that the attempt resumes from, if the members have all of it among themselves.
+    fn checkpoint_on_peers(&self) -> Option<CheckpointId> {
+        self.agreement.as_ref().filter(|agreement| agreement.is_from_peers)?.checkpoint
+    }
+
+    /// A partition comes from another member if any has it, or else from the saved graph, or else it is built.
+    fn take_stock(&mut self, all: Arc<[Inventory]>, kept: &mut Kept<D>) -> Stage {
+        let has_read = self.agreement.is_some();
+        if !has_read {
+            let agreement = agree(&self.plan, &all);
+            if !agreement.transfers.is_empty() {
+                return self.transfer(&agreement, kept);
+            }
+            self.follow(agreement, kept);
+        }
+        if inventory::is_complete(&all) {
+            self.repair(kept)
+        } else if !has_read && kept.progress.uses_prepared_partitions {
+            Stage::ReadPrepared
+        } else if !has_read && inventory::is_worth_reading(&all, self.plan.owners.len()) {
+            Stage::ReadGraph
+        } else {
+            Stage::Build(all)
+        }
+    }
+
+    /// The members exchange inventories again afterwards, which show what has arrived sound.
+    fn transfer(&mut self, agreement: &Agreement, kept: &mut Kept<D>) -> Stage {
+        self.transfers += 1;
+        if self.transfers > MOST_TRANSFERS {
+            self.give_up(Trouble::Broken("what its peers send keeps arriving damaged".into()), kept);
+            return Stage::Finished;
+        }
+        let own = agreement.transfers.iter().filter(|transfer| transfer.from == self.rank);
+        Stage::Transfer(own.map(|transfer| (transfer.item, transfer.to)).collect())
+    }
+
+    fn follow(&mut self, mut agreement: Agreement, kept: &mut Kept<D>) {
+        let (resumed_from, stored) = (agreement.checkpoint, self.plan.restore.as_ref().map(|it| it.id));
+        kept.partitions.keep_only(&self.own);
+        kept.release_checkpoints(|id| ![resumed_from, stored].contains(&Some(id)));
+        kept.snapshots.begin_attempt();
+        kept.announce().resumed_superstep = Some(resumed_from.map_or(0, |id| id.superstep));
+        let (replicas, replicated) = (&mut kept.replicas, std::mem::take(&mut agreement.replicated));
+        replicas.lineage = Some(Lineage { attempt: self.plan.attempt, resumed_from });
+        replicas.replicated = replicated.into_iter().filter(|&item| self.is_own(item)).collect();
+        replicas.copies_graph = agreement.copies_graph;
+        self.agreement = Some(agreement);
+        replicas.complete = self.checkpoint_on_peers();
+    }
+
+    fn repair(&self, kept: &Kept<D>) -> Stage {
+        match (self.checkpoint_on_peers(), kept.replicas.copies_graph) {
+            (None, false) => Stage::Plan,
+            (state, graph) => self.copy(Purpose::Repair, state, graph, kept),
+        }
+    }
+
+    fn resumed_from(&self) -> Option<CheckpointId> {
+        self.agreement.as_ref()?.checkpoint
+    }
+
+    fn choose_restore(&self, kept: &Kept<D>) -> Option<Restore<D>> {
+        let id = self.resumed_from()?;
+        let (mut in_memory, mut from_store) = (Vec::new(), Vec::new());
+        for &partition in &self.own {
+            match kept.state(id, partition) {
+                Some(state) => in_memory.push((partition, state)),
+                None => from_store.push(partition),
+            }
+        }
+        let files =
+            self.plan.restore.iter().filter(|stored| stored.id == id).flat_map(|stored| &stored.files);
+        Some(Restore { id, in_memory, files: files_with(files, &from_store), from_store })
+    }
+}
+
+/// Checkpoints, on the peers and in the store.
+impl<D: Data> Course<D> {
+    fn holder(&self, item: Item) -> Option<Rank> {
+        self.holders.get(self.own.binary_search(&item.partition()?).ok()?).copied()
+    }
+
+    /// Without spare memory a member has two snapshots at most, with the one that is to come. An upload holds on to
+    /// its snapshot, and the holders have the state of any other.
+    fn make_room_for_snapshot(&self, orders: &Orders, kept: &mut Kept<D>) {
+        if !self.has_spare_memory {
+            let uploading = kept.snapshots.last_for_store().filter(|_| kept.snapshots.is_saving(orders));
+            let wanted = uploading.or(kept.replicas.complete).or(orders.complete);
+            kept.release_states(|id| Some(id) != wanted);
+        }
+    }
+
+    fn copy(&self, purpose: Purpose, state: Option<CheckpointId>, graph: bool, kept: &Kept<D>) -> Stage {
+        Stage::Copy(Copying { purpose, items: kept.replicas.unreplicated(&self.own, state, graph) })
+    }
+
+    fn own_outcome(
+        &self,
+        now: Duration,
+        purpose: Purpose,
+        sent_bytes: u64,
+        orders: &Orders,
+        kept: &Kept<D>,
+    ) -> Outcome {
+        let Purpose::Checkpoint(taken) = purpose else { return Outcome::default() };
+        let (position, copying) = (self.position(), now - self.task_began);
+        Outcome {
+            for_store: position.finished || kept.snapshots.vote(position.superstep, orders),
+            cost: taken.cost + copying,
+            graph_copy_cost: copying.mul_f64(kept.partitions.bytes() as f64 / sent_bytes.max(1) as f64),
+            graph_costs: kept.partitions.costs(),
+            ..Outcome::default()
+        }
+    }
+
+    /// Takes the outcome of a round of copies on all members, and returns the next stage.
+    fn conclude(
+        &mut self,
+        now: Duration,
+        copying: Copying,
+        outcome: Outcome,
+        orders: &Orders,
+        kept: &mut Kept<D>,
+    ) -> Stage {
+        if outcome.is_copied {
+            if let Purpose::Checkpoint(taken) = copying.purpose {
+                kept.replicas.complete = Some(taken.id);
+                kept.replicas.replicated.retain(|item| item.checkpoint().is_none());
+            }
+            kept.replicas.replicated.extend(copying.items);
+            if !matches!(copying.purpose, Purpose::Graph) {
+                kept.announce().peer_checkpoint = kept.replicas.complete.map(|id| id.superstep);
+            }
+        }
+        match copying.purpose {
+            Purpose::Repair => Stage::Plan,
+            Purpose::Graph => Stage::Superstep,
+            Purpose::Checkpoint(taken) => self.conclude_checkpoint(now, taken, outcome, orders, kept),
+        }
+    }
+
+    fn conclude_checkpoint(
+        &mut self,
+        now: Duration,
+        taken: Taken,
+        outcome: Outcome,
+        orders: &Orders,
+        kept: &mut Kept<D>,
+    ) -> Stage {
+        let (is_last, [earlier_at, last_at]) = (self.position().finished, self.snapshot_times);
+        let saved_at = if kept.snapshots.is_saving(orders) { earlier_at } else { last_at };
+        if outcome.for_store {
+            let delay = (outcome.cost * LAST_UPLOAD_DELAY).max(LEAST_PATIENCE);
+            let upload_at = if is_last && outcome.is_copied { now + delay } else { now };
+            self.queued = kept.snapshots.get(taken.id).map(|snapshot| (taken, snapshot.clone(), upload_at));
+            kept.snapshots.send_to_store(taken.id);
+            self.snapshot_times = [last_at, now];
+        }
+        kept.prune(orders.complete);
+        kept.schedule.count_checkpoint(now, outcome.cost);
+
+        let without_copies = outcome.graph_costs.of_a_loss(self.plan.members);
+        if is_last && outcome.is_copied {
+            Stage::Write
+        } else if is_last {
+            // It is worth waiting for only as long as it would save much more.
+            Stage::AwaitLastCheckpoint {
+                id: taken.id,
+                deadline: now + ((now - saved_at) / 2).max(LEAST_PATIENCE),
+            }
+        } else if outcome.is_copied
+            && !kept.replicas.copies_graph
+            && schedule::is_graph_worth_copying(outcome.graph_copy_cost, without_copies)
+        {
+            kept.replicas.copies_graph = true;
+            self.copy(Purpose::Graph, None, true, kept)
+        } else {
+            Stage::Superstep
+        }
+    }
+
+    /// The graph goes first, since no checkpoint in the store is complete without it.
+    pub fn poll_upload(&mut self, now: Duration, kept: &mut Kept<D>) -> Next<Upload<D>> {
         if !kept.snapshots.saves_anything() {
             return Next::Over;
         }
         if self.position.is_none() {
             return Next::Wait(None);
         }
-        let (folder, partitions) = (&self.job.folder, kept.partitions.next_to_save());
+        let is_prepared = kept.progress.uses_prepared_partitions;
+        let partitions = if is_prepared { Vec::new() } else { kept.partitions.next_to_save() };
+        kept.partitions.time_saving(now, !partitions.is_empty());
+        let folder = &self.job.folder;
         if let Some((first, _)) = partitions.first() {
             let path = format!("{folder}/graph/{}-{first}", self.plan.attempt);
             return Next::Run(Upload::Graph { path, partitions });
         }
-        let Some((taken, snapshot)) = self.queued.take() else { return Next::Wait(None) };
+        let Some((taken, snapshot, _)) = self.queued.take_if(|(.., upload_at)| *upload_at <= now) else {
+            return Next::Wait(self.queued.as_ref().map(|&(.., upload_at)| upload_at));
+        };
         self.uploading = Some(taken);
         Next::Run(Upload::Snapshot { path: format!("{}/{}", taken.id.folder(folder), self.rank), snapshot })
     }

@@ -6,14 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{
-    Attempt, AttemptPlan, CheckpointId, JobSetup, Orders, Permit, Progress, Rank, Share,
-};
+use lockstep_protocol::{Attempt, AttemptPlan, JobSetup, Orders, Permit, Progress, Rank, Share};
 
 use crate::attempt::Course;
-use crate::partitions::Partitions;
+use crate::kept::Kept;
 use crate::retry::{Need, Retry};
-use crate::snapshots::Snapshots;
 use crate::task::{Data, Event, Next, Task, Upload};
 
 /// One executor's state machine. The [crate's documentation](crate) says how it is driven.
@@ -27,60 +24,17 @@ pub struct Member<D: Data> {
     storage_calls: usize,
 }
 
-/// What the course of an attempt reads and changes, and what outlives it.
-pub(crate) struct Kept<D: Data> {
-    pub partitions: Partitions<D>,
-    pub snapshots: Snapshots<D::Snapshot>,
-    /// The checkpoint of the finished computation, if this member has taken or restored one.
-    pub final_checkpoint: Option<CheckpointId>,
-    pub progress: Progress,
-    /// Whether the progress has changed in a way that should not wait for the next regular report.
-    is_urgent: bool,
-}
-
 /// Handles that the state machine has let go of. Freeing them may take long, so the driver does it without holding a lock.
 pub struct Released<D: Data> {
     _partitions: Vec<D::Partition>,
     _snapshots: Vec<D::Snapshot>,
-}
-
-impl<D: Data> Kept<D> {
-    /// Returns the progress, for a change that is to be reported at once.
-    pub fn announce(&mut self) -> &mut Progress {
-        self.is_urgent = true;
-        &mut self.progress
-    }
-
-    /// Takes from an event what is of use whichever attempt is current: partitions, and the files that hold them.
-    fn take_in(&mut self, attempt: Attempt, event: Event<D>) -> Option<Event<D>> {
-        match event {
-            Event::GraphRead { numbering, partitions } => {
-                self.partitions.adopt(numbering);
-                partitions.into_iter().for_each(|(id, it)| self.partitions.insert(id, it, None));
-                return Some(Event::GraphRead { numbering, partitions: Vec::new() });
-            }
-            Event::Surveyed(numbering) => self.partitions.adopt(Some(numbering)),
-            Event::PartitionBuilt(id, partition) => self.partitions.insert(id, partition, Some(attempt)),
-            Event::GraphSaved(file) => {
-                self.partitions.mark_saved(&file.partitions, attempt);
-                self.announce().graph.push(file);
-            }
-            event => return Some(event),
-        }
-        None
-    }
+    _copies: Vec<D::Copy>,
 }
 
 /// The channel to the worker.
 impl<D: Data> Member<D> {
     pub fn new(job: Arc<JobSetup>) -> Self {
-        let kept = Kept {
-            partitions: Partitions::new(),
-            snapshots: Snapshots::new(job.spec.checkpoint_every),
-            final_checkpoint: None,
-            progress: Progress::default(),
-            is_urgent: false,
-        };
+        let kept = Kept::new(job.spec.checkpoint_every);
         Member { job, orders: Orders::default(), course: None, kept, storage_calls: 0 }
     }
 
@@ -160,27 +114,29 @@ impl<D: Data> Member<D> {
     }
 
     /// Whether this member would take a snapshot after the superstep that it is running.
-    pub fn vote(&self, attempt: Attempt) -> bool {
-        self.course_of(attempt).is_some_and(|course| course.vote(&self.orders_for(attempt), &self.kept))
+    pub fn vote(&self, now: Duration, attempt: Attempt) -> bool {
+        self.course_of(attempt).is_some_and(|course| course.vote(now, &self.orders_for(attempt), &self.kept))
     }
 
     /// The uploader calls this whenever it has ended an upload.
-    pub fn poll_upload(&mut self, attempt: Attempt) -> Next<Upload<D>> {
+    pub fn poll_upload(&mut self, now: Duration, attempt: Attempt) -> Next<Upload<D>> {
         let is_live = self.is_live(attempt);
-        self.course.as_mut().filter(|_| is_live).map_or(Next::Over, |course| course.poll_upload(&self.kept))
+        self.course
+            .as_mut()
+            .filter(|_| is_live)
+            .map_or(Next::Over, |course| course.poll_upload(now, &mut self.kept))
     }
 
     /// Whether a newer snapshot waits behind the one that is being uploaded, which should then be dropped.
-    /// Only a job's last snapshot can overtake another. Writing waits for it, so it does not queue.
+    /// Only a job's last snapshot can overtake another. The store is then left to it, or to the output.
     pub fn is_overtaken(&self, attempt: Attempt) -> bool {
         self.course_of(attempt).is_some_and(Course::is_overtaken)
     }
 
-    pub fn handle(&mut self, now: Duration, attempt: Attempt, event: Event<D>) {
+    pub fn handle(&mut self, now: Duration, attempt: Attempt, mut event: Event<D>) {
         let (orders, is_current) = (self.orders_for(attempt), self.is_current(attempt));
-        if let Some(event) = self.kept.take_in(attempt, event)
-            && let Some(course) = self.course.as_mut().filter(|_| is_current)
-        {
+        self.kept.take_in(attempt, &mut event);
+        if let Some(course) = self.course.as_mut().filter(|_| is_current) {
             course.handle(now, event, &orders, &mut self.kept);
         }
     }
@@ -189,6 +145,7 @@ impl<D: Data> Member<D> {
         Released {
             _partitions: std::mem::take(&mut self.kept.partitions.released),
             _snapshots: std::mem::take(&mut self.kept.snapshots.released),
+            _copies: std::mem::take(&mut self.kept.replicas.released),
         }
     }
 

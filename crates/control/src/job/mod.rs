@@ -159,6 +159,11 @@ impl Job {
         self.historian
     }
 
+    /// Returns the members that have been found frozen or cut off since the last call.
+    pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
+        self.monitor.take_silent_members()
+    }
+
     /// Has no effect once the commit is on its way to the log.
     pub fn cancel(&mut self) {
         self.is_cancelled = true;
@@ -267,7 +272,7 @@ impl Job {
 
     fn step_attempt(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
-        self.meter.observe(record, attempt);
+        self.meter.observe(record, attempt, context.membership);
         if let Some(progress) = attempt.furthest() {
             self.pace.observe(self.io.now(), progress.superstep);
         }

@@ -11,6 +11,7 @@ mod output;
 mod recovery;
 mod resubmission;
 mod retention;
+mod silence;
 mod slowness;
 mod staffing;
 mod storage;

@@ -47,6 +47,11 @@ impl<'a> Running<'a> {
         Ok(Event::Stepped { position, is_unanimous: step.unanimous })
     }
 
+    /// For after a checkpoint, whose time is no superstep's.
+    pub fn resume(&mut self) {
+        self.meter.resume();
+    }
+
     pub fn snapshot(&mut self) -> Result<Event> {
         if self.computation.position().finished {
             self.assignment.begin(Activity::FinalCheckpoint);

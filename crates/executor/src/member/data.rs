@@ -6,10 +6,14 @@ use lockstep_engine::Snapshot;
 use lockstep_graph::Partition;
 use lockstep_protocol::PartitionId;
 
+use crate::replicas::Replica;
+
 pub type Member = lockstep_recovery::Member<Data>;
 pub type Task = lockstep_recovery::Task<Data>;
 pub type Event = lockstep_recovery::Event<Data>;
 pub type Upload = lockstep_recovery::Upload<Data>;
+pub type Outgoing = lockstep_recovery::Outgoing<Data>;
+pub type State = lockstep_recovery::State<Data>;
 pub type Restore = lockstep_recovery::Restore<Data>;
 
 pub struct Data;
@@ -17,6 +21,7 @@ pub struct Data;
 impl lockstep_recovery::Data for Data {
     type Partition = Arc<Partition>;
     type Snapshot = Arc<Snapshot>;
+    type Copy = Arc<Replica>;
 
     const GRAPH_FILE_BYTES: usize = 64 << 20;
 

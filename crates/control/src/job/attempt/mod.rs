@@ -246,6 +246,14 @@ impl LiveAttempt {
         self.heard[rank.index()].as_ref().map(|heard| heard.at)
     }
 
+    /// When both a member's worker and its executor were last known to run. An executor that cannot judge its peers may
+    /// be starting, or turning into a user's binary, so then its worker's word is enough.
+    pub(super) fn alive_at(&self, rank: Rank) -> Option<Tick> {
+        let Heard { work, at, .. } = self.heard[rank.index()].as_ref()?;
+        let silence = work.progress.silent_peers.as_ref().map_or(Duration::ZERO, |_| work.executor_silence);
+        Some(Tick(at.0.saturating_sub(silence)))
+    }
+
     /// What a member was blocked on, and when that was news.
     pub(super) fn wait(&self, rank: Rank) -> Option<(&Wait, Tick)> {
         let heard = self.heard[rank.index()].as_ref()?;
@@ -293,6 +301,27 @@ impl LiveAttempt {
     /// All members judge alike, in every attempt, so one's word is enough.
     pub(super) fn uses_prepared_partitions(&self) -> bool {
         self.reports().any(|(_, work)| work.progress.uses_prepared_partitions)
+    }
+
+    /// The members agree on this, so one's word is enough.
+    pub(super) fn resumed_superstep(&self) -> Option<u64> {
+        self.reports().find_map(|(_, work)| work.progress.resumed_superstep)
+    }
+
+    /// The superstep of the newest checkpoint that the members have copied to their holders.
+    pub(super) fn peer_checkpoint(&self) -> Option<u64> {
+        self.reports().filter_map(|(_, work)| work.progress.peer_checkpoint).max()
+    }
+
+    /// Gives the member that keeps a copy of each of this one's partitions, in their order.
+    pub(super) fn holders(&self, owner: Rank) -> Vec<Rank> {
+        self.routes().holders(owner, self.plan.owners.iter().filter(|it| **it == owner).count(), |_| true)
+    }
+
+    /// Whether no partition has lost both its owner and its holder.
+    pub(super) fn has_all_copies(&self, membership: &Membership) -> bool {
+        let is_lost = |rank: &Rank| self.is_lost(*rank, membership);
+        !self.ranks().filter(is_lost).any(|owner| self.holders(owner).iter().any(is_lost))
     }
 
     /// The phase that every member has reached.
