@@ -23,7 +23,7 @@ sightings! {
     StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, WriteSucceededWithError, WriteLandedLate,
     SavedFileDamaged, ScratchFull, InputChanged, FaultsPassed,
     // Faults that aim at copies and moves.
-    MachineLost, OwnerAndHoldersKilled, AllWorkersKilled, CopyDamaged, WorkerSlowed, MachineGivenNotice,
+    MachineLost, OwnerAndHoldersKilled, AllWorkersKilled, CopyDamaged, WorkerSlowed, MachineGivenNotice, WorkerStartedLate,
     // Links.
     LinkReset, LinkStalledForGood, CreditGranted,
     ReplacedInMidFrame, ReplacedTwiceInAFrame, ReplacedDuringCheckpoint, OldConnectionDeliveredLate,
@@ -39,6 +39,8 @@ sightings! {
     CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, DamagedCopyFound, PartitionAdopted,
     PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers, ResumedFromPeersWithoutAMachine,
     PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned,
+    // Moves.
+    MemberStopped, Moved, MovedToJoiner, MovedFromLeaver, MovedForSpeed, ResumedAfterMove, MoveFailed,
     // Other answers and ends.
     SubmitRetried, QueueFull, OutputRefused, Stopping, Cancelled, CancelCameTooLate, LostRaceForOutput,
     LostRaceToPublish, UploadRecordRead, UploadWasSpent, OrphanAborted,

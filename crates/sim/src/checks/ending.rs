@@ -12,6 +12,9 @@ use crate::world::{World, seconds};
 /// Once faults have stopped: one for the last of them, two for damaged checkpoints, one for memory.
 const MOST_LATE_ATTEMPTS: usize = 4;
 
+/// Likewise: two for workers that have returned at different times, and two for speeds that have changed.
+const MOST_LATE_MOVES: usize = 4;
+
 /// A job that has nothing to publish may stop waiting for its output's store after this long.
 const RELEASE_PATIENCE: Duration = seconds(60);
 
@@ -93,7 +96,18 @@ pub fn at_the_end(world: &World, calm_since: Duration) -> Verdict {
 
 fn check_attempts(world: &World, job: &JobFacts, calm_since: Duration) -> Verdict {
     let (theme, evictions) = (world.scenario.theme, world.checks.evictions_allowed.get());
-    let late = job.attempts.iter().skip(1).filter(|attempt| attempt.logged_at > calm_since).count();
+    let late = job.attempts.iter().skip(1).filter(|attempt| attempt.logged_at > calm_since);
+    // Where members report their speeds, the job may still be taking workers in and evening out their loads.
+    let (late, moves): (Vec<_>, Vec<_>) =
+        late.partition(|it| it.is_rollback() || !world.scenario.has_speeds());
+    let (late, moves) = (late.len(), moves.len());
+    ensure!(moves <= MOST_LATE_MOVES, "partitions move {moves} times with no new cause");
+    let has_cause = world.times_seen(Seen::WorkerGivenNotice) > 0;
+    let has_rolled_back = job.attempts.iter().skip(1).any(|attempt| attempt.is_rollback());
+    ensure!(
+        theme != Theme::Moves || has_cause || !has_rolled_back,
+        "the job rolls back although no worker has left"
+    );
     let is_ample = memories(world, job).iter().all(|bytes| *bytes == AMPLE_MEMORY_BYTES);
     let most = if theme == Theme::Calm && is_ample { 0 } else { MOST_LATE_ATTEMPTS + 2 * evictions };
     let garbled = world.checks.garbled_at.borrow().iter().filter(|time| **time > calm_since).count();

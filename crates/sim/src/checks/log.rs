@@ -7,7 +7,7 @@ use lockstep_control::ledger::{Entry, JobEvent, Roster, Seat};
 use lockstep_control::log;
 use lockstep_protocol::{Checkpoint, JobSpec, PartitionId, SavedFile, Term};
 
-use super::{AttemptFacts, JobFacts, Verdict, ending, output, wide};
+use super::{AttemptFacts, JobFacts, Verdict, ending, moves, output, wide};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph};
 use crate::scenario::{AMPLE_MEMORY_BYTES, STORES, Theme};
@@ -99,12 +99,20 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
             ensure!(job.start.replace(start).is_none(), "the job starts twice");
         }
         JobEvent::Attempt { roster, .. } => {
-            check_roster(world, job, &plan.spec, &roster)?;
+            check_roster(job, &plan.spec, &roster)?;
+            check_succession(world, job, &roster)?;
             wide::check_attempt(world, job, &roster)?;
             world.see(if job.attempts.is_empty() { Seen::Started } else { Seen::Rollback });
-            let restore = job.checkpoints.last().map(|checkpoint| checkpoint.id);
-            job.attempts.push(AttemptFacts::new(roster, restore, world.now()));
+            job.attempts.push(AttemptFacts::next(job, roster, None, world.now()));
         }
+        JobEvent::Move { roster, superstep, .. } => {
+            check_roster(job, &plan.spec, &roster)?;
+            wide::check_attempt(world, job, &roster)?;
+            let attempt = AttemptFacts::next(job, roster, Some(superstep), world.now());
+            moves::check_move(world, job, &attempt)?;
+            job.attempts.push(attempt);
+        }
+        JobEvent::MoveFailed { .. } => moves::check_failure(world, job)?,
         JobEvent::GraphSaved(files) => {
             ensure!(!uses_prepared(world, job), "a prepared graph is saved again");
             job.graph.extend(files);
@@ -164,7 +172,7 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
     Ok(())
 }
 
-fn check_roster(world: &World, job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
+fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
     let start = job.start.as_ref().ok_or("an attempt comes before the start")?;
     let members = roster.seats.len() as u32;
     let workers = spec.workers.unwrap_or(start.workers);
@@ -176,12 +184,20 @@ fn check_roster(world: &World, job: &JobFacts, spec: &JobSpec, roster: &Roster) 
     ensure!(roster.owners.len() as u32 == start.partitions, "not every partition has an owner");
     let names: BTreeSet<_> = roster.seats.iter().map(|seat| &seat.worker.name).collect();
     ensure!(names.len() == roster.seats.len(), "a worker has two ranks");
+    Ok(())
+}
 
+/// A rollback disturbs the survivors as little as it can.
+fn check_succession(world: &World, job: &JobFacts, roster: &Roster) -> Verdict {
+    let names: BTreeSet<_> = roster.seats.iter().map(|seat| &seat.worker.name).collect();
     let Some(before) = job.attempts.last().map(|attempt| &attempt.roster) else { return Ok(()) };
     let is_ample =
         |roster: &Roster| roster.seats.iter().all(|it| it.worker.memory_bytes == AMPLE_MEMORY_BYTES);
     let first = &job.attempts[0].roster;
-    if job.attempts.iter().all(|attempt| attempt.roster.seats.len() == roster.seats.len()) && is_ample(first)
+    let has_moved_by_speed = world.times_seen(Seen::MovedForSpeed) > 0;
+    if job.attempts.iter().all(|attempt| attempt.roster.seats.len() == roster.seats.len())
+        && is_ample(first)
+        && !has_moved_by_speed
     {
         // Sums are taken by rank, so this is what keeps PageRank's bits.
         ensure!(roster.owners == first.owners, "workers are replaced one for one, but partitions move");

@@ -6,6 +6,7 @@
 //! | Module | Checked |
 //! |---|---|
 //! | `log` | At each entry: leadership, attempts, checkpoints, the commit |
+//! | `moves` | When a move is logged, and while its attempt begins |
 //! | `output` | At each change to an output folder |
 //! | `peers` | When a member calls a checkpoint complete on the peers, and when an attempt resumes |
 //! | `permits` | At the start of each transfer |
@@ -26,6 +27,7 @@ macro_rules! ensure {
 mod ending;
 mod load;
 mod log;
+mod moves;
 mod output;
 mod peers;
 mod permits;
@@ -40,12 +42,13 @@ use std::time::Duration;
 
 use lockstep_control::ledger::{Commit, Roster, Start};
 use lockstep_protocol::{
-    AttemptPlan, Checkpoint, CheckpointId, Incarnation, JobKey, JobState, Rank, SavedFile,
+    Attempt, AttemptPlan, Checkpoint, CheckpointId, Incarnation, JobKey, JobState, Rank, SavedFile,
 };
 
 pub use self::ending::at_the_end;
 pub use self::load::{Load, Measure, coordinator_hears, coordinator_says, linked, store_asked};
-use self::peers::{OnPeers, Participant};
+pub use self::moves::loading;
+use self::peers::Participant;
 pub use self::peers::{progress_shown, resuming};
 pub use self::permits::Transfer;
 pub use self::replies::Witness;
@@ -122,21 +125,46 @@ struct AttemptFacts {
     /// Whether all members have restored.
     has_run: bool,
     /// The checkpoints that a member has called complete on the peers, oldest first.
-    on_peers: Vec<OnPeers>,
+    on_peers: Vec<CheckpointId>,
+    /// The most supersteps that any member has had behind it.
+    furthest: u64,
+    /// Each member that has stopped for a move, and the superstep at which it did.
+    stops: BTreeSet<(Rank, u64)>,
+    /// The superstep at which a move began this attempt, if one did.
+    moved_at: Option<u64>,
+    has_failed_as_move: bool,
+    /// Its number in statuses, which counts rollbacks and not moves.
+    shown_as: Attempt,
 }
 
 impl AttemptFacts {
-    fn new(roster: Roster, restore: Option<CheckpointId>, logged_at: Duration) -> AttemptFacts {
+    /// Returns the attempt that follows those of `job`.
+    fn next(job: &JobFacts, roster: Roster, moved_at: Option<u64>, logged_at: Duration) -> AttemptFacts {
+        let shown_before = job.attempts.last().map_or(0, |before| before.shown_as.0);
         AttemptFacts {
             roster,
-            restore,
+            restore: job.checkpoints.last().map(|checkpoint| checkpoint.id),
             logged_at,
             has_paused: false,
             participants: BTreeMap::new(),
             resumed_from: None,
             has_run: false,
             on_peers: Vec::new(),
+            furthest: 0,
+            stops: BTreeSet::new(),
+            moved_at,
+            has_failed_as_move: false,
+            shown_as: Attempt(shown_before + u32::from(moved_at.is_none())),
         }
+    }
+
+    /// A move that has failed was shown under the number before, until that was known.
+    fn may_show_as(&self, attempt: Attempt) -> bool {
+        attempt == self.shown_as || (self.has_failed_as_move && attempt.0 + 1 == self.shown_as.0)
+    }
+
+    fn is_rollback(&self) -> bool {
+        self.moved_at.is_none() || self.has_failed_as_move
     }
 
     fn has_member(&self, worker: Incarnation) -> bool {

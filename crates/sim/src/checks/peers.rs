@@ -5,9 +5,9 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use lockstep_protocol::{Attempt, CheckpointId, JobKey, JobStatus, PartitionId, Phase, Progress};
+use lockstep_protocol::{Attempt, CheckpointId, JobKey, JobStatus, PartitionId, Phase, Progress, Rank};
 
-use super::{AttemptFacts, Checks, JobFacts, Verdict, judge};
+use super::{AttemptFacts, Checks, JobFacts, Verdict, judge, moves};
 use crate::coverage::Seen;
 use crate::executor::Holdings;
 use crate::world::{Dice, Host, Process, World};
@@ -17,13 +17,6 @@ pub(super) struct Participant {
     pub process: u32,
     pub host: Host,
     pub holdings: Rc<Holdings>,
-}
-
-/// A checkpoint that a member has called complete on the peers.
-pub(super) struct OnPeers {
-    id: CheckpointId,
-    /// By partition, the ranks that had its state at that moment. It is empty if some member had gone by then.
-    keepers: Vec<BTreeSet<usize>>,
 }
 
 /// For faults that aim at copies.
@@ -53,7 +46,7 @@ impl Checks {
 
 /// Returns the newest checkpoint that a member has called complete on the peers, and the attempt in which it did.
 fn newest_on_peers(attempts: &[AttemptFacts]) -> Option<(&AttemptFacts, CheckpointId)> {
-    attempts.iter().rev().find_map(|attempt| Some((attempt, attempt.on_peers.last()?.id)))
+    attempts.iter().rev().find_map(|attempt| Some((attempt, *attempt.on_peers.last()?)))
 }
 
 impl AttemptFacts {
@@ -68,37 +61,39 @@ impl AttemptFacts {
 }
 
 /// This is called after each event that a member handles.
-pub fn progress_shown(executor: &Process, key: JobKey, progress: &Progress) {
+pub fn progress_shown(executor: &Process, key: JobKey, rank: Rank, progress: &Progress) {
     let mut jobs = executor.world.checks.jobs.borrow_mut();
     let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
-    judge(&executor.world, check_progress(&executor.world, job, progress));
+    judge(&executor.world, check_progress(&executor.world, job, rank, progress));
 }
 
-fn check_progress(world: &World, job: &mut JobFacts, progress: &Progress) -> Verdict {
+fn check_progress(world: &World, job: &mut JobFacts, rank: Rank, progress: &Progress) -> Verdict {
     let is_newest = progress.attempt.0 as usize == job.attempts.len();
     let attempt = &mut job.attempts[progress.attempt.0 as usize - 1];
     attempt.has_run |= progress.phase > Phase::Loading;
+    attempt.furthest = attempt.furthest.max(progress.superstep);
+    if progress.stopped.is_some_and(|stopped| attempt.stops.insert((rank, stopped.superstep))) {
+        world.see(Seen::MemberStopped);
+    }
     let Some(superstep) = progress.peer_checkpoint else { return Ok(()) };
-    if attempt.on_peers.iter().any(|it| it.id.superstep == superstep) {
+    if attempt.on_peers.iter().any(|id| id.superstep == superstep) {
         return Ok(());
     }
     let held = attempt.participants.values().flat_map(|member| member.holdings.checkpoints());
     let Some(id) = held.filter(|id| id.superstep == superstep).max() else {
         return Err(format!("a member names a checkpoint of superstep {superstep}, which no member has"));
     };
+    attempt.on_peers.push(id);
     world.see(Seen::PeerCheckpointComplete);
     // Members that have died, or have turned to a newer attempt, have let go of what they held.
     if !is_newest || attempt.participants.values().any(|member| !world.is_alive(member.process)) {
-        attempt.on_peers.push(OnPeers { id, keepers: Vec::new() });
         return Ok(());
     }
     let mut keepers = vec![BTreeSet::new(); attempt.roster.owners.len()];
     for (rank, member) in &attempt.participants {
         member.holdings.states(id).for_each(|partition| _ = keepers[partition.index()].insert(rank.index()));
     }
-    let at_risk = keepers.iter().position(|ranks| attempt.can_fail_together(ranks));
-    attempt.on_peers.push(OnPeers { id, keepers });
-    match at_risk {
+    match keepers.iter().position(|ranks| attempt.can_fail_together(ranks)) {
         Some(partition) => Err(format!(
             "{id:?} is called complete on the peers, but one loss would take partition {partition}"
         )),
@@ -106,7 +101,8 @@ fn check_progress(world: &World, job: &mut JobFacts, progress: &Progress) -> Ver
     }
 }
 
-/// A status names only checkpoints that exist. One on the peers must be whole among the members of the status's attempt.
+/// A status names only checkpoints that exist. One on the peers must have been complete in the status's own attempt,
+/// since the members that an earlier one has lost may have taken it with them.
 pub(super) fn check_status(world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
     // The checkpoint after the last superstep shows as that superstep.
     let last = world.scenario.jobs[job.index].last_superstep;
@@ -114,17 +110,9 @@ pub(super) fn check_status(world: &World, job: &JobFacts, status: &JobStatus) ->
     let is_stored = |shown| job.stored_supersteps.iter().any(|&superstep| is_named(shown, superstep));
     ensure!(status.checkpoint_superstep.is_none_or(is_stored), "the store has no such checkpoint");
     let Some(shown) = status.peer_checkpoint_superstep else { return Ok(()) };
-    let so_far = &job.attempts[..job.attempts.len().min(status.attempt.0 as usize)];
-    let is_there = |(index, copied_in): (usize, &AttemptFacts)| {
-        let has_stayed = |rank: &usize| {
-            so_far[index + 1..]
-                .iter()
-                .all(|later| later.has_member(copied_in.roster.seats[*rank].worker.incarnation))
-        };
-        let mut named = copied_in.on_peers.iter().filter(|it| is_named(shown, it.id.superstep));
-        named.any(|it| it.keepers.iter().all(|ranks| ranks.iter().any(has_stayed)))
-    };
-    ensure!(so_far.iter().enumerate().rev().any(is_there), "the members have no such checkpoint");
+    let attempts = job.attempts.iter().filter(|attempt| attempt.may_show_as(status.attempt));
+    let mut on_peers = attempts.flat_map(|attempt| &attempt.on_peers);
+    ensure!(on_peers.any(|id| is_named(shown, id.superstep)), "the members have no such checkpoint");
     world.see(Seen::PeerCheckpointShown);
     Ok(())
 }
@@ -154,6 +142,7 @@ fn check_resumption(
     let (earlier, attempt) = (&job.attempts[..index], &job.attempts[index]);
     let superstep = |id: Option<CheckpointId>| id.map_or(0, |id| id.superstep);
     ensure!(superstep(checkpoint) >= superstep(attempt.restore), "the store has {:?}", attempt.restore);
+    moves::check_resumption(world, job, index, checkpoint)?;
     if checkpoint != attempt.restore {
         world.see(Seen::ResumedFromPeers);
         // An attempt that has run has abandoned all earlier checkpoints but the one that it resumed from.

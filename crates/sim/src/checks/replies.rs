@@ -6,6 +6,7 @@ use lockstep_protocol::{JobState, JobStatus, Reply, Request, Term};
 
 use super::{JobFacts, Verdict, judge, peers};
 use crate::coverage::Seen;
+use crate::scenario::Theme;
 use crate::world::{World, seconds};
 
 /// By then the members of a paused job have heard of it, and their last reports are in.
@@ -73,7 +74,14 @@ impl Witness {
     fn check_status(&mut self, world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
         let logged_end = job.end.map(|(state, _)| state);
         ensure!(!status.state.has_ended() || logged_end == Some(status.state), "the log has no such end");
-        ensure!(status.attempt.0 as usize <= job.attempts.len().max(1), "the log has no such attempt");
+        ensure!(
+            status.attempt.0 <= job.attempts.last().map_or(1, |it| it.shown_as.0),
+            "the log has no such attempt"
+        );
+        let moves = job.attempts.iter().filter(|attempt| attempt.moved_at.is_some()).count();
+        ensure!(status.moves as usize <= moves, "the log has only {moves} moves");
+        let redoes_nothing = world.scenario.theme == Theme::Moves && status.attempt.0 == 1;
+        ensure!(!redoes_nothing || status.supersteps_redone == 0, "supersteps are redone without a rollback");
         peers::check_status(world, job, status)?;
         let needs_reason = {
             use JobState::*;
@@ -108,9 +116,11 @@ impl Witness {
 /// Members that have all lost their leader go on computing, and what they have done shows when they return.
 /// It cannot if the pause is in the log, or was shown with any member left.
 fn ran_unattended(world: &World, job: &JobFacts, paused: &JobStatus) -> bool {
-    let attempt = &job.attempts[paused.attempt.0 as usize - 1];
-    let mut members = attempt.roster.seats.iter().map(|seat| seat.worker.incarnation);
-    !attempt.has_paused
-        && paused.workers.is_empty()
-        && !members.any(|member| world.checks.reach.has_lasted_since(world, member, attempt.logged_at))
+    let mut attempts = job.attempts.iter().filter(|attempt| attempt.may_show_as(paused.attempt));
+    attempts.next_back().is_some_and(|attempt| {
+        let mut members = attempt.roster.seats.iter().map(|seat| seat.worker.incarnation);
+        !attempt.has_paused
+            && paused.workers.is_empty()
+            && !members.any(|member| world.checks.reach.has_lasted_since(world, member, attempt.logged_at))
+    })
 }

@@ -89,7 +89,9 @@ impl Assignment {
         }
         let Line { process, member, job, .. } = &*self.line;
         self.line.drive(|member, now| member.handle(now, self.plan.attempt, event));
-        checks::progress_shown(process, job.key, member.borrow().progress());
+        if let Some(progress) = member.borrow_mut().progress_of(self.plan.attempt) {
+            checks::progress_shown(process, job.key, self.rank, progress);
+        }
         self.report(|_| {});
     }
 

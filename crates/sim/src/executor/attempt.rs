@@ -60,6 +60,9 @@ impl Executor {
         task: Task<Data>,
         state: &mut File,
     ) -> Result<Event> {
+        if let Task::ReadGraph { .. } | Task::ReadPrepared { .. } | Task::Build(_) = task {
+            checks::loading(&assignment.line.process, self.graph.job, assignment.plan.attempt);
+        }
         Ok(match task {
             Task::Link => {
                 assignment.wait_until_linked().await?;

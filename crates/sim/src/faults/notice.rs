@@ -1,9 +1,11 @@
 //! SIGTERM, to one process, to several, or to all. Some are killed before they have left.
 
+use std::rc::Rc;
+
 use super::Saboteur;
 use crate::coverage::Seen;
-use crate::node::Role;
-use crate::world::{millis, seconds};
+use crate::node::{Node, Role};
+use crate::world::{Process, millis, seconds};
 
 impl Saboteur {
     pub(super) async fn give_notice(&self) {
@@ -33,15 +35,19 @@ impl Saboteur {
                 leaver.kill();
             }
         }
-        // One that has lost power meanwhile never ends, but is no longer its node's.
-        let is_there = |id| victims.iter().any(|victim| victim.process().is_some_and(|it| it.id == id));
-        while leavers.iter().any(|leaver| is_there(leaver.id)) {
-            self.process.sleep(millis(100)).await;
-        }
+        self.await_leaving(&victims, &leavers).await;
         self.process.sleep(self.duration()).await;
         for victim in victims {
             self.process.sleep(dice.at_any_scale(seconds(2))).await;
             victim.start();
+        }
+    }
+
+    pub(super) async fn await_leaving(&self, victims: &[Rc<Node>], leavers: &[Rc<Process>]) {
+        // One that has lost power meanwhile never ends, but is no longer its node's.
+        let is_there = |id| victims.iter().any(|victim| victim.process().is_some_and(|it| it.id == id));
+        while leavers.iter().any(|leaver| is_there(leaver.id)) {
+            self.process.sleep(millis(100)).await;
         }
     }
 }

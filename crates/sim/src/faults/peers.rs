@@ -8,7 +8,7 @@ use crate::node::{Node, Role};
 use crate::world::{Host, millis, seconds};
 
 /// The moments after which these faults come.
-const MOMENTS: [Seen; 9] = [
+const MOMENTS: [Seen; 14] = [
     Seen::CopyBegun,
     Seen::CopyBegun,
     Seen::GraphCopyBegun,
@@ -17,6 +17,11 @@ const MOMENTS: [Seen; 9] = [
     Seen::TransferBegun,
     Seen::Rollback,
     Seen::ResumedFromPeers,
+    Seen::MemberStopped,
+    Seen::MemberStopped,
+    Seen::Moved,
+    Seen::Moved,
+    Seen::ResumedAfterMove,
     Seen::MemberWriting,
 ];
 
@@ -100,5 +105,49 @@ impl Saboteur {
         self.kill(others).await;
     }
 
-    pub(super) async fn cause_moves(&self) {}
+    pub(super) async fn cause_moves(&self) {
+        let (world, dice) = (self.world(), self.dice());
+        if dice.one_in(3) {
+            world.see(Seen::WorkerStartedLate);
+            let late = &self.workers()[dice.among(1..=self.workers().len() - 1)..];
+            late.iter().for_each(|worker| worker.kill());
+            self.await_running().await;
+            late.iter().for_each(|worker| worker.start());
+        }
+        for _ in 0..dice.among(1..=2) {
+            self.await_running().await;
+            match dice.among(1..=5) {
+                1 => self.drain(vec![self.worker()]).await,
+                2 => self.drain(vec![self.worker(), self.worker()]).await,
+                3 => {
+                    world.see(Seen::MachineGivenNotice);
+                    self.drain(self.machine()).await;
+                }
+                _ => self.slow_down().await,
+            }
+        }
+    }
+
+    /// The workers are given notice, and are started again some time after they have left.
+    async fn drain(&self, workers: Vec<Rc<Node>>) {
+        let mut leavers = Vec::new();
+        for worker in &workers {
+            self.world().see(Seen::WorkerGivenNotice);
+            leavers.extend(worker.give_notice());
+            self.process.sleep(self.dice().at_any_scale(millis(200))).await;
+        }
+        self.await_leaving(&workers, &leavers).await;
+        self.process.sleep(self.dice().at_any_scale(seconds(3))).await;
+        workers.iter().for_each(|worker| worker.start());
+    }
+
+    async fn slow_down(&self) {
+        let victim = self.worker();
+        self.world().see(Seen::WorkerSlowed);
+        victim.slowness.set(self.dice().pick(&[2, 2, 4]));
+        if self.dice().one_in(2) {
+            self.process.sleep(self.dice().up_to(seconds(10))).await;
+            victim.slowness.set(1);
+        }
+    }
 }

@@ -1,0 +1,96 @@
+//! A move follows a stop of all members, runs no superstep again, and needs neither the store nor the input.
+
+use lockstep_protocol::{Attempt, CheckpointId, JobKey};
+
+use super::{AttemptFacts, JobFacts, Verdict, judge};
+use crate::coverage::Seen;
+use crate::scenario::Theme;
+use crate::world::{Process, World};
+
+/// `next` is the attempt that the move is about to begin.
+pub(super) fn check_move(world: &World, job: &JobFacts, next: &AttemptFacts) -> Verdict {
+    let before = job.attempts.last().ok_or("a job moves before its start")?;
+    let has_stopped =
+        |rank| before.stops.iter().any(|&(it, superstep)| (it, Some(superstep)) == (rank, next.moved_at));
+    ensure!(
+        before.participants.len() == before.roster.seats.len()
+            && before.participants.keys().copied().all(has_stopped),
+        "a move at superstep {:?} is logged, but not all members have stopped there",
+        next.moved_at
+    );
+    let has_only_members_of = |one: &AttemptFacts, other: &AttemptFacts| {
+        one.roster.seats.iter().all(|seat| other.has_member(seat.worker.incarnation))
+    };
+    let kind = match (has_only_members_of(before, next), has_only_members_of(next, before)) {
+        (false, _) => Seen::MovedFromLeaver,
+        (true, false) => Seen::MovedToJoiner,
+        (true, true) => Seen::MovedForSpeed,
+    };
+    let is_repeatable = world.scenario.jobs[job.index].spec.repeatable;
+    ensure!(!is_repeatable || kind != Seen::MovedForSpeed, "a repeatable job moves partitions by speed");
+    world.see(kind);
+    world.see(Seen::Moved);
+    Ok(())
+}
+
+/// The log is about to count the newest attempt as a rollback.
+pub(super) fn check_failure(world: &World, job: &mut JobFacts) -> Verdict {
+    ensure!(world.scenario.theme != Theme::Moves, "a move fails without a fault");
+    let attempt = job.attempts.last_mut().filter(|it| it.moved_at.is_some() && !it.has_failed_as_move);
+    let attempt = attempt.ok_or("an attempt fails as a move, but is none")?;
+    (attempt.has_failed_as_move, attempt.shown_as) = (true, Attempt(attempt.shown_as.0 + 1));
+    world.see(Seen::MoveFailed);
+    Ok(())
+}
+
+/// Whether the attempt at `index` is a move of which nothing has been lost: its members that were in the attempt before
+/// still have their executors, and no copy has been damaged or refused.
+fn is_unharmed_move(world: &World, job: &JobFacts, index: usize) -> bool {
+    let attempt = &job.attempts[index];
+    let keeps_executors = || {
+        let before = &job.attempts[index - 1];
+        let is_staying = |rank: usize| attempt.has_member(before.roster.seats[rank].worker.incarnation);
+        let mut staying = before.participants.iter().filter(|(rank, _)| is_staying(rank.index()));
+        staying.all(|(_, member)| attempt.participants.values().any(|it| it.process == member.process))
+    };
+    attempt.moved_at.is_some()
+        && keeps_executors()
+        && !job.has_damaged_state
+        && world.times_seen(Seen::NoRoomForCopy) == 0
+}
+
+/// Members that have waited in vain compute on, so only a move without any fault is held to repeat nothing at all.
+pub(super) fn check_resumption(
+    world: &World,
+    job: &JobFacts,
+    index: usize,
+    checkpoint: Option<CheckpointId>,
+) -> Verdict {
+    if !is_unharmed_move(world, job, index) {
+        return Ok(());
+    }
+    let (superstep, reached) = (checkpoint.map(|id| id.superstep), job.attempts[index - 1].furthest);
+    ensure!(
+        superstep >= job.attempts[index].moved_at,
+        "the members had stopped at {:?}",
+        job.attempts[index].moved_at
+    );
+    ensure!(
+        superstep == Some(reached) || world.scenario.theme != Theme::Moves,
+        "the members had reached {reached}"
+    );
+    world.see(Seen::ResumedAfterMove);
+    Ok(())
+}
+
+/// A member is about to read or build partitions.
+pub fn loading(executor: &Process, key: JobKey, attempt: Attempt) {
+    let jobs = executor.world.checks.jobs.borrow();
+    let job = jobs.values().find(|job| job.key == key).expect("its attempt is in the log");
+    if is_unharmed_move(&executor.world, job, attempt.0 as usize - 1) {
+        judge(
+            &executor.world,
+            Err(format!("{} loads partitions that a move should have brought", executor.name)),
+        );
+    }
+}
