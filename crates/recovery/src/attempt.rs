@@ -22,7 +22,6 @@ use crate::agreement::{Agreement, Item, Lineage, agree};
 use crate::inventory::{self, Inventory};
 use crate::kept::Kept;
 use crate::replicas::Outcome;
-use crate::schedule;
 use crate::task::{Data, Event, Next, Outgoing, Restore, Task, Upload};
 
 /// How long writing waits for a last checkpoint that only the store can have, however little is at stake.
@@ -227,8 +226,8 @@ impl<D: Data> Course<D> {
                 };
                 self.stage = self.conclude(now, copying, outcome, orders, kept);
             }
-            Event::Built { rebuilding } => {
-                kept.partitions.rebuilding = rebuilding;
+            Event::Built { rebuilding, shuffling } => {
+                kept.partitions.time_building(rebuilding, shuffling);
                 self.stage = self.repair(kept);
             }
             Event::Planned { has_spare_memory } => {
@@ -475,7 +474,6 @@ impl<D: Data> Course<D> {
         kept.prune(orders.complete);
         kept.schedule.count_checkpoint(now, outcome.cost);
 
-        let without_copies = outcome.graph_costs.of_a_loss(self.plan.members);
         if is_last && outcome.is_copied {
             Stage::Write
         } else if is_last {
@@ -486,7 +484,7 @@ impl<D: Data> Course<D> {
             }
         } else if outcome.is_copied
             && !kept.replicas.copies_graph
-            && schedule::is_graph_worth_copying(outcome.graph_copy_cost, without_copies)
+            && outcome.graph_costs.favours_copying(outcome.graph_copy_cost, self.plan.members)
         {
             kept.replicas.copies_graph = true;
             self.copy(Purpose::Graph, None, true, kept)

@@ -17,7 +17,8 @@ pub struct Partitions<D: Data> {
     numbering: Option<Numbering>,
     held: BTreeMap<PartitionId, Held<D>>,
     /// See [`GraphCosts`].
-    pub rebuilding: Duration,
+    rebuilding: Duration,
+    shuffling: Duration,
     saving: Duration,
     /// When the upload of the graph that is under way began.
     saving_since: Option<Duration>,
@@ -37,6 +38,7 @@ impl<D: Data> Partitions<D> {
             numbering: None,
             held: BTreeMap::new(),
             rebuilding: Duration::ZERO,
+            shuffling: Duration::ZERO,
             saving: Duration::ZERO,
             saving_since: None,
             released: Vec::new(),
@@ -77,7 +79,16 @@ impl<D: Data> Partitions<D> {
 
     pub fn costs(&self) -> GraphCosts {
         let has_unsaved = self.held.values().any(|held| held.unsaved_since.is_some());
-        GraphCosts { rebuilding: self.rebuilding, saving: self.saving, has_unsaved }
+        GraphCosts {
+            rebuilding: self.rebuilding,
+            shuffling: self.shuffling,
+            saving: self.saving,
+            has_unsaved,
+        }
+    }
+
+    pub fn time_building(&mut self, rebuilding: Duration, shuffling: Duration) {
+        (self.rebuilding, self.shuffling) = (rebuilding, self.shuffling.max(shuffling));
     }
 
     /// Counts the time of the upload of the graph that was under way, if any, and notes whether another begins.

@@ -1,4 +1,4 @@
-//! When the members take a checkpoint on their peers, and whether they copy the graph too. No I/O and no clock.
+//! When the members take a checkpoint on their peers. No I/O and no clock.
 //!
 //! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown, so the mean time between
 //! failures is taken to be the job's age, divided by its failures if it has had several.
@@ -7,9 +7,6 @@ use std::time::Duration;
 
 /// The share of its time that a job without failures may spend on these checkpoints.
 const BUDGET: f64 = 0.05;
-
-/// Most jobs lose no worker, so the graph is copied only if a loss would cost this many times as much without copies.
-const GRAPH_COPY_PAYOFF: u32 = 4;
 
 /// Times are the age of the member's executor. The members vote, so the one that waits longest decides.
 #[derive(Clone, Debug, Default)]
@@ -42,11 +39,6 @@ impl Schedule {
     pub fn count_checkpoint(&mut self, now: Duration, cost: Duration) {
         (self.costs, self.copied_at) = ([Some(cost), self.costs[0]], Some(now));
     }
-}
-
-/// `without_copies` is what it takes to get a lost member's partitions from the quickest other source.
-pub fn is_graph_worth_copying(copying: Duration, without_copies: Duration) -> bool {
-    copying.saturating_mul(GRAPH_COPY_PAYOFF) < without_copies
 }
 
 #[cfg(test)]

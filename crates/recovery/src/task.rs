@@ -152,6 +152,8 @@ pub enum Event<D: Data> {
     Built {
         /// The time from the survey to the end of the shuffle, which a rebuild would take again.
         rebuilding: Duration,
+        /// The shuffle's part of that.
+        shuffling: Duration,
     },
     Planned {
         /// Whether the member has the memory for more than two snapshots.

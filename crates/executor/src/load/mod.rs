@@ -21,7 +21,7 @@ mod survey;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use lockstep_engine::{Plan, Result};
 use lockstep_graph::{Names, Partition};
@@ -174,8 +174,7 @@ impl Loader {
     }
 
     /// All members call this together, even those that lack nothing, since they have edges for the others.
-    /// Returns the time from the survey to the end of the shuffle.
-    fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Duration> {
+    fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
         assignment.begin(Activity::Read);
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
         let splits = self.spools.fill(assignment, &spooled)?;
@@ -195,6 +194,7 @@ impl Loader {
         let room = budget.admit_surveyed(assignment, &survey)?;
 
         assignment.begin(Activity::Shuffle);
+        let shuffle_begun = Instant::now();
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
         let replay = move |split, take: TakeChunk| match &renumbered {
             Some(renumbered) => renumbered.replay(split, take),
@@ -206,7 +206,7 @@ impl Loader {
         // Building needs their memory.
         drop(replay);
         drop(numbers);
-        let rebuilding = begun.elapsed();
+        let built = Event::Built { rebuilding: begun.elapsed(), shuffling: shuffle_begun.elapsed() };
 
         assignment.begin(Activity::Build);
         build::run(
@@ -217,7 +217,7 @@ impl Loader {
             UsersIds { names, strings },
             |id, partition| assignment.tell(Event::PartitionBuilt(id, Arc::new(partition))),
         )?;
-        Ok(rebuilding)
+        Ok(built)
     }
 
     /// Takes the survey that most members have, or makes one. With a renumbered one come this member's
