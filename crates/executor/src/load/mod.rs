@@ -95,9 +95,7 @@ impl Loader {
                 return Ok(Event::Inventories(assignment.mesh.all_gather(inventory)?.into()));
             }
             Task::Build(inventories) => {
-                return self
-                    .build_missing(assignment, &inventories)
-                    .map(|rebuilding| Event::Built { rebuilding });
+                return self.build_missing(assignment, &inventories);
             }
             _ => unreachable!("this task is no part of loading"),
         };
