@@ -150,7 +150,10 @@ impl<D: Data> Course<D> {
             }
             Stage::ReadPrepared => Task::ReadPrepared { missing: kept.partitions.missing(&self.own) },
             Stage::Build(inventories) => Task::Build(inventories.clone()),
-            Stage::Plan => Task::Plan(kept.partitions.all()),
+            Stage::Plan => Task::Plan {
+                partitions: kept.partitions.all(),
+                resumes_at_end: self.resumed_from().is_some_and(|id| Some(id) == kept.final_checkpoint),
+            },
             Stage::Restore => Task::Restore(self.choose_restore(kept)),
             Stage::Superstep => Task::Superstep,
             Stage::Snapshot => {
@@ -235,6 +238,7 @@ impl<D: Data> Course<D> {
                 self.stage = if self.job.spec.prepare.is_some() { Stage::Write } else { Stage::Restore };
             }
             Event::Restored(position) => {
+                kept.final_checkpoint = self.resumed_from().filter(|_| position.finished);
                 self.snapshot_times = [now; 2];
                 let is_copied = kept.progress.peer_checkpoint.is_some();
                 kept.schedule.begin_attempt(now, self.plan.attempt.0 - 1, is_copied);
@@ -260,6 +264,7 @@ impl<D: Data> Course<D> {
             Event::SnapshotTaken(snapshot) => {
                 let id = CheckpointId { attempt: self.plan.attempt, superstep: self.position().superstep };
                 kept.snapshots.keep(id, snapshot);
+                kept.final_checkpoint = self.position().finished.then_some(id);
                 let purpose = Purpose::Checkpoint(Taken { id, cost: now - self.task_began });
                 self.stage = self.copy(purpose, Some(id), false, kept);
             }
@@ -374,8 +379,12 @@ impl<D: Data> Course<D> {
         }
     }
 
+    fn resumed_from(&self) -> Option<CheckpointId> {
+        self.agreement.as_ref()?.checkpoint
+    }
+
     fn choose_restore(&self, kept: &Kept<D>) -> Option<Restore<D>> {
-        let id = self.agreement.as_ref()?.checkpoint?;
+        let id = self.resumed_from()?;
         let (mut in_memory, mut from_store) = (Vec::new(), Vec::new());
         for &partition in &self.own {
             match kept.state(id, partition) {

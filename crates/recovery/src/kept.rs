@@ -17,6 +17,8 @@ pub struct Kept<D: Data> {
     pub snapshots: Snapshots<D::Snapshot>,
     pub replicas: Replicas<D::Copy>,
     pub schedule: Schedule,
+    /// The checkpoint of the finished computation, if this member has taken or restored one.
+    pub final_checkpoint: Option<CheckpointId>,
     pub progress: Progress,
     /// Whether the progress has changed in a way that should not wait for the next regular report.
     pub is_urgent: bool,
@@ -29,6 +31,7 @@ impl<D: Data> Kept<D> {
             snapshots: Snapshots::new(checkpoint_every),
             replicas: Replicas::new(),
             schedule: Schedule::default(),
+            final_checkpoint: None,
             progress: Progress::default(),
             is_urgent: false,
         }
