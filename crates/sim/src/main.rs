@@ -28,8 +28,11 @@ struct Options {
     #[arg(long, conflicts_with_all = ["workers", "overlapping"])]
     bad_control_connections: bool,
     /// Run one longer job in each seed, with faults that aim at its copies on peers and at its moves
-    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections"])]
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence"])]
     peers: bool,
+    /// Only silence one member, which must be noticed soon if nobody hears it, and otherwise cost no attempt
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections"])]
+    silence: bool,
     /// Run only this seed, and print all that happens
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds"])]
     trace: Option<u64>,
@@ -41,6 +44,7 @@ fn main() -> ExitCode {
         Options { overlapping: true, .. } => Scale::Overlapping,
         Options { bad_control_connections: true, .. } => Scale::BadControlConnections,
         Options { peers: true, .. } => Scale::Peers,
+        Options { silence: true, .. } => Scale::Silence,
         _ => Scale::Small,
     };
     let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };
