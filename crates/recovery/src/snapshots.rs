@@ -28,6 +28,11 @@ impl<S> Snapshots<S> {
         self.every != Some(0)
     }
 
+    /// Whether the job's own interval, if it has one, allows a checkpoint on the peers at the start of `superstep`.
+    pub fn allows(&self, superstep: u64) -> bool {
+        self.saves_anything() && self.every.is_none_or(|every| superstep.is_multiple_of(every))
+    }
+
     pub fn begin_attempt(&mut self) {
         self.last = None;
     }

@@ -14,7 +14,7 @@ use crate::Tick;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
 use crate::job::LiveAttempt;
-use crate::ledger::{JobEvent, JobRecord, Plan, Stage, Tally};
+use crate::ledger::{JobEvent, JobRecord, Stage, Tally};
 
 pub(crate) struct Meter {
     io: Io,
@@ -26,6 +26,8 @@ pub(crate) struct Meter {
     /// Where a halted attempt stood. If all turn out to have finished, it moves on only with the job's end,
     /// since the store can hold the job up again after the commit.
     halted_superstep: Option<u64>,
+    /// Where the job stood when this leader learned of the present attempt.
+    superstep_at_move: u64,
     /// The last superstep is behind, so time counts as writing even while the state is `running`.
     has_halted: bool,
     /// All parts are durable.
@@ -42,6 +44,7 @@ impl Meter {
             counted_to: Some(io.clock().real),
             obstacle: None,
             halted_superstep: record.tally.halted_superstep,
+            superstep_at_move: 0,
             has_halted: false,
             is_publishing: false,
             since_barrier: [0.0; 2],
@@ -77,18 +80,34 @@ impl Meter {
         self.counted_to = None;
     }
 
-    /// Rolls the counters back, unless the leader that began the attempt has done so in the log.
-    pub fn begin_attempt(&mut self, plan: &Plan) {
+    pub fn begin_attempt(&mut self, record: &JobRecord) {
         (self.halted_superstep, self.since_barrier) = (None, [0.0; 2]);
-        let status = &mut self.tally.status;
-        if status.attempt < plan.attempt {
-            status.attempt = plan.attempt;
-            let reached = std::mem::replace(&mut status.superstep, plan.expected_superstep);
+        self.superstep_at_move = self.tally.status.superstep;
+        self.tally.status.moves = record.tally.status.moves;
+        self.follow_attempt(record);
+    }
+
+    /// Rolls the counters back if the record has a rollback that they do not have yet, and says whether it has.
+    pub fn follow_attempt(&mut self, record: &JobRecord) -> bool {
+        let logged = record.attempt.as_ref().expect("the job has an attempt");
+        let (status, shown) = (&mut self.tally.status, record.shown_attempt(logged.plan.attempt));
+        let is_rollback = status.attempt < shown;
+        if is_rollback {
+            status.attempt = shown;
+            let reached = std::mem::replace(&mut status.superstep, logged.first_superstep());
             self.tally.rolled_back_from.get_or_insert(reached);
-            if !self.tally.has_peer_checkpoints {
-                self.count_rollback(plan.expected_superstep);
+            if !self.tally.has_peer_checkpoints || logged.moved.is_some() {
+                self.count_rollback(logged.first_superstep());
             }
         }
+        is_rollback
+    }
+
+    /// Gives the superstep from which a move's attempt has resumed, if that is a step back that the log lacks.
+    /// The members that stopped may also have gone on, if the move was logged late.
+    pub fn failed_move(&self, record: &JobRecord, attempt: &LiveAttempt) -> Option<u64> {
+        let reached = record.moved_at()?.max(self.superstep_at_move);
+        attempt.resumed_superstep().filter(|&resumed| resumed < reached)
     }
 
     fn count_rollback(&mut self, resumed_superstep: u64) {
@@ -100,6 +119,8 @@ impl Meter {
 
     pub fn observe(&mut self, record: &JobRecord, attempt: &LiveAttempt, membership: &Membership) {
         attempt.resumed_superstep().inspect(|&superstep| self.count_rollback(superstep));
+        // The superstep falls only together with a rise of the attempt, and that must be in the log.
+        let awaits_log = self.failed_move(record, attempt).is_some();
         let status = &mut self.tally.status;
         // An earlier leader may have shown a pause that it could not log.
         let is_halted = attempt.is_halted() || attempt.reports().any(|(_, work)| work.halted);
@@ -108,7 +129,7 @@ impl Meter {
         }
         // What a member reports after the pause began will be rolled back, unless all have finished.
         let is_void = is_halted && attempt.common_phase() < Phase::Finished;
-        if let Some(progress) = attempt.furthest().filter(|_| !is_void) {
+        if let Some(progress) = attempt.furthest().filter(|_| !is_void && !awaits_log) {
             let totals = progress.totals;
             if (progress.superstep, progress.phase >= Phase::Halted) != (status.superstep, self.has_halted) {
                 self.since_barrier = [0.0; 2];
@@ -187,11 +208,12 @@ impl Meter {
                 .show_waiting(attempt, "a new coordinator is waiting to hear from the workers".to_owned());
         }
         match (attempt.common_phase(), attempt.furthest_phase()) {
+            (Phase::Loading, _) if record.moved_at().is_some() => self.show_move(logged.reason.as_ref()),
             (Phase::Loading, _) => {
                 let unheard = || "waiting to hear from all workers".to_owned();
                 self.show_waiting(attempt, logged.reason.clone().unwrap_or_else(unheard));
             }
-            (_, Phase::Running | Phase::Halted) => self.show(JobState::Running, None),
+            (_, Phase::Running | Phase::Halted) => self.show_move(attempt.stop_reason()),
             _ => self.show(JobState::Writing, None),
         }
         self.make_up_for_takeover(record, attempt);
@@ -298,6 +320,11 @@ impl Meter {
             _ => {}
         }
         tally
+    }
+
+    /// A job is running during a move, as it is when there is no reason for one.
+    fn show_move(&mut self, reason: Option<&String>) {
+        self.show(JobState::Running, reason.map(|why| format!("partitions are moving, because {why}")));
     }
 
     fn show_waiting(&mut self, attempt: &LiveAttempt, reason: String) {

@@ -123,7 +123,8 @@ impl NetworkJob {
         pairs.retain(|&(from, to)| self.transfers[from][to].bytes_left > 0.0);
         if pairs.is_empty() {
             self.computing_left = self.computing;
-            let executors = self.world.executors.values_mut().filter(|_| !self.is_loading);
+            let executors = self.world.executors.values_mut();
+            let executors = executors.filter(|it| !self.is_loading && it.progress.stopped.is_none());
             return executors.for_each(|executor| executor.progress.superstep += 1);
         }
         let mut flowing = vec![[0.0; 2]; self.hosts.len()];

@@ -1,0 +1,123 @@
+//! A job whose supersteps take as long as the member that needs the most time for its partitions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lockstep_protocol::{Activity, Attempt, Footprint, JobSpec, Phase};
+
+use super::{Executor, STEP, World};
+
+pub struct ComputingJob {
+    pub world: World,
+    /// The time that a usual worker takes for one partition.
+    pub partition_time: Duration,
+    /// By worker, how many times as long it takes for the same work. Those that are not listed have 1.
+    pub slownesses: BTreeMap<usize, f64>,
+    /// By worker, how many times as much work its partitions are.
+    pub loads: BTreeMap<usize, f64>,
+    /// In each superstep, each member takes up to this share longer, at random.
+    pub noise: f64,
+    /// What a superstep takes beyond its computing.
+    pub exchange_time: Duration,
+    /// How long each attempt takes before it computes.
+    pub start_time: Duration,
+    pub last_superstep: Option<u64>,
+    pub footprint: Option<Footprint>,
+    attempt: Attempt,
+    /// The time that has passed in the present superstep, or since the attempt began.
+    spent: Duration,
+    /// By worker, the time that each needs for the present superstep.
+    busy: BTreeMap<usize, Duration>,
+    random: u64,
+}
+
+impl ComputingJob {
+    /// With 16 partitions for each worker, a superstep takes 80 ms.
+    pub fn new(workers: usize, spec: JobSpec) -> ComputingJob {
+        ComputingJob::of(World::running(workers, spec))
+    }
+
+    pub fn of(mut world: World) -> ComputingJob {
+        world.begins_by_loading = true;
+        ComputingJob {
+            attempt: world.plan().attempt,
+            world,
+            partition_time: Duration::from_millis(5),
+            slownesses: BTreeMap::new(),
+            loads: BTreeMap::new(),
+            noise: 0.0,
+            exchange_time: Duration::ZERO,
+            start_time: Duration::from_millis(200),
+            last_superstep: Some(100_000),
+            footprint: None,
+            spent: Duration::ZERO,
+            busy: BTreeMap::new(),
+            random: 1,
+        }
+    }
+
+    pub fn run(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / STEP.as_millis() {
+            self.compute();
+            self.world.run(STEP);
+        }
+    }
+
+    /// Gives the number of partitions that a worker holds.
+    pub fn share(&self, worker: usize) -> usize {
+        self.world.executors.get(&worker).map_or(0, partitions_of)
+    }
+
+    fn compute(&mut self) {
+        let attempt = self.world.plan().attempt;
+        if std::mem::replace(&mut self.attempt, attempt) != attempt {
+            (self.spent, self.busy) = Default::default();
+        }
+        self.spent += STEP;
+        let executors = &mut self.world.executors;
+        for progress in executors.values_mut().map(|executor| &mut executor.progress) {
+            (progress.last_superstep, progress.own.footprint) = (self.last_superstep, self.footprint);
+            progress.own.timing.activity_micros[Activity::Plan as usize] = self.start_time.as_micros() as u64;
+        }
+        if executors.values().any(|it| it.progress.phase == Phase::Loading) {
+            if self.spent >= self.start_time {
+                executors.values_mut().for_each(|it| it.progress.phase = Phase::Running);
+                self.spent = Duration::ZERO;
+            }
+        } else if executors.values().any(|it| it.progress.stopped.is_some()) {
+            self.spent = Duration::ZERO;
+        } else {
+            while self.finish_superstep() {}
+        }
+    }
+
+    fn finish_superstep(&mut self) -> bool {
+        let load = |worker: &usize| self.loads.get(worker).unwrap_or(&1.0);
+        for (worker, executor) in &self.world.executors {
+            self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let noise = 1.0 + self.noise * (self.random >> 40) as f64 / f64::from(1 << 24);
+            let factor = self.slownesses.get(worker).unwrap_or(&1.0) * load(worker) * noise;
+            let busy = self.partition_time.mul_f64(partitions_of(executor) as f64 * factor);
+            self.busy.entry(*worker).or_insert(busy);
+        }
+        let Some(rest) = self
+            .busy
+            .values()
+            .max()
+            .and_then(|&longest| self.spent.checked_sub(longest + self.exchange_time))
+        else {
+            return false;
+        };
+        for (worker, executor) in &mut self.world.executors {
+            executor.progress.own.work += (1000.0 * partitions_of(executor) as f64 * load(worker)) as u64;
+            executor.progress.own.busy += self.busy[worker];
+            executor.progress.superstep += 1;
+        }
+        (self.spent, self.busy) = (rest, BTreeMap::new());
+        true
+    }
+}
+
+fn partitions_of(executor: &Executor) -> usize {
+    executor.plan.iter().flat_map(|plan| plan.owners.iter()).filter(|&&owner| owner == executor.rank).count()
+}
