@@ -78,8 +78,9 @@ def call(*words, **how):
 class Cluster(contextlib.ExitStack):
     """A coordinator and workers that a benchmark can signal. Each leads a process group, with its children."""
 
-    def __init__(self, binary, store, worker_options):
+    def __init__(self, binary, store, worker_options, coordinator_options=()):
         super().__init__()
+        self.coordinator_options = coordinator_options
         self.binary, self.store, self.worker_options, self.workers = binary, store, worker_options, {}
 
     def start(self, words, cores):
@@ -97,7 +98,8 @@ class Cluster(contextlib.ExitStack):
     def add_workers(self, cores_by_name):
         """Returns once they have joined. The coordinator starts with the first workers, on all of their cores."""
         if not self.workers:
-            self.start([self.binary, "coordinator", "--store", self.store], set().union(*cores_by_name.values()))
+            words = [self.binary, "coordinator", "--store", self.store, *self.coordinator_options]
+            self.start(words, set().union(*cores_by_name.values()))
         for name, cores in cores_by_name.items():
             words = [self.binary, "worker", "--store", self.store, "--name", name, *self.worker_options]
             self.workers[name] = self.start(words, cores)

@@ -23,7 +23,6 @@ use crate::agreement::{Agreement, Item, Lineage, agree};
 use crate::inventory::{self, Inventory};
 use crate::kept::Kept;
 use crate::replicas::Outcome;
-use crate::schedule;
 use crate::stop::Stopping;
 use crate::task::{Data, Event, Next, Outgoing, Restore, Task, Upload};
 
@@ -212,12 +211,10 @@ impl<D: Data> Course<D> {
 
     /// Whether this member would take a snapshot, for the store, for its peers or for a move.
     pub fn vote(&self, now: Duration, orders: &Orders, kept: &Kept<D>) -> bool {
+        let Some(superstep) = self.position.map(|position| position.superstep + 1) else { return false };
         let for_peers =
-            kept.snapshots.saves_anything() && !self.holders.is_empty() && kept.schedule.is_due(now);
-        let for_move = self.pending_stop(orders, kept).is_some();
-        self.position.is_some_and(|position| {
-            for_move || for_peers || kept.snapshots.vote(position.superstep + 1, orders)
-        })
+            kept.snapshots.allows(superstep) && !self.holders.is_empty() && kept.schedule.is_due(now);
+        for_peers || kept.snapshots.vote(superstep, orders) || self.pending_stop(orders, kept).is_some()
     }
 
     /// Takes an event of this attempt, after the member has taken in what outlives the attempt.
@@ -254,8 +251,8 @@ impl<D: Data> Course<D> {
                 };
                 self.stage = self.conclude(now, copying, outcome, orders, kept);
             }
-            Event::Built { rebuilding } => {
-                kept.partitions.rebuilding = rebuilding;
+            Event::Built { rebuilding, shuffling } => {
+                kept.partitions.time_building(rebuilding, shuffling);
                 self.stage = self.repair(kept);
             }
             Event::Planned { has_spare_memory } => {
@@ -509,7 +506,6 @@ impl<D: Data> Course<D> {
         kept.prune(orders.complete);
         kept.schedule.count_checkpoint(now, outcome.cost);
 
-        let without_copies = outcome.graph_costs.of_a_loss(self.plan.members);
         if is_last && outcome.is_copied {
             Stage::Write
         } else if is_last {
@@ -523,7 +519,7 @@ impl<D: Data> Course<D> {
         } else if outcome.is_copied
             && kept.snapshots.saves_anything()
             && !kept.replicas.copies_graph
-            && schedule::is_graph_worth_copying(outcome.graph_copy_cost, without_copies)
+            && outcome.graph_costs.favours_copying(outcome.graph_copy_cost, self.plan.members)
         {
             kept.replicas.copies_graph = true;
             self.copy(Purpose::Graph, None, true, kept)

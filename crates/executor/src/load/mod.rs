@@ -21,7 +21,7 @@ mod survey;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use lockstep_engine::{KnownVertices, Plan, Result};
 use lockstep_graph::{Demand, Names, Partition};
@@ -95,9 +95,7 @@ impl Loader {
                 return Ok(Event::Inventories(assignment.mesh.all_gather(inventory)?.into()));
             }
             Task::Build(inventories) => {
-                return self
-                    .build_missing(assignment, &inventories)
-                    .map(|rebuilding| Event::Built { rebuilding });
+                return self.build_missing(assignment, &inventories);
             }
             _ => unreachable!("this task is no part of loading"),
         };
@@ -174,8 +172,7 @@ impl Loader {
     }
 
     /// All members call this together, even those that lack nothing, since they have edges for the others.
-    /// Returns the time from the survey to the end of the shuffle.
-    fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Duration> {
+    fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
         assignment.begin(Activity::Read);
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
         let splits = self.spools.fill(assignment, &spooled)?;
@@ -195,6 +192,7 @@ impl Loader {
         let room = budget.admit_surveyed(assignment, &survey)?;
 
         assignment.begin(Activity::Shuffle);
+        let shuffle_begun = Instant::now();
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
         let demand = Demand::new(&survey.cuts, &wanted);
         // The spools' bounds say nothing of the ids that strings or a renumbering have been given since.
@@ -209,7 +207,7 @@ impl Loader {
         // Building needs their memory.
         drop(replay);
         drop(numbers);
-        let rebuilding = begun.elapsed();
+        let built = Event::Built { rebuilding: begun.elapsed(), shuffling: shuffle_begun.elapsed() };
 
         assignment.begin(Activity::Build);
         build::run(
@@ -220,7 +218,7 @@ impl Loader {
             UsersIds { names, strings },
             |id, partition| assignment.tell(Event::PartitionBuilt(id, Arc::new(partition))),
         )?;
-        Ok(rebuilding)
+        Ok(built)
     }
 
     /// Takes the survey that most members have, or makes one. With a renumbered one come this member's

@@ -152,12 +152,14 @@ impl Executor {
         self.numbering = Some(NUMBERING);
         assignment.tell(Event::Surveyed(NUMBERING));
         self.admit(assignment)?;
+        let shuffle_began = assignment.line.process.now();
         assignment.barrier().await?;
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, NUMBERING);
         for id in assignment.partitions().filter(|id| wanted[id.index()]) {
             assignment.tell(Event::PartitionBuilt(id, id));
         }
-        Ok(Event::Built { rebuilding: assignment.line.process.now() - began })
+        let now = assignment.line.process.now();
+        Ok(Event::Built { rebuilding: now - began, shuffling: now - shuffle_began })
     }
 
     async fn open_input(&self, assignment: &Assignment) -> Result<()> {
