@@ -4,19 +4,21 @@
 use std::sync::Arc;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, Error, InitialValues, Plan, Result, Settings, Spill, Traits,
-    settling_pays,
+    AnyProgram, Compression, Computation, Error, InitialValues, KnownVertices, Plan, Result, Settings, Spill,
+    Traits, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{Activity, Engine, Ids, JobSetup, ProgramSpec, Rank, Resources};
+use lockstep_recovery::Outcome;
 use lockstep_store::Store;
 
 use crate::compute::Running;
 use crate::id_writer::IdWriter;
-use crate::load::{self, Loader, Partitions, initial};
+use crate::load::{self, Loader, Partitions, Purpose, initial};
 use crate::member::{Assignment, Event, Restore, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
+use crate::replicas::{self, Holdings};
 use crate::save;
 use crate::storage::failure;
 use crate::strings::{self, Spellings};
@@ -36,12 +38,18 @@ pub struct Executor {
     budget: Budget,
     spill: Arc<Spill>,
     loader: Loader,
+    /// The one that runs the job's supersteps. It is known once there is a plan.
+    engine: Engine,
+    /// Those of the last plan.
+    vertices: KnownVertices,
+    holdings: Holdings,
     /// For the log, once.
     note: Option<String>,
 }
 
 impl Executor {
     pub fn new(job: Arc<JobSetup>, resources: Resources, build: BuildProgram) -> Result<Executor> {
+        memory::free_eagerly();
         let options = job.spec.program.with(job.spec.input.ids.with_stand_ins(&job.spec.program.parameters));
         let program = build(&options)?;
         let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
@@ -57,6 +65,9 @@ impl Executor {
         Ok(Executor {
             note: loader.consider_prepared(&traits),
             loader,
+            engine: Engine::Strict,
+            vertices: KnownVertices::default(),
+            holdings: Holdings::new(resources.scratch.clone()),
             spill: Arc::new(Spill::new(resources.scratch)),
             job,
             store,
@@ -74,9 +85,10 @@ impl Executor {
         let (mut planned, mut running) = (None, None);
         assignment.perform_tasks(|task| match task {
             Task::Link => self.link(assignment),
-            Task::Plan(partitions) => {
-                planned = Some(self.plan(assignment, partitions, build)?);
-                Ok(Event::Planned)
+            Task::Plan { partitions, resumes_at_end } => {
+                let (_, room) = planned.insert(self.plan(assignment, partitions, resumes_at_end, build)?);
+                self.holdings.allow_memory(room.replicas.copy_bytes);
+                Ok(Event::Planned { has_spare_memory: room.replicas.has_spare_snapshots })
             }
             Task::Restore(restore) => {
                 let (plan, room) = planned.as_ref().expect(IN_ORDER);
@@ -87,6 +99,18 @@ impl Executor {
             }
             Task::Superstep => running.as_mut().expect(IN_ORDER).superstep(),
             Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
+            Task::Copy(outgoing) => replicas::copy(&assignment.mesh, &mut self.holdings, outgoing),
+            Task::Conclude(outcome) => {
+                let outcome = assignment.mesh.all_reduce(outcome, Outcome::merge)?;
+                tracing::debug!(?outcome, "a round of copies has ended");
+                running.iter_mut().for_each(Running::resume);
+                Ok(Event::Concluded(outcome))
+            }
+            Task::Build(_) => {
+                // Loading plans with all the memory that there is.
+                self.holdings.allow_memory(0);
+                self.loader.perform(assignment, task)
+            }
             Task::DropSpools => {
                 self.loader.drop_spools();
                 Ok(Event::SpoolsDropped)
@@ -100,27 +124,39 @@ impl Executor {
     }
 
     fn link(&mut self, assignment: &Assignment) -> Result<Event> {
-        memory::free_eagerly();
+        if let Some(footprint) = assignment.footprint() {
+            self.holdings.allow_memory(self.budget.room_for_replicas_after(assignment, footprint).copy_bytes);
+        }
+        self.budget.begin_attempt();
         assignment.link()?;
         if let Some(note) = self.note.take().filter(|_| assignment.mesh.rank() == Rank(0)) {
             tracing::warn!("{note}");
         }
         assignment.begin(Activity::ReadSaved);
-        Ok(self.loader.linked())
+        Ok(self.loader.linked(assignment))
     }
 
     fn plan(
         &mut self,
         assignment: &Assignment,
         partitions: Partitions,
+        resumes_at_end: bool,
         build: BuildProgram,
     ) -> Result<(Arc<Plan>, Room)> {
         assignment.begin(Activity::Plan);
         let survey = self.loader.survey();
-        self.budget.settles = self.traits.may_settle(&self.job.spec)
+        let settles = self.traits.may_settle(&self.job.spec)
             && settling_pays(&assignment.mesh, &survey.cuts, &partitions)?;
-        let by_slot = self.combine && !self.budget.settles;
-        let plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, by_slot)?;
+        self.engine = if settles { Engine::Settling } else { Engine::Strict };
+        let only_writes = assignment.mesh.all_reduce(resumes_at_end, |a, b| a || b)?;
+        // Either engine can hold the results, and the strict one takes less to set up.
+        self.budget.settles = settles && !only_writes;
+        let purpose = match only_writes {
+            true => Purpose::Writing(&self.vertices),
+            false => Purpose::Supersteps { by_slot: self.combine && !settles },
+        };
+        let plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, purpose)?;
+        self.vertices = plan.known_vertices();
         self.rebuild_program(assignment, &plan, build)?;
         if let Some(id) = plan.first_unknown(&assignment.mesh, &self.traits.required_vertices)? {
             let (program, id) = (&self.job.spec.program.name, plan.signedness.number(id));
@@ -206,8 +242,7 @@ impl Executor {
     ) -> Result<(Running<'a>, Event)> {
         assignment.begin(Activity::Supersteps);
         save::start_uploads(assignment.clone(), self.store.clone(), self.loader.survey().clone())?;
-        let engine = if self.budget.settles { Engine::Settling } else { Engine::Strict };
-        Ok(Running::start(assignment, computation, engine, self.loader.copies_of_edge()))
+        Ok(Running::start(assignment, computation, self.engine, self.loader.copies_of_edge()))
     }
 
     fn write(

@@ -30,6 +30,12 @@ pub struct Progress {
     pub uses_prepared_partitions: bool,
     /// This member's file of the newest snapshot of this attempt, once it is durable.
     pub checkpoint: Option<CheckpointPart>,
+    /// The superstep from which the members have agreed to resume in this attempt.
+    pub resumed_superstep: Option<u64>,
+    /// The superstep of the newest checkpoint of which every partition has a copy at its holder.
+    pub peer_checkpoint: Option<u64>,
+    /// Set while this member waits at a barrier for a move.
+    pub stopped: Option<Stopped>,
     /// The names in the staging folder of this member's durable parts; set with [`Phase::Finished`].
     pub parts: Vec<String>,
     /// Set while work that the job cannot do without is retried: the store is down, a disk is full.
@@ -51,6 +57,13 @@ pub struct Progress {
     /// The neighbours that this member has no link to yet, or that have let a ping fall overdue. It is `None` if this
     /// member cannot tell, because it misses most of its neighbours or does not attend to its links.
     pub silent_peers: Option<Vec<Rank>>,
+}
+
+/// A member has carried out the [`crate::Stop`] with this id, and its peers hold the start of this superstep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stopped {
+    pub id: u64,
+    pub superstep: u64,
 }
 
 /// One member's measurements of one link, added up since the attempt began.

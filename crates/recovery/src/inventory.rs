@@ -1,18 +1,32 @@
 //! What each member has, and lacks, at the start of an attempt, and what all of them conclude from that.
 
-use lockstep_protocol::{PartitionId, Rank};
+use lockstep_protocol::{CheckpointId, PartitionId, Rank};
 use serde::{Deserialize, Serialize};
+
+use crate::agreement::Lineage;
+use crate::costs::GraphCosts;
 
 /// The ids that a survey gives the vertices: a hash of the renumbering, or `None` for the input's own ids.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Numbering(pub Option<u64>);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
     /// Its survey's, if it has a survey. Members differ in this if some have read files that were saved
     /// before an attempt that lacked the memory to renumber the graph.
     pub numbering: Option<Numbering>,
     pub missing: Vec<PartitionId>,
+    /// How many of those are in the saved graph.
+    pub missing_but_saved: usize,
+    /// The partitions that it has laid out. It is about to drop those that it no longer owns.
+    pub graph: Vec<PartitionId>,
+    pub graph_copies: Vec<PartitionId>,
+    /// The partitions whose state it has, by checkpoint. Its own snapshots and its copies count alike.
+    pub states: Vec<(CheckpointId, Vec<PartitionId>)>,
+    pub lineage: Option<Lineage>,
+    /// Whether the members have decided that the graph is worth copying to the holders.
+    pub copies_graph: bool,
+    pub graph_costs: GraphCosts,
     /// The splits of the input that it has in spools. The driver fills this in.
     pub spooled: Vec<usize>,
 }
@@ -20,6 +34,19 @@ pub struct Inventory {
 /// Whether the members have all partitions, and all under the same ids.
 pub fn is_complete(all: &[Inventory]) -> bool {
     all.iter().all(|inventory| inventory.missing.is_empty() && inventory.numbering == all[0].numbering)
+}
+
+/// Whether to read the saved graph, rather than build all that is missing, in a job of so many `partitions`.
+/// If any of it is not saved, the members must go through their spools anyway.
+pub(crate) fn is_worth_reading(all: &[Inventory], partitions: usize) -> bool {
+    let costs =
+        all.iter().map(|inventory| inventory.graph_costs).fold(GraphCosts::default(), GraphCosts::merge);
+    let missing: usize = all.iter().map(|inventory| inventory.missing.len()).sum();
+    let saved: usize = all.iter().map(|inventory| inventory.missing_but_saved).sum();
+    let has_built_before = !costs.rebuilding.is_zero();
+    saved > 0
+        && (saved == missing || !has_built_before)
+        && !costs.favours_rebuilding(missing as f64 / partitions as f64)
 }
 
 /// The rank of a member with the survey that most have.
@@ -40,15 +67,29 @@ pub fn wanted(all: &[Inventory], owners: &[Rank], numbering: Numbering) -> Vec<b
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
+    fn lost_partitions_are_read_unless_one_is_unsaved_or_the_store_is_slower_than_a_rebuild() {
+        let is_read = |missing_but_saved, saving_seconds| {
+            let [rebuilding, saving] = [2, saving_seconds].map(Duration::from_secs);
+            let graph_costs = GraphCosts { rebuilding, saving, ..GraphCosts::default() };
+            let spare = Inventory {
+                missing: vec![PartitionId(0), PartitionId(1)],
+                missing_but_saved,
+                ..Inventory::default()
+            };
+            is_worth_reading(&[spare, Inventory { graph_costs, ..Inventory::default() }], 20)
+        };
+        assert_eq!([is_read(2, 19), is_read(2, 21), is_read(1, 1)], [true, false, false]);
+    }
+
+    #[test]
     fn a_member_with_other_ids_than_most_is_sent_its_partitions_again() {
-        let all = [None, None, Some(7)].map(|hash| Inventory {
-            numbering: Some(Numbering(hash)),
-            missing: vec![],
-            spooled: vec![],
-        });
+        let all = [None, None, Some(7)]
+            .map(|hash| Inventory { numbering: Some(Numbering(hash)), ..Inventory::default() });
         assert!(is_complete(&all[..2]) && !is_complete(&all));
         assert_eq!(all[survey_holder(&all).unwrap()].numbering, Some(Numbering(None)));
         assert_eq!(wanted(&all, &[0, 2, 1, 2].map(Rank), Numbering(None)), [false, true, false, true]);

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointId, PartitionId, Position, SavedFile, Trouble};
+use lockstep_protocol::{CheckpointId, PartitionId, Position, Rank, SavedFile, Trouble};
 
+use crate::agreement::Item;
 use crate::inventory::{Inventory, Numbering};
+use crate::replicas::Outcome;
 
 /// The driver's handles to what lasts between attempts. The state machine keeps them, and never looks inside.
 pub trait Data {
@@ -13,6 +15,8 @@ pub trait Data {
     type Partition: Clone;
     /// The state of one member's partitions at the start of one superstep.
     type Snapshot: Clone;
+    /// An [`Item`] as it has come from another member. It may have been damaged since.
+    type Copy: Clone;
 
     /// The graph is saved in files of about this size, so that an interrupted save keeps most of its work.
     const GRAPH_FILE_BYTES: usize;
@@ -37,6 +41,14 @@ pub enum Next<T> {
 pub enum Task<D: Data> {
     /// Wait until the links to all neighbours are up. Ends with [`Event::Linked`].
     Link,
+    /// Verify and decode these copies, which are for this member's own use. Ends with [`Event::Adopted`].
+    Adopt(Vec<(Item, D::Copy)>),
+    /// Send these to their owners, and keep all that arrives. Collective; ends with [`Event::Received`].
+    Transfer(Vec<Outgoing<D>>),
+    /// Send these to their holders, and keep what arrives if there is room. Collective; ends with [`Event::Received`].
+    Copy(Vec<Outgoing<D>>),
+    /// Merge this outcome with those of all members. Collective; ends with [`Event::Concluded`].
+    Conclude(Outcome),
     /// Read those of the `missing` partitions that are sound in `files`, which are ordered newest first.
     /// Ends with [`Event::GraphRead`].
     ReadGraph { missing: Vec<PartitionId>, files: Vec<SavedFile> },
@@ -48,7 +60,12 @@ pub enum Task<D: Data> {
     /// [`Event::Surveyed`], then [`Event::PartitionBuilt`] for each of this member's, and ends with [`Event::Built`].
     Build(Arc<[Inventory]>),
     /// Agree on how messages reach these partitions, which are all of this member's. Collective; ends with [`Event::Planned`].
-    Plan(Vec<(PartitionId, D::Partition)>),
+    Plan {
+        partitions: Vec<(PartitionId, D::Partition)>,
+        /// Whether this member knows that the attempt resumes from a checkpoint of the finished computation. If any
+        /// member does, no message will be sent, and the plan may leave them out.
+        resumes_at_end: bool,
+    },
     /// Bring the computation to a checkpoint, or to superstep 0 if there is none, and wait until all members have.
     /// Collective; ends with [`Event::Restored`].
     Restore(Option<Restore<D>>),
@@ -65,12 +82,33 @@ pub enum Task<D: Data> {
 /// Where the state of a member's partitions comes from.
 pub struct Restore<D: Data> {
     pub id: CheckpointId,
-    /// This member's own snapshot of the checkpoint, if it has kept one.
-    pub in_memory: Option<D::Snapshot>,
-    /// The partitions that are not in that snapshot, ascending.
+    /// The partitions whose state is here, ascending.
+    pub in_memory: Vec<(PartitionId, State<D>)>,
+    /// The others, ascending.
     pub from_store: Vec<PartitionId>,
     /// The checkpoint's files that hold any of those.
     pub files: Vec<SavedFile>,
+}
+
+/// Where one partition's state is.
+pub enum State<D: Data> {
+    Snapshot(D::Snapshot),
+    Copy(D::Copy),
+}
+
+pub struct Outgoing<D: Data> {
+    pub item: Item,
+    pub to: Rank,
+    pub source: Source<D>,
+}
+
+/// Where an item that is to be sent is.
+pub enum Source<D: Data> {
+    /// The driver keeps the survey.
+    Survey,
+    Partition(D::Partition),
+    Snapshot(D::Snapshot),
+    Copy(D::Copy),
 }
 
 /// Work for the uploading thread, which runs behind the computation.
@@ -86,7 +124,26 @@ pub enum Event<D: Data> {
     Linked {
         /// Whether partitions come from the prepared input as they are, so that none is ever built or saved.
         uses_prepared: bool,
+        /// The member that keeps a copy of each of this one's partitions, in their order. A lone member has none.
+        holders: Vec<Rank>,
     },
+    /// It leaves out the copies that were damaged.
+    Adopted {
+        /// That of the member's survey, if it has one by now.
+        numbering: Option<Numbering>,
+        partitions: Vec<(PartitionId, D::Partition)>,
+        states: Vec<(Item, D::Copy)>,
+    },
+    Received {
+        /// The items that have arrived whole, and were kept.
+        copies: Vec<(Item, D::Copy)>,
+        /// Whether those are all that were sent to this member.
+        has_kept_all: bool,
+        /// The copies that this member could not send, because they are damaged.
+        damaged: Vec<Item>,
+        sent_bytes: u64,
+    },
+    Concluded(Outcome),
     GraphRead {
         /// That of the member's survey, if it has one by now.
         numbering: Option<Numbering>,
@@ -97,8 +154,16 @@ pub enum Event<D: Data> {
     /// The members have agreed on a survey with this numbering.
     Surveyed(Numbering),
     PartitionBuilt(PartitionId, D::Partition),
-    Built,
-    Planned,
+    Built {
+        /// The time from the survey to the end of the shuffle, which a rebuild would take again.
+        rebuilding: Duration,
+        /// The shuffle's part of that.
+        shuffling: Duration,
+    },
+    Planned {
+        /// Whether the member has the memory for more than two snapshots.
+        has_spare_memory: bool,
+    },
     Restored(Position),
     Stepped {
         position: Position,

@@ -27,6 +27,9 @@ struct Options {
     /// Only stall and reset the connections between workers and coordinators, which must cost no attempt
     #[arg(long, conflicts_with_all = ["workers", "overlapping"])]
     bad_control_connections: bool,
+    /// Run one longer job in each seed, with faults that aim at its copies on peers and at its moves
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence"])]
+    peers: bool,
     /// Only silence one member, which must be noticed soon if nobody hears it, and otherwise cost no attempt
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections"])]
     silence: bool,
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
     let small = match options {
         Options { overlapping: true, .. } => Scale::Overlapping,
         Options { bad_control_connections: true, .. } => Scale::BadControlConnections,
+        Options { peers: true, .. } => Scale::Peers,
         Options { silence: true, .. } => Scale::Silence,
         _ => Scale::Small,
     };

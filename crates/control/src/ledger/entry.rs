@@ -45,6 +45,16 @@ pub enum JobEvent {
         roster: Roster,
         reason: Option<String>,
     },
+    /// The next attempt, after the members have stopped at the start of this superstep. It fences all before it too.
+    Move {
+        roster: Roster,
+        reason: String,
+        superstep: u64,
+    },
+    /// The attempt that a move began has had to resume from this superstep, so it counts as a rollback.
+    MoveFailed {
+        resumed_superstep: u64,
+    },
     /// The attempt is over for this reason, and the job lacks the workers for the next.
     Paused(String),
     /// The paused job lets its workers go, since an older job is paused too and they might otherwise
@@ -136,4 +146,10 @@ pub struct Tally {
     pub counted_checkpoint: Option<CheckpointId>,
     /// What a committed job shows until its end, if it was halted there before all turned out to have finished.
     pub halted_superstep: Option<u64>,
+    /// Whether the members have ever had a checkpoint among themselves. If so, only they can tell where an attempt resumes.
+    #[serde(default)]
+    pub has_peer_checkpoints: bool,
+    /// The superstep that the job had reached before a rollback, until the members have told where it ends.
+    #[serde(default)]
+    pub rolled_back_from: Option<u64>,
 }

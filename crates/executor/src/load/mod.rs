@@ -1,5 +1,5 @@
-//! Performs the tasks that get a member the partitions that it lacks: from the saved or prepared graph,
-//! or from the input by way of its peers' spools.
+//! Performs the tasks that get a member the partitions that it lacks: from its peers, from the saved or prepared
+//! graph, or from the input by way of its peers' spools.
 //!
 //! The first load is no special case: it is the attempt in which every partition is missing.
 //! [`Loader::build_missing`] has its stages in order: `read/`, `survey.rs`, perhaps `renumber/`,
@@ -21,11 +21,13 @@ mod survey;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
-use lockstep_engine::{Plan, Result};
-use lockstep_graph::{Names, Partition};
+use lockstep_engine::{KnownVertices, Plan, Result};
+use lockstep_graph::{Demand, Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
+use lockstep_recovery::Item;
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
 
@@ -37,6 +39,7 @@ pub use self::survey::Survey;
 use self::survey::Surveyor;
 use crate::member::{Assignment, Event, Task};
 use crate::memory::Budget;
+use crate::replicas::{self, Replica};
 use crate::save;
 
 pub type Partitions = Vec<(PartitionId, Arc<Partition>)>;
@@ -70,13 +73,19 @@ impl Loader {
     }
 
     /// Returns the event that ends [`Task::Link`].
-    pub fn linked(&self) -> Event {
-        Event::Linked { uses_prepared: self.uses_prepared }
+    pub fn linked(&self, assignment: &Assignment) -> Event {
+        let mesh = &assignment.mesh;
+        let holders = mesh.routes().holders(mesh.rank(), assignment.partitions().count(), |_| true);
+        Event::Linked { uses_prepared: self.uses_prepared, holders }
     }
 
     /// Performs one of the tasks between linking and planning.
     pub fn perform(&mut self, assignment: &Assignment, task: Task) -> Result<Event> {
         let read = match task {
+            Task::Adopt(copies) => return Ok(self.adopt(copies)),
+            Task::Transfer(outgoing) => {
+                return replicas::transfer(&assignment.mesh, self.survey.as_deref(), outgoing);
+            }
             Task::ReadGraph { missing, files } => {
                 save::read_graph(assignment, &self.store, &self.budget, &missing, &files, &mut self.survey)?
             }
@@ -86,7 +95,7 @@ impl Loader {
                 return Ok(Event::Inventories(assignment.mesh.all_gather(inventory)?.into()));
             }
             Task::Build(inventories) => {
-                return self.build_missing(assignment, &inventories).map(|()| Event::Built);
+                return self.build_missing(assignment, &inventories);
             }
             _ => unreachable!("this task is no part of loading"),
         };
@@ -94,6 +103,33 @@ impl Loader {
             numbering: self.survey.as_deref().map(numbering_of),
             partitions: read.into_iter().map(|(id, partition)| (id, Arc::new(partition))).collect(),
         })
+    }
+
+    /// The survey sorts first among the `copies`, and the partitions need it.
+    fn adopt(&mut self, copies: Vec<(Item, Arc<Replica>)>) -> Event {
+        let (mut partitions, mut states) = (Vec::new(), Vec::new());
+        for (item, copy) in copies {
+            let adopted = copy.verified().and_then(|copy| match item {
+                Item::Survey => {
+                    copy.decode(Survey::from_bytes).map(|it| _ = self.survey.get_or_insert(Arc::new(it)))
+                }
+                Item::Graph(id) => {
+                    let renumbering = self.survey.as_ref()?.renumbering;
+                    let partition = copy.decode(|mut bytes| Partition::take(&mut bytes));
+                    partition
+                        .filter(|it| it.renumbering() == renumbering)
+                        .map(|it| partitions.push((id, Arc::new(it))))
+                }
+                Item::State(..) => {
+                    states.push((item, Arc::new(copy)));
+                    Some(())
+                }
+            });
+            if adopted.is_none() {
+                replicas::warn_of_damage(item);
+            }
+        }
+        Event::Adopted { numbering: self.survey.as_deref().map(numbering_of), partitions, states }
     }
 
     pub fn survey(&self) -> &Arc<Survey> {
@@ -136,16 +172,17 @@ impl Loader {
     }
 
     /// All members call this together, even those that lack nothing, since they have edges for the others.
-    fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<()> {
+    fn build_missing(&mut self, assignment: &Assignment, inventories: &[Inventory]) -> Result<Event> {
         assignment.begin(Activity::Read);
         let spooled: Vec<&[usize]> = inventories.iter().map(|inventory| &inventory.spooled[..]).collect();
         let splits = self.spools.fill(assignment, &spooled)?;
 
         assignment.begin(Activity::Survey);
+        let begun = Instant::now();
         let (spools, budget, layout) = (&self.spools, &self.budget, self.layout);
         let (numbers, strings) = StringNumbers::agree(assignment, budget, spools, &splits)?;
         let replay = |split, take: TakeChunk| {
-            spools.replay(assignment, split, &mut |chunk| take(numbers.apply(split, chunk)))
+            spools.replay(assignment, split, None, &mut |chunk| take(numbers.apply(split, chunk)))
         };
         let share = Share { splits: &splits, replay: &replay };
         let surveyor = Surveyor { assignment, job: &self.job, budget, spools, share, layout };
@@ -155,10 +192,14 @@ impl Loader {
         let room = budget.admit_surveyed(assignment, &survey)?;
 
         assignment.begin(Activity::Shuffle);
+        let shuffle_begun = Instant::now();
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
+        let demand = Demand::new(&survey.cuts, &wanted);
+        // The spools' bounds say nothing of the ids that strings or a renumbering have been given since.
         let replay = move |split, take: TakeChunk| match &renumbered {
             Some(renumbered) => renumbered.replay(split, take),
-            None => (share.replay)(split, take),
+            None if spools.input().has_string_ids => (share.replay)(split, take),
+            None => spools.replay(assignment, split, Some(&demand), &mut |chunk| take(chunk)),
         };
         let share = Share { replay: &replay, ..share };
         let missing: Vec<PartitionId> = assignment.partitions().filter(|id| wanted[id.index()]).collect();
@@ -166,6 +207,7 @@ impl Loader {
         // Building needs their memory.
         drop(replay);
         drop(numbers);
+        let built = Event::Built { rebuilding: begun.elapsed(), shuffling: shuffle_begun.elapsed() };
 
         assignment.begin(Activity::Build);
         build::run(
@@ -175,7 +217,8 @@ impl Loader {
             pages,
             UsersIds { names, strings },
             |id, partition| assignment.tell(Event::PartitionBuilt(id, Arc::new(partition))),
-        )
+        )?;
+        Ok(built)
     }
 
     /// Takes the survey that most members have, or makes one. With a renumbered one come this member's
@@ -188,7 +231,7 @@ impl Loader {
         let (mesh, share) = (&surveyor.assignment.mesh, surveyor.share);
         let (survey, grouping) = match inventory::survey_holder(inventories) {
             Some(holder) => {
-                let survey = survey::of_holder(mesh, holder, self.survey.as_deref())?;
+                let survey = survey::of_holder(mesh, inventories, holder, self.survey.as_deref())?;
                 let grouping = survey.grouping;
                 (survey, grouping)
             }
@@ -209,17 +252,33 @@ impl Loader {
     }
 }
 
+/// What a plan is for.
+pub enum Purpose<'a> {
+    /// See [`Plan::agree`].
+    Supersteps { by_slot: bool },
+    /// See [`Plan::agree_on_vertices`].
+    Writing(&'a KnownVertices),
+}
+
 /// What loading leads to. All members call this together, with what they have acquired.
 pub fn agree_on_plan(
     assignment: &Assignment,
     budget: &Budget,
     survey: &Survey,
     partitions: Partitions,
-    by_slot: bool,
+    purpose: Purpose,
 ) -> Result<Plan> {
     let working_bytes = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
     let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
-    let mut plan = Plan::agree(&assignment.mesh, cuts, owners, partitions, by_slot, working_bytes)?;
+    let mesh = &assignment.mesh;
+    let mut plan = match purpose {
+        Purpose::Supersteps { by_slot } => {
+            Plan::agree(mesh, cuts, owners, partitions, by_slot, working_bytes)?
+        }
+        Purpose::Writing(known) => {
+            Plan::agree_on_vertices(mesh, cuts, owners, partitions, known, working_bytes)?
+        }
+    };
     plan.signedness = survey.ids.signedness();
     Ok(plan)
 }

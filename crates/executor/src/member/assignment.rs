@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_engine::{Error, Result};
 use lockstep_net::Mesh;
-use lockstep_protocol::{Activity, Attempt, AttemptPlan, PartitionId, Progress};
+use lockstep_protocol::{Activity, Attempt, AttemptPlan, Footprint, PartitionId, Progress};
 use lockstep_recovery::{Need, Next};
 use lockstep_store::Pace;
 
@@ -77,6 +77,16 @@ impl Assignment {
         tracing::debug!("{activity:?} begins");
     }
 
+    /// Whether the members have agreed to resume from a checkpoint.
+    pub fn resumes_midway(&self) -> bool {
+        self.line.state.lock().member.progress().resumed_superstep > Some(0)
+    }
+
+    /// Returns what this member last worked out that it needs, in this attempt or an earlier one.
+    pub fn footprint(&self) -> Option<Footprint> {
+        self.line.state.lock().member.progress().own.footprint
+    }
+
     pub fn count_input(&self, bytes: u64) {
         self.line.state.lock().member.count_input(bytes);
     }
@@ -101,11 +111,11 @@ impl Assignment {
 
     /// Waits for the next upload. Returns `None` if the attempt will have no more.
     pub fn next_upload(&self) -> Option<Upload> {
-        self.wait_for(|member, _, attempt| member.poll_upload(attempt))
+        self.wait_for(Member::poll_upload)
     }
 
     pub fn vote(&self) -> bool {
-        self.line.state.lock().member.vote(self.plan.attempt)
+        self.line.state.lock().member.vote(self.line.now(), self.plan.attempt)
     }
 
     pub fn is_overtaken(&self) -> bool {

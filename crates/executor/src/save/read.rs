@@ -12,6 +12,7 @@ use super::HEADER_KEY;
 use crate::load::Survey;
 use crate::member::{Assignment, Need, Restore};
 use crate::memory::Budget;
+use crate::replicas;
 use crate::storage::{failure, overlap};
 
 type Found = Vec<(PartitionId, Partition)>;
@@ -58,20 +59,15 @@ pub fn restore(
     Restore { in_memory, from_store, files, .. }: &Restore,
     computation: &mut dyn Computation,
 ) -> Result<()> {
-    let in_memory = in_memory.as_deref();
-    if let Some(snapshot) = in_memory.filter(|_| from_store.is_empty()) {
-        return computation.restore(&snapshot.header, &|partition, take| snapshot.read(partition, take));
-    }
-    transfer(assignment, store, budget, |pace| {
-        let opened = parallel_map(files, |(), file| Opened::new(store, file, pace))?;
-        let incomplete = || failure::damaged("the checkpoint lacks a partition");
-        let header = match in_memory {
-            Some(snapshot) => snapshot.header.clone(),
+    let incomplete = || failure::damaged("the checkpoint lacks a partition");
+    let mut restore_with = |opened: &[Opened]| {
+        let header = match in_memory.first() {
+            Some((_, state)) => replicas::header(state)?,
             None => opened.first().ok_or_else(incomplete)?.only_piece(HEADER_KEY)?,
         };
         computation.restore(&header, &|partition, take| {
-            if let Some(snapshot) = in_memory.filter(|_| !from_store.contains(&partition)) {
-                return snapshot.read(partition, take);
+            if let Some((_, state)) = in_memory.iter().find(|(id, _)| *id == partition) {
+                return replicas::read_state(state, partition, take);
             }
             let holder =
                 opened.iter().find(|it| it.file.partitions.contains(&partition)).ok_or_else(incomplete)?;
@@ -80,6 +76,12 @@ pub fn restore(
                 take(&piece.map_err(failure::of_saved)?)
             })
         })
+    };
+    if from_store.is_empty() {
+        return restore_with(&[]);
+    }
+    transfer(assignment, store, budget, |pace| {
+        restore_with(&parallel_map(files, |(), file| Opened::new(store, file, pace))?)
     })
 }
 

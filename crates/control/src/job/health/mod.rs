@@ -4,22 +4,22 @@
 //! |---|---|---|---|
 //! | Is lost, or its executor dies | `evidence` | By the `diagnosis` | No |
 //! | Is frozen or cut off, by its peers' word | `silence` | As if it were lost, if the job can spare it | No |
-//! | Has been given notice | `handover`, at the next checkpoint | By the `diagnosis` | No |
+//! | Has been given notice | `handover` | By a move, or else by the `diagnosis` | No |
 //! | Says that its machine is unfit | `evidence` | By the `diagnosis` | Yes |
 //! | Cannot reach the store | `store_silence` | By the `diagnosis` | Yes |
 //! | Cannot reach its peers | `links` | By the `diagnosis` | If that persists |
-//! | Is far slower than the rest | `stragglers` | Only if the job can spare it | Yes |
-//! | Is on a machine with a slow or lossy link | `slow_links` | Only if the job can spare it | Yes, with its machine |
+//! | Is far slower than the rest | The job's mover | By a move, if the job can spare it | Yes |
+//! | Is on a machine with a slow or lossy link | `slow_links` | By a move, if the job can spare it | Yes, with its machine |
 //! | Cannot reach the input or the output | `stranded` | Only if the job can spare it | Yes |
 //!
 //! An eviction for slowness must be worth its `cost`, and those that do not help become rarer by `backoff`.
 //!
-//! All end in [`Health::Over`], so recovery takes one way whatever the cause. A `checkup` is to name a fault
-//! rather than get round it, and has a judge of its own.
+//! A move that is not made in time, and all else, ends in [`Health::Over`], so recovery takes one way whatever the
+//! cause. A `checkup` is to name a fault rather than get round it, and has a judge of its own.
 
 mod backoff;
 mod checkup;
-mod cost;
+pub(super) mod cost;
 mod diagnosis;
 mod evidence;
 mod handover;
@@ -28,10 +28,10 @@ mod loss;
 mod silence;
 mod slow_links;
 mod store_silence;
-mod stragglers;
 mod stranded;
 mod vertex_cover;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lockstep_protocol::{Footprint, Incarnation, Rank};
@@ -39,11 +39,11 @@ use lockstep_protocol::{Footprint, Incarnation, Rank};
 use self::backoff::Backoff;
 use self::checkup::Checkup;
 pub(super) use self::checkup::enforce_time_limit;
+use self::cost::Rollback;
 use self::diagnosis::Diagnosis;
 use self::handover::Handover;
 use self::silence::Silences;
 use self::slow_links::SlowLinks;
-use self::stragglers::Stragglers;
 use self::stranded::Stranded;
 use super::pace::Pace;
 use super::staffing::{Bars, Prospects};
@@ -54,6 +54,9 @@ use crate::io::Io;
 use crate::ledger::{JobRecord, Seat};
 use crate::output::Output;
 
+/// Members that are evicted for slowness have as long to leave by a move as a rollback would cost, and at least this.
+const LEAST_TIME_TO_LEAVE: Duration = Duration::from_secs(2);
+
 #[derive(Clone)]
 pub(super) enum Health {
     Sound,
@@ -63,6 +66,14 @@ pub(super) enum Health {
     Over(String),
     /// The job must fail.
     Hopeless(String),
+}
+
+/// Members that are to leave by a move.
+#[derive(Clone)]
+pub(super) struct Departure {
+    /// Ascending.
+    pub leavers: Vec<Rank>,
+    pub reason: String,
 }
 
 /// A member to go on without, and why, in words that follow its name.
@@ -79,6 +90,10 @@ struct Verdict {
 }
 
 impl Verdict {
+    fn reason(&self, attempt: &LiveAttempt) -> Option<String> {
+        self.evictions.last().map(|(rank, why)| format!("worker {} {why}", attempt.name(*rank)))
+    }
+
     fn impose(&self, bars: &mut Bars, attempt: &LiveAttempt, now: Tick, failure_timeout: Duration) {
         for (rank, why) in &self.evictions {
             bars.impose(attempt.worker(*rank), why, now, failure_timeout);
@@ -97,7 +112,8 @@ pub(super) struct Monitor {
     checkup: Option<Checkup>,
     handover: Handover,
     silences: Silences,
-    stragglers: Stragglers,
+    /// Evicted members that may yet leave by a move, and until when.
+    evicted: Option<(Departure, Tick)>,
     slow_links: SlowLinks,
     stranded: Stranded,
     backoff: Backoff,
@@ -112,7 +128,7 @@ impl Monitor {
             checkup: record.spec.checkup.as_ref().map(|_| Checkup::default()),
             handover: Handover::default(),
             silences: Silences::default(),
-            stragglers: Stragglers::default(),
+            evicted: None,
             slow_links: SlowLinks::default(),
             stranded: Stranded::default(),
             backoff: Backoff::default(),
@@ -124,7 +140,7 @@ impl Monitor {
         self.diagnosis.begin_attempt();
         self.handover = Handover::default();
         self.silences.begin_attempt();
-        self.stragglers.begin_attempt();
+        self.evicted = None;
         self.slow_links.begin_attempt();
         self.stranded.begin_attempt();
         seats.iter().for_each(|seat| self.bars.lift(seat.worker.incarnation, &seat.worker.machine));
@@ -151,9 +167,15 @@ impl Monitor {
         record: &JobRecord,
         attempt: &LiveAttempt,
         context: &Context,
+        pace: &Pace,
         meter: &mut Meter,
     ) -> Health {
-        self.handover.step(&self.io, record, attempt, &meter.counters().saving, context.membership);
+        let prospects =
+            Prospects { record, attempt, bars: &self.bars, footprint: meter.footprint(), context };
+        self.handover.step(&self.io, &prospects, pace, meter.counters());
+        if let Some((departure, _)) = self.evicted.take_if(|(_, deadline)| self.io.has_reached(*deadline)) {
+            self.diagnosis.end_attempt(departure.reason);
+        }
         match &mut self.checkup {
             Some(checkup) => checkup.examine(&self.io, record, attempt, context, meter),
             None => {
@@ -166,7 +188,18 @@ impl Monitor {
         }
     }
 
-    /// Ends an attempt that is sound, if the job is better off without some members and can go on at once.
+    /// Gives the members that are to leave by a move now, if the job can go on without them.
+    pub fn departure(&self, prospects: &Prospects) -> Option<Departure> {
+        let evicted = self.evicted.as_ref().map(|(departure, _)| departure.clone());
+        let join = |one: Departure, other: Departure| Departure {
+            leavers: Vec::from_iter(BTreeSet::from_iter([one.leavers, other.leavers].concat())),
+            reason: one.reason,
+        };
+        let departure = self.handover.departure(&self.io, prospects).into_iter().chain(evicted).reduce(join);
+        departure.filter(|departure| prospects.can_move_without(&departure.leavers))
+    }
+
+    /// Evicts members of an attempt that is sound, if the job is better off without them and can go on at once.
     pub fn shed_members(
         &mut self,
         record: &JobRecord,
@@ -177,24 +210,61 @@ impl Monitor {
         context: &Context,
     ) {
         let (now, timeout) = (self.io.now(), context.config.failure_timeout);
-        self.backoff.review(now, pace, timeout);
         self.slow_links.observe(now, attempt, pace);
+        if self.evicted.is_some() {
+            // Past the last superstep there is no barrier to move at, and slowness matters little.
+            self.evicted.take_if(|_| !attempt.all_compute());
+            return;
+        }
+        self.backoff.review(now, pace, timeout);
         let prospects = Prospects { record, attempt, bars: &self.bars, footprint, context };
         let caution = self.backoff.caution_for_slowness();
-        let slow = self.stragglers.examine(now, &prospects, pace, caution);
-        let slow = slow.or_else(|| self.slow_links.examine(now, &prospects, pace, caution));
-        if let Some(verdict) = &slow {
+        if let Some(verdict) = self.slow_links.examine(now, &prospects, pace, caution) {
             self.backoff.count_eviction(now, verdict.pace);
-        }
-        let stranded = || {
-            let evictions = self.stranded.examine(&self.io, output, &prospects)?;
-            Some(Verdict { evictions, ..Verdict::default() })
-        };
-        let Some(verdict) = slow.or_else(stranded) else { return };
-        verdict.impose(&mut self.bars, attempt, now, timeout);
-        if let Some((rank, why)) = verdict.evictions.last() {
-            self.diagnosis.end_attempt(format!("worker {} {why}", attempt.name(*rank)));
+            self.evict_for_slowness(&verdict, record, attempt, pace, timeout);
+        } else if let Some(evictions) = self.stranded.examine(&self.io, output, &prospects) {
+            let verdict = Verdict { evictions, ..Verdict::default() };
+            verdict.impose(&mut self.bars, attempt, now, timeout);
+            verdict.reason(attempt).into_iter().for_each(|reason| self.diagnosis.end_attempt(reason));
             self.io.step_soon();
         }
+    }
+
+    /// Each of the stragglers comes with its slowness.
+    pub fn evict_stragglers(
+        &mut self,
+        stragglers: &[(Rank, f64)],
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        pace: &Pace,
+        failure_timeout: Duration,
+    ) {
+        let eviction =
+            |&(rank, slowness): &_| (rank, format!("is {slowness:.1} times as slow as the others"));
+        let verdict = Verdict { evictions: stragglers.iter().map(eviction).collect(), ..Verdict::default() };
+        self.evict_for_slowness(&verdict, record, attempt, pace, failure_timeout);
+    }
+
+    /// The members leave by a move, unless waiting for the next barrier would cost more than a rollback.
+    fn evict_for_slowness(
+        &mut self,
+        verdict: &Verdict,
+        record: &JobRecord,
+        attempt: &LiveAttempt,
+        pace: &Pace,
+        failure_timeout: Duration,
+    ) {
+        let Some(reason) = verdict.reason(attempt) else { return };
+        verdict.impose(&mut self.bars, attempt, self.io.now(), failure_timeout);
+        let rollback =
+            Rollback::of(record, attempt, pace).seconds(pace.usual().unwrap_or_default().as_secs_f64());
+        let patience = LEAST_TIME_TO_LEAVE.max(Duration::from_secs_f64(rollback));
+        if attempt.all_compute() && verdict.pace.is_none_or(|pace| 2.0 * pace <= patience.as_secs_f64()) {
+            let leavers = verdict.evictions.iter().map(|&(rank, _)| rank).collect();
+            self.evicted = Some((Departure { leavers, reason }, self.io.now() + patience));
+        } else {
+            self.diagnosis.end_attempt(reason);
+        }
+        self.io.step_soon();
     }
 }

@@ -1,0 +1,101 @@
+//! Performs the rounds in which members send each other partitions and their state: to the holders at a checkpoint,
+//! and to the owners at the start of an attempt. The state machine decides what goes where, and keeps what arrives.
+//!
+//! `frames` says how an item is encoded, and `holdings` where a holder keeps it. The first piece of a partition's
+//! state is the checkpoint's header, and the rest are those of the snapshot.
+
+mod frames;
+mod holdings;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_net::Mesh;
+use lockstep_protocol::PartitionId;
+use lockstep_recovery::{Item, Source};
+use parking_lot::Mutex;
+
+use self::frames::TakePiece;
+use self::holdings::Arrivals;
+pub use self::holdings::{Holdings, Replica};
+use crate::load::Survey;
+use crate::member::{Event, Outgoing, State};
+
+/// Performs [`lockstep_recovery::Task::Copy`].
+pub fn copy(mesh: &Mesh, holdings: &mut Holdings, outgoing: Vec<Outgoing>) -> Result<Event> {
+    let received = exchange(mesh, None, outgoing, holdings.arrivals())?;
+    if let Event::Received { copies, .. } = &received {
+        copies.iter().for_each(|(_, copy)| holdings.count(copy));
+    }
+    Ok(received)
+}
+
+/// Performs [`lockstep_recovery::Task::Transfer`]. An owner's budget has room for its partitions and their state.
+pub fn transfer(mesh: &Mesh, survey: Option<&Survey>, outgoing: Vec<Outgoing>) -> Result<Event> {
+    exchange(mesh, survey, outgoing, Arrivals::in_memory())
+}
+
+fn exchange(
+    mesh: &Mesh,
+    survey: Option<&Survey>,
+    outgoing: Vec<Outgoing>,
+    arrivals: Arrivals,
+) -> Result<Event> {
+    let arrivals = Mutex::new(arrivals);
+    let receive = |_, _, frame| arrivals.lock().receive(frame).ok_or_else(Error::malformed_frame);
+    let (round, sent_bytes) = (mesh.round(&receive), AtomicU64::new(0));
+    let damaged = parallel_map(outgoing, |buffer: &mut Vec<u8>, Outgoing { item, to, source }| {
+        let send = &mut |frame: Vec<u8>| {
+            sent_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
+            round.send(to, 0, frame)
+        };
+        match source {
+            Source::Survey => {
+                let bytes = survey.expect("the inventory said that there is one").to_bytes();
+                frames::encode(item, |take| take(&bytes), send)?;
+            }
+            Source::Partition(partition) => {
+                buffer.clear();
+                partition.put(buffer);
+                frames::encode(item, |take| take(buffer), send)?;
+            }
+            Source::Snapshot(snapshot) => {
+                let partition = item.partition().expect("a state is of a partition");
+                let pieces =
+                    |take: TakePiece| take(&snapshot.header).and_then(|()| snapshot.read(partition, take));
+                frames::encode(item, pieces, send)?;
+            }
+            Source::Copy(copy) => match copy.verified() {
+                Some(copy) => copy.pass_on(send)?,
+                None => return Ok(Some(item)),
+            },
+        }
+        Ok(None)
+    })?;
+    round.finish()?;
+    let damaged = Vec::from_iter(damaged.into_iter().flatten().inspect(|&item| warn_of_damage(item)));
+    let (copies, has_kept_all) = arrivals.into_inner().finish();
+    Ok(Event::Received { copies, has_kept_all, damaged, sent_bytes: sent_bytes.into_inner() })
+}
+
+pub fn warn_of_damage(item: Item) {
+    tracing::warn!("a copy that this worker holds is damaged, and will not be used: {item:?}");
+}
+
+pub fn header(state: &State) -> Result<Vec<u8>> {
+    match state {
+        State::Snapshot(snapshot) => Ok(snapshot.header.clone()),
+        State::Copy(copy) => copy.decode(|header| Some(header.to_vec())).ok_or_else(Error::malformed_frame),
+    }
+}
+
+/// Hands `take` the pieces that [`lockstep_engine::Snapshot::read`] gives.
+pub fn read_state(state: &State, partition: PartitionId, take: TakePiece) -> Result<()> {
+    let mut is_header = true;
+    match state {
+        State::Snapshot(snapshot) => snapshot.read(partition, take),
+        State::Copy(copy) => {
+            copy.read(&mut |piece| if std::mem::take(&mut is_header) { Ok(()) } else { take(piece) })
+        }
+    }
+}

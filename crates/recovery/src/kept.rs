@@ -1,0 +1,143 @@
+//! What the course of an attempt reads and changes, and what outlives it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_protocol::{Attempt, CheckpointId, PartitionId, Progress};
+
+use crate::agreement::Item;
+use crate::inventory::{Inventory, Numbering};
+use crate::partitions::Partitions;
+use crate::replicas::Replicas;
+use crate::schedule::Schedule;
+use crate::snapshots::Snapshots;
+use crate::task::{Data, Event, Source, State};
+
+pub struct Kept<D: Data> {
+    pub partitions: Partitions<D>,
+    pub snapshots: Snapshots<D::Snapshot>,
+    pub replicas: Replicas<D::Copy>,
+    pub schedule: Schedule,
+    /// The checkpoint of the finished computation, if this member has taken or restored one.
+    pub final_checkpoint: Option<CheckpointId>,
+    pub progress: Progress,
+    /// Whether the progress has changed in a way that should not wait for the next regular report.
+    pub is_urgent: bool,
+}
+
+impl<D: Data> Kept<D> {
+    pub fn new(checkpoint_every: Option<u64>) -> Self {
+        Kept {
+            partitions: Partitions::new(),
+            snapshots: Snapshots::new(checkpoint_every),
+            replicas: Replicas::new(),
+            schedule: Schedule::default(),
+            final_checkpoint: None,
+            progress: Progress::default(),
+            is_urgent: false,
+        }
+    }
+
+    /// Returns the progress, for a change that is to be reported at once.
+    pub fn announce(&mut self) -> &mut Progress {
+        self.is_urgent = true;
+        &mut self.progress
+    }
+
+    /// Takes from an event what is of use whichever attempt is current: partitions, their states, and the files that
+    /// hold the graph.
+    pub fn take_in(&mut self, attempt: Attempt, event: &mut Event<D>) {
+        match event {
+            Event::Adopted { numbering, partitions, states } => {
+                self.take_up_survey(*numbering);
+                partitions.iter().for_each(|(id, it)| self.partitions.insert(*id, it.clone(), Some(attempt)));
+                self.replicas.adopted.extend(states.drain(..));
+            }
+            Event::GraphRead { numbering, partitions } => {
+                self.take_up_survey(*numbering);
+                partitions.drain(..).for_each(|(id, it)| self.partitions.insert(id, it, None));
+            }
+            Event::Surveyed(numbering) => self.take_up_survey(Some(*numbering)),
+            Event::PartitionBuilt(id, it) => self.partitions.insert(*id, it.clone(), Some(attempt)),
+            Event::GraphSaved(file) => {
+                self.partitions.mark_saved(&file.partitions, attempt);
+                self.announce().graph.push(file.clone());
+            }
+            _ => {}
+        }
+    }
+
+    fn take_up_survey(&mut self, numbering: Option<Numbering>) {
+        if self.partitions.numbering().is_some_and(|before| Some(before) != numbering) {
+            self.replicas.forget_graph();
+        }
+        self.partitions.adopt(numbering);
+    }
+
+    /// It leaves out what depends on the attempt.
+    pub fn inventory(&self) -> Inventory {
+        let own = self.snapshots.all().map(|(id, it)| (id, BTreeSet::from_iter(D::partitions_in(it))));
+        let (mut states, mut graph_copies) = (BTreeMap::from_iter(own), Vec::new());
+        for &item in self.replicas.copies.keys().chain(self.replicas.adopted.keys()) {
+            match item {
+                Item::Survey => {}
+                Item::Graph(partition) => graph_copies.push(partition),
+                Item::State(id, partition) => _ = states.entry(id).or_default().insert(partition),
+            }
+        }
+        Inventory {
+            numbering: self.partitions.numbering(),
+            graph: self.partitions.ids().collect(),
+            graph_copies,
+            states: states.into_iter().map(|(id, partitions)| (id, Vec::from_iter(partitions))).collect(),
+            lineage: self.replicas.lineage,
+            copies_graph: self.replicas.copies_graph,
+            graph_costs: self.partitions.costs(),
+            ..Inventory::default()
+        }
+    }
+
+    /// Returns a partition's state, if this member has it other than as a copy that it has not verified.
+    pub fn state(&self, id: CheckpointId, partition: PartitionId) -> Option<State<D>> {
+        let snapshot = self.snapshots.get(id).filter(|it| D::partitions_in(it).contains(&partition));
+        let adopted = || self.replicas.adopted.get(&Item::State(id, partition)).cloned().map(State::Copy);
+        snapshot.cloned().map(State::Snapshot).or_else(adopted)
+    }
+
+    /// `item` must be in this member's inventory.
+    pub fn source(&self, item: Item) -> Source<D> {
+        let own = match item {
+            Item::Survey => Some(Source::Survey),
+            Item::Graph(id) => self.partitions.get(id).cloned().map(Source::Partition),
+            Item::State(id, partition) => self.state(id, partition).map(|state| match state {
+                State::Snapshot(snapshot) => Source::Snapshot(snapshot),
+                State::Copy(copy) => Source::Copy(copy),
+            }),
+        };
+        own.unwrap_or_else(|| Source::Copy(self.replicas.copies[&item].clone()))
+    }
+
+    /// Drops this member's own part of some checkpoints.
+    pub fn release_states(&mut self, is_useless: impl Fn(CheckpointId) -> bool) {
+        self.snapshots.release(&is_useless);
+        self.replicas.release_adopted(is_useless);
+    }
+
+    /// Drops all that this member has of some checkpoints.
+    pub fn release_checkpoints(&mut self, is_useless: impl Fn(CheckpointId) -> bool) {
+        self.replicas.release_copies(|item| item.checkpoint().is_some_and(&is_useless));
+        self.release_states(is_useless);
+    }
+
+    /// Drops what a checkpoint on the peers, or the one that is `stored`, has replaced.
+    pub fn prune(&mut self, stored: Option<CheckpointId>) {
+        if self.replicas.complete.take_if(|id| Some(*id) < stored).is_some() {
+            self.progress.peer_checkpoint = None;
+        }
+        let complete = self.replicas.complete;
+        self.replicas.release_copies(|item| item.checkpoint().is_some_and(|id| Some(id) != complete));
+        // With its part of the store's checkpoint, a survivor of several losses need not read that.
+        let newest = self.snapshots.all().next_back().map(|(id, _)| id);
+        let wanted = [complete, stored, self.snapshots.last_for_store(), newest];
+        self.release_states(|id| !wanted.contains(&Some(id)));
+    }
+}
