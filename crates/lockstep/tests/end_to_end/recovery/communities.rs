@@ -121,6 +121,8 @@ fn communities_are_found_again_to_fit_a_checkpoint_and_pagerank_keeps_its_bits()
         let before = job.advance_past_checkpoint(10);
         delete_saved_graph(&rig, lost_files);
         rig.kill(&before.workers[1].name, Target::Both);
+        // It has copies of some of the lost partitions.
+        rig.kill(&before.workers[2].name, Target::Executor);
         assert!(before.phases.regions > 0.0 && job.await_recovery(&before).superstep >= 10);
         let report = job.finish_with_the_same_bits();
         assert_eq!(report.phases.regions > before.phases.regions, lost_files > 0, "{report:?}");

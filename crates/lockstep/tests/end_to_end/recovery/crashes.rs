@@ -119,8 +119,11 @@ fn a_checkpoint_that_lacks_a_killed_workers_part_is_never_used() {
             }
         }
         let rolled_back = job.until(|status| status.attempt > Attempt(1));
-        assert_eq!((rolled_back.checkpoint_superstep, rolled_back.superstep), (Some(100), 100));
+        assert_eq!(rolled_back.checkpoint_superstep, Some(100));
+        // The others have copies of the lost part. Without those, the job has only the store to go back to.
+        ["w0", "w2"].iter().for_each(|name| rig.kill(name, Target::Executor));
         job.finish();
+        assert_eq!(job.resumed_supersteps().last(), Some(&100));
     });
 }
 

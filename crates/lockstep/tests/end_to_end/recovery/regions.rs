@@ -72,8 +72,9 @@ fn a_worker_may_be_lost_at_any_stage_of_renumbering() {
 #[test]
 fn a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph() {
     // How many files are lost, and which workers. Two are there afterwards.
+    // One worker alone would leave copies of its partitions behind.
     let cases: [(usize, &[&str]); 3] =
-        [(0, &["w1"]), (usize::MAX, &["w1"]), (usize::MAX, &["w0", "w1", "w2"])];
+        [(0, &["w1", "w2"]), (usize::MAX, &["w1", "w2"]), (usize::MAX, &["w0", "w1", "w2"])];
     side_by_side(cases, |(files, victims)| {
         let mut rig = start(&long_road(), 3);
         let mut job = rig.submit("job", SSSP, [2, 3], OFTEN);

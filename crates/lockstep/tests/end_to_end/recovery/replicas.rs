@@ -1,14 +1,13 @@
 //! Members keep checkpoints among themselves, and go back to the store's only when those are lost too.
 
-use lockstep_node::Client;
-use lockstep_protocol::{Attempt, JobId, JobState, JobStatus};
+use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::graphs::{self, long_road};
 use crate::support::network_rig::{
     CHECKSUM, CHECKSUM_UNCOMBINED, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, SUPERSTEPS, Target, WCC,
 };
-use crate::support::{Signal, eventually, names, side_by_side};
+use crate::support::{Signal, names, side_by_side};
 
 /// Keeps all workers from saving the graph or any checkpoint.
 fn block_saving(rig: &NetworkRig) {
@@ -26,14 +25,14 @@ fn advance_past_copy(job: &Job, superstep: u64) -> u64 {
 
 /// Finishes the job, and gives the superstep from which each attempt after the first has resumed.
 #[track_caller]
-fn finish(rig: &NetworkRig, job: &mut Job) -> (JobStatus, Vec<u64>) {
-    let (report, mut client) = (job.finish(), Client::of(rig.place.store("store")));
-    let history = eventually(|| client.history(&JobId("job".into())).map_err(|error| error.to_string()));
-    let rollbacks = history.events.iter().filter_map(|event| Some((event.superstep, event.to_superstep?)));
-    let (reached, resumed): (Vec<u64>, Vec<u64>) = rollbacks.unzip();
-    if let ([reached], [resumed]) = (&reached[..], &resumed[..]) {
-        assert!(report.supersteps_redone >= reached.saturating_sub(*resumed), "{report:?}");
-        assert!(report.supersteps_redone <= (reached + 1).saturating_sub(*resumed), "{report:?}");
+fn finish(job: &mut Job) -> (JobStatus, Vec<u64>) {
+    let (report, resumed) = (job.finish(), job.resumed_supersteps());
+    if let [resumed] = resumed[..] {
+        let reached =
+            job.history().events.iter().find(|event| event.to_superstep.is_some()).unwrap().superstep;
+        // A last report may have come after the rollback was logged.
+        let redone = reached.saturating_sub(resumed)..=(reached + 1).saturating_sub(resumed);
+        assert!(redone.contains(&report.supersteps_redone), "{redone:?}: {report:?}");
     }
     (report, resumed)
 }
@@ -44,7 +43,7 @@ fn with_nothing_in_the_store_a_lost_worker_costs_only_the_supersteps_since_the_l
         (CHECKSUM, 4, ""),
         (CHECKSUM_UNCOMBINED, 4, ""),
         (CHECKSUM, 5, "--exchange relayed"),
-        (CHECKSUM_UNCOMBINED, 5, "--checkpoint-every 1000"),
+        (CHECKSUM_UNCOMBINED, 5, "--checkpoint-every 10"),
         (("checksum --iterations 300 --ids string", ""), 5, "--output-format tsv"),
     ];
     side_by_side(cases, |(program, workers, how)| {
@@ -53,7 +52,7 @@ fn with_nothing_in_the_store_a_lost_worker_costs_only_the_supersteps_since_the_l
         let mut job = rig.submit("job", program, [2, 4], how);
         let copied = advance_past_copy(&job, 20);
         rig.kill(&job.statuses.latest().unwrap().workers[1].name, Target::Both);
-        let (report, resumed) = finish(&rig, &mut job);
+        let (report, resumed) = finish(&mut job);
         assert_eq!((report.checkpoint_superstep, report.workers.len()), (None, workers - 1));
         assert!(resumed.len() == 1 && resumed[0] >= copied, "resumed from {resumed:?}, not from {copied}");
     });
@@ -82,7 +81,7 @@ fn a_renumbered_graph_is_copied_so_that_a_loss_does_not_renumber_it_again() {
         let before = job.advance_until(|status| status.superstep >= 2);
         assert!(before.phases.regions > 0.0 && before.state == JobState::Running);
         rig.kill(&before.workers[1].name, Target::Both);
-        let (report, resumed) = finish(&rig, &mut job);
+        let (report, resumed) = finish(&mut job);
         assert!(resumed[0] >= 1 && report.checkpoint_superstep.is_none(), "{resumed:?}");
         assert_eq!(
             (report.phases.regions, report.input_bytes_read),
@@ -100,7 +99,7 @@ fn components_resume_from_the_copies() {
     let before =
         job.advance_by(1024, |status| status.superstep >= 4 && status.peer_checkpoint_superstep.is_some());
     rig.kill("w1", Target::Both);
-    let (report, resumed) = finish(&rig, &mut job);
+    let (report, resumed) = finish(&mut job);
     assert!(before.superstep + 4 < report.superstep, "the kill came too late");
     assert!(Some(resumed[0]) >= before.peer_checkpoint_superstep, "{resumed:?}");
 }
@@ -118,7 +117,7 @@ fn a_second_loss_before_the_next_superstep_resumes_from_the_same_copies() {
     assert_eq!(planning.attempt, Attempt(2));
     // It was the holder of some of the first victim's partitions, and the other way round.
     rig.kill("w2", Target::Both);
-    let (report, resumed) = finish(&rig, &mut job);
+    let (report, resumed) = finish(&mut job);
     assert_eq!((names(&report).len(), report.checkpoint_superstep), (2, None));
     assert!(resumed.len() == 2 && resumed.iter().all(|it| *it >= copied), "{resumed:?}, not {copied}");
 }
@@ -141,7 +140,7 @@ fn a_loss_in_the_middle_of_a_copy_goes_back_to_the_copy_before() {
             _ => assert!(rig.signal("w1", Target::Both, signal)),
         }
         job.until(|status| status.attempt > copying.attempt);
-        let (report, resumed) = finish(&rig, &mut job);
+        let (report, resumed) = finish(&mut job);
         assert_eq!((resumed, report.supersteps_redone), (vec![copied], 8 - copied));
     });
 }
@@ -185,7 +184,7 @@ fn losing_an_owner_and_its_holder_or_all_workers_resumes_from_the_store() {
         job.until(|status| status.state == JobState::Paused && status.peer_checkpoint_superstep.is_none());
         // They come back with their scratch folders as they left them.
         victims.iter().for_each(|victim| rig.launch(victim));
-        assert_eq!(finish(&rig, &mut job).1, [stored]);
+        assert_eq!(finish(&mut job).1, [stored]);
     });
 }
 
@@ -201,7 +200,7 @@ fn a_whole_machine_of_eight_workers_is_lost_and_the_job_resumes_from_the_other_m
     let mut job = rig.submit("job", CHECKSUM, [5, 13], "");
     let copied = advance_past_copy(&job, 10);
     machines[1].1.clone().for_each(|number| rig.kill(&format!("w{number}"), Target::Both));
-    let (report, resumed) = finish(&rig, &mut job);
+    let (report, resumed) = finish(&mut job);
     assert_eq!((report.workers.len(), report.checkpoint_superstep), (5, None));
     assert!(resumed.iter().all(|it| *it >= copied), "resumed from {resumed:?}, not from {copied}");
 }
@@ -220,7 +219,7 @@ fn the_copies_of_a_worker_that_wakes_after_the_job_went_on_are_not_used() {
     rig.await_workers(3);
     rig.kill("w0", Target::Executor);
     job.until(|status| status.attempt > planning.attempt);
-    let (report, resumed) = finish(&rig, &mut job);
+    let (report, resumed) = finish(&mut job);
     assert!(names(&report).contains(&"w1"), "{report:?}");
     let abandoned = before.peer_checkpoint_superstep.unwrap();
     assert!(
@@ -235,6 +234,6 @@ fn a_job_that_saves_nothing_copies_nothing() {
     let mut job = rig.submit("job", CHECKSUM, [2, 3], "--checkpoint-every 0");
     job.advance_until(|status| status.superstep >= 20);
     rig.kill("w1", Target::Both);
-    assert_eq!(finish(&rig, &mut job).1, [0]);
+    assert_eq!(finish(&mut job).1, [0]);
     assert!(job.statuses.statuses().iter().all(|status| status.peer_checkpoint_superstep.is_none()));
 }

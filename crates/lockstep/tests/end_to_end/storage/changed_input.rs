@@ -52,7 +52,7 @@ fn a_rebuild_from_an_input_that_has_changed_or_gone_fails_the_job_at_once() {
         } else {
             rig.volume.delete(INPUT).unwrap()
         }
-        let before = lose(rig, &job, Loss::OneWorker);
+        let before = lose(rig, &job, Loss::OwnerAndHolder);
         rig.assert_ends_without_output(&job, JobState::Failed, &[INPUT, fate]);
         let statuses = job.statuses.statuses();
         assert!(!statuses.iter().any(|it| it.attempt > before.attempt && it.state == JobState::Running));

@@ -16,17 +16,18 @@ pub enum Damage {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Loss {
-    /// The member of rank 1, whose files are the ones damaged.
-    OneWorker,
+    /// The member of rank 1, whose files are the ones damaged, and one that has copies of its partitions.
+    /// The second comes back.
+    OwnerAndHolder,
     /// All processes. One worker fewer comes back.
     Everything,
 }
 
 const CASES: [(Damage, Loss); 4] = [
-    (Damage::FlippedBit, Loss::OneWorker),
+    (Damage::FlippedBit, Loss::OwnerAndHolder),
     (Damage::Truncated, Loss::Everything),
     (Damage::Swapped, Loss::Everything),
-    (Damage::Deleted, Loss::OneWorker),
+    (Damage::Deleted, Loss::OwnerAndHolder),
 ];
 
 /// Damages the second file in a folder of the job's.
@@ -56,7 +57,10 @@ pub fn start_and_freeze(rig: &mut StorageRig) -> (Job, [u64; 2]) {
 pub fn lose(rig: &mut StorageRig, job: &Job, loss: Loss) -> JobStatus {
     let before = rig.cluster.status(&job.id);
     match loss {
-        Loss::OneWorker => rig.kill_worker(&before.workers[1].name),
+        Loss::OwnerAndHolder => {
+            before.workers[1..].iter().for_each(|member| rig.kill_worker(&member.name));
+            rig.add_worker(&before.workers[2].name, "");
+        }
         Loss::Everything => {
             rig.kill_everything();
             rig.start("", 2);

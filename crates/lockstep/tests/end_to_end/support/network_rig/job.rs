@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_node::Client;
-use lockstep_protocol::{Engine, JobId, JobState, JobStatus};
+use lockstep_protocol::{Engine, JobHistory, JobId, JobState, JobStatus};
 
 use super::promises::{self, CleanRun, Record};
 use super::{Place, rows};
@@ -288,11 +288,19 @@ impl Job {
         }
     }
 
+    /// Gives the superstep from which each attempt after the first has resumed, by the job's history.
+    pub fn resumed_supersteps(&self) -> Vec<u64> {
+        self.history().events.iter().filter_map(|event| event.to_superstep).collect()
+    }
+
+    pub fn history(&self) -> JobHistory {
+        let (mut client, id) = (Client::of(self.place.store("store")), JobId(self.order.id.clone()));
+        eventually(|| client.history(&id).map_err(|error| error.to_string()))
+    }
+
     /// Where the graph has too little locality, a job that may settle runs strictly.
     fn has_settled(&self) -> bool {
-        let (mut client, id) = (Client::of(self.place.store("store")), JobId(self.order.id.clone()));
-        let history = || client.history(&id).map_err(|error| error.to_string());
-        self.order.may_settle() && eventually(history).engine != Some(Engine::Strict)
+        self.order.may_settle() && self.history().engine != Some(Engine::Strict)
     }
 
     /// Adds what has been seen since the job's end.

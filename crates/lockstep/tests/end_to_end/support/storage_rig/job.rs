@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use lockstep_protocol::{JobState, JobStatus};
+use rustix::process::{getpgid, kill_process};
 
 use super::{CHECKPOINTS, GRAPH, INPUT, OUTPUT, STAGING, StorageRig};
 use crate::support::watcher::SUCCESS;
-use crate::support::{OutputWatcher, StatusRecorder, Storage, eventually};
+use crate::support::{OutputWatcher, Signal, StatusRecorder, Storage, eventually};
 
 pub struct Job {
     pub id: String,
@@ -75,13 +76,19 @@ impl StorageRig<'_> {
         })
     }
 
-    /// Kills a member, and holds its successor's reading of the saved graph.
+    /// Kills one of two members and the executor of the other, which has the copies. Holds the reading of the saved graph.
     #[track_caller]
     pub fn hold_recovery(&mut self, job: &Job) {
-        let member = job.until_checkpoint().workers.remove(0);
+        let members = job.until_checkpoint().workers;
         let graph = format!("{GRAPH}1-");
         self.worker_tap.hold_reads(&graph);
-        self.kill_worker(&member.name);
+        let holder = Some(self.cluster.workers[&members[1].name].pid());
+        let mut executors = self.cluster.site.processes_running("execute").into_iter().map(|it| it.pid);
+        let executor = executors.find(|&pid| getpgid(Some(pid)).ok() == holder).unwrap();
+        // Stopped first, so that it cannot hand its copies on between the two deaths.
+        kill_process(executor, Signal::STOP).unwrap();
+        self.kill_worker(&members[0].name);
+        kill_process(executor, Signal::KILL).unwrap();
         self.worker_tap.await_struck(&graph);
     }
 
