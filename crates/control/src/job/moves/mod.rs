@@ -38,7 +38,8 @@ use crate::Tick;
 use crate::io::Io;
 use crate::ledger::Roster;
 
-/// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore.
+/// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore,
+/// and to take a checkpoint.
 const UNMEASURED_COST_FACTOR: f64 = 1.5;
 
 /// An order for relief or for joiners is withdrawn if the members have not stopped within this many supersteps, on top
@@ -147,12 +148,12 @@ impl Mover {
 
     fn cost(&self, attempt: &LiveAttempt) -> Duration {
         self.measured_cost.unwrap_or_else(|| {
-            let phases =
-                Phases::default().with_attempt(attempt.reports().map(|(_, it)| &it.progress.own.timing));
-            let start = Duration::from_secs_f64(
-                (phases.link + phases.plan + phases.restore) * UNMEASURED_COST_FACTOR,
-            );
-            start.max(RESTART_PER_MEMBER * attempt.seats().len() as u32)
+            let reports = || attempt.reports().map(|(_, work)| &work.progress);
+            let phases = Phases::default().with_attempt(reports().map(|it| &it.own.timing));
+            let checkpoint = reports().filter_map(|it| Some(it.checkpoint.as_ref()?.cost)).max();
+            let known = Duration::from_secs_f64(phases.link + phases.plan + phases.restore)
+                + checkpoint.unwrap_or_default();
+            known.mul_f64(UNMEASURED_COST_FACTOR).max(RESTART_PER_MEMBER * attempt.seats().len() as u32)
         })
     }
 
