@@ -57,10 +57,11 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
 - [store-writers](store-writers.md): The bound on writers climbs towards the number that fills the store.
-- [stragglers](stragglers.md): A worker that stays slow is evicted like a lost one, not relieved of some partitions.
+- [stragglers](stragglers.md): How a slow worker is told from a busy one, and why it was at first only evicted.
+- [moving-partitions](moving-partitions.md): A move is an attempt that begins at a checkpoint on the peers, and is made when it pays.
 - [slow-links](slow-links.md): A machine with a slow or lossy link is found by its peers' time in transit, and evictions that do not help become rarer.
 - [noticing-failures](noticing-failures.md): A member that neither the coordinator nor any peer hears is given up in a second, and that time adapts to the silences seen.
-- [handover](handover.md): SIGTERM orders a checkpoint, and the job waits for it no longer than a rollback would cost.
+- [handover](handover.md): When SIGTERM takes more workers than a job can spare, it orders a checkpoint, and the job waits for it no longer than a rollback would cost.
 - [log-and-leadership](log-and-leadership.md): Safety rests on a create-only log alone, with no lease; beacons only decide when to take over.
 - [log-integrity](log-integrity.md): The log is a versioned hash chain in CBOR, which coordinators scrub and which clients read when nobody answers.
 - [earlier-jobs](earlier-jobs.md): The coordinator compares a finished job's files with fingerprints in the log before any command reports success.

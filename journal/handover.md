@@ -1,11 +1,13 @@
 # Handing over on SIGTERM
 
+A worker that its job can spare now leaves by [a move](moving-partitions.md). What follows still holds for a job that must pause, and the figures are from before moves.
+
 ## The problem
 
 SIGTERM used to kill a worker as SIGKILL does. Its connections closed, so nobody waited for the failure timeout, but all
 since the last checkpoint was done again, though the machine had some 30 s left. A leader's death did cost the timeout.
 
-## What it costs now
+## What it cost
 
 PageRank on 268 million edges, on 8 workers of 2 threads with a spare and the store in memory. One worker's process group gets the
 signal at superstep 90 of 120. Three runs of each, on a busy machine (load average 53 to 111), where a superstep took 0.06 to 0.13 s.

@@ -1,4 +1,4 @@
-//! `bench/main-job`, `bench/traffic`, `bench/query` and `bench/machines`, run small. No time is asserted.
+//! `bench/main-job`, `bench/moves`, `bench/traffic`, `bench/query` and `bench/machines`, run small. No time is asserted.
 
 use std::net::IpAddr;
 
@@ -45,6 +45,13 @@ fn the_traffic_of_generated_and_of_named_graphs_is_reported() {
             assert!(trial[figure].as_f64() > Some(0.0), "{trial}");
         }
     }
+}
+
+#[test]
+fn every_scenario_of_moves_is_reported() {
+    let trials = trials("moves", "--scale 12 --workers 2 --trials 1 --iterations 500");
+    assert!(trials.iter().map(|trial| &trial["scenario"]).eq(["healthy", "slow", "join", "drain"]));
+    assert!(trials.iter().all(|trial| trial["total"].as_f64() > Some(0.0) && trial["moves"].is_u64()));
 }
 
 #[test]

@@ -1,0 +1,62 @@
+# Moving partitions
+
+## The problem
+
+Three things were wrong, and each needed partitions to change owners without a failure.
+
+- A worker at half speed made the whole job half as fast. The only remedy was eviction, which began at 2.5 times and cost a rollback.
+- A worker that came back after a loss stood by while the job ran short, until the next loss.
+- SIGTERM waited for a checkpoint in the store, and then did again whatever had been computed since its snapshot.
+
+## A move is an attempt
+
+The members stop at a barrier, and the coordinator logs a new attempt. The alternative was to change owners within an attempt, which would save making the links again.
+It would also need a second kind of fencing, and a second way for partitions to travel. It was not built: in the one move that was traced, on `web24` from 8 workers to 16,
+linking took 25 ms for a newcomer out of 630 ms, transfers and new copies 425 ms, planning 128 ms and restoring 37 ms. The checkpoint before it took about 100 ms more.
+
+**A stop is an ordinary checkpoint on the peers.** Copying the state of members that stay is not needed if all goes well. It means that a fault in a move redoes nothing,
+and that the members agree to stop in the all-reduce that every checkpoint has, so the engine's vote did not change.
+
+**A leaver's holder may be leaving too.** The same all-reduce names the leavers, and a leaver then sends to a member that stays. With a spare, its partitions take two hops.
+One would do if the order carried the next placement, but an order is a few bytes that are sent with every heartbeat.
+
+**Members wait for 3 s, and each gives up alone.** The next barrier holds those that go on until the rest do. A move that is logged after that is still correct, but goes back to the stop or to
+a later checkpoint. The leader logs that as a failed move before the status shows it, since `attempt` must not fall when another leader takes over.
+
+**Notices are gathered for 250 ms.** A signal to a whole allocation reaches workers at slightly different times, and such a job needs a checkpoint in the store, not a move.
+
+## When to move by speed
+
+The rule is that of ski rental: uneven speeds must have cost as much as a move, and the supersteps left must win it back. The cost is measured on each move.
+What follows was found with a model of a job in `crates/control/tests/machines`, not on machines.
+
+- *A wrong guess: one dead band is enough.* Speeds within a quarter of the median counted as equal. On 100 machines whose speeds were spread evenly over a factor of two, with 30% of noise, nothing
+  ever moved, because relieving the few outside the band left the next slowest as slow. Now a change by a quarter only opens the question, and differences of a tenth that have lasted for six windows are then evened out too.
+- *A wrong guess: the gain follows from the speeds.* A slow worker was relieved while the owner of five times the work held the job up anyway. The gain is now worked out from the measured busy times, window by window.
+- *Partitions were never given back.* After relief, the busiest member holds 17 partitions instead of 16, so the gain is 6%. The first version compared it with a pace that was counted in whole supersteps, and lost it in the rounding.
+- *An eviction seemed to have helped before it had happened.* While evicted members wait for the barrier the old attempt goes on, and its mean pace includes the time before the fault. An existing test of the backoff found this.
+
+A member that is 2.5 times as slow still leaves, if a spare replaces it or it is under a tenth of the job's speed. Every barrier waits for it to be scheduled, however little it holds.
+
+## Which partitions
+
+Shifting every boundary would keep each member's range in one piece. For one of 16 workers at half speed it moves 20 partitions instead of 8, by counting, and with many uneven machines the
+shifts add up along the ids. So only what exceeds a member's share moves, from the ends of its runs. Contiguity is kept where traffic depends on it, which is between machines: partitions are
+assigned to machines first, and stay on their machine if its other workers have room. A member gives up its shortest runs first, so that a worker which recovers or returns gets its own range back.
+
+## Joiners
+
+A job that asks for more workers than the cluster has ever had still fails, as that is usually a slip, unless `--min-workers` says that fewer will do.
+An evicted worker cannot be measured while it is out, so it is simply tried again once the job has missed it for as long as a second eviction would cost, and for twice as long each further time.
+
+## Figures
+
+FIGURES
+
+## What is left
+
+- Speeds are measured only in supersteps, so a slow worker still slows the loading.
+- A window's mean hides a different slowest member in each superstep, and computing that overlaps with the network counts in full. Both overstate the gain.
+- A move ends the uploads that are under way, and they begin again.
+- The whole exchange is planned again, however few partitions move.
+- Nothing here has been measured on separate machines.
