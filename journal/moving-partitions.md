@@ -12,7 +12,7 @@ Three things were wrong, and each needed partitions to change owners without a f
 
 The members stop at a barrier, and the coordinator logs a new attempt. The alternative was to change owners within an attempt, which would save making the links again.
 It would also need a second kind of fencing, and a second way for partitions to travel. It was not built: in the one move that was traced, on `web24` from 8 workers to 16,
-linking took 25 ms for a newcomer out of 630 ms, transfers and new copies 425 ms, planning 128 ms and restoring 37 ms. The checkpoint before it took about 100 ms more.
+an old member needed 165 ms to end its attempt and link again, 294 ms for transfers and new copies, 128 ms to plan and 38 ms to restore (load average about 90). The checkpoint before it took about 100 ms more.
 
 **A stop is an ordinary checkpoint on the peers.** Copying the state of members that stay is not needed if all goes well. It means that a fault in a move redoes nothing,
 and that the members agree to stop in the all-reduce that every checkpoint has, so the engine's vote did not change.
@@ -33,7 +33,7 @@ What follows was found with a model of a job in `crates/control/tests/machines`,
 - *A wrong guess: one dead band is enough.* Speeds within a quarter of the median counted as equal. On 100 machines whose speeds were spread evenly over a factor of two, with 30% of noise, nothing
   ever moved, because relieving the few outside the band left the next slowest as slow. Now a change by a quarter only opens the question, and differences of a tenth that have lasted for six windows are then evened out too.
 - *A wrong guess: the gain follows from the speeds.* A slow worker was relieved while the owner of five times the work held the job up anyway. The gain is now worked out from the measured busy times, window by window.
-- *Partitions were never given back.* After relief, the busiest member holds 17 partitions instead of 16, so the gain is 6%. The first version compared it with a pace that was counted in whole supersteps, and lost it in the rounding.
+- *Partitions were never given back.* After relief, the busiest member holds 17 partitions instead of 16, so the gain is 6%. The first version capped one side of that difference at a pace that is counted in whole supersteps, which is probably where it was lost. The gain is now a ratio.
 - *An eviction seemed to have helped before it had happened.* While evicted members wait for the barrier the old attempt goes on, and its mean pace includes the time before the fault. An existing test of the backoff found this.
 
 A member that is 2.5 times as slow still leaves, if a spare replaces it or it is under a tenth of the job's speed. Every barrier waits for it to be scheduled, however little it holds.
