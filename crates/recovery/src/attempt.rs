@@ -234,7 +234,7 @@ impl<D: Data> Course<D> {
             Event::GraphRead { .. } => self.stage = Stage::Exchange,
             Event::Inventories(all) => self.stage = self.take_stock(all, kept),
             Event::Received { copies, has_kept_all, damaged, sent_bytes } => {
-                kept.replicas.release_copies(|item| damaged.contains(&item));
+                kept.replicas.release_damaged(&damaged);
                 kept.replicas.keep(copies);
                 self.stage = match std::mem::replace(&mut self.stage, Stage::Adopt) {
                     Stage::Copy(copying) => {

@@ -80,6 +80,12 @@ impl<C> Replicas<C> {
         self.released.extend(self.copies.extract_if(.., |&item, _| is_useless(item)).map(|(_, it)| it));
     }
 
+    /// A state that was verified when it was adopted may have been damaged since. It must not be offered again.
+    pub fn release_damaged(&mut self, damaged: &[Item]) {
+        let held = damaged.iter().flat_map(|item| [self.copies.remove(item), self.adopted.remove(item)]);
+        self.released.extend(held.flatten());
+    }
+
     pub fn release_adopted(&mut self, is_useless: impl Fn(CheckpointId) -> bool) {
         let useless = self.adopted.extract_if(.., |item, _| item.checkpoint().is_some_and(&is_useless));
         self.released.extend(useless.map(|(_, it)| it));

@@ -141,7 +141,7 @@ impl Retention {
 }
 
 fn files_of(job: &JobRecord) -> Owned {
-    Owned::Job { attempts: job.tally.status.attempt.0 }
+    Owned::Job { attempts: job.last_attempt.0 }
 }
 
 fn urls(spec: &JobSpec) -> impl Iterator<Item = &String> {

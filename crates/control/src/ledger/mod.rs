@@ -42,6 +42,8 @@ pub struct JobRecord {
     pub ended_at_position: Option<u64>,
     pub start: Option<Start>,
     pub attempt: Option<AttemptRecord>,
+    /// The number of the newest attempt, or 0. It outlives the job, and unlike the status's it counts moves.
+    pub last_attempt: Attempt,
     /// The attempts that moves have begun, oldest first, without those that turned into rollbacks.
     pub moves: Vec<Attempt>,
     pub graph: Vec<SavedFile>,
@@ -179,6 +181,7 @@ impl JobRecord {
             ended_at_position: None,
             start: None,
             attempt: None,
+            last_attempt: Attempt(0),
             moves: Vec::new(),
             graph: Vec::new(),
             checkpoints: Vec::new(),
@@ -197,7 +200,7 @@ impl JobRecord {
     }
 
     pub fn next_attempt(&self) -> Attempt {
-        Attempt(self.attempt.as_ref().map_or(1, |attempt| attempt.plan.attempt.0 + 1))
+        Attempt(self.last_attempt.0 + 1)
     }
 
     /// Gives the number by which users know an attempt. It counts rollbacks, and not moves.
@@ -279,6 +282,7 @@ impl JobRecord {
             graph: self.graph.clone(),
             restore: self.checkpoints.last().cloned(),
         };
+        self.last_attempt = plan.attempt;
         let kept = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
         let before = self.attempt.iter().flat_map(|attempt| &attempt.seats).map(|seat| &seat.worker);
         let lost = before.filter(|worker| !kept.contains(&worker.incarnation));

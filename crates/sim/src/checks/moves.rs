@@ -44,7 +44,8 @@ pub(super) fn check_failure(world: &World, job: &mut JobFacts) -> Verdict {
 }
 
 /// Whether the attempt at `index` is a move of which nothing has been lost: its members that were in the attempt before
-/// still have their executors, and no copy has been damaged or refused.
+/// still have their executors, and no copy has been damaged or refused. If the log was so slow that members stopped
+/// waiting and computed on, they have also let go of what leavers had handed over.
 fn is_unharmed_move(world: &World, job: &JobFacts, index: usize) -> bool {
     let attempt = &job.attempts[index];
     let keeps_executors = || {
@@ -53,13 +54,14 @@ fn is_unharmed_move(world: &World, job: &JobFacts, index: usize) -> bool {
         let mut staying = before.participants.iter().filter(|(rank, _)| is_staying(rank.index()));
         staying.all(|(_, member)| attempt.participants.values().any(|it| it.process == member.process))
     };
-    attempt.moved_at.is_some()
+    let is_in_time =
+        |superstep| world.scenario.theme == Theme::Moves || job.attempts[index - 1].furthest == superstep;
+    attempt.moved_at.is_some_and(is_in_time)
         && keeps_executors()
         && !job.has_damaged_state
         && world.times_seen(Seen::NoRoomForCopy) == 0
 }
 
-/// Members that have waited in vain compute on, so only a move without any fault is held to repeat nothing at all.
 pub(super) fn check_resumption(
     world: &World,
     job: &JobFacts,
@@ -70,15 +72,7 @@ pub(super) fn check_resumption(
         return Ok(());
     }
     let (superstep, reached) = (checkpoint.map(|id| id.superstep), job.attempts[index - 1].furthest);
-    ensure!(
-        superstep >= job.attempts[index].moved_at,
-        "the members had stopped at {:?}",
-        job.attempts[index].moved_at
-    );
-    ensure!(
-        superstep == Some(reached) || world.scenario.theme != Theme::Moves,
-        "the members had reached {reached}"
-    );
+    ensure!(superstep == Some(reached), "it is a move, and the members had reached superstep {reached}");
     world.see(Seen::ResumedAfterMove);
     Ok(())
 }

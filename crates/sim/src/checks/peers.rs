@@ -164,11 +164,18 @@ fn check_resumption(
     }
 
     let Some((copied_in, copied)) = newest_on_peers(earlier) else { return Ok(()) };
+    // An attempt that resumes from a newer checkpoint gives this one up, even before the newer has its copies.
+    if earlier.iter().any(|it| it.resumed_from > Some(Some(copied))) {
+        return Ok(());
+    }
     let lost = copied_in.participants.iter().filter(|(_, member)| !is_present(member));
     let lost = BTreeSet::from_iter(lost.map(|(rank, _)| rank.index()));
     if superstep(checkpoint) < copied.superstep {
         // A member that is short of memory drops its own snapshot to take the next.
-        let is_excused = job.has_damaged_state || !world.scenario.jobs[job.index].has_spare_memory;
+        // A job that saves nothing keeps a checkpoint only for the length of a move.
+        let plan = &world.scenario.jobs[job.index];
+        let is_excused =
+            job.has_damaged_state || !plan.has_spare_memory || plan.spec.checkpoint_every == Some(0);
         ensure!(
             is_excused || !copied_in.can_fail_together(&lost),
             "{copied:?} was complete, and only {lost:?} are lost"

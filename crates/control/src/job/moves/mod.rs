@@ -20,7 +20,7 @@ mod joiners;
 mod relief;
 mod speeds;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{Phases, Rank, STOP_PATIENCE, WorkerInfo};
@@ -234,7 +234,14 @@ impl Mover {
             (self.order, self.last_barrier_at, self.failed_orders) = (None, None, self.failed_orders + 1);
             return None;
         };
-        let stopped_at = attempt.stopped_at(order.id);
+        // A member that has been given notice since the order, or has lost its connection, has handed nothing over.
+        // The move waits until a new order names it, or it is back, or it is lost.
+        let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
+        let left_out = attempt.ranks().filter(|&rank| !seated.contains(&attempt.worker(rank).incarnation));
+        let is_named =
+            |rank| matches!(&order.purpose, Purpose::Departure(leavers) if leavers.contains(&rank));
+        let names_all_that_go = left_out.chain(attempt.leavers(prospects.context.membership)).all(is_named);
+        let stopped_at = attempt.stopped_at(order.id).filter(|_| names_all_that_go);
         // The entry is proposed in every step until it is logged.
         if stopped_at.is_some() && !std::mem::replace(&mut order.is_followed_up, true) {
             (self.last_barrier_at, self.failed_orders) = (pace.superstep_began(), 0);

@@ -91,6 +91,7 @@ impl Meter {
     pub fn follow_attempt(&mut self, record: &JobRecord) -> bool {
         let logged = record.attempt.as_ref().expect("the job has an attempt");
         let (status, shown) = (&mut self.tally.status, record.shown_attempt(logged.plan.attempt));
+        status.peer_checkpoint_superstep = None;
         let is_rollback = status.attempt < shown;
         if is_rollback {
             status.attempt = shown;
