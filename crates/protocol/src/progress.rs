@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Findings, Rank, SavedFile, Series, Timing};
+use crate::{Attempt, CheckpointId, Findings, Rank, SavedFile, Series, Timing};
 
 /// All that an executor knows of its current attempt. It is sent at once when anything changes that
 /// the coordinator acts on, and otherwise ten times a second, as the executor's sign of life.
@@ -28,7 +28,7 @@ pub struct Progress {
     pub graph: Vec<SavedFile>,
     /// The job's partitions are those of its prepared input, so all are durable and none will be saved.
     pub uses_prepared_partitions: bool,
-    /// This member's file of the newest snapshot of this attempt, once it is durable.
+    /// This member's part of the newest checkpoint for the store, once it is durable.
     pub checkpoint: Option<CheckpointPart>,
     /// The superstep from which the members have agreed to resume in this attempt.
     pub resumed_superstep: Option<u64>,
@@ -189,8 +189,10 @@ pub struct Footprint {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CheckpointPart {
-    pub superstep: u64,
-    pub file: SavedFile,
+    /// It is of an earlier attempt if this one has carried its upload on.
+    pub id: CheckpointId,
+    /// Between them they have all of the member's partitions.
+    pub files: Vec<SavedFile>,
     /// The time that copying and encoding took from the computation.
     pub cost: Duration,
 }

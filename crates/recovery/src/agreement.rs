@@ -11,6 +11,7 @@ use lockstep_protocol::{Attempt, AttemptPlan, CheckpointId, PartitionId, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::inventory::{self, Inventory};
+use crate::snapshots::INTERRUPTIONS_BEFORE_RESUMING;
 
 /// The latest agreement that a member took part in. It abandoned every other checkpoint of earlier attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +41,9 @@ pub struct Agreement {
     pub checkpoint: Option<CheckpointId>,
     /// Whether the members hold all of that checkpoint. Otherwise the owners read the rest from the store.
     pub is_from_peers: bool,
+    /// How many uploads to the store have been interrupted in a row, and the one that this attempt carries on with.
+    pub interrupted_uploads: u32,
+    pub unfinished_upload: Option<CheckpointId>,
     /// These bring each owner whatever it lacks and another member has.
     pub transfers: Vec<Transfer>,
     /// The items of which a member that can fail apart from their owner has a copy.
@@ -71,8 +75,15 @@ impl Item {
 
 /// `inventories` are by rank. Of the `plan`, only what is the same for all members is read.
 pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
-    let from_peers = newest_covered(plan, inventories);
-    let checkpoint = from_peers.or(plan.restore.as_ref().map(|stored| stored.id));
+    let (stored, covered) = (plan.restore.as_ref().map(|stored| stored.id), covered(plan, inventories));
+    let lineage = inventories.iter().filter_map(|inventory| inventory.lineage).max();
+    let is_eligible =
+        |id| Some(id) == stored || (Some(id) > stored && lineage.is_none_or(|it| it.includes(id)));
+    let from_peers = covered.iter().rev().copied().find(|&id| is_eligible(id));
+    let checkpoint = from_peers.or(stored);
+
+    let (interrupted_uploads, resumable) = review_uploads(stored, inventories);
+    let unfinished_upload = resumable.filter(|id| covered.contains(id) && Some(*id) <= from_peers);
     let numbering = inventory::survey_holder(inventories).and_then(|rank| inventories[rank].numbering);
     let members = || (0..).map(Rank).zip(inventories);
 
@@ -83,7 +94,8 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
             .iter()
             .chain(&inventory.graph_copies)
             .filter(|_| inventory.numbering == numbering);
-        let states = inventory.states.iter().filter(|(id, _)| Some(*id) == checkpoint);
+        let states =
+            inventory.states.iter().filter(|(id, _)| [checkpoint, unfinished_upload].contains(&Some(*id)));
         let states = states.flat_map(|(id, partitions)| partitions.iter().map(|&it| Item::State(*id, it)));
         graph
             .map(|&it| Item::Graph(it))
@@ -94,6 +106,8 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
     let mut agreement = Agreement {
         checkpoint,
         is_from_peers: from_peers.is_some(),
+        interrupted_uploads,
+        unfinished_upload,
         copies_graph: inventories.iter().any(|inventory| inventory.copies_graph),
         ..Agreement::default()
     };
@@ -122,21 +136,26 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
     agreement
 }
 
-/// The newest checkpoint that may be resumed from and of which the members hold every partition.
-fn newest_covered(plan: &AttemptPlan, inventories: &[Inventory]) -> Option<CheckpointId> {
-    let stored = plan.restore.as_ref().map(|checkpoint| checkpoint.id);
-    let lineage = inventories.iter().filter_map(|inventory| inventory.lineage).max();
-    let is_eligible =
-        |id| Some(id) == stored || (Some(id) > stored && lineage.is_none_or(|it| it.includes(id)));
+/// Returns how many uploads have now been interrupted in a row, and the last of them if it was resumable.
+fn review_uploads(stored: Option<CheckpointId>, inventories: &[Inventory]) -> (u32, Option<CheckpointId>) {
+    match inventories.iter().map(|inventory| (inventory.last_upload, inventory.interrupted_uploads)).max() {
+        None => (0, None),
+        Some((None, before)) => (before, None),
+        Some((last, _)) if last <= stored => (0, None),
+        Some((last, before)) => (before + 1, last.filter(|_| before >= INTERRUPTIONS_BEFORE_RESUMING)),
+    }
+}
+
+/// Returns the checkpoints of which the members hold every partition, oldest first.
+fn covered(plan: &AttemptPlan, inventories: &[Inventory]) -> Vec<CheckpointId> {
     let mut coverage: BTreeMap<CheckpointId, Vec<bool>> = BTreeMap::new();
-    let states = inventories.iter().flat_map(|inventory| &inventory.states);
-    for (id, partitions) in states.filter(|(id, _)| is_eligible(*id)) {
+    for (id, partitions) in inventories.iter().flat_map(|inventory| &inventory.states) {
         let is_held = coverage.entry(*id).or_insert_with(|| vec![false; plan.owners.len()]);
         for partition in partitions {
             is_held.get_mut(partition.index()).into_iter().for_each(|slot| *slot = true);
         }
     }
-    coverage.into_iter().rev().find(|(_, is_held)| !is_held.contains(&false)).map(|(id, _)| id)
+    coverage.into_iter().filter(|(_, is_held)| !is_held.contains(&false)).map(|(id, _)| id).collect()
 }
 
 #[cfg(test)]
@@ -191,6 +210,19 @@ mod tests {
         let inventories = [abandoned, witness];
         assert_eq!(agree(&plan(&[0, 1], None), &inventories).checkpoint, Some(id(1, 5)));
         assert_eq!(agree(&plan(&[0, 1], Some(id(2, 7))), &inventories).checkpoint, Some(id(2, 7)));
+    }
+
+    #[test]
+    fn an_upload_is_carried_on_once_two_before_it_were_interrupted_and_while_the_members_have_all_of_it() {
+        let outcome = |interrupted_uploads, held: &[u32], stored| {
+            let states = holding(&[(id(3, 5), held), (id(3, 9), &[0, 1])]);
+            let member = Inventory { last_upload: Some(id(3, 5)), interrupted_uploads, ..states };
+            let agreement = agree(&plan(&[0, 1], stored), &[member, Inventory::default()]);
+            (agreement.interrupted_uploads, agreement.unfinished_upload, agreement.transfers.len())
+        };
+        assert_eq!(outcome(2, &[0, 1], None), (3, Some(id(3, 5)), 2));
+        assert_eq!([outcome(1, &[0, 1], None), outcome(2, &[0], None)], [(2, None, 1), (3, None, 1)]);
+        assert_eq!(outcome(2, &[0, 1], Some(id(3, 5))), (0, None, 1));
     }
 
     #[test]

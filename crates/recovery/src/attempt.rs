@@ -11,6 +11,7 @@
 //! plan, the inventories and the outcome of a barrier. Orders reach members at different times, so they decide
 //! only a member's votes and what it does alone.
 
+use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,9 +58,10 @@ pub struct Course<D: Data> {
     last_stop: Option<u64>,
     /// When the last two snapshots for the store were taken, the earlier one first, or else when the supersteps began.
     snapshot_times: [Duration; 2],
-    /// The newest snapshot for the store, and the time from which it may be uploaded, until its upload begins.
-    queued: Option<(Taken, D::Snapshot, Duration)>,
-    uploading: Option<Taken>,
+    /// The newest checkpoint for the store, and the time from which it may be uploaded, until this member's part is there.
+    queued: Option<(Taken, Duration)>,
+    uploading: Option<CheckpointId>,
+    data: PhantomData<D>,
 }
 
 /// What the computing thread does next, or is doing.
@@ -75,10 +77,17 @@ enum Stage {
     Restore,
     Superstep,
     Snapshot,
+    /// The members settle whether the store gets the snapshot before they copy it, so that the upload never waits for the copy.
+    OfferToStore(Taken),
     Copy(Copying),
     Conclude(Copying, Outcome),
-    AwaitMove { deadline: Duration },
-    AwaitLastCheckpoint { id: CheckpointId, deadline: Duration },
+    AwaitMove {
+        deadline: Duration,
+    },
+    AwaitLastCheckpoint {
+        id: CheckpointId,
+        deadline: Duration,
+    },
     Write,
     Finished,
 }
@@ -104,7 +113,7 @@ enum Purpose {
 #[derive(Clone, Copy)]
 struct Taken {
     id: CheckpointId,
-    /// The time that taking the snapshot kept the computation waiting.
+    /// The time that the checkpoint has taken from the computation so far.
     cost: Duration,
 }
 
@@ -128,6 +137,7 @@ impl<D: Data> Course<D> {
             snapshot_times: [Duration::ZERO; 2],
             queued: None,
             uploading: None,
+            data: PhantomData,
         }
     }
 
@@ -185,6 +195,14 @@ impl<D: Data> Course<D> {
                 let outgoing =
                     |&item| Some(Outgoing { item, to: *recipient(item)?, source: kept.source(item) });
                 Task::Copy(items.iter().filter_map(outgoing).collect())
+            }
+            Stage::OfferToStore(taken) => {
+                // Members that vote for an upload have then all counted the last one as completed.
+                kept.prune(orders.complete);
+                Task::Conclude(Outcome {
+                    for_store: kept.snapshots.vote(taken.id.superstep, orders),
+                    ..Outcome::default()
+                })
             }
             Stage::Conclude(_, outcome) => Task::Conclude(outcome.clone()),
             &Stage::AwaitLastCheckpoint { id, deadline } if orders.complete != Some(id) && now < deadline => {
@@ -246,10 +264,16 @@ impl<D: Data> Course<D> {
                 };
             }
             Event::Concluded(outcome) => {
-                let Stage::Conclude(copying, _) = std::mem::replace(&mut self.stage, Stage::Finished) else {
-                    unreachable!("an event ends the task that was given")
+                self.stage = match std::mem::replace(&mut self.stage, Stage::Finished) {
+                    Stage::OfferToStore(taken) => {
+                        if outcome.for_store {
+                            self.send_to_store(now, taken, Duration::ZERO, kept);
+                        }
+                        self.copy(Purpose::Checkpoint(taken), Some(taken.id), false, kept)
+                    }
+                    Stage::Conclude(copying, _) => self.conclude(now, copying, outcome, orders, kept),
+                    _ => unreachable!("an event ends the task that was given"),
                 };
-                self.stage = self.conclude(now, copying, outcome, orders, kept);
             }
             Event::Built { rebuilding, shuffling } => {
                 kept.partitions.time_building(rebuilding, shuffling);
@@ -263,6 +287,8 @@ impl<D: Data> Course<D> {
                 kept.final_checkpoint = self.resumed_from().filter(|_| position.finished);
                 self.snapshot_times = [now; 2];
                 let is_copied = kept.progress.peer_checkpoint.is_some();
+                let carried_on = kept.snapshots.last_for_store();
+                self.queued = carried_on.map(|id| (Taken { id, cost: Duration::ZERO }, now));
                 kept.schedule.begin_attempt(now, orders.rollbacks, is_copied);
                 self.forget_checkpoints_unless_saving(kept);
                 self.reach(position, kept);
@@ -288,8 +314,11 @@ impl<D: Data> Course<D> {
                 let id = CheckpointId { attempt: self.plan.attempt, superstep: self.position().superstep };
                 kept.snapshots.keep(id, snapshot);
                 kept.final_checkpoint = self.position().finished.then_some(id);
-                let purpose = Purpose::Checkpoint(Taken { id, cost: now - self.task_began });
-                self.stage = self.copy(purpose, Some(id), false, kept);
+                let taken = Taken { id, cost: now - self.task_began };
+                self.stage = match self.position().finished {
+                    true => self.copy(Purpose::Checkpoint(taken), Some(id), false, kept),
+                    false => Stage::OfferToStore(taken),
+                };
             }
             Event::SpoolsDropped => self.has_dropped_spools = true,
             Event::Staged(parts) => {
@@ -298,9 +327,11 @@ impl<D: Data> Course<D> {
                 self.stage = Stage::Finished;
             }
             Event::SnapshotSaved { file, cost } => {
-                let taken = self.uploading.take().expect("it was asked for");
-                let (superstep, cost) = (taken.id.superstep, taken.cost + cost);
-                kept.announce().checkpoint = Some(CheckpointPart { superstep, file, cost });
+                let id = self.uploading.take();
+                if let Some((taken, _)) = self.queued.as_mut().filter(|(taken, _)| Some(taken.id) == id) {
+                    taken.cost += cost;
+                    kept.snapshots.files.push(file);
+                }
             }
             Event::GaveUp(trouble) => self.give_up(trouble, kept),
             Event::Surveyed(_) | Event::PartitionBuilt(..) | Event::GraphSaved(_) => {}
@@ -384,8 +415,10 @@ impl<D: Data> Course<D> {
     fn follow(&mut self, mut agreement: Agreement, kept: &mut Kept<D>) {
         let (resumed_from, stored) = (agreement.checkpoint, self.plan.restore.as_ref().map(|it| it.id));
         kept.partitions.keep_only(&self.own);
-        kept.release_checkpoints(|id| ![resumed_from, stored].contains(&Some(id)));
-        kept.snapshots.begin_attempt();
+        kept.release_checkpoints(|id| {
+            ![resumed_from, stored, agreement.unfinished_upload].contains(&Some(id))
+        });
+        kept.snapshots.begin_attempt(agreement.interrupted_uploads, agreement.unfinished_upload);
         kept.announce().resumed_superstep = Some(resumed_from.map_or(0, |id| id.superstep));
         let (replicas, replicated) = (&mut kept.replicas, std::mem::take(&mut agreement.replicated));
         replicas.lineage = Some(Lineage { attempt: self.plan.attempt, resumed_from });
@@ -435,7 +468,11 @@ impl<D: Data> Course<D> {
     }
 
     fn copy(&self, purpose: Purpose, state: Option<CheckpointId>, graph: bool, kept: &Kept<D>) -> Stage {
-        let items = kept.replicas.unreplicated(&self.own, state, graph);
+        let mut items = kept.replicas.unreplicated(&self.own, state, graph);
+        if matches!(purpose, Purpose::Repair) {
+            let carried_on = kept.snapshots.last_for_store().filter(|&id| Some(id) != state);
+            items.extend(kept.replicas.unreplicated(&self.own, carried_on, false));
+        }
         Stage::Copy(Copying { purpose, items, recipients: self.holders.clone() })
     }
 
@@ -448,15 +485,19 @@ impl<D: Data> Course<D> {
         kept: &Kept<D>,
     ) -> Outcome {
         let Purpose::Checkpoint(taken) = purpose else { return Outcome::default() };
-        let (position, copying) = (self.position(), now - self.task_began);
+        let copying = now - self.task_began;
         Outcome {
-            for_store: position.finished || kept.snapshots.vote(position.superstep, orders),
             stopping: self.pending_stop(orders, kept).map(|order| Stopping::of(order, self.rank)),
             cost: taken.cost + copying,
             graph_copy_cost: copying.mul_f64(kept.partitions.bytes() as f64 / sent_bytes.max(1) as f64),
             graph_costs: kept.partitions.costs(),
             ..Outcome::default()
         }
+    }
+
+    fn send_to_store(&mut self, now: Duration, taken: Taken, delay: Duration, kept: &mut Kept<D>) {
+        kept.snapshots.send_to_store(taken.id);
+        (self.queued, self.snapshot_times) = (Some((taken, now + delay)), [self.snapshot_times[1], now]);
     }
 
     /// Takes the outcome of a round of copies on all members, and returns the next stage.
@@ -496,12 +537,14 @@ impl<D: Data> Course<D> {
     ) -> Stage {
         let (is_last, [earlier_at, last_at]) = (self.position().finished, self.snapshot_times);
         let saved_at = if kept.snapshots.is_saving(orders) { earlier_at } else { last_at };
-        if outcome.for_store {
+        if is_last {
+            // No vote has made sure that the members count alike.
+            kept.snapshots.interruptions = 0;
             let delay = (outcome.cost * LAST_UPLOAD_DELAY).max(LEAST_PATIENCE);
-            let upload_at = if is_last && outcome.is_copied { now + delay } else { now };
-            self.queued = kept.snapshots.get(taken.id).map(|snapshot| (taken, snapshot.clone(), upload_at));
-            kept.snapshots.send_to_store(taken.id);
-            self.snapshot_times = [last_at, now];
+            self.send_to_store(now, taken, if outcome.is_copied { delay } else { Duration::ZERO }, kept);
+        } else if let Some((queued, _)) = self.queued.as_mut().filter(|(queued, _)| queued.id == taken.id) {
+            // The coordinator paces the store's checkpoints by their cost, and each of them is copied too.
+            queued.cost += outcome.cost.saturating_sub(taken.cost);
         }
         kept.prune(orders.complete);
         kept.schedule.count_checkpoint(now, outcome.cost);
@@ -544,15 +587,35 @@ impl<D: Data> Course<D> {
             let path = format!("{folder}/graph/{}-{first}", self.plan.attempt);
             return Next::Run(Upload::Graph { path, partitions });
         }
-        let Some((taken, snapshot, _)) = self.queued.take_if(|(.., upload_at)| *upload_at <= now) else {
-            return Next::Wait(self.queued.as_ref().map(|&(.., upload_at)| upload_at));
+        match self.queued {
+            Some((taken, upload_at)) if upload_at <= now => self.upload_states(taken, kept),
+            queued => Next::Wait(queued.map(|(_, upload_at)| upload_at)),
+        }
+    }
+
+    /// Returns the next file of a checkpoint, or reports this member's part if all of it is in the store.
+    fn upload_states(&mut self, Taken { id, cost }: Taken, kept: &mut Kept<D>) -> Next<Upload<D>> {
+        let files = &kept.snapshots.files;
+        let is_unsaved = |it: &PartitionId| !files.iter().any(|file| file.partitions.contains(it));
+        let mut unsaved = Vec::from_iter(self.own.iter().copied().filter(is_unsaved));
+        let Some(&first) = unsaved.first() else {
+            let files = files_with(files, &self.own);
+            (kept.announce().checkpoint, self.queued) = (Some(CheckpointPart { id, files, cost }), None);
+            return Next::Wait(None);
         };
-        self.uploading = Some(taken);
-        Next::Run(Upload::Snapshot { path: format!("{}/{}", taken.id.folder(folder), self.rank), snapshot })
+        let mut name = self.rank.to_string();
+        if kept.snapshots.is_resumable() {
+            unsaved.truncate(1);
+            name = format!("{}-{first}", self.plan.attempt);
+        }
+        let state = |it| (it, kept.state(id, it).expect("a checkpoint is kept while it is uploaded"));
+        self.uploading = Some(id);
+        let path = format!("{}/{name}", id.folder(&self.job.folder));
+        Next::Run(Upload::Snapshot { path, id, states: unsaved.into_iter().map(state).collect() })
     }
 
     pub fn is_overtaken(&self) -> bool {
-        self.uploading.is_some() && self.queued.is_some()
+        self.uploading.is_some() && self.uploading != self.queued.map(|(taken, _)| taken.id)
     }
 }
 

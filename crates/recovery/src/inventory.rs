@@ -24,6 +24,9 @@ pub struct Inventory {
     /// The partitions whose state it has, by checkpoint. Its own snapshots and its copies count alike.
     pub states: Vec<(CheckpointId, Vec<PartitionId>)>,
     pub lineage: Option<Lineage>,
+    /// The last checkpoint that it has sent to the store, and how many uploads before that one were interrupted in a row.
+    pub last_upload: Option<CheckpointId>,
+    pub interrupted_uploads: u32,
     /// Whether the members have decided that the graph is worth copying to the holders.
     pub copies_graph: bool,
     pub graph_costs: GraphCosts,

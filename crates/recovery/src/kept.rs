@@ -89,6 +89,8 @@ impl<D: Data> Kept<D> {
             graph: self.partitions.ids().collect(),
             graph_copies,
             states: states.into_iter().map(|(id, partitions)| (id, Vec::from_iter(partitions))).collect(),
+            last_upload: self.snapshots.last_for_store(),
+            interrupted_uploads: self.snapshots.interruptions,
             lineage: self.replicas.lineage,
             copies_graph: self.replicas.copies_graph,
             graph_costs: self.partitions.costs(),
@@ -133,11 +135,15 @@ impl<D: Data> Kept<D> {
         if self.replicas.complete.take_if(|id| Some(*id) < stored).is_some() {
             self.progress.peer_checkpoint = None;
         }
-        let complete = self.replicas.complete;
-        self.replicas.release_copies(|item| item.checkpoint().is_some_and(|id| Some(id) != complete));
+        let (complete, last_upload) = (self.replicas.complete, self.snapshots.last_for_store());
+        if last_upload.is_some() && last_upload <= stored {
+            self.snapshots.interruptions = 0;
+        }
+        let copied = [complete, last_upload.filter(|_| self.snapshots.is_resumable())];
+        self.replicas.release_copies(|item| item.checkpoint().is_some_and(|id| !copied.contains(&Some(id))));
         // With its part of the store's checkpoint, a survivor of several losses need not read that.
         let newest = self.snapshots.all().next_back().map(|(id, _)| id);
-        let wanted = [complete, stored, self.snapshots.last_for_store(), newest];
+        let wanted = [complete, stored, last_upload, newest];
         self.release_states(|id| !wanted.contains(&Some(id)));
     }
 }

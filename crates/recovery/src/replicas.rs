@@ -35,7 +35,7 @@ pub struct Replicas<C> {
 pub struct Outcome {
     /// Every copy has been kept by its holder.
     pub is_copied: bool,
-    /// The checkpoint goes to the store too.
+    /// The checkpoint goes to the store too. The members settle this in a round of its own, before they copy.
     pub for_store: bool,
     /// The members stop for a move after the checkpoint.
     pub stopping: Option<Stopping>,

@@ -4,24 +4,44 @@
 //! always of one superstep although the coordinator's orders reach members at different times.
 //! A member wants none for the store while its last is incomplete there: a slow store makes those checkpoints rarer,
 //! and never the computation slower.
+//!
+//! A new attempt usually drops the upload that it interrupts. If that keeps happening, uploads become *resumable*, so that
+//! the store still gets checkpoints: they have a file for each partition, and later attempts carry them on.
+//!
+//! Invariant: a checkpoint's upload is resumable on all members or on none. The coordinator tells which by the names of
+//! its files, and deletes those of any other once its attempt is over.
 
 use std::collections::BTreeMap;
 
-use lockstep_protocol::{CheckpointId, Orders};
+use lockstep_protocol::{CheckpointId, Orders, SavedFile};
+
+/// After so many uploads in a row have been interrupted, the next is resumable.
+pub const INTERRUPTIONS_BEFORE_RESUMING: u32 = 2;
 
 pub struct Snapshots<S> {
     /// As in the job's spec.
     every: Option<u64>,
     kept: BTreeMap<CheckpointId, S>,
-    /// The newest snapshot that this attempt has sent to the store.
+    /// The newest checkpoint that this attempt has sent to the store, or carries on with.
     last: Option<CheckpointId>,
+    /// What this member has saved of that.
+    pub files: Vec<SavedFile>,
+    /// How many uploads have been interrupted since one was completed.
+    pub interruptions: u32,
     /// Those that are no longer needed, until the driver frees them.
     pub released: Vec<S>,
 }
 
 impl<S> Snapshots<S> {
     pub fn new(every: Option<u64>) -> Self {
-        Snapshots { every, kept: BTreeMap::new(), last: None, released: Vec::new() }
+        Snapshots {
+            every,
+            kept: BTreeMap::new(),
+            last: None,
+            files: Vec::new(),
+            interruptions: 0,
+            released: Vec::new(),
+        }
     }
 
     pub fn saves_anything(&self) -> bool {
@@ -33,8 +53,15 @@ impl<S> Snapshots<S> {
         self.saves_anything() && self.every.is_none_or(|every| superstep.is_multiple_of(every))
     }
 
-    pub fn begin_attempt(&mut self) {
-        self.last = None;
+    pub fn begin_attempt(&mut self, interruptions: u32, carried_on: Option<CheckpointId>) {
+        if std::mem::replace(&mut self.last, carried_on) != carried_on {
+            self.files.clear();
+        }
+        self.interruptions = interruptions;
+    }
+
+    pub fn is_resumable(&self) -> bool {
+        self.interruptions >= INTERRUPTIONS_BEFORE_RESUMING
     }
 
     /// Whether this member would send the store a snapshot of the start of `superstep`.
@@ -53,7 +80,7 @@ impl<S> Snapshots<S> {
     }
 
     pub fn send_to_store(&mut self, id: CheckpointId) {
-        self.last = Some(id);
+        (self.last, self.files) = (Some(id), Vec::new());
     }
 
     pub fn keep(&mut self, id: CheckpointId, snapshot: S) {

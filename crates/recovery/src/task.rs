@@ -116,7 +116,7 @@ pub enum Upload<D: Data> {
     /// Ends with [`Event::GraphSaved`].
     Graph { path: String, partitions: Vec<(PartitionId, D::Partition)> },
     /// Ends with [`Event::SnapshotSaved`], unless it is dropped because it [is overtaken](crate::Member::is_overtaken).
-    Snapshot { path: String, snapshot: D::Snapshot },
+    Snapshot { path: String, id: CheckpointId, states: Vec<(PartitionId, State<D>)> },
 }
 
 /// What came of a task or an upload.

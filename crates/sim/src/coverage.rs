@@ -28,7 +28,7 @@ sightings! {
     LinkReset, LinkStalledForGood, CreditGranted,
     ReplacedInMidFrame, ReplacedTwiceInAFrame, ReplacedDuringCheckpoint, OldConnectionDeliveredLate,
     // A job's usual course.
-    Submitted, Started, InputRead, MemberRunning, Superstep, AllPermitsInUse, CheckpointFileSaved, UploadOvertaken,
+    Submitted, Started, InputRead, MemberRunning, Superstep, AllPermitsInUse, CheckpointFileSaved, UploadOvertaken, UploadCarriedOn,
     CheckpointLogged, OldCheckpointDeleted, MemberWriting, MemberFinished, Committed, PartPublished, Success,
     CheckpointOfPreparedGraph, RelayedOnUnevenMachines, Done, OutputEmptied, UserLeft,
     // Recovery.

@@ -43,13 +43,14 @@ impl Owned {
                 "input-%",
                 "graph/@-#",
                 "checkpoints/@-#/#",
+                "checkpoints/@-#/@-#",
                 // A checkup writes these.
                 "trials/#",
                 "trials/output/_SUCCESS",
                 "trials/.output.lockstep/claim-%",
                 "trials/.output.lockstep/staging-%/success-%",
             ],
-            Owned::Checkpoint => &["#"],
+            Owned::Checkpoint => &["#", "#-#"],
             Owned::History => &["0?????????"],
             Owned::Client => &[
                 "edges.parquet",

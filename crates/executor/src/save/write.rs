@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use lockstep_engine::{Error, Result, Snapshot};
+use lockstep_engine::{Error, Result};
 use lockstep_graph::Partition;
 use lockstep_protocol::{PartitionId, SavedFile, Trouble};
 use lockstep_store::bundle::BundleWriter;
@@ -14,7 +14,8 @@ use lockstep_store::{Pace, Store};
 
 use super::HEADER_KEY;
 use crate::load::Survey;
-use crate::member::{Assignment, Event, Need, Upload};
+use crate::member::{Assignment, Event, Need, State, Upload};
+use crate::replicas;
 use crate::storage::failure;
 
 struct Uploads {
@@ -41,7 +42,7 @@ impl Uploads {
         while let Some(upload) = self.assignment.next_upload() {
             match upload {
                 Upload::Graph { path, partitions } => self.save_graph(path, &partitions)?,
-                Upload::Snapshot { path, snapshot } => self.save_snapshot(path, &snapshot)?,
+                Upload::Snapshot { path, states, .. } => self.save_snapshot(path, &states)?,
             }
         }
         Ok(())
@@ -58,15 +59,16 @@ impl Uploads {
         Ok(())
     }
 
-    fn save_snapshot(&self, path: String, snapshot: &Snapshot) -> Result<()> {
-        let partitions: Vec<PartitionId> = snapshot.partitions().collect();
+    fn save_snapshot(&self, path: String, states: &[(PartitionId, State)]) -> Result<()> {
+        let (partitions, header) =
+            (states.iter().map(|&(id, _)| id).collect(), replicas::header(&states[0].1)?);
         let work_time = || thread_cpu_time() + self.store.background_time();
         let began = work_time();
-        let uploaded = self.upload(path, &snapshot.header, partitions.clone(), |nth, append| {
+        let uploaded = self.upload(path, &header, partitions, |nth, append| {
             if self.assignment.is_overtaken() {
                 Err(Error::Interrupted)
             } else {
-                snapshot.read(partitions[nth], append)
+                replicas::read_state(&states[nth].1, states[nth].0, append)
             }
         });
         match uploaded {

@@ -220,7 +220,14 @@ fn uses_prepared(world: &World, job: &JobFacts) -> bool {
 
 fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> Verdict {
     let id = checkpoint.id;
-    ensure!(id.attempt.0 as usize == job.attempts.len(), "checkpoint {id:?} is of an older attempt");
+    if id.attempt.0 as usize != job.attempts.len() {
+        let resumed_from = job.attempts.last().and_then(|attempt| attempt.resumed_from).flatten();
+        ensure!(
+            Some(id) <= resumed_from,
+            "checkpoint {id:?} is of an older attempt, which this one has abandoned"
+        );
+        world.see(Seen::UploadCarriedOn);
+    }
     check_files(world, job, &checkpoint.files, id.superstep)
         .map_err(|it| format!("checkpoint {id:?} {it}"))?;
     if uses_prepared(world, job) {

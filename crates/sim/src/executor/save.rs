@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use lockstep_control::io::StoreCall;
-use lockstep_protocol::{PartitionId, SavedFile, Trouble};
+use lockstep_protocol::{CheckpointId, PartitionId, SavedFile, Trouble};
 use lockstep_recovery::{Member, Need, Restore, State, Upload};
 use lockstep_store::Error as StoreError;
 
@@ -11,8 +11,8 @@ use super::attempt::of_store;
 use super::holdings::Content;
 use super::{Assignment, Data, Error, Event, Line, Result};
 use crate::coverage::Seen;
-use crate::graph::{File, Graph};
-use crate::world::{millis, storage};
+use crate::graph::{File, Graph, Vertex};
+use crate::world::{World, millis, storage};
 
 /// The uploading thread, which ends with the attempt.
 pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
@@ -23,11 +23,11 @@ pub async fn run_uploads(assignment: Rc<Assignment>, graph: Graph) {
                 let vertices = partitions.iter().map(|&(_, id)| graph.initial(id)).collect();
                 upload(&assignment, path, &File { superstep: 0, vertices }).await.map(Event::GraphSaved)
             }
-            Upload::Snapshot { path, snapshot } => {
+            Upload::Snapshot { path, id, states } => {
+                let state = File { superstep: id.superstep, vertices: vertices_of(world, id, states) };
                 assignment.is_saving_checkpoint.set(true);
-                let file = upload(&assignment, path, &snapshot.state)
-                    .await
-                    .inspect(|_| world.see(Seen::CheckpointFileSaved));
+                let file =
+                    upload(&assignment, path, &state).await.inspect(|_| world.see(Seen::CheckpointFileSaved));
                 assignment.is_saving_checkpoint.set(false);
                 file.map(|file| Event::SnapshotSaved { file, cost: millis(5) })
             }
@@ -72,22 +72,27 @@ pub async fn read_graph(
     Ok(found)
 }
 
-pub async fn restore(
-    assignment: &Assignment,
-    Restore { id, in_memory, from_store, files }: Restore<Data>,
-) -> Result<File> {
-    let world = &assignment.line.process.world;
-    let mut known = Vec::new();
-    for (partition, state) in in_memory {
+fn vertices_of(world: &World, id: CheckpointId, states: Vec<(PartitionId, State<Data>)>) -> Vec<Vertex> {
+    let mut vertices = Vec::new();
+    for (partition, state) in states {
         let content = match state {
             State::Snapshot(snapshot) => snapshot.content(partition),
             State::Copy(copy) => copy.content,
         };
         match content {
-            Content::State(taken_at, vertex) if taken_at == id => known.push(vertex),
+            Content::State(taken_at, vertex) if taken_at == id => vertices.push(vertex),
             _ => world.conclude(Err(format!("the state of partition {partition} is not that of {id:?}"))),
         }
     }
+    vertices
+}
+
+pub async fn restore(
+    assignment: &Assignment,
+    Restore { id, in_memory, from_store, files }: Restore<Data>,
+) -> Result<File> {
+    let world = &assignment.line.process.world;
+    let mut known = vertices_of(world, id, in_memory);
     world.see(if from_store.is_empty() { Seen::RestoredFromMemory } else { Seen::RestoredFromStore });
     let damaged = || Error::Trouble(Trouble::CheckpointDamaged("a file is missing or truncated".to_owned()));
     for file in read(assignment, &files).await? {

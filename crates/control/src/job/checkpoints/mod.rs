@@ -1,13 +1,13 @@
 //! Which saved state goes in the log. `interval` says when a checkpoint is due, and `sweeper` when it may go.
 //!
-//! Invariant: a checkpoint is logged only when the files of one attempt and one superstep hold every
+//! Invariant: a checkpoint is logged only when the files of one snapshot, which one attempt took at one barrier, hold every
 //! partition's state, and the log, with that entry, names a saved graph file for every partition,
 //! unless the partitions are those of a prepared input.
 
 mod interval;
 mod sweeper;
 
-use lockstep_protocol::{Checkpoint, CheckpointId, SavedFile, Trouble};
+use lockstep_protocol::{Checkpoint, SavedFile, Trouble};
 use rustc_hash::FxHashSet;
 
 pub(super) use self::interval::Pacer;
@@ -49,10 +49,9 @@ pub(super) fn news(record: &JobRecord, attempt: &LiveAttempt, is_over: bool) -> 
 fn unlogged_checkpoint(record: &JobRecord, attempt: &LiveAttempt) -> Option<Checkpoint> {
     let parts = attempt.ranks().map(|rank| attempt.progress(rank)?.checkpoint.as_ref());
     let parts: Vec<_> = parts.collect::<Option<_>>()?;
-    let id = CheckpointId { attempt: attempt.plan().attempt, superstep: parts.first()?.superstep };
-    let is_new =
-        Some(id) > record.newest_checkpoint() && parts.iter().all(|part| part.superstep == id.superstep);
-    is_new.then(|| Checkpoint { id, files: parts.iter().map(|part| part.file.clone()).collect() })
+    let id = parts.first()?.id;
+    let is_new = Some(id) > record.newest_checkpoint() && parts.iter().all(|part| part.id == id);
+    is_new.then(|| Checkpoint { id, files: parts.iter().flat_map(|part| part.files.clone()).collect() })
 }
 
 fn hold_all<'a>(partitions: usize, files: impl IntoIterator<Item = &'a SavedFile>) -> bool {

@@ -23,8 +23,10 @@ struct Needed {
 }
 
 impl Needed {
-    fn contains(&self, id: CheckpointId) -> bool {
-        self.complete.contains(&id) || (id.attempt >= self.attempt && Some(&id) > self.complete.last())
+    /// A later attempt may carry on with an upload that `is_resumable`.
+    fn contains(&self, id: CheckpointId, is_resumable: bool) -> bool {
+        let may_complete = (is_resumable || id.attempt >= self.attempt) && Some(&id) > self.complete.last();
+        self.complete.contains(&id) || may_complete
     }
 }
 
@@ -46,7 +48,7 @@ async fn sweep(io: Io, store_url: String, job_folder: String, needed: Needed) {
     let files = io.persist(|| store.list(&folder)).await.unwrap_or_default();
     let found: BTreeSet<_> =
         files.iter().filter_map(|file| checkpoint_of(file.path.strip_prefix(&folder)?)).collect();
-    for id in found.into_iter().filter(|id| !needed.contains(*id)) {
+    for (id, _) in found.into_iter().filter(|&(id, is_resumable)| !needed.contains(id, is_resumable)) {
         if let Err(error) = io.persist(|| store.delete_own(&id.folder(&job_folder), Owned::Checkpoint)).await
         {
             tracing::warn!("cannot delete an old checkpoint: {error}");
@@ -54,8 +56,11 @@ async fn sweep(io: Io, store_url: String, job_folder: String, needed: Needed) {
     }
 }
 
-/// Reads `/<attempt>-<superstep>/<file>`.
-fn checkpoint_of(path: &str) -> Option<CheckpointId> {
-    let (attempt, superstep) = path.split('/').nth(1)?.split_once('-')?;
-    Some(CheckpointId { attempt: Attempt(attempt.parse().ok()?), superstep: superstep.parse().ok()? })
+/// Reads `/<attempt>-<superstep>/<file>`, and also gives whether the upload is resumable. The file's name is then
+/// `<attempt>-<partition>`, and otherwise a rank.
+fn checkpoint_of(path: &str) -> Option<(CheckpointId, bool)> {
+    let (folder, file) = path.strip_prefix('/')?.split_once('/')?;
+    let (attempt, superstep) = folder.split_once('-')?;
+    let id = CheckpointId { attempt: Attempt(attempt.parse().ok()?), superstep: superstep.parse().ok()? };
+    Some((id, file.contains('-')))
 }

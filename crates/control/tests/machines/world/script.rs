@@ -130,7 +130,8 @@ impl World {
         let file = self.save(worker, |folder, executor| {
             CheckpointId { attempt: executor.progress.attempt, superstep }.folder(folder) + "/"
         });
-        let part = CheckpointPart { superstep, file, cost: Duration::from_millis(90) };
+        let id = CheckpointId { attempt: self.executor(worker).progress.attempt, superstep };
+        let part = CheckpointPart { id, files: vec![file], cost: Duration::from_millis(90) };
         self.executor(worker).progress.checkpoint = Some(part);
     }
 

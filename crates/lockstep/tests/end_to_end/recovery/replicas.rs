@@ -1,5 +1,7 @@
 //! Members keep checkpoints among themselves, and go back to the store's only when those are lost too.
 
+use std::collections::BTreeSet;
+
 use lockstep_protocol::{Attempt, JobState, JobStatus};
 
 use crate::support::Storage::{Bucket, Folder};
@@ -236,4 +238,43 @@ fn a_job_that_saves_nothing_copies_nothing() {
     rig.kill("w1", Target::Both);
     assert_eq!(finish(&mut job).1, [0]);
     assert!(job.statuses.statuses().iter().all(|status| status.peer_checkpoint_superstep.is_none()));
+}
+
+#[test]
+fn the_store_gets_a_checkpoint_even_if_no_attempt_lasts_long_enough_to_upload_one() {
+    let mut rig = NetworkRig::start(Bucket, 3);
+    let workers = ["w0", "w1", "w2"];
+    workers.iter().for_each(|name| rig.hold_writes(name, "/checkpoints/"));
+    let mut job = rig.submit("job", CHECKSUM, [3, 3], "--checkpoint-every 2");
+    let mut status = job.until(|status| status.workers.len() == 3);
+    let end_attempt = |rig: &mut NetworkRig, status: &JobStatus| {
+        rig.kill("w2", Target::Executor);
+        job.until(|next| next.attempt > status.attempt)
+    };
+    for _ in 0..3 {
+        job.creep_until(|_| 1024, |next| next.peer_checkpoint_superstep > Some(status.superstep));
+        status = end_attempt(&mut rig, &status);
+    }
+    // The third upload was resumable. From now on one more member gets its partitions through in each attempt.
+    let (store, third_at_most) = (rig.place.store("store"), status.superstep);
+    let saved_partitions = || {
+        let paths = store.list("jobs/job/checkpoints").unwrap().into_iter().map(|file| file.path);
+        let of_third = paths.filter(|path| path.contains("/checkpoints/3-"));
+        BTreeSet::from_iter(of_third.map(|path| path.rsplit('-').next().unwrap().to_owned())).len()
+    };
+    for (nth, writer) in workers.into_iter().enumerate() {
+        assert_eq!(status.checkpoint_superstep, None);
+        rig.store_proxy(writer).heal();
+        job.creep_until(|_| 1024, |_| saved_partitions() >= 16 * (nth + 1));
+        if writer != "w2" {
+            status = end_attempt(&mut rig, &status);
+        }
+    }
+    let stored = job.until(|next| next.checkpoint_superstep.is_some());
+    assert!(stored.attempt == Attempt(6) && stored.checkpoint_superstep <= Some(third_at_most), "{stored:?}");
+    // A file that an attempt's end interrupts may be written twice.
+    assert!(rig.count_writes("w0", "/checkpoints/3-") <= 16 + 3);
+    workers.iter().for_each(|name| rig.kill(name, Target::Both));
+    workers.iter().for_each(|name| rig.launch(name));
+    assert_eq!(finish(&mut job).1.last().copied(), stored.checkpoint_superstep);
 }
