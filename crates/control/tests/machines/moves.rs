@@ -328,8 +328,10 @@ fn an_order_is_withdrawn_if_the_members_do_not_stop_the_joiner_goes_or_the_log_i
     job.run(SECOND / 5);
     assert!(!has_stop_order(&mut job));
 
-    let mut job = ordered_to_stop();
-    (job.world.cut_from_stores, job.world.ignores_stops) = (vec![0], false);
+    // A worker that is leaving would otherwise be waited for much longer.
+    let mut job = sixteen();
+    job.world.cut_from_stores = vec![0];
+    job.world.give_notice(1);
     job.run(TIMEOUT);
     assert!(!has_stop_order(&mut job) && job.world.executor(0).progress.stopped.is_none());
 }
