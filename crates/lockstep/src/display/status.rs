@@ -101,6 +101,9 @@ fn facts(status: &JobStatus) -> Vec<String> {
         let (attempts, redone) = (status.attempt, status.supersteps_redone);
         facts.push(format!("recovery\t{recovery:.2} s\t{attempts} attempts, {redone} supersteps redone"));
     }
+    if status.moves > 0 {
+        facts.push(format!("moves\t{}", status.moves));
+    }
     facts.push(format!("write\t{write:.2} s"));
     facts.push(format!("memory\t{peak} at the peak, over {} workers", status.workers.len()));
     if status.spilled_bytes > 0 {
