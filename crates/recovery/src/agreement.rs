@@ -47,7 +47,7 @@ pub struct Agreement {
     /// These bring each owner whatever it lacks and another member has.
     pub transfers: Vec<Transfer>,
     /// The items of which a member that can fail apart from their owner has a copy.
-    pub replicated: BTreeSet<Item>,
+    pub replicated: Vec<Item>,
     pub copies_graph: bool,
 }
 
@@ -87,22 +87,6 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
     let numbering = inventory::survey_holder(inventories).and_then(|rank| inventories[rank].numbering);
     let members = || (0..).map(Rank).zip(inventories);
 
-    let mut keepers: BTreeMap<Item, Vec<Rank>> = BTreeMap::new();
-    for (rank, inventory) in members() {
-        let graph = inventory
-            .graph
-            .iter()
-            .chain(&inventory.graph_copies)
-            .filter(|_| inventory.numbering == numbering);
-        let states =
-            inventory.states.iter().filter(|(id, _)| [checkpoint, unfinished_upload].contains(&Some(*id)));
-        let states = states.flat_map(|(id, partitions)| partitions.iter().map(|&it| Item::State(*id, it)));
-        graph
-            .map(|&it| Item::Graph(it))
-            .chain(states)
-            .for_each(|it| keepers.entry(it).or_default().push(rank));
-    }
-
     let mut agreement = Agreement {
         checkpoint,
         is_from_peers: from_peers.is_some(),
@@ -118,22 +102,66 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
         agreement.transfers.push(Transfer { item: Item::Survey, from, to });
     }
 
-    let is_one_machine = plan.machines.iter().all(|&machine| machine == 0);
-    for (item, keepers) in keepers {
-        let Some(&owner) = item.partition().and_then(|it| plan.owners.get(it.index())) else { continue };
-        let is_remote = |keeper: &Rank| plan.machines[keeper.index()] != plan.machines[owner.index()];
-        let stays = |keeper: &&Rank| !matches!(item, Item::Graph(it) if inventories[keeper.index()].graph.contains(&it));
-        if keepers.iter().filter(stays).any(|it| is_remote(it) || (is_one_machine && *it != owner)) {
-            agreement.replicated.insert(item);
-        }
-        // An owner whose graph has other ids builds all of its partitions again.
-        let has_other_ids = ![None, numbering].contains(&inventories[owner.index()].numbering);
-        if !keepers.contains(&owner) && !(has_other_ids && matches!(item, Item::Graph(_))) {
-            let from = keepers.into_iter().min_by_key(is_remote).expect("an item is listed with a keeper");
-            agreement.transfers.push(Transfer { item, from, to: owner });
-        }
+    // An old owner is about to drop the partitions that it has laid out, so those are no copies.
+    let graphs = members().filter(|(_, it)| it.numbering == numbering).flat_map(|(rank, it)| {
+        [
+            Holding { rank, partitions: &it.graph, stays: false },
+            Holding { rank, partitions: &it.graph_copies, stays: true },
+        ]
+    });
+    // An owner whose graph has other ids builds all of its partitions again.
+    let takes_graph = |owner: Rank| [None, numbering].contains(&inventories[owner.index()].numbering);
+    agreement.locate(plan, Item::Graph, graphs, takes_graph);
+    for id in BTreeSet::from_iter(checkpoint.into_iter().chain(unfinished_upload)) {
+        let states = members().flat_map(|(rank, it)| {
+            let of_checkpoint = it.states.iter().filter(move |(held, _)| *held == id);
+            of_checkpoint.map(move |(_, partitions)| Holding { rank, partitions, stays: true })
+        });
+        agreement.locate(plan, |partition| Item::State(id, partition), states, |_| true);
     }
     agreement
+}
+
+/// Some items of one kind that one member has.
+struct Holding<'a> {
+    rank: Rank,
+    partitions: &'a [PartitionId],
+    /// Whether the member goes on keeping those that it does not own.
+    stays: bool,
+}
+
+impl Agreement {
+    /// Adds the transfers and the replicated items of one kind. Every member does this for the whole job, so it takes
+    /// one pass. An item comes from the owner's own machine if it can, and otherwise from the lowest rank that has it.
+    fn locate<'a>(
+        &mut self,
+        plan: &AttemptPlan,
+        item: impl Fn(PartitionId) -> Item,
+        all: impl Iterator<Item = Holding<'a>>,
+        takes_it: impl Fn(Rank) -> bool,
+    ) {
+        let is_one_machine = plan.machines.iter().all(|&machine| machine == 0);
+        let mut nearest: Vec<Option<(bool, bool, Rank)>> = vec![None; plan.owners.len()];
+        let mut is_replicated = vec![false; plan.owners.len()];
+        for Holding { rank, partitions, stays } in all {
+            for index in partitions.iter().map(|it| it.index()).filter(|&index| index < plan.owners.len()) {
+                let owner = plan.owners[index];
+                let (is_other, is_remote) =
+                    (rank != owner, plan.machines[rank.index()] != plan.machines[owner.index()]);
+                is_replicated[index] |= stays && (is_remote || (is_one_machine && is_other));
+                let source = (is_other, is_remote, rank);
+                nearest[index] = Some(nearest[index].map_or(source, |other| other.min(source)));
+            }
+        }
+        for (partition, &to) in (0..).map(PartitionId).zip(&*plan.owners) {
+            if is_replicated[partition.index()] {
+                self.replicated.push(item(partition));
+            }
+            if let Some((true, _, from)) = nearest[partition.index()].filter(|_| takes_it(to)) {
+                self.transfers.push(Transfer { item: item(partition), from, to });
+            }
+        }
+    }
 }
 
 /// Returns how many uploads have now been interrupted in a row, and the last of them if it was resumable.
@@ -196,7 +224,7 @@ mod tests {
         assert_eq!((agreement.checkpoint, agreement.is_from_peers), (Some(id(1, 5)), true));
         let item = Item::State(id(1, 5), PartitionId(1));
         assert_eq!(agreement.transfers, [Transfer { item, from: Rank(0), to: Rank(1) }]);
-        assert_eq!(Vec::from_iter(agreement.replicated), [item]);
+        assert_eq!(agreement.replicated, [item]);
 
         let agreement = agree(&plan, &[holding(&[(id(1, 9), &[0])]), Inventory::default()]);
         assert_eq!((agreement.checkpoint, agreement.is_from_peers), (Some(id(1, 2)), false));

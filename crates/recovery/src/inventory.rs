@@ -1,5 +1,7 @@
 //! What each member has, and lacks, at the start of an attempt, and what all of them conclude from that.
 
+use std::collections::BTreeMap;
+
 use lockstep_protocol::{CheckpointId, PartitionId, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +9,7 @@ use crate::agreement::Lineage;
 use crate::costs::GraphCosts;
 
 /// The ids that a survey gives the vertices: a hash of the renumbering, or `None` for the input's own ids.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Numbering(pub Option<u64>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,8 +56,11 @@ pub(crate) fn is_worth_reading(all: &[Inventory], partitions: usize) -> bool {
 
 /// The rank of a member with the survey that most have.
 pub fn survey_holder(all: &[Inventory]) -> Option<usize> {
-    let alike = |&rank: &usize| all.iter().filter(|other| other.numbering == all[rank].numbering).count();
-    (0..all.len()).filter(|&rank| all[rank].numbering.is_some()).max_by_key(alike)
+    let mut counts = BTreeMap::new();
+    all.iter().for_each(|inventory| *counts.entry(inventory.numbering).or_insert(0) += 1);
+    (0..all.len())
+        .filter(|&rank| all[rank].numbering.is_some())
+        .max_by_key(|&rank| counts[&all[rank].numbering])
 }
 
 /// By partition, whether its owner lacks it, or has it under other ids than those of `numbering`.
