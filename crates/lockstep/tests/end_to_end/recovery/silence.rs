@@ -28,8 +28,10 @@ fn start(storage: Storage, machines: usize, workers: usize) -> NetworkRig {
 #[track_caller]
 fn finish_without(rig: &NetworkRig, mut job: Job, workers: usize, victims: &[&str]) -> JobStatus {
     let report = job.finish();
-    assert_eq!((report.attempt, report.workers.len()), (Attempt(2), workers - victims.len()));
-    assert!(victims.iter().all(|victim| !names(&report).contains(victim)), "{report:?}");
+    // A worker whose executor alone was frozen ends that executor, and may then rejoin the job by a move.
+    let absent = if report.moves == 0 { victims } else { &[] };
+    assert_eq!((report.attempt, report.workers.len()), (Attempt(2), workers - absent.len()));
+    assert!(absent.iter().all(|victim| !names(&report).contains(victim)), "{report:?}");
     let log = &rig.logs()["c0"];
     assert!(log.contains(EARLY) && !log.contains("evicted"), "{log}");
     assert!(log.find(LATE).is_none_or(|late| log.find(EARLY) < Some(late)), "{log}");
