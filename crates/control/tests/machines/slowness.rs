@@ -301,8 +301,14 @@ fn the_busiest_relay_is_not_taken_for_a_slow_link() {
             executor.progress.wait = Some(Wait { peers: peers.map(Rank).collect(), lasted: SECOND / 10 });
             executor.progress.superstep = tenth / 2;
         }
+        // Fresh checkpoints make an eviction cheap.
+        for worker in (0..3).filter(|_| tenth % 20 == 0) {
+            world.save_graph(worker);
+            world.save_snapshot(worker, tenth / 2);
+        }
         world.run(SECOND / 10);
-        world.assert_job(Running, 1, "");
+        let status = world.status();
+        assert_eq!((status.state, status.attempt.0, status.reason), (Running, 1, None));
     }
 }
 
