@@ -3,7 +3,7 @@
 **The problem.** A worker that was frozen, or whose machine had lost power, held its job up for the whole failure timeout of 5 s, and the report counted that as
 `compute`. A shorter timeout was no answer. At full size, connections between sound workers were silent for seconds, and hosts took up to 40% of the processor time.
 
-All figures here are from one machine of 32 cores that had other work. Its load average was between 45 and 180, unless a section says otherwise.
+All figures here are from one machine of 32 cores that had other work. Its load average was between 20 and 180, unless a section says otherwise.
 
 ## The rule
 
@@ -31,10 +31,10 @@ A member is given up early only if **nobody** hears it. A stalled connection sil
 
 | Fault | Before, 3 runs | After, 6 runs |
 |---|--:|--:|
-| SIGSTOP of one of 8 workers and its executor | 4.91 to 4.93 s | @BOTH s |
-| Of its executor alone | 4.91 to 4.95 s | @EXEC s |
-| Of a machine of 8 workers, among three with relays | 4.96 to 5.00 s | @MACH s |
-| One of 8 network namespaces is cut off | | @CUT s |
+| SIGSTOP of one of 8 workers and its executor | 4.91 to 4.93 s | 1.05 to 1.11 s |
+| Of its executor alone | 4.91 to 4.95 s | 1.05 to 1.10 s |
+| Of a machine of 8 workers, among three with relays | 4.96 to 5.00 s | 1.03 to 1.11 s |
+| One of 8 network namespaces is cut off | | 1.05 to 1.17 s |
 | SIGKILL | 6 to 7 ms | 7 to 8 ms |
 
 Among 800 workers a report is due only every 0.9 s, and that is added before a silence counts. A worker then goes after 1 to 1.9 s. That follows from the rule and was
@@ -42,14 +42,14 @@ checked on the state machines, but has not been timed on real processes.
 
 | Without a fault | Time | False alarms |
 |---|--:|--:|
-| 8 workers on two cores, joined at once by 24 spinning processes | 4 × 20 s | @S24 |
-| The same with 100 | 4 × 20 s | @S100 |
-| 8 namespaces with full links of 20 Mbit/s, all of which lose 10% of their packets | 60 s | @L1 |
-| Two of them lose 30%, also to the coordinator | 60 s | @L2, and both went as lossy |
+| 8 workers on two cores, joined at once by 24 spinning processes | 4 × 20 s | 0 |
+| The same with 100 | 4 × 20 s | 0 |
+| 8 namespaces with full links of 20 Mbit/s, all of which lose 10% of their packets | 60 s | 0 |
+| Two of them lose 30%, also to the coordinator | 60 s | 0, and both went as lossy |
 
 **Nothing was cut between a kill and the next attempt.** The probe, the diagnosis's wait of 2 ms and the append to a log in memory take 7 ms together.
 
-**`seconds.recovery`** was 0.02 s for a freeze that cost 4.9 s. It is now within 0.1 s of the time to notice, because members report a barrier up to that much later.
+**`seconds.recovery`** was 0.02 s for a freeze that cost 4.9 s. It is now within 0.2 s of the time to notice, because members report a barrier a little after it.
 
 ## What went wrong
 
