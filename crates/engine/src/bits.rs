@@ -93,6 +93,11 @@ impl Set {
         }
     }
 
+    #[inline]
+    pub fn word(&self, word: usize) -> u64 {
+        self.words[word]
+    }
+
     pub fn is_empty(&self) -> bool {
         self.occupied.is_empty()
     }

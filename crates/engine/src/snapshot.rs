@@ -114,7 +114,7 @@ pub(crate) fn put_values<V: Datum>(values: &[V], out: &mut Vec<u8>) {
 /// Returns whether both encodings are the same, and as long as a `T`. Comparing a known length takes one instruction,
 /// and data that have another are merely not recognised.
 #[inline(always)]
-pub(crate) fn are_equal<T>(a: &[u8], b: &[u8]) -> bool {
+fn are_equal<T>(a: &[u8], b: &[u8]) -> bool {
     a.len() == size_of::<T>() && b.len() == size_of::<T>() && a[..size_of::<T>()] == b[..size_of::<T>()]
 }
 

@@ -5,13 +5,14 @@
 //! for it among a few [`Rule`]s. It accepts one only if that gives every message of a shard bit for bit, so a program
 //! declares nothing, and one that fits no rule merely has its inbox saved.
 
+use std::ops::Range;
+
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_program::Datum;
 
 use crate::Shard;
-use crate::bits::Set;
+use crate::bits::{self, Set};
 use crate::slots::rows::Broadcast;
-use crate::snapshot::are_equal;
 
 /// Fields are looked for in so many of a value's first bytes.
 const SEARCHED_VALUE_BYTES: usize = 64;
@@ -25,21 +26,35 @@ pub(super) struct Rule {
     divides: bool,
 }
 
+/// Up to 64 neighbouring vertices, which are handled together because encoding them one by one takes several times as long.
+#[derive(Default)]
+struct Batch {
+    vertices: Range<usize>,
+    /// Those among them whose messages went anywhere.
+    senders: Vec<usize>,
+    /// These are working memory.
+    values: Vec<u8>,
+    predicted: Vec<u8>,
+}
+
 impl Rule {
     /// Returns a rule that holds for all of the `broadcast`, which the shard's vertices sent when they took these
     /// `values`.
     pub fn find<V: Datum, M: Datum>(shard: &Shard, values: &[V], broadcast: &Broadcast<M>) -> Option<Rule> {
-        let (mut predicted, mut sent) = (Vec::new(), Vec::new());
+        let (mut batch, mut messages, mut sent) = (Batch::default(), Vec::new(), Vec::new());
+        let mut holds_in = |rule: Rule, span: Range<usize>| {
+            batch.choose(shard, &broadcast.senders, span);
+            let message_of =
+                |&vertex: &usize| broadcast.messages[shard.outlets[vertex].place as usize].clone();
+            messages.clear();
+            messages.extend(batch.senders.iter().map(message_of));
+            sent.clear();
+            M::encode_all(&messages, &mut sent);
+            batch.predict::<V, M>(rule, shard, values).is_some() && batch.predicted == sent
+        };
         let mut rules = (0..SEARCHED_VALUE_BYTES)
             .flat_map(|offset| [false, true].map(|divides| Rule { offset, divides }));
-        rules.find(|rule| {
-            with_edges(shard, &broadcast.senders).all(|vertex| {
-                sent.clear();
-                broadcast.messages[shard.outlets[vertex].place as usize].encode(&mut sent);
-                rule.apply::<V, M>(&values[vertex], shard.out_degree(vertex), &mut predicted)
-                    .is_some_and(|predicted| are_equal::<M>(predicted, &sent))
-            })
-        })
+        rules.find(|&rule| broadcast.senders.spans().all(|span| holds_in(rule, span)))
     }
 
     /// Makes `broadcast` what the `senders` had left there. Returns `None` if the rule does not fit the `values`.
@@ -50,34 +65,19 @@ impl Rule {
         senders: &Set,
         broadcast: &mut Broadcast<M>,
     ) -> Option<()> {
-        let mut scratch = Vec::new();
+        let mut batch = Batch::default();
         broadcast.senders.clear();
-        for vertex in with_edges(shard, senders) {
-            let mut message = self.apply::<V, M>(&values[vertex], shard.out_degree(vertex), &mut scratch)?;
-            broadcast.messages[shard.outlets[vertex].place as usize] = M::decode(&mut message)?;
-            broadcast.senders.insert(vertex);
+        for span in senders.spans() {
+            batch.choose(shard, senders, span);
+            batch.predict::<V, M>(self, shard, values)?;
+            let (mut predicted, mut word) = (&batch.predicted[..], 0);
+            for &vertex in &batch.senders {
+                broadcast.messages[shard.outlets[vertex].place as usize] = M::decode(&mut predicted)?;
+                word |= 1 << (vertex % 64);
+            }
+            broadcast.senders.insert_word(batch.vertices.start / 64, word);
         }
         Some(())
-    }
-
-    /// Returns the encoded message, which lies in `scratch`.
-    #[inline(always)]
-    fn apply<'a, V: Datum, M>(
-        self,
-        value: &V,
-        out_degree: u64,
-        scratch: &'a mut Vec<u8>,
-    ) -> Option<&'a [u8]> {
-        scratch.clear();
-        value.encode(scratch);
-        let field = scratch.get_mut(self.offset..)?.get_mut(..size_of::<M>())?;
-        if self.divides {
-            let field: &mut [u8; 8] = field.try_into().ok()?;
-            let share = f64::from_le_bytes(*field) / out_degree as f64;
-            // Only the bits of a NaN could differ on the processor that restores it.
-            *field = (!share.is_nan()).then_some(share)?.to_le_bytes();
-        }
-        Some(field)
     }
 
     pub fn put(self, out: &mut Vec<u8>) {
@@ -90,7 +90,44 @@ impl Rule {
     }
 }
 
-/// Returns those of the `senders` whose messages went anywhere.
-pub(super) fn with_edges(shard: &Shard, senders: &Set) -> impl Iterator<Item = usize> {
-    senders.members().filter(|&vertex| shard.outlets[vertex].degree > 0)
+impl Batch {
+    /// `span` is one of those of the `senders`.
+    fn choose(&mut self, shard: &Shard, senders: &Set, span: Range<usize>) {
+        let word = senders.word(span.start / 64) & with_edges(shard, span.start / 64);
+        self.senders.clear();
+        self.senders.extend(bits::ones(word).map(|bit| span.start + bit));
+        self.vertices = span.start..span.end.min(shard.outlets.len());
+    }
+
+    /// Leaves the senders' encoded messages in `predicted`. They depend only on the arguments, so a prediction that was
+    /// right before a snapshot is right after a restore, even if it was right by chance for data that vary in length.
+    fn predict<V: Datum, M>(&mut self, rule: Rule, shard: &Shard, values: &[V]) -> Option<()> {
+        self.values.clear();
+        V::encode_all(&values[self.vertices.clone()], &mut self.values);
+        let value_bytes = self.values.len() / self.vertices.len();
+        self.predicted.clear();
+        for &vertex in &self.senders {
+            let value = &self.values[(vertex - self.vertices.start) * value_bytes..][..value_bytes];
+            let field = value.get(rule.offset..)?.get(..size_of::<M>())?;
+            if rule.divides {
+                let share = f64::from_le_bytes(field.try_into().ok()?) / shard.out_degree(vertex) as f64;
+                // Only the bits of a NaN could differ on the processor that restores it.
+                (!share.is_nan()).then_some(share)?.encode(&mut self.predicted);
+            } else {
+                self.predicted.extend_from_slice(field);
+            }
+        }
+        Some(())
+    }
+}
+
+/// Returns whether all of the shard's vertices that have edges are among the `senders`.
+pub(super) fn have_all_sent(shard: &Shard, senders: &Set) -> bool {
+    (0..shard.outlets.len().div_ceil(64)).all(|word| with_edges(shard, word) & !senders.word(word) == 0)
+}
+
+/// Returns a bit for each vertex of that `word` that has edges.
+fn with_edges(shard: &Shard, word: usize) -> u64 {
+    let outlets = shard.outlets[word * 64..].iter().take(64).enumerate();
+    outlets.fold(0, |bits, (bit, outlet)| bits | u64::from(outlet.degree > 0) << bit)
 }

@@ -47,9 +47,10 @@ pub(super) fn put_with_rule<P: Program>(
     out.push(RULE);
     rule.put(out);
     // It makes no difference whether a vertex without edges has sent.
-    let all = Set::from(bits::all(shard.ids.len()));
-    let all_sent = resend::with_edges(shard, &all).all(|vertex| senders.contains(vertex));
-    if all_sent { &all } else { senders }.put(shard.ids.len(), out);
+    match resend::have_all_sent(shard, senders) {
+        true => Set::from(bits::all(shard.ids.len())).put(shard.ids.len(), out),
+        false => senders.put(shard.ids.len(), out),
+    }
 }
 
 /// Also reserves room for the `message_bytes` that will follow.
