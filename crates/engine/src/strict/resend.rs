@@ -123,7 +123,9 @@ impl Batch {
 
 /// Returns whether all of the shard's vertices that have edges are among the `senders`.
 pub(super) fn have_all_sent(shard: &Shard, senders: &Set) -> bool {
-    (0..shard.outlets.len().div_ceil(64)).all(|word| with_edges(shard, word) & !senders.word(word) == 0)
+    senders.len() == shard.outlets.len()
+        || (0..shard.outlets.len().div_ceil(64))
+            .all(|word| with_edges(shard, word) & !senders.word(word) == 0)
 }
 
 /// Returns a bit for each vertex of that `word` that has edges.

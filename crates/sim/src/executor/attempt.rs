@@ -29,6 +29,8 @@ pub struct Executor {
     graph: Graph,
     /// This is `None` until it has read or built a partition.
     numbering: Option<Numbering>,
+    /// Whether it has said of the present plan that it need not serve any superstep.
+    only_writes: bool,
 }
 
 impl Executor {
@@ -37,7 +39,7 @@ impl Executor {
         let job = world.scenario.job_of(&setup.spec);
         let last_superstep = world.scenario.jobs[job].last_superstep;
         let graph = Graph { job: setup.key, vertices: setup.partitions, last_superstep };
-        Executor { world, job, graph, numbering: None }
+        Executor { world, job, graph, numbering: None, only_writes: false }
     }
 
     pub async fn run(&mut self, assignment: &Rc<Assignment>) -> Result<()> {
@@ -88,7 +90,8 @@ impl Executor {
             }
             Task::Exchange(inventory) => Event::Inventories(assignment.all_gather(inventory).await?),
             Task::Build(inventories) => self.build(assignment, &inventories).await?,
-            Task::Plan { partitions, .. } => {
+            Task::Plan { partitions, resumes_at_end } => {
+                self.only_writes = resumes_at_end;
                 assert!(
                     partitions.iter().map(|&(_, id)| id).eq(assignment.partitions()),
                     "a member plans with its own partitions"
@@ -103,7 +106,10 @@ impl Executor {
                 assignment.line.process.spawn(save::run_uploads(assignment.clone(), self.graph));
                 Event::Restored(self.position(assignment, state))
             }
-            Task::Superstep => self.step(assignment, state).await?,
+            Task::Superstep => {
+                assert!(!self.only_writes, "a plan that was made for writing runs no superstep");
+                self.step(assignment, state).await?
+            }
             Task::Snapshot => {
                 let id = CheckpointId { attempt: assignment.plan.attempt, superstep: state.superstep };
                 Event::SnapshotTaken(assignment.line.holdings.new_snapshot(id, state.clone()))
