@@ -1,6 +1,6 @@
 //! What snapshots leave out, and that a job which resumes from them cannot tell.
 
-use lockstep_program::{Messages, Parameters, Program, Sum, Vertex};
+use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, Weights};
 use lockstep_programs::{Checksum, Components, PageRank, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::Trouble;
@@ -79,6 +79,7 @@ impl Program for AlmostRegular {
     type Combiner = Sum<u64>;
     type Aggregator = ();
 
+    const WEIGHTS: Weights = Weights::Any;
     const SENDS_BY_ID: bool = true;
     const REQUESTS: bool = true;
 
@@ -98,6 +99,10 @@ impl Program for AlmostRegular {
         if (vertex.id(), vertex.superstep()) == (self.odd, 3) {
             (self.deed)(vertex);
         }
+    }
+
+    fn along_edge(&self, message: u64, weight: f64) -> u64 {
+        message.rotate_left(weight as u32)
     }
 }
 
