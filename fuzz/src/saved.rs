@@ -40,7 +40,8 @@ fn seal(bundle: &mut [u8], label: &str) -> Option<()> {
 
 pub fn bundle_seeds() -> Seeds {
     let folder = Folder::new();
-    let mut writer = BundleWriter::create(&Store::open(&folder.url("")).unwrap(), "bundle", None).unwrap();
+    let mut writer =
+        BundleWriter::create(&Store::open(&folder.url("")).unwrap(), "bundle", Pace::new(None)).unwrap();
     for (key, piece) in [(0, "first"), (2, ""), (0, "second"), (3, "third")] {
         writer.append(key, piece.as_bytes()).unwrap();
     }
