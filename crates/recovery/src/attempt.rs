@@ -230,8 +230,15 @@ impl<D: Data> Course<D> {
     /// Whether this member would take a snapshot, for the store, for its peers or for a move.
     pub fn vote(&self, now: Duration, orders: &Orders, kept: &Kept<D>) -> bool {
         let Some(superstep) = self.position.map(|position| position.superstep + 1) else { return false };
-        let for_peers =
-            kept.snapshots.allows(superstep) && !self.holders.is_empty() && kept.schedule.is_due(now);
+        let timing = &kept.progress.own.timing;
+        let pace_micros = timing.superstep_micros.checked_div(timing.supersteps);
+        let supersteps_left = kept.progress.last_superstep.map(|last| (last + 1).saturating_sub(superstep));
+        let remaining = pace_micros
+            .zip(supersteps_left)
+            .map(|(pace, left)| Duration::from_micros(pace.saturating_mul(left)));
+        let for_peers = kept.snapshots.allows(superstep)
+            && !self.holders.is_empty()
+            && kept.schedule.is_due(now, remaining);
         for_peers || kept.snapshots.vote(superstep, orders) || self.pending_stop(orders, kept).is_some()
     }
 

@@ -1,11 +1,12 @@
 //! When the members take a checkpoint on their peers. No I/O and no clock.
 //!
 //! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown, so the mean time between
-//! failures is taken to be the job's age, divided by its failures if it has had several.
+//! failures is taken to be the job's age, divided by its failures if it has had several. A young job overrates its
+//! failures by that, so checkpoints also keep to a budget, which grows with each failure.
 
 use std::time::Duration;
 
-/// The share of its time that a job without failures may spend on these checkpoints.
+/// The share of its time that a job may spend on these checkpoints, and as much again for each failure.
 const BUDGET: f64 = 0.05;
 
 /// Times are the age of the member's executor. The members vote, so the one that waits longest decides.
@@ -24,15 +25,16 @@ impl Schedule {
         (self.copied_at, self.failures) = (is_copied.then_some(now), failures);
     }
 
-    pub fn is_due(&self, now: Duration) -> bool {
+    /// `remaining` is how long the supersteps will still take, if that is known. The last one is followed by a checkpoint anyway.
+    pub fn is_due(&self, now: Duration, remaining: Option<Duration>) -> bool {
         let (Some(copied_at), Some(&cost)) = (self.copied_at, self.costs.iter().flatten().min()) else {
             return true;
         };
         let between_failures = now / self.failures.max(1);
         let young =
             Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
-        let affordable = if self.failures == 0 { cost.div_f64(BUDGET) } else { Duration::ZERO };
-        now >= copied_at + young.max(affordable)
+        let interval = young.max(cost.div_f64(BUDGET) / (self.failures + 1));
+        now >= copied_at + interval && remaining.is_none_or(|remaining| remaining > interval / 2)
     }
 
     /// `cost` is the longest that the checkpoint took on any member.
@@ -46,17 +48,21 @@ mod tests {
     use super::*;
 
     fn due_after(schedule: &Schedule, from: u64) -> u64 {
-        (from..).find(|&now| schedule.is_due(Duration::from_secs(now))).unwrap() - from
+        (from..).find(|&now| schedule.is_due(Duration::from_secs(now), None)).unwrap() - from
     }
 
     #[test]
-    fn the_interval_keeps_to_the_budget_until_a_failure_and_then_follows_young() {
+    fn the_interval_keeps_to_a_budget_that_grows_with_failures_and_is_never_shorter_than_youngs() {
         let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
         assert_eq!(due_after(&schedule, 0), 0);
         schedule.count_checkpoint(seconds(80), seconds(2));
         assert_eq!(due_after(&schedule, 80), 40);
         schedule.begin_attempt(seconds(80), 1, true);
         assert_eq!(due_after(&schedule, 80), 20);
+        let is_due_with = |remaining| schedule.is_due(seconds(100), Some(seconds(remaining)));
+        assert!(is_due_with(11) && !is_due_with(9));
+        schedule.begin_attempt(seconds(9900), 1, true);
+        assert_eq!(due_after(&schedule, 9900), 201);
         schedule.begin_attempt(seconds(80), 1, false);
         assert_eq!(due_after(&schedule, 80), 0);
     }

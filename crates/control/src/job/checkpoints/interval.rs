@@ -1,4 +1,4 @@
-//! When the next checkpoint is due.
+//! When the next checkpoint in the store is due.
 //!
 //! By default the interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown,
 //! so the mean time between failures is the job's age so far, over three or over the failures that it has
@@ -84,7 +84,8 @@ impl Pacer {
             Some(_) => hurried,
             None if self.newest.is_none() => Some(Duration::ZERO),
             None => {
-                let failures = attempt.shown().0 - 1;
+                // The store's checkpoints are only for the rare losses that the members' own do not survive.
+                let failures = if attempt.peer_checkpoint().is_some() { 0 } else { attempt.shown().0 - 1 };
                 let usual = default_interval(self.cost, self.latency, job_age, failures);
                 Some(hurried.map_or(usual, |hurried| hurried.min(usual)))
             }

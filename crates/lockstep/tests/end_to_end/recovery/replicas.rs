@@ -32,9 +32,11 @@ fn finish(job: &mut Job) -> (JobStatus, Vec<u64>) {
     if let [resumed] = resumed[..] {
         let reached =
             job.history().events.iter().find(|event| event.to_superstep.is_some()).unwrap().superstep;
-        // A last report may have come after the rollback was logged.
-        let redone = reached.saturating_sub(resumed)..=(reached + 1).saturating_sub(resumed);
-        assert!(redone.contains(&report.supersteps_redone), "{redone:?}: {report:?}");
+        // Reports of further supersteps may have come after the rollback was logged.
+        assert!(
+            report.supersteps_redone >= reached.saturating_sub(resumed),
+            "{reached}, {resumed}: {report:?}"
+        );
     }
     (report, resumed)
 }

@@ -2,8 +2,8 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use crate::support::graphs;
 use crate::support::storage_rig::*;
+use crate::support::{Signal, graphs};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {
@@ -58,6 +58,8 @@ pub fn lose(rig: &mut StorageRig, job: &Job, loss: Loss) -> JobStatus {
     let before = rig.cluster.status(&job.id);
     match loss {
         Loss::OwnerAndHolder => {
+            // Stopped first, so that it cannot hand its copies on between the two deaths.
+            rig.cluster.workers[&before.workers[2].name].signal_group(Signal::STOP);
             before.workers[1..].iter().for_each(|member| rig.kill_worker(&member.name));
             rig.add_worker(&before.workers[2].name, "");
         }
