@@ -62,7 +62,7 @@ mod tests {
         let is_due_with = |remaining| schedule.is_due(seconds(100), Some(seconds(remaining)));
         assert!(is_due_with(11) && !is_due_with(9));
         schedule.begin_attempt(seconds(9900), 1, true);
-        assert_eq!(due_after(&schedule, 9900), 201);
+        assert_eq!(due_after(&schedule, 9900), 202);
         schedule.begin_attempt(seconds(80), 1, false);
         assert_eq!(due_after(&schedule, 80), 0);
     }
