@@ -81,6 +81,15 @@ pub struct Summary {
     pub failures: Vec<Failure>,
 }
 
+impl Summary {
+    pub fn merge(mut self, later: Summary) -> Summary {
+        self.load.add(&later.load);
+        self.coverage.add(&later.coverage);
+        self.failures.extend(later.failures);
+        self
+    }
+}
+
 pub fn run(seed: u64, scale: Scale, tracer: Option<Tracer>) -> Summary {
     let world = World::new(seed, scale, tracer);
     world.trace("", format_args!("{:#?}", world.scenario));
@@ -101,12 +110,7 @@ pub fn run(seed: u64, scale: Scale, tracer: Option<Tracer>) -> Summary {
 
 /// Uses every thread of the current rayon pool.
 pub fn run_all(seeds: Range<u64>, scale: Scale) -> Summary {
-    seeds.into_par_iter().map(|seed| run(seed, scale, None)).reduce(Summary::default, |mut all, later| {
-        all.load.add(&later.load);
-        all.coverage.add(&later.coverage);
-        all.failures.extend(later.failures);
-        all
-    })
+    seeds.into_par_iter().map(|seed| run(seed, scale, None)).reduce(Summary::default, Summary::merge)
 }
 
 /// One run, from the first process to the last check.

@@ -4,7 +4,10 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use lockstep_sim::Scale;
+use lockstep_sim::{Scale, Summary};
+
+/// With `--until-failure`, this many seeds run between looks at the outcome.
+const BATCH_SEEDS: u64 = 500;
 
 /// Drives Lockstep's control code through simulated faults. RAYON_NUM_THREADS limits the threads.
 #[derive(Parser)]
@@ -33,6 +36,9 @@ struct Options {
     /// Only silence one member, which must be noticed soon if nobody hears it, and otherwise cost no attempt
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections"])]
     silence: bool,
+    /// Stop soon after the first seed that fails
+    #[arg(long)]
+    until_failure: bool,
     /// Run only this seed, and print all that happens
     #[arg(long, value_name = "SEED", conflicts_with_all = ["from", "seeds"])]
     trace: Option<u64>,
@@ -61,14 +67,15 @@ fn main() -> ExitCode {
         }
         None => {
             let began = Instant::now();
-            let summary = lockstep_sim::run_all(options.from..options.from + options.seeds, scale);
+            let (mut summary, mut done) = (Summary::default(), 0);
+            let batch = if options.until_failure { BATCH_SEEDS } else { options.seeds };
+            while done < options.seeds && summary.failures.is_empty() {
+                let first = options.from + done;
+                done = options.seeds.min(done + batch);
+                summary = summary.merge(lockstep_sim::run_all(first..options.from + done, scale));
+            }
             print!("{}{}", summary.coverage, summary.load);
-            println!(
-                "{} of {} seeds failed, in {:.1?}",
-                summary.failures.len(),
-                options.seeds,
-                began.elapsed()
-            );
+            println!("{} of {} seeds failed, in {:.1?}", summary.failures.len(), done, began.elapsed());
             summary.failures
         }
     };

@@ -2,11 +2,31 @@
 
 use std::cell::RefCell;
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::rc::Rc;
 
 use lockstep_sim::{Measure, Scale, Seen, run, run_all};
 use xxhash_rust::xxh3::Xxh3;
+
+/// The faults and paths that [`Scale::Peers`] is there for. The last two are rare.
+const COPIES_AND_MOVES: [Seen; 15] = [
+    Seen::MachineLost,
+    Seen::OwnerAndHoldersKilled,
+    Seen::AllWorkersKilled,
+    Seen::CopyDamaged,
+    Seen::DamagedCopyFound,
+    Seen::WorkerSlowed,
+    Seen::MachineGivenNotice,
+    Seen::WorkerStartedLate,
+    Seen::MovedToJoiner,
+    Seen::MovedFromLeaver,
+    Seen::MovedForSpeed,
+    Seen::NoRoomForCopy,
+    Seen::ResumedFromPeersWithoutAMachine,
+    Seen::MoveFailed,
+    Seen::UploadCarriedOn,
+];
 
 #[test]
 fn every_promise_holds_in_five_hundred_runs() {
@@ -46,9 +66,28 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     // A job yields in about one run of 4,000, too seldom to count on. The control crate tests it directly.
-    // No job may lose its output after its commit here. The next test has those that do.
+    // No job may lose its output after its commit here. The races for outputs have those that do.
     let usual = Seen::ALL.iter().filter(|event| ![Seen::Yielded, Seen::LostRaceToPublish].contains(event));
+    let usual = usual.filter(|event| !COPIES_AND_MOVES.contains(event));
     let unseen: Vec<_> = usual.filter(|&&event| summary.coverage.count(event) == 0).collect();
+    assert!(unseen.is_empty(), "no run had {unseen:?}");
+}
+
+#[test]
+fn every_promise_holds_in_three_hundred_runs_with_copies_and_moves() {
+    check_copies_and_moves(10_000..10_300, &COPIES_AND_MOVES[..COPIES_AND_MOVES.len() - 2]);
+}
+
+#[test]
+fn every_promise_holds_in_five_thousand_runs_whose_faults_aim_at_copies_and_moves() {
+    check_copies_and_moves(0..5000, &COPIES_AND_MOVES);
+}
+
+fn check_copies_and_moves(seeds: Range<u64>, expected: &[Seen]) {
+    let summary = run_all(seeds, Scale::Peers);
+    let failures = Vec::from_iter(summary.failures.iter().map(ToString::to_string));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let unseen = Vec::from_iter(expected.iter().filter(|&&event| summary.coverage.count(event) == 0));
     assert!(unseen.is_empty(), "no run had {unseen:?}");
 }
 

@@ -102,9 +102,10 @@ fn check_attempts(world: &World, job: &JobFacts, calm_since: Duration) -> Verdic
         late.partition(|it| it.is_rollback() || !world.scenario.has_speeds());
     let (late, moves) = (late.len(), moves.len());
     ensure!(moves <= MOST_LATE_MOVES, "partitions move {moves} times with no new cause");
-    // A job that has no memory for a snapshot cannot move, so a straggler leaves it by a rollback.
+    // A straggler leaves by a rollback if the job has no memory for a snapshot, or if links stall while it should stop.
     let plan = &world.scenario.jobs[job.index];
-    let can_move = plan.has_spare_memory || plan.spec.checkpoint_every != Some(0);
+    let can_move =
+        (plan.has_spare_memory || plan.spec.checkpoint_every != Some(0)) && !world.scenario.links.are_faulty;
     let has_cause = world.times_seen(Seen::WorkerGivenNotice) > 0
         || (!can_move && world.times_seen(Seen::WorkerSlowed) > 0);
     let has_rolled_back = job.attempts.iter().skip(1).any(|attempt| attempt.is_rollback());
