@@ -153,7 +153,8 @@ impl<D: Data> Course<D> {
             }
             Stage::Adopt => {
                 let own = kept.replicas.copies.extract_if(.., |&item, _| self.is_own(item));
-                Task::Adopt(own.collect())
+                // What an earlier attempt adopted may have been damaged since.
+                Task::Adopt(own.chain(std::mem::take(&mut kept.replicas.adopted)).collect())
             }
             Stage::Exchange => {
                 let missing = kept.partitions.missing(&self.own);
@@ -262,8 +263,16 @@ impl<D: Data> Course<D> {
                 kept.replicas.release_damaged(&damaged);
                 kept.replicas.keep(copies);
                 self.stage = match std::mem::replace(&mut self.stage, Stage::Adopt) {
+                    // A member copies only what it needs itself.
+                    Stage::Copy(_) if !damaged.is_empty() => {
+                        self.give_up(
+                            Trouble::Broken("the state that it has adopted is damaged".into()),
+                            kept,
+                        );
+                        Stage::Finished
+                    }
                     Stage::Copy(copying) => {
-                        let is_copied = has_kept_all && damaged.is_empty() && !self.holders.is_empty();
+                        let is_copied = has_kept_all && !self.holders.is_empty();
                         let outcome = self.own_outcome(now, copying.purpose, sent_bytes, orders, kept);
                         Stage::Conclude(copying, Outcome { is_copied, ..outcome })
                     }

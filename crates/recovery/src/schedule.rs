@@ -1,13 +1,16 @@
 //! When the members take a checkpoint on their peers. No I/O and no clock.
 //!
 //! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown, so the mean time between
-//! failures is taken to be the job's age, divided by its failures if it has had several. A young job overrates its
+//! failures is taken to be the job's age over two, or over its failures if it has had more. A young job overrates its
 //! failures by that, so checkpoints also keep to a budget, which grows with each failure.
 
 use std::time::Duration;
 
-/// The share of its time that a job may spend on these checkpoints, and as much again for each failure.
-const BUDGET: f64 = 0.05;
+const ASSUMED_FAILURES: u32 = 2;
+
+/// The share of the supersteps' time that a job may spend on checkpoints, and what each failure adds to it.
+const BUDGET: f64 = 0.08;
+const BUDGET_A_FAILURE: f64 = 0.02;
 
 /// Times are the age of the member's executor. The members vote, so the one that waits longest decides.
 #[derive(Clone, Debug, Default)]
@@ -30,10 +33,10 @@ impl Schedule {
         let (Some(copied_at), Some(&cost)) = (self.copied_at, self.costs.iter().flatten().min()) else {
             return true;
         };
-        let between_failures = now / self.failures.max(1);
+        let between_failures = now / self.failures.max(ASSUMED_FAILURES);
         let young =
             Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
-        let interval = young.max(cost.div_f64(BUDGET) / (self.failures + 1));
+        let interval = young.max(cost.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
         now >= copied_at + interval && remaining.is_none_or(|remaining| remaining > interval / 2)
     }
 
@@ -56,13 +59,13 @@ mod tests {
         let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
         assert_eq!(due_after(&schedule, 0), 0);
         schedule.count_checkpoint(seconds(80), seconds(2));
-        assert_eq!(due_after(&schedule, 80), 40);
+        assert_eq!(due_after(&schedule, 80), 25);
         schedule.begin_attempt(seconds(80), 1, true);
         assert_eq!(due_after(&schedule, 80), 20);
         let is_due_with = |remaining| schedule.is_due(seconds(100), Some(seconds(remaining)));
         assert!(is_due_with(11) && !is_due_with(9));
         schedule.begin_attempt(seconds(9900), 1, true);
-        assert_eq!(due_after(&schedule, 9900), 202);
+        assert_eq!(due_after(&schedule, 9900), 142);
         schedule.begin_attempt(seconds(80), 1, false);
         assert_eq!(due_after(&schedule, 80), 0);
     }
@@ -72,6 +75,6 @@ mod tests {
         let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
         schedule.count_checkpoint(seconds(10), seconds(1));
         schedule.count_checkpoint(seconds(60), seconds(30));
-        assert_eq!(due_after(&schedule, 60), 20);
+        assert_eq!(due_after(&schedule, 60), 13);
     }
 }

@@ -48,6 +48,7 @@ impl Saboteur {
             9..=10 => self.damage_copies().await,
             11 => self.fill_scratch_for_a_while().await,
             12 => self.bring_back_sleepers().await,
+            13 => self.interrupt_uploads().await,
             _ => self.any_passing_fault().await,
         }
     }
@@ -80,6 +81,18 @@ impl Saboteur {
         let odds = self.dice().pick(&[1, 10, 50]);
         self.world().checks.damage_copies(|| self.dice().one_in(odds));
         self.kill(vec![self.worker()]).await;
+    }
+
+    /// Several attempts in a row each lose an executor once a part of a checkpoint has reached the store.
+    async fn interrupt_uploads(&self) {
+        for _ in 0..4 {
+            self.world().await_seeing(&self.process, Seen::CheckpointFileSaved, seconds(5)).await;
+            if let Some(executor) = self.worker().executor() {
+                self.world().see(Seen::ExecutorKilled);
+                executor.kill();
+            }
+            self.world().await_seeing(&self.process, Seen::Rollback, seconds(5)).await;
+        }
     }
 
     async fn fill_scratch_for_a_while(&self) {
