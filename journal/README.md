@@ -70,7 +70,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [output-names](output-names.md): A job claims its folder's real name, and the commit is safe even if two jobs hold one folder.
 - [own-files](own-files.md): The cluster deletes files by the names that it writes, and never a folder of its store whole.
 - [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.
-- [state-machines](state-machines.md): The coordinator and the worker are pure state machines, and a leader's step recomputes everything.
+- [state-machines](state-machines.md): The coordinator, the worker and the executor's side of recovery are pure state machines, and a leader's step recomputes everything.
 - [control-at-scale](control-at-scale.md): A member is told only its own part, and reports, searches and probes slow down as the cluster grows.
 - [control-connections](control-connections.md): A worker replaces a connection that stalls or closes, and a probe of its port shows whether it is dead.
 - [saving-and-supersteps](saving-and-supersteps.md): Uploads do not yield to supersteps, because that made no superstep quicker.
@@ -93,7 +93,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 
 - [generate-and-verify](generate-and-verify.md): A generated vertex's edges depend only on the seed and its id, and the reference is plain code.
 - [generated-input](generated-input.md): Huge graphs are joined copies of a small one, so their ranks follow from the original's.
-- [simulator](simulator.md): The control code that ships runs among simulated clocks, links and stores, and replays from a seed.
+- [simulator](simulator.md): The code that ships for control and recovery runs among simulated clocks, links and stores, and replays from a seed.
 - [testing-links](testing-links.md): The simulator runs the shipped link, and it and the fault tests catch a planted replay and a planted gap.
 - [fault-campaign](fault-campaign.md): Real clusters are dealt random faults, and a program checks what their clients saw.
 - [storage-faults](storage-faults.md): Faults of storage come from a proxy or a preloaded library, so the product has no seam for tests.

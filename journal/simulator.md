@@ -7,6 +7,7 @@ reach the combinations that someone thought of.
 ```sh
 cargo test -p lockstep-sim -- --nocapture                  # 10,000 seeds, and how often each path was taken
 cargo run --release -p lockstep-sim -- --seeds 1000000     # on all cores
+cargo run --release -p lockstep-sim -- --peers             # longer jobs, with faults that aim at copies and moves
 cargo run -p lockstep-sim -- --trace 19                    # all that happens in one seed
 cargo run --release -p lockstep-sim -- --workers 2000 --seeds 40   # see control-at-scale.md
 scripts/planted-bugs
@@ -14,12 +15,12 @@ scripts/planted-bugs
 
 ## Design
 
-The coordinator, the worker, the log, the claim, the commit, `Link`, `Dialler`, `Barrier` and `Cadence` are the code that
-ships. Time, connections and stores are simulated. The executor and the client block on real I/O, so they
-are models, and **a change to how either talks to `control` needs the same change in its model**.
+The coordinator, the worker, [the executor's state machine](state-machines.md#the-executors-side), the log, the claim, the commit, `Link`, `Dialler` and `Barrier` are the code that
+ships. Time, connections and stores are simulated. The executor's tasks are performed on a toy graph. The client blocks on real I/O, so it
+is a model, and **a change to how it talks to `control` needs the same change in that model**.
 
-- **Threads are futures,** polled by one loop in the order of their processes' alarms. The executor's model
-  then reads like the executor, and a fault like its description: strike, sleep, undo. Only this was built.
+- **Threads are futures,** polled by one loop in the order of their processes' alarms. The executor's driver
+  then reads like the real one, and a fault like its description: strike, sleep, undo. Only this was built.
 - **The answer is real.** Each job runs `checksum` on a graph of its own, with a vertex for each partition.
   Every member's state after every superstep, every logged checkpoint and every output is compared with a
   serial run.
@@ -121,9 +122,54 @@ Two were missed at first. Transfers were too short to span a change of leader, s
 dropping the test for the graph alone changes nothing, since each member saves its graph before any snapshot;
 that bug now also holds back the graph's entry.
 
+## Copies and moves
+
+`--peers` runs one job of 10 to 40 supersteps on 2 to 12 workers, on machines of up to eight. Members report their speeds, so the job takes in joiners and
+relieves slow members. In a quarter of the seeds workers only join, get notice and slow down. In the others, faults also wait for a copy, a transfer, a stop or a move.
+They kill a worker, a machine, all that hold one partition, or all workers. They damage copies, fill a holder's disk, wake sleepers just as all others die,
+or are any of the older faults. The older kinds of seed keep their scenarios, and take copies and drain by moves as the code does.
+
+The toy values depend only on the superstep, so a state from the wrong attempt would give the right answer. Each snapshot and copy therefore carries the
+checkpoint that it was really taken at. The checks keep weak references to them, and so know what each machine still holds without looking inside it.
+
+| Checked | When |
+|---|---|
+| No one worker, and no one of several machines, has all copies of any partition | A member calls a checkpoint complete on the peers |
+| All members restore one checkpoint, which is no older than the store's, and which no attempt has abandoned | An attempt resumes |
+| It is no older than the last that was complete on the peers, if only one worker or machine has been lost since | The same |
+| It is the store's, if no executor is left from before | The same |
+| No executor has outlived an attempt that went on without its worker | An attempt begins |
+| The checkpoints that it names exist, and the one on the peers was complete in its own attempt | A client gets a status |
+| All members have stopped at that superstep, and a `--repeatable` job does not move by speed | A move is logged |
+| It repeats no superstep, and reads neither the store nor the input, unless a fault has taken something from it | A move's attempt begins |
+
+FIGURES
+
+| Seed | Bug | Fix |
+|--:|---|---|
+| 310 | **After any move, the job's files stayed in the store for good.** The sweep took the status's attempt, which leaves moves out, for the last that had written | The ledger keeps the last attempt's number |
+| 2729 | **A damaged copy failed the job.** A state that was damaged after its adoption was offered again in every transfer | It is dropped like any other copy |
+| 150, 209, 4796 | A status named a checkpoint on the peers after its owner and its holder had been evicted, or lost in turn | Only the present attempt's word counts |
+| 161, 3701 | A move left out a member that had got notice, or lost its connection, since the order, and so had handed nothing over | The move waits until the order names all that go |
+| 176, 554 | A member that was given up early lost its permit while it was still alive, so one transfer too many ran | It keeps it until its attempt is replaced |
+
+On 400 workers about half of a run's time went to the agreement on where to resume, which built a tree of all items on every member. With one pass over arrays
+the run took 18 s instead of 37, on a busy machine.
+
+**Checks that were too strict at first.** Each of these is how the system is meant to work, and is now excused:
+
+- A job with `--checkpoint-every 0` keeps a checkpoint only for the length of a move (28).
+- An attempt that resumes from a newer checkpoint gives up the older before the newer has its copies. If a holder then has no room, one loss goes back to the store (1006).
+- A move whose entry took 25 s to reach the log found that the members had computed on, and let go of what the leavers had handed over (1052).
+- A straggler leaves by a rollback if the job has no memory for a snapshot (687), or if links stall until its time to leave is up (1625).
+
+PLANTED
+
 ## What it does not cover
 
-- The real executor, sockets and stores; clusters that end with their `run`; stragglers; uneven partitions.
+- The real engine, sockets and stores, and how snapshots and copies are encoded; clusters that end with their `run`; uneven partitions.
+- Renumbered graphs, spools, and jobs that prepare a graph. A member that is short of memory for snapshots is not held to the newest checkpoint on the peers.
+- Inventories are shared among the members once a real round has ended, rather than sent in its frames.
 - A copy is taken to read its source and write its target at one moment, and a listing to be of one moment.
 - A write that reports success is taken to have no duplicate still on its way, although the bucket client
   repeats a request by itself.

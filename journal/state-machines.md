@@ -40,3 +40,27 @@ were running (load average 10 to 48), so these are rough.
 - The first 39 tests all passed at once, which proved little. Of twelve bugs then planted by hand they caught
   eight. They missed a report from an old attempt, a directive from an old term, and both rules about a
   process's own pause, since their network had no delay. Tests for those were added, and catch all four.
+
+## The executor's side
+
+**Problem.** The executor's decisions about recovery lay in blocking code on three threads, and the simulator ran a hand-made model of them.
+The two had already drifted apart. The model never reported `cannot_save`, retried without jitter, never dropped an upload that the last snapshot had
+overtaken, and took a vote in place of exchanging inventories. Copies on peers and moves were about to add far more such decisions.
+
+**Choice.** `crates/recovery` has one machine, `Member`, which depends on `protocol` alone. The executor and the simulator each perform its tasks.
+The alternatives were weighed, not built.
+
+- *Tasks and events, not an `async fn` over a trait.* An `async fn` would have kept an attempt as straight-line code, as `control` keeps a commit. But three
+  threads share this state, and the executor's tasks block, so its driver would have had to poll a future under a lock. The price of
+  tasks is an enum of stages, and a driver that holds the plan and the computation in `Option`s.
+- *Each thread asks for its own work.* One queue of actions would have needed a fourth thread to hand them out, and a wake-up in every superstep.
+- *The machine keeps the handles.* With ids alone in the machine, each driver would have kept its own maps and its own code to prune them, and that
+  code would not have been simulated. The machine is generic over the handles instead. It returns what it lets go of, so that the driver frees it
+  outside the lock that reports need.
+- *Every call names its attempt.* A thread may still be busy with an attempt that has been replaced. What it brings is ignored, except for partitions and
+  files of the graph, which hold in every attempt.
+
+The first version had 955 lines, and the executor lost 217. It changed no behaviour on purpose, and the end-to-end tests and 10,000 seeds passed unchanged.
+Checkups and the switch to a user's binary use the machine only for attempts, permits and reports.
+
+**A wrong guess.** The simulator's code was expected to shrink, and stayed the same size. Most of the old model had been a driver all along.
