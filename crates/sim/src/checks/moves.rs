@@ -34,7 +34,9 @@ pub(super) fn check_move(world: &World, job: &JobFacts, next: &AttemptFacts) -> 
 }
 
 /// The log is about to count the newest attempt as a rollback.
-pub(super) fn check_failure(world: &World, job: &mut JobFacts) -> Verdict {
+pub(super) fn check_failure(world: &World, job: &mut JobFacts, resumed_superstep: u64) -> Verdict {
+    let reached = job.attempts.iter().nth_back(1).map_or(0, |before| before.furthest);
+    ensure!(resumed_superstep < reached, "a move that has repeated no superstep is taken for a rollback");
     ensure!(world.scenario.theme != Theme::Moves, "a move fails without a fault");
     let attempt = job.attempts.last_mut().filter(|it| it.moved_at.is_some() && !it.has_failed_as_move);
     let attempt = attempt.ok_or("an attempt fails as a move, but is none")?;

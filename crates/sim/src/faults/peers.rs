@@ -31,7 +31,7 @@ impl Saboteur {
         self.await_running().await;
         world.await_seeing(&self.process, dice.pick(&MOMENTS), dice.up_to(seconds(6))).await;
         self.process.sleep(dice.at_any_scale(millis(60))).await;
-        match dice.among(1..=16) {
+        match dice.among(1..=17) {
             1..=3 => self.kill(vec![self.worker()]).await,
             4..=5 => {
                 world.see(Seen::MachineLost);
@@ -48,6 +48,7 @@ impl Saboteur {
             9..=10 => self.damage_copies().await,
             11 => self.fill_scratch_for_a_while().await,
             12 => self.bring_back_sleepers().await,
+            13 => self.replace_leaders().await,
             _ => self.any_passing_fault().await,
         }
     }
@@ -103,6 +104,19 @@ impl Saboteur {
         self.process.sleep(self.dice().at_any_scale(seconds(2))).await;
         processes.iter().for_each(|process| process.resume());
         self.kill(others).await;
+    }
+
+    /// Each new leader knows of a move only what the one before it has logged.
+    async fn replace_leaders(&self) {
+        for _ in 0..self.dice().among(1..=3) {
+            let leader = self.leader();
+            self.world().see(Seen::CoordinatorKilled);
+            leader.kill();
+            self.process.sleep(self.dice().at_any_scale(seconds(1))).await;
+            leader.start();
+            self.world().await_seeing(&self.process, Seen::Takeover, seconds(10)).await;
+            self.process.sleep(self.dice().up_to(seconds(2))).await;
+        }
     }
 
     pub(super) async fn cause_moves(&self) {
