@@ -31,7 +31,7 @@ impl Saboteur {
         self.await_running().await;
         world.await_seeing(&self.process, dice.pick(&MOMENTS), dice.up_to(seconds(6))).await;
         self.process.sleep(dice.at_any_scale(millis(60))).await;
-        match dice.among(1..=17) {
+        match dice.among(1..=18) {
             1..=3 => self.kill(vec![self.worker()]).await,
             4..=5 => {
                 world.see(Seen::MachineLost);
@@ -48,7 +48,8 @@ impl Saboteur {
             9..=10 => self.damage_copies().await,
             11 => self.fill_scratch_for_a_while().await,
             12 => self.bring_back_sleepers().await,
-            13 => self.replace_leaders().await,
+            13 => self.interrupt_uploads().await,
+            14 => self.replace_leaders().await,
             _ => self.any_passing_fault().await,
         }
     }
@@ -81,6 +82,18 @@ impl Saboteur {
         let odds = self.dice().pick(&[1, 10, 50]);
         self.world().checks.damage_copies(|| self.dice().one_in(odds));
         self.kill(vec![self.worker()]).await;
+    }
+
+    /// Several attempts in a row each lose an executor once a part of a checkpoint has reached the store.
+    async fn interrupt_uploads(&self) {
+        for _ in 0..4 {
+            self.world().await_seeing(&self.process, Seen::CheckpointFileSaved, seconds(5)).await;
+            if let Some(executor) = self.worker().executor() {
+                self.world().see(Seen::ExecutorKilled);
+                executor.kill();
+            }
+            self.world().await_seeing(&self.process, Seen::Rollback, seconds(5)).await;
+        }
     }
 
     async fn fill_scratch_for_a_while(&self) {
