@@ -212,6 +212,7 @@ impl Mesh {
 
     /// Begins the next round. Every member must begin the same rounds, each after finishing the last.
     /// `receive` is called with each frame's first sender, message count and payload, on any sending thread.
+    /// The frames that one thread sends to one member are received one after the other, in the order of their sending.
     pub fn round<'a, E: From<Error>>(
         &'a self,
         receive: &'a (dyn Fn(Rank, u64, Vec<u8>) -> Result<(), E> + Sync),

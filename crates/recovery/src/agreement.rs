@@ -41,6 +41,8 @@ pub struct Agreement {
     pub checkpoint: Option<CheckpointId>,
     /// Whether the members hold all of that checkpoint. Otherwise the owners read the rest from the store.
     pub is_from_peers: bool,
+    /// Some member could not restore these from the peers, so nothing that the members have of them is used.
+    pub misfits: BTreeSet<CheckpointId>,
     /// How many uploads to the store have been interrupted in a row, and the one that this attempt carries on with.
     pub interrupted_uploads: u32,
     pub unfinished_upload: Option<CheckpointId>,
@@ -75,7 +77,9 @@ impl Item {
 
 /// `inventories` are by rank. Of the `plan`, only what is the same for all members is read.
 pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
-    let (stored, covered) = (plan.restore.as_ref().map(|stored| stored.id), covered(plan, inventories));
+    let (stored, mut covered) = (plan.restore.as_ref().map(|stored| stored.id), covered(plan, inventories));
+    let misfits = BTreeSet::from_iter(inventories.iter().filter_map(|inventory| inventory.misfit));
+    covered.retain(|id| !misfits.contains(id));
     let lineage = inventories.iter().filter_map(|inventory| inventory.lineage).max();
     let is_eligible =
         |id| Some(id) == stored || (Some(id) > stored && lineage.is_none_or(|it| it.includes(id)));
@@ -112,14 +116,14 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
     // An owner whose graph has other ids builds all of its partitions again.
     let takes_graph = |owner: Rank| [None, numbering].contains(&inventories[owner.index()].numbering);
     agreement.locate(plan, Item::Graph, graphs, takes_graph);
-    for id in BTreeSet::from_iter(checkpoint.into_iter().chain(unfinished_upload)) {
+    for &id in BTreeSet::from_iter(checkpoint.into_iter().chain(unfinished_upload)).difference(&misfits) {
         let states = members().flat_map(|(rank, it)| {
             let of_checkpoint = it.states.iter().filter(move |(held, _)| *held == id);
             of_checkpoint.map(move |(_, partitions)| Holding { rank, partitions, stays: true })
         });
         agreement.locate(plan, |partition| Item::State(id, partition), states, |_| true);
     }
-    agreement
+    Agreement { misfits, ..agreement }
 }
 
 /// Some items of one kind that one member has.
@@ -238,6 +242,14 @@ mod tests {
         let inventories = [abandoned, witness];
         assert_eq!(agree(&plan(&[0, 1], None), &inventories).checkpoint, Some(id(1, 5)));
         assert_eq!(agree(&plan(&[0, 1], Some(id(2, 7))), &inventories).checkpoint, Some(id(2, 7)));
+    }
+
+    #[test]
+    fn the_stores_checkpoint_is_read_from_the_store_once_a_member_could_not_restore_it_from_the_peers() {
+        let all = [holding(&[(id(1, 5), &[0, 1])]), Inventory { misfit: Some(id(1, 5)), ..holding(&[]) }];
+        let agreement = agree(&plan(&[0, 1], Some(id(1, 5))), &all);
+        assert_eq!((agreement.checkpoint, agreement.is_from_peers), (Some(id(1, 5)), false));
+        assert_eq!(agreement.transfers, []);
     }
 
     #[test]

@@ -358,7 +358,7 @@ impl<D: Data> Course<D> {
         kept.announce().trouble = Some(match (trouble, self.checkpoint_on_peers()) {
             // The coordinator would take this for news of the store's checkpoint.
             (Trouble::CheckpointDamaged(why), Some(misfit)) => {
-                kept.release_checkpoints(|id| id == misfit);
+                kept.replicas.misfit = Some(misfit);
                 Trouble::Broken(why)
             }
             (trouble, _) => trouble,
@@ -433,6 +433,7 @@ impl<D: Data> Course<D> {
         kept.partitions.keep_only(&self.own);
         kept.release_checkpoints(|id| {
             ![resumed_from, stored, agreement.unfinished_upload].contains(&Some(id))
+                || agreement.misfits.contains(&id)
         });
         kept.snapshots.begin_attempt(agreement.interrupted_uploads, agreement.unfinished_upload);
         kept.announce().resumed_superstep = Some(resumed_from.map_or(0, |id| id.superstep));

@@ -92,6 +92,7 @@ impl<D: Data> Kept<D> {
             last_upload: self.snapshots.last_for_store(),
             interrupted_uploads: self.snapshots.interruptions,
             lineage: self.replicas.lineage,
+            misfit: self.replicas.misfit,
             copies_graph: self.replicas.copies_graph,
             graph_costs: self.partitions.costs(),
             ..Inventory::default()

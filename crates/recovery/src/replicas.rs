@@ -21,6 +21,8 @@ pub struct Replicas<C> {
     /// States that were another member's when they were taken, are now this member's, and have been verified.
     pub adopted: BTreeMap<Item, C>,
     pub lineage: Option<Lineage>,
+    /// The last checkpoint on the peers that this member could not restore. Its copies are sound, so they are no better.
+    pub misfit: Option<CheckpointId>,
     /// Those of this member's items that are known to have a copy at a holder.
     pub replicated: BTreeSet<Item>,
     pub copies_graph: bool,
@@ -65,6 +67,7 @@ impl<C> Replicas<C> {
             copies: BTreeMap::new(),
             adopted: BTreeMap::new(),
             lineage: None,
+            misfit: None,
             replicated: BTreeSet::new(),
             copies_graph: false,
             complete: None,

@@ -27,6 +27,24 @@ fn a_checkpoint_needs_every_part_of_one_superstep_and_the_whole_graph() {
 }
 
 #[test]
+fn after_two_losses_a_status_names_a_checkpoint_on_the_peers_only_if_its_holders_are_known() {
+    let shown = |resumed_superstep, victims: &[usize]| {
+        let mut world = World::running(40, JobSpec { min_workers: Some(40), ..spec("out", 40) });
+        for executor in world.executors.values_mut() {
+            let progress = &mut executor.progress;
+            (progress.resumed_superstep, progress.peer_checkpoint) = (Some(resumed_superstep), Some(7));
+        }
+        world.advance_to(8);
+        victims.iter().for_each(|&victim| world.kill_worker(victim));
+        world.run(MOMENT);
+        world.status().peer_checkpoint_superstep
+    };
+    // In this attempt, worker 1 is a holder of worker 0's, and worker 2 is not.
+    assert_eq!([shown(0, &[0, 1]), shown(0, &[0, 2])], [None, Some(7)]);
+    assert_eq!([shown(7, &[0]), shown(7, &[0, 2])], [Some(7), None]);
+}
+
+#[test]
 fn a_member_is_told_only_of_the_files_that_hold_its_partitions() {
     let mut world = World::running(4, spec("out", 4));
     world.checkpoint(3);

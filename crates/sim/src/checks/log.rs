@@ -221,9 +221,11 @@ fn uses_prepared(world: &World, job: &JobFacts) -> bool {
 fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> Verdict {
     let id = checkpoint.id;
     if id.attempt.0 as usize != job.attempts.len() {
-        let resumed_from = job.attempts.last().and_then(|attempt| attempt.resumed_from).flatten();
+        // The job's line goes back from each attempt to the checkpoint that it resumed from.
+        let origin = |attempt: usize| job.attempts[attempt - 1].resumed_from.flatten();
+        let mut line = std::iter::successors(origin(job.attempts.len()), |it| origin(it.attempt.0 as usize));
         ensure!(
-            Some(id) <= resumed_from,
+            line.any(|it| it.attempt == id.attempt && it.superstep >= id.superstep),
             "checkpoint {id:?} is of an older attempt, which this one has abandoned"
         );
         world.see(Seen::UploadCarriedOn);

@@ -358,10 +358,18 @@ impl LiveAttempt {
         self.routes().holders(owner, self.plan.owners.iter().filter(|it| **it == owner).count(), |_| true)
     }
 
-    /// Whether no partition has lost both its owner and its holder.
+    /// Whether it is certain that no partition has lost both its owner and its holder.
     pub(super) fn has_all_copies(&self, membership: &Membership) -> bool {
         let is_lost = |rank: &Rank| self.is_lost(*rank, membership);
-        !self.ranks().filter(is_lost).any(|owner| self.holders(owner).iter().any(is_lost))
+        let mut lost = self.ranks().filter(is_lost);
+        if self.peer_checkpoint() != self.resumed_superstep() {
+            return !lost.any(|owner| self.holders(owner).iter().any(is_lost));
+        }
+        // The copies of the checkpoint that the attempt resumed from may be where an earlier attempt put them, which
+        // can be any member that does not fail together with the owner.
+        let Some(first) = lost.next() else { return true };
+        let is_with_first = |rank| self.routes().share_a_machine(first, rank);
+        if self.ranks().all(is_with_first) { lost.next().is_none() } else { lost.all(is_with_first) }
     }
 
     /// The phase that every member has reached.

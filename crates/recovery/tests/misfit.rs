@@ -1,0 +1,138 @@
+//! Members whose tasks all succeed at once, except that one of them cannot restore a checkpoint.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_protocol::{
+    Attempt, AttemptPlan, CheckpointId, InputSpec, JobId, JobKey, JobSetup, JobSpec, PartitionId, Position,
+    ProgramSpec, Rank, Trouble,
+};
+use lockstep_recovery::inventory::Numbering;
+use lockstep_recovery::{Data, Event, Item, Member, Next, Outcome, Task};
+
+const NOW: Duration = Duration::ZERO;
+
+/// The nth member owns the nth partition, and holds the other's copies.
+struct Pair([Member<Pair>; 2]);
+
+impl Data for Pair {
+    type Partition = ();
+    type Snapshot = PartitionId;
+    type Copy = ();
+
+    const GRAPH_FILE_BYTES: usize = 1;
+
+    fn bytes_of((): &()) -> usize {
+        1
+    }
+
+    fn partitions_in(snapshot: &PartitionId) -> Vec<PartitionId> {
+        vec![*snapshot]
+    }
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let job = Arc::new(JobSetup {
+            id: JobId("job".into()),
+            key: JobKey(1),
+            spec: JobSpec::new(ProgramSpec::named("wcc"), InputSpec::default(), "out".into()),
+            folder: String::new(),
+            listing: String::new(),
+            prepared: None,
+            staging_url: String::new(),
+            partitions: 2,
+            failure_timeout: Duration::from_secs(1),
+        });
+        Pair([Member::new(job.clone()), Member::new(job)])
+    }
+
+    /// Begins an attempt, and returns the checkpoint that its members are then about to restore.
+    fn begin(&mut self, attempt: u32) -> Option<CheckpointId> {
+        let plan = Arc::new(AttemptPlan {
+            attempt: Attempt(attempt),
+            members: 2,
+            machines: [0, 1].into(),
+            rows: 1,
+            addresses: BTreeMap::new(),
+            owners: [Rank(0), Rank(1)].into(),
+            graph: Vec::new(),
+            restore: None,
+        });
+        (0..).zip(&mut self.0).for_each(|(rank, member)| _ = member.handle_begin(plan.clone(), Rank(rank)));
+        match self.run_until(|task| matches!(task, Task::Restore(_))) {
+            Task::Restore(restore) => restore.map(|restore| restore.id),
+            _ => unreachable!(),
+        }
+    }
+
+    fn tell(&mut self, rank: usize, event: Event<Pair>) {
+        let attempt = self.0[rank].progress().attempt;
+        self.0[rank].handle(NOW, attempt, event);
+    }
+
+    fn run_until(&mut self, is_awaited: impl Fn(&Task<Pair>) -> bool) -> Task<Pair> {
+        loop {
+            let [first, second] =
+                self.0.each_mut().map(|member| match member.poll_task(NOW, member.progress().attempt) {
+                    Next::Run(task) => task,
+                    _ => panic!("a member has no task"),
+                });
+            if is_awaited(&first) {
+                return first;
+            }
+            let tasks = [first, second];
+            for rank in 0..2 {
+                let event = self.perform(rank, &tasks);
+                self.tell(rank, event);
+            }
+        }
+    }
+
+    fn perform(&mut self, rank: usize, tasks: &[Task<Pair>; 2]) -> Event<Pair> {
+        let (partition, numbering) = (PartitionId(rank as u32), Numbering(None));
+        match (&tasks[rank], &tasks[1 - rank]) {
+            (Task::Link, _) => Event::Linked { uses_prepared: false, holders: vec![Rank(1 - rank as u32)] },
+            (Task::Adopt(copies), _) => Event::Adopted {
+                numbering: Some(numbering),
+                partitions: vec![(partition, ())],
+                states: copies.iter().copied().filter(|(item, ())| matches!(item, Item::State(..))).collect(),
+            },
+            (Task::Exchange(own), Task::Exchange(other)) => {
+                let mut all = [own.clone(), other.clone()];
+                all.rotate_left(rank);
+                Event::Inventories(all.into())
+            }
+            (_, Task::Transfer(outgoing) | Task::Copy(outgoing)) => Event::Received {
+                copies: outgoing.iter().map(|it| (it.item, ())).collect(),
+                has_kept_all: true,
+                damaged: Vec::new(),
+                sent_bytes: 1,
+            },
+            (Task::Conclude(own), Task::Conclude(other)) => {
+                Event::Concluded(Outcome::merge(own.clone(), other.clone()))
+            }
+            (Task::Plan { .. }, _) => Event::Planned { has_spare_memory: true },
+            (Task::Snapshot, _) => Event::SnapshotTaken(partition),
+            _ => panic!("the members have an unexpected task"),
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_that_one_member_cannot_restore_is_not_fetched_again_from_its_holder() {
+    let mut pair = Pair::new();
+    assert_eq!(pair.begin(1), None);
+    for rank in 0..2 {
+        pair.tell(rank, Event::Restored(Position::default()));
+        let position = Position { superstep: 1, ..Position::default() };
+        pair.tell(rank, Event::Stepped { position, is_unanimous: true });
+    }
+    pair.run_until(|task| matches!(task, Task::Superstep));
+
+    assert_eq!(pair.begin(2), Some(CheckpointId { attempt: Attempt(1), superstep: 1 }));
+    pair.tell(1, Event::GaveUp(Trouble::CheckpointDamaged("it does not decode".into())));
+    assert!(matches!(pair.0[1].progress().trouble, Some(Trouble::Broken(_))));
+    assert_eq!(pair.begin(3), None);
+}
