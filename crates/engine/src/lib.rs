@@ -5,7 +5,7 @@
 //!
 //! In *strict* supersteps (`strict/`) a message is read in the one after it was sent, and most go by slot
 //! (`slots/`), compressed if that pays (`coding/`). A program that takes its messages in any order may *settle*
-//! instead (`settle/`). Both count messages and end a superstep alike (`barrier/`), and are saved by partition (`snapshot.rs`).
+//! instead (`settle/`). Both count messages and end a superstep alike (`barrier/`), and are saved by partition (`snapshot/`).
 
 mod barrier;
 mod bits;
@@ -38,7 +38,7 @@ pub use plan::shard::Shard;
 pub use plan::vertices::KnownVertices;
 pub use settle::settling_pays;
 pub use slots::bins::{span_bytes, useful_bin_bytes};
-pub use snapshot::{ReadPieces, Snapshot};
+pub use snapshot::{BlockHash, Change, ReadPieces, Snapshot, apply_difference};
 pub use spill::scratch::{Extent, Scratch};
 pub use spill::sorter::Spill;
 

@@ -13,6 +13,7 @@ use lockstep_program::{NamedColumn, Output, Program};
 use lockstep_protocol::Span;
 
 use crate::barrier::Tally;
+use crate::snapshot::Snapshotter;
 use crate::{Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, parallel_map, snapshot};
 
 /// One way to call a program and to deliver its messages. It holds this member's vertices and their mail.
@@ -25,10 +26,15 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
     fn take_in(&mut self) -> Result<u64>;
 
     /// The snapshot's header begins with the tally's.
-    fn snapshot(&self, tally_header: Vec<u8>) -> Result<Snapshot>;
+    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Snapshot>;
 
     /// Returns a snapshot without inboxes, if all members can regenerate all that they sent in the last superstep.
-    fn light_snapshot(&self, _mesh: &Mesh, _tally: &mut Tally<P>) -> Result<Option<Snapshot>> {
+    fn light_snapshot(
+        &self,
+        _snapshotter: &Snapshotter,
+        _mesh: &Mesh,
+        _tally: &mut Tally<P>,
+    ) -> Result<Option<Snapshot>> {
         Ok(None)
     }
 
@@ -53,13 +59,15 @@ pub(crate) struct Supersteps<P: Program> {
     plan: Arc<Plan>,
     tally: Tally<P>,
     engine: Box<dyn Engine<P>>,
+    snapshotter: Snapshotter,
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
     must_resend: bool,
 }
 
 impl<P: Program> Supersteps<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<dyn Engine<P>>) -> Self {
-        Supersteps { program, tally: Tally::new(&plan), plan, engine, must_resend: false }
+        let snapshotter = Snapshotter::new(plan.clone());
+        Supersteps { program, tally: Tally::new(&plan), plan, engine, snapshotter, must_resend: false }
     }
 
     /// This is no part of a restore, because that may hold a permit of the store, and so must not wait for peers.
@@ -105,18 +113,18 @@ impl<P: Program> Computation for Supersteps<P> {
         self.resend_if_restored(mesh)?;
         self.tally.begin();
         if self.tally.position.finished {
-            return snapshot::take(self.tally.header(), &self.plan, |shard, out| {
-                snapshot::put_values(self.engine.values(shard), out);
+            return self.snapshotter.take(self.tally.header(), |shard, out| {
+                out.put_values(self.engine.values(shard));
                 Vec::new()
             });
         }
         if self.tally.in_flight() > 0
-            && let Some(snapshot) = self.engine.light_snapshot(mesh, &mut self.tally)?
+            && let Some(snapshot) = self.engine.light_snapshot(&self.snapshotter, mesh, &mut self.tally)?
         {
             return Ok(snapshot);
         }
         self.reconcile(mesh)?;
-        self.engine.snapshot(self.tally.header())
+        self.engine.snapshot(&self.snapshotter, self.tally.header())
     }
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {

@@ -99,7 +99,9 @@ impl Executor {
             }
             Task::Superstep => running.as_mut().expect(IN_ORDER).superstep(),
             Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
-            Task::Copy(outgoing) => replicas::copy(&assignment.mesh, &mut self.holdings, outgoing),
+            Task::Copy { outgoing, base } => {
+                replicas::copy(&assignment.mesh, &mut self.holdings, outgoing, base)
+            }
             Task::Conclude(outcome) => {
                 let outcome = assignment.mesh.all_reduce(outcome, Outcome::merge)?;
                 tracing::debug!(?outcome, "a round of copies has ended");

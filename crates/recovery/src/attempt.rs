@@ -52,6 +52,8 @@ pub struct Course<D: Data> {
     task_began: Duration,
     /// This is `None` until the computation is restored.
     position: Option<Position>,
+    /// The checkpoint of this attempt's previous snapshot, if all holders have kept it.
+    base: Option<CheckpointId>,
     has_spare_memory: bool,
     has_dropped_spools: bool,
     /// The id of the last order to stop that the members have carried out.
@@ -131,6 +133,7 @@ impl<D: Data> Course<D> {
             agreement: None,
             task_began: Duration::ZERO,
             position: None,
+            base: None,
             has_spare_memory: false,
             has_dropped_spools: false,
             last_stop: None,
@@ -190,11 +193,15 @@ impl<D: Data> Course<D> {
                 self.make_room_for_snapshot(orders, kept);
                 Task::Snapshot
             }
-            Stage::Copy(Copying { items, recipients, .. }) => {
+            Stage::Copy(Copying { purpose, items, recipients }) => {
                 let recipient = |item: Item| recipients.get(self.own.binary_search(&item.partition()?).ok()?);
                 let outgoing =
                     |&item| Some(Outgoing { item, to: *recipient(item)?, source: kept.source(item) });
-                Task::Copy(items.iter().filter_map(outgoing).collect())
+                let base = self.base.filter(|_| matches!(purpose, Purpose::Checkpoint(_)));
+                Task::Copy {
+                    outgoing: items.iter().filter_map(outgoing).collect(),
+                    base: base.map(|id| kept.replicas.copies_of(id)),
+                }
             }
             Stage::OfferToStore(taken) => {
                 // Members that vote for an upload have then all counted the last one as completed.
@@ -547,6 +554,7 @@ impl<D: Data> Course<D> {
             queued.cost += outcome.cost.saturating_sub(taken.cost);
         }
         kept.prune(orders.complete);
+        self.base = (outcome.is_copied && kept.snapshots.saves_anything()).then_some(taken.id);
         kept.schedule.count_checkpoint(now, outcome.cost);
 
         if is_last && outcome.is_copied {

@@ -32,4 +32,4 @@ pub use self::member::{Member, Released};
 pub use self::replicas::Outcome;
 pub use self::retry::{Need, Retry};
 pub use self::stop::Stopping;
-pub use self::task::{Data, Event, Next, Outgoing, Restore, Source, State, Task, Upload};
+pub use self::task::{Base, Data, Event, Next, Outgoing, Restore, Source, State, Task, Upload};

@@ -76,6 +76,14 @@ impl<C> Replicas<C> {
         self.released.extend(copies.into_iter().filter_map(|(item, copy)| self.copies.insert(item, copy)));
     }
 
+    pub fn copies_of(&self, id: CheckpointId) -> BTreeMap<PartitionId, C>
+    where
+        C: Clone,
+    {
+        let copies = self.copies.iter().filter(|(item, _)| item.checkpoint() == Some(id));
+        copies.filter_map(|(item, copy)| Some((item.partition()?, copy.clone()))).collect()
+    }
+
     pub fn release_copies(&mut self, is_useless: impl Fn(Item) -> bool) {
         self.released.extend(self.copies.extract_if(.., |&item, _| is_useless(item)).map(|(_, it)| it));
     }

@@ -1,5 +1,6 @@
 //! What the state machine asks of its driver, and what the driver answers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,7 +47,12 @@ pub enum Task<D: Data> {
     /// Send these to their owners, and keep all that arrives. Collective; ends with [`Event::Received`].
     Transfer(Vec<Outgoing<D>>),
     /// Send these to their holders, and keep what arrives if there is room. Collective; ends with [`Event::Received`].
-    Copy(Vec<Outgoing<D>>),
+    Copy {
+        outgoing: Vec<Outgoing<D>>,
+        /// All members have this, or none. With it they send only what has changed since their previous snapshot, and a
+        /// holder does not keep a copy whose base turns out to be missing or damaged.
+        base: Option<Base<D>>,
+    },
     /// Merge this outcome with those of all members. Collective; ends with [`Event::Concluded`].
     Conclude(Outcome),
     /// Read those of the `missing` partitions that are sound in `files`, which are ordered newest first.
@@ -78,6 +84,9 @@ pub enum Task<D: Data> {
     /// Stage this member's parts of the output. Ends with [`Event::Staged`].
     Write,
 }
+
+/// The copies that a member holds of the checkpoint before the one that is being copied.
+pub type Base<D> = BTreeMap<PartitionId, <D as Data>::Copy>;
 
 /// Where the state of a member's partitions comes from.
 pub struct Restore<D: Data> {

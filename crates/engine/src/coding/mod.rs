@@ -8,7 +8,7 @@
 //! anything but that all have the memory for their histories.
 
 mod history;
-mod packing;
+pub(crate) mod packing;
 mod rounding;
 
 use std::any::TypeId;

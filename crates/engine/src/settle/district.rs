@@ -12,6 +12,7 @@ use super::mail::Mail;
 use super::queue::Key;
 use crate::cache::{prefetch_past, scattered};
 use crate::calls::Stint;
+use crate::snapshot::Writer;
 use crate::{Caller, Error, InitialValues, Plan, Result, bits, snapshot};
 
 /// What a message costs that leaves the district, in edges within it.
@@ -179,17 +180,19 @@ impl<P: Program> District<P> {
     }
 
     /// Of one of the plan's shards, as a snapshot has it.
-    pub fn put_state(&self, shard: usize, out: &mut Vec<u8>) {
+    pub fn put_state(&self, shard: usize, writer: &mut Writer) {
         let vertices = self.adjacency.vertices_of(shard);
-        out.reserve(size_of_val(&self.values[vertices.clone()]) / 16 * 17);
-        snapshot::put_values(&self.values[vertices.clone()], out);
-        for (nth, vertex) in (0u32..).zip(vertices) {
-            let (is_awake, message) = (bits::contains(&self.awake, vertex), self.mail.peek(vertex));
-            if is_awake || message.is_some() {
-                (nth, is_awake, message.is_some()).encode(out);
+        writer.put_values(&self.values[vertices.clone()]);
+        let active = (vertices.start / 64..vertices.end.div_ceil(64)).flat_map(|word| {
+            bits::ones(self.awake[word] | self.mail.addressees()[word]).map(move |bit| word * 64 + bit)
+        });
+        writer.put(|out| {
+            for vertex in active.filter(|vertex| vertices.contains(vertex)) {
+                let (is_awake, message) = (bits::contains(&self.awake, vertex), self.mail.peek(vertex));
+                ((vertex - vertices.start) as u32, is_awake, message.is_some()).encode(out);
                 message.inspect(|message| message.encode(out));
             }
-        }
+        });
     }
 
     pub fn take_state(&mut self, program: &P, shard: usize, mut input: &[u8]) -> Option<()> {

@@ -101,6 +101,10 @@ impl<P: Program> Mail<P> {
         self.used_exits.len()
     }
 
+    pub fn addressees(&self) -> &[u64] {
+        &self.addressees
+    }
+
     pub fn peek(&self, vertex: usize) -> Option<&P::Message> {
         bits::contains(&self.addressees, vertex).then(|| &self.waiting[vertex])
     }

@@ -28,6 +28,7 @@ use self::limit::{Front, Limit};
 use self::queue::Key;
 use crate::barrier::{Note, Tally};
 use crate::slots::rows::Piece;
+use crate::snapshot::Snapshotter;
 use crate::supersteps::Engine;
 use crate::{Error, InitialValues, Plan, ReadPieces, Result, Snapshot, Step, frames, parallel_map, snapshot};
 
@@ -92,9 +93,9 @@ impl<P: Program> Engine<P> for Settling<P> {
         Ok(self.open()?.0)
     }
 
-    fn snapshot(&self, tally_header: Vec<u8>) -> Result<Snapshot> {
+    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Snapshot> {
         let limit = postcard::to_stdvec(&self.limit).expect("a limit is plain data");
-        snapshot::take([tally_header, limit].concat(), &self.plan, |shard, out| {
+        snapshotter.take([tally_header, limit].concat(), |shard, out| {
             self.district_of(shard).put_state(shard, out);
             Vec::new()
         })

@@ -44,10 +44,9 @@ use crate::slots::bins::{Bins, Wave};
 use crate::slots::rows::Broadcast;
 use crate::slots::stripe::Sending;
 use crate::slots::totals::{All, Masked};
+use crate::snapshot::{Snapshotter, Writer};
 use crate::supersteps::Engine;
-use crate::{
-    Error, InitialValues, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map, snapshot,
-};
+use crate::{Error, InitialValues, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map};
 
 /// What a call of the program, a request and an addressed message cost in edges.
 const CALL_WORK: u64 = 4;
@@ -119,11 +118,16 @@ impl<P: Program> Engine<P> for Strict<P> {
         Ok(received.iter().map(|received| received.messages).sum())
     }
 
-    fn snapshot(&self, tally_header: Vec<u8>) -> Result<Snapshot> {
-        snapshot::take(tally_header, &self.plan, |shard, out| saved::put_with_inbox(&self.states[shard], out))
+    fn snapshot(&self, snapshotter: &Snapshotter, tally_header: Vec<u8>) -> Result<Snapshot> {
+        snapshotter.take(tally_header, |shard, out| saved::put_with_inbox(&self.states[shard], out))
     }
 
-    fn light_snapshot(&self, mesh: &Mesh, tally: &mut Tally<P>) -> Result<Option<Snapshot>> {
+    fn light_snapshot(
+        &self,
+        snapshotter: &Snapshotter,
+        mesh: &Mesh,
+        tally: &mut Tally<P>,
+    ) -> Result<Option<Snapshot>> {
         let shards = self.plan.shards.iter().zip(&self.states).zip(&self.broadcasts);
         let rules = parallel_map(shards, |(), ((shard, state), broadcast)| {
             Ok(self.only_broadcast.then(|| Rule::find(shard, &state.values, broadcast)).flatten())
@@ -131,12 +135,12 @@ impl<P: Program> Engine<P> for Strict<P> {
         let rules: Option<Vec<Rule>> = rules.into_iter().collect();
         let all_have_rules = tally.is_unanimous(mesh, rules.is_some())?;
         let Some(rules) = rules.filter(|_| all_have_rules) else { return Ok(None) };
-        let put = |index: usize, out: &mut Vec<u8>| {
+        let put = |index: usize, out: &mut Writer| {
             let sent = (rules[index], &self.broadcasts[index].senders);
             saved::put_with_rule(&self.plan.shards[index], &self.states[index], sent, out);
             Vec::new()
         };
-        snapshot::take(tally.header(), &self.plan, put).map(Some)
+        snapshotter.take(tally.header(), put).map(Some)
     }
 
     fn restore(&mut self, _: &[u8], read: &ReadPieces) -> Result<()> {

@@ -104,11 +104,6 @@ impl<V: Datum> Responses<V> {
         (self.askers, self.places) = all.filter(|(_, place)| unknown.binary_search(place).is_err()).unzip();
     }
 
-    /// Without what values own on the heap.
-    pub fn bytes(&self) -> usize {
-        size_of_val(&*self.askers) + size_of_val(&*self.places) + size_of_val(&*self.values)
-    }
-
     pub fn put(&self, out: &mut Vec<u8>) {
         put_array(out, &self.askers);
         put_array(out, &self.places);

@@ -11,7 +11,6 @@ use lockstep_program::Datum;
 use crate::Shard;
 use crate::bits::Set;
 use crate::slots::rows::Broadcast;
-use crate::snapshot::are_equal;
 
 /// Fields are looked for in so many of a value's first bytes.
 const SEARCHED_VALUE_BYTES: usize = 64;
@@ -88,6 +87,13 @@ impl Rule {
     pub fn take(input: &mut &[u8]) -> Option<Rule> {
         Some(Rule { offset: take_count(input)? as usize, divides: bool::decode(input)? })
     }
+}
+
+/// Returns whether both encodings are the same, and as long as a `T`. Comparing a known length takes one instruction,
+/// and data that have another are merely not recognised.
+#[inline(always)]
+fn are_equal<T>(a: &[u8], b: &[u8]) -> bool {
+    a.len() == size_of::<T>() && b.len() == size_of::<T>() && a[..size_of::<T>()] == b[..size_of::<T>()]
 }
 
 /// Returns those of the `senders` whose messages went anywhere.

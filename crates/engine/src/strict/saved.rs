@@ -1,4 +1,4 @@
-//! A shard's [`State`] as a snapshot has it. The first piece has flags, values and responses, and then either the
+//! A shard's [`State`] as a snapshot has it. The blocks have values, flags and responses, and then either the
 //! combined messages that wait, or the [`Rule`] by which those that were sent are regenerated. Uncombined messages that
 //! wait are in the other pieces.
 
@@ -12,7 +12,7 @@ use super::resend::{self, Rule};
 use super::state::State;
 use crate::bits::{self, Set};
 use crate::slots::rows::Broadcast;
-use crate::snapshot::{put_values, read_shard, take_values};
+use crate::snapshot::{Writer, read_shard, take_values};
 use crate::spill::sorter::{Run, Sorter};
 use crate::{Plan, ReadPieces, Result, Shard, Spill, parallel_map};
 
@@ -20,16 +20,23 @@ use crate::{Plan, ReadPieces, Result, Shard, Spill, parallel_map};
 const INBOX: u8 = 0;
 const RULE: u8 = 1;
 
+/// So many combined messages are encoded before they are cut into blocks.
+const MESSAGES_AT_ONCE: usize = 1 << 14;
+
 /// The inbox must be open.
-pub(super) fn put_with_inbox<P: Program>(state: &State<P>, out: &mut Vec<u8>) -> Vec<Arc<Run>> {
-    let (mail, vertices) = (&state.inbox.mail, state.values.len());
-    let is_combined = matches!(state.inbox.messages, Waiting::Combined(_));
-    put_vertices(state, if is_combined { mail.len() * size_of::<P::Message>() } else { 0 }, out);
-    out.push(INBOX);
-    mail.put(vertices, out);
+pub(super) fn put_with_inbox<P: Program>(state: &State<P>, writer: &mut Writer) -> Vec<Arc<Run>> {
+    let mail = &state.inbox.mail;
+    put_vertices(state, writer, |out| {
+        out.push(INBOX);
+        mail.put(state.values.len(), out);
+    });
     match &state.inbox.messages {
         Waiting::Combined(combined) => {
-            mail.ascending().for_each(|vertex| combined[vertex].encode(out));
+            let mut addressees = mail.ascending().peekable();
+            while addressees.peek().is_some() {
+                let some = addressees.by_ref().take(MESSAGES_AT_ONCE);
+                writer.put(|out| some.for_each(|vertex| combined[vertex].encode(out)));
+            }
             Vec::new()
         }
         Waiting::Singly(runs) => runs.clone(),
@@ -41,25 +48,25 @@ pub(super) fn put_with_rule<P: Program>(
     shard: &Shard,
     state: &State<P>,
     (rule, senders): (Rule, &Set),
-    out: &mut Vec<u8>,
+    writer: &mut Writer,
 ) {
-    put_vertices(state, 0, out);
-    out.push(RULE);
-    rule.put(out);
     // It makes no difference whether a vertex without edges has sent.
     let all = Set::from(bits::all(shard.ids.len()));
     let all_sent = resend::with_edges(shard, &all).all(|vertex| senders.contains(vertex));
-    if all_sent { &all } else { senders }.put(shard.ids.len(), out);
+    put_vertices(state, writer, |out| {
+        out.push(RULE);
+        rule.put(out);
+        if all_sent { &all } else { senders }.put(shard.ids.len(), out);
+    });
 }
 
-/// Also reserves room for the `message_bytes` that will follow.
-fn put_vertices<P: Program>(state: &State<P>, message_bytes: usize, out: &mut Vec<u8>) {
-    let State { values, awake, responses, .. } = state;
-    let flag_bytes = 3 * values.len().div_ceil(8);
-    out.reserve(128 + flag_bytes + size_of_val(&**values) + responses.bytes() + message_bytes);
-    awake.put(values.len(), out);
-    put_values(values, out);
-    responses.put(out);
+fn put_vertices<P: Program>(state: &State<P>, writer: &mut Writer, put_rest: impl FnOnce(&mut Vec<u8>)) {
+    writer.put_values(&state.values);
+    writer.put(|out| {
+        state.awake.put(state.values.len(), out);
+        state.responses.put(out);
+        put_rest(out);
+    });
 }
 
 /// `states` must not have run a superstep. After an error this may be called on them again.
@@ -98,8 +105,8 @@ fn restore_vertices<P: Program>(
     broadcast: &mut Broadcast<P::Message>,
 ) -> Option<()> {
     let (input, vertices) = (&mut input, shard.ids.len());
-    state.awake = Set::take(vertices, input)?;
     take_values(input, &mut state.values)?;
+    state.awake = Set::take(vertices, input)?;
     state.responses = Responses::take(input)?;
     match u8::decode(input)? {
         INBOX => {

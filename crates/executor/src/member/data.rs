@@ -13,6 +13,7 @@ pub type Task = lockstep_recovery::Task<Data>;
 pub type Event = lockstep_recovery::Event<Data>;
 pub type Upload = lockstep_recovery::Upload<Data>;
 pub type Outgoing = lockstep_recovery::Outgoing<Data>;
+pub type Base = lockstep_recovery::Base<Data>;
 pub type State = lockstep_recovery::State<Data>;
 pub type Restore = lockstep_recovery::Restore<Data>;
 

@@ -12,5 +12,5 @@ pub mod whereabouts;
 pub use lockstep_recovery::Need;
 
 pub use self::assignment::Assignment;
-pub use self::data::{Event, Outgoing, Restore, State, Task, Upload};
+pub use self::data::{Base, Event, Outgoing, Restore, State, Task, Upload};
 pub use self::line::Line;

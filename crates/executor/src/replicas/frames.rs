@@ -2,8 +2,13 @@
 //!
 //! A frame has some bytes of one of the item's pieces, and then a trailer: its label, the label's length, and the
 //! checksum of all before it. The owner computes the checksum, and a holder passes the frame on unchanged.
+//!
+//! A block of a snapshot has a frame of its own. On the way to a holder that has the previous checkpoint, that frame may
+//! only refer to a block of that checkpoint. The holder [resolves](resolve) it at once, so every copy stands alone.
 
-use lockstep_engine::Result;
+use std::sync::Arc;
+
+use lockstep_engine::{BlockHash, Change, Result, apply_difference};
 use lockstep_recovery::Item;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,33 +26,62 @@ pub struct Label {
 pub enum Ends {
     Nothing,
     Piece,
+    /// This frame is a whole piece, and that is a block.
+    Block,
+    /// This frame has the hash of a block that the holder has already.
+    UnchangedBlock,
+    /// This frame has the hash of a block that the holder has already, and then the difference from it.
+    ChangedBlock,
     /// This frame is empty, and follows the item's last piece.
     Item,
 }
 
+pub type TakeChange<'a> = &'a mut dyn FnMut(Change) -> Result<()>;
 pub type TakePiece<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
 
 /// Hands `send` the frames of the pieces that `pieces` gives.
 pub fn encode(
     item: Item,
-    pieces: impl FnOnce(TakePiece) -> Result<()>,
+    pieces: impl FnOnce(TakeChange) -> Result<()>,
     send: &mut dyn FnMut(Vec<u8>) -> Result<()>,
 ) -> Result<()> {
-    pieces(&mut |mut piece| {
-        while piece.len() > FRAME_BYTES {
-            let bytes = piece.split_off(..FRAME_BYTES).expect("the piece is longer");
-            send(frame(bytes, Label { item, ends: Ends::Nothing }))?;
+    let mut send = |parts: &[&[u8]], ends| send(frame(parts, Label { item, ends }));
+    pieces(&mut |change| match change {
+        Change::Piece(mut piece) => {
+            while piece.len() > FRAME_BYTES {
+                send(&[piece.split_off(..FRAME_BYTES).expect("the piece is longer")], Ends::Nothing)?;
+            }
+            send(&[piece], Ends::Piece)
         }
-        send(frame(piece, Label { item, ends: Ends::Piece }))
+        Change::Block(block) => send(&[block], Ends::Block),
+        Change::Unchanged(hash) => send(&[&hash.0], Ends::UnchangedBlock),
+        Change::Difference(base, difference) => send(&[&base.0, difference], Ends::ChangedBlock),
     })?;
-    send(frame(&[], Label { item, ends: Ends::Item }))
+    send(&[], Ends::Item)
 }
 
-fn frame(bytes: &[u8], label: Label) -> Vec<u8> {
-    let mut frame = Vec::with_capacity(bytes.len() + MOST_TRAILER_BYTES);
-    frame.extend_from_slice(bytes);
+/// Returns a frame that stands alone in place of one that may not. `base` gives the frame of a block that the holder has.
+/// Returns `None` if the block that is needed is missing or damaged.
+pub fn resolve(arrived: Vec<u8>, base: impl FnOnce(BlockHash) -> Option<Arc<Vec<u8>>>) -> Option<Vec<u8>> {
+    let (bytes, Label { item, ends }) = split(&arrived)?;
+    if !matches!(ends, Ends::UnchangedBlock | Ends::ChangedBlock) {
+        return Some(arrived);
+    }
+    let (hash, difference) = bytes.split_first_chunk()?;
+    let base = base(BlockHash(*hash)).filter(|base| is_sound(base))?;
+    let (block, label) = (split(&base)?.0, Label { item, ends: Ends::Block });
+    match ends {
+        Ends::UnchangedBlock => Some(frame(&[block], label)),
+        _ => Some(frame(&[&apply_difference(difference, block)?], label)),
+    }
+}
+
+fn frame(parts: &[&[u8]], label: Label) -> Vec<u8> {
+    let bytes: usize = parts.iter().map(|part| part.len()).sum();
+    let mut frame = Vec::with_capacity(bytes + MOST_TRAILER_BYTES);
+    parts.iter().for_each(|part| frame.extend_from_slice(part));
     let mut frame = postcard::to_extend(&label, frame).expect("a label is plain data");
-    frame.push((frame.len() - bytes.len()) as u8);
+    frame.push((frame.len() - bytes) as u8);
     frame.extend(xxh3_64(&frame).to_le_bytes());
     frame
 }
@@ -68,6 +102,8 @@ pub fn decode<'a>(frames: impl Iterator<Item = &'a [u8]>, take: TakePiece) -> Re
     let mut piece = Vec::new();
     for (bytes, Label { ends, .. }) in frames.filter_map(split) {
         match ends {
+            Ends::Block => take(bytes)?,
+            Ends::UnchangedBlock | Ends::ChangedBlock => unreachable!("it was resolved when it arrived"),
             Ends::Piece if piece.is_empty() => take(bytes)?,
             Ends::Piece => {
                 piece.extend_from_slice(bytes);

@@ -3,11 +3,11 @@
 //! They are in memory up to an allowance, and beyond it in scratch files without names, so none outlives the
 //! process. A copy for which there is no room, or that is found damaged, is dropped, and that is all that it costs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
-use lockstep_engine::{Extent, Result, Scratch};
+use lockstep_engine::{BlockHash, Extent, Result, Scratch};
 use lockstep_recovery::Item;
 use parking_lot::Mutex;
 
@@ -16,8 +16,14 @@ use super::frames::{self, Ends, Label, TakePiece};
 /// Copies take no more than one part in this many of the free scratch space, since the job needs it for messages.
 const SCRATCH_SHARE: u64 = 4;
 
-/// The frames of one item. It has none if they were lost on their way from memory to scratch.
-pub struct Replica(Mutex<Vec<Frame>>);
+/// One item.
+#[derive(Default)]
+pub struct Replica {
+    /// It has none if they were lost on their way from memory to scratch.
+    frames: Mutex<Vec<Frame>>,
+    /// Which of the frames has each block, for the next checkpoint to refer to.
+    blocks: HashMap<BlockHash, usize>,
+}
 
 enum Frame {
     InMemory(Arc<Vec<u8>>),
@@ -36,7 +42,7 @@ pub struct Arrivals {
     room: Room,
     whole: Vec<(Item, Arc<Replica>)>,
     /// `None` stands for an item that has been given up.
-    partial: BTreeMap<Item, Option<Vec<Frame>>>,
+    partial: BTreeMap<Item, Option<Replica>>,
 }
 
 /// What is left for the frames of one round. They share a file, which is freed with the last of them.
@@ -53,8 +59,8 @@ impl Replica {
     pub fn verified(&self) -> Option<Replica> {
         let verify =
             |frame: &Frame| frame.load().filter(|bytes| frames::is_sound(bytes)).map(Frame::InMemory);
-        let frames: Vec<Frame> = self.0.lock().iter().map(verify).collect::<Option<_>>()?;
-        (!frames.is_empty()).then(|| Replica(Mutex::new(frames)))
+        let frames: Vec<Frame> = self.frames.lock().iter().map(verify).collect::<Option<_>>()?;
+        (!frames.is_empty()).then(|| Replica { frames: Mutex::new(frames), blocks: self.blocks.clone() })
     }
 
     /// Hands `take` the item's pieces. This and the next two are for what [`Self::verified`] has returned.
@@ -76,8 +82,13 @@ impl Replica {
         self.load().iter().try_for_each(|frame| send(frame.to_vec()))
     }
 
+    /// Returns the frame of one of the item's blocks, which has not been verified.
+    pub(super) fn frame_of(&self, block: BlockHash) -> Option<Arc<Vec<u8>>> {
+        self.frames.lock().get(*self.blocks.get(&block)?)?.load()
+    }
+
     fn load(&self) -> Vec<Arc<Vec<u8>>> {
-        self.0.lock().iter().map(|frame| frame.load().expect("a verified frame is in memory")).collect()
+        self.frames.lock().iter().map(|frame| frame.load().expect("a verified frame is in memory")).collect()
     }
 }
 
@@ -105,7 +116,7 @@ impl Holdings {
                 Frame::InMemory(bytes) => room.place(bytes),
                 on_scratch => Some(on_scratch),
             };
-            let mut frames = copy.0.lock();
+            let mut frames = copy.frames.lock();
             *frames = std::mem::take(&mut *frames)
                 .into_iter()
                 .map(place)
@@ -127,7 +138,7 @@ impl Holdings {
     fn bytes(&self) -> (u64, u64) {
         let (mut in_memory, mut on_scratch) = (0, 0);
         for copy in self.copies.iter().filter_map(Weak::upgrade) {
-            for frame in &*copy.0.lock() {
+            for frame in &*copy.frames.lock() {
                 match frame {
                     Frame::InMemory(bytes) => in_memory += bytes.capacity() as u64,
                     Frame::OnScratch(_, bytes) => on_scratch += bytes,
@@ -150,21 +161,21 @@ impl Arrivals {
         Arrivals { room, whole: Vec::new(), partial: BTreeMap::new() }
     }
 
-    /// Returns `None` if the frame has no label.
-    pub fn receive(&mut self, frame: Vec<u8>) -> Option<()> {
-        let (_, Label { item, ends }) = frames::split(&frame)?;
-        let so_far = self.partial.remove(&item).unwrap_or(Some(Vec::new()));
-        let frames = so_far.and_then(|mut frames| {
-            frames.push(self.room.place(Arc::new(frame))?);
-            Some(frames)
-        });
-        match frames {
-            Some(frames) if ends == Ends::Item => {
-                self.whole.push((item, Arc::new(Replica(Mutex::new(frames)))))
+    /// Takes the next frame of an item, which must stand alone. Without one, the item is given up.
+    pub fn receive(&mut self, Label { item, ends }: Label, frame: Option<Vec<u8>>) {
+        let so_far = self.partial.remove(&item).unwrap_or_else(|| Some(Replica::default()));
+        let copy = so_far.zip(frame).and_then(|(mut copy, frame)| {
+            let frames = copy.frames.get_mut();
+            if matches!(ends, Ends::Block | Ends::UnchangedBlock | Ends::ChangedBlock) {
+                copy.blocks.insert(BlockHash::at_start_of(&frame)?, frames.len());
             }
-            frames => drop(self.partial.insert(item, frames)),
+            frames.push(self.room.place(Arc::new(frame))?);
+            Some(copy)
+        });
+        match copy {
+            Some(copy) if ends == Ends::Item => self.whole.push((item, Arc::new(copy))),
+            copy => drop(self.partial.insert(item, copy)),
         }
-        Some(())
     }
 
     /// Returns the items that have been kept, and whether those are all.
@@ -192,8 +203,10 @@ impl Room {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_engine::Change;
     use lockstep_protocol::PartitionId;
 
+    use super::frames::TakeChange;
     use super::*;
 
     fn pieces() -> Vec<Vec<u8>> {
@@ -203,11 +216,11 @@ mod tests {
     /// Returns the copy, if it was kept.
     fn deliver(holdings: &mut Holdings) -> Option<Arc<Replica>> {
         let mut arrivals = holdings.arrivals();
-        let mut receive = |frame| {
-            arrivals.receive(frame).unwrap();
+        let mut receive = |frame: Vec<u8>| {
+            arrivals.receive(frames::split(&frame).unwrap().1, Some(frame));
             Ok(())
         };
-        let give = |take: TakePiece| pieces().iter().try_for_each(|piece| take(piece));
+        let give = |take: TakeChange| pieces().iter().try_for_each(|piece| take(Change::Piece(piece)));
         frames::encode(Item::Graph(PartitionId(3)), give, &mut receive).unwrap();
         let (mut copies, has_kept_all) = arrivals.finish();
         assert_eq!(has_kept_all, copies.len() == 1);
@@ -252,7 +265,7 @@ mod tests {
         let mut holdings = Holdings::new(std::env::temp_dir());
         holdings.allow_memory(u64::MAX);
         let copy = deliver(&mut holdings).unwrap();
-        match &mut copy.0.lock()[2] {
+        match &mut copy.frames.lock()[2] {
             Frame::InMemory(frame) => Arc::make_mut(frame)[1000] ^= 1,
             Frame::OnScratch(..) => unreachable!("there is memory for all"),
         }

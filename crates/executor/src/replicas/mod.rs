@@ -9,22 +9,28 @@ mod holdings;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use lockstep_engine::{Error, Result, parallel_map};
+use lockstep_engine::{Change, Error, Result, parallel_map};
 use lockstep_net::Mesh;
 use lockstep_protocol::PartitionId;
 use lockstep_recovery::{Item, Source};
 use parking_lot::Mutex;
 
-use self::frames::TakePiece;
+use self::frames::{TakeChange, TakePiece};
 use self::holdings::Arrivals;
 pub use self::holdings::{Holdings, Replica};
 use crate::load::Survey;
-use crate::member::{Event, Outgoing, State};
+use crate::member::{Base, Event, Outgoing, State};
 
 /// Performs [`lockstep_recovery::Task::Copy`].
-pub fn copy(mesh: &Mesh, holdings: &mut Holdings, outgoing: Vec<Outgoing>) -> Result<Event> {
-    let received = exchange(mesh, None, outgoing, holdings.arrivals())?;
-    if let Event::Received { copies, .. } = &received {
+pub fn copy(
+    mesh: &Mesh,
+    holdings: &mut Holdings,
+    outgoing: Vec<Outgoing>,
+    base: Option<Base>,
+) -> Result<Event> {
+    let received = exchange(mesh, None, outgoing, base, holdings.arrivals())?;
+    if let Event::Received { copies, sent_bytes, .. } = &received {
+        tracing::debug!(sent_bytes, "this worker has sent its copies");
         copies.iter().for_each(|(_, copy)| holdings.count(copy));
     }
     Ok(received)
@@ -32,17 +38,24 @@ pub fn copy(mesh: &Mesh, holdings: &mut Holdings, outgoing: Vec<Outgoing>) -> Re
 
 /// Performs [`lockstep_recovery::Task::Transfer`]. An owner's budget has room for its partitions and their state.
 pub fn transfer(mesh: &Mesh, survey: Option<&Survey>, outgoing: Vec<Outgoing>) -> Result<Event> {
-    exchange(mesh, survey, outgoing, Arrivals::in_memory())
+    exchange(mesh, survey, outgoing, None, Arrivals::in_memory())
 }
 
 fn exchange(
     mesh: &Mesh,
     survey: Option<&Survey>,
     outgoing: Vec<Outgoing>,
+    base: Option<Base>,
     arrivals: Arrivals,
 ) -> Result<Event> {
     let arrivals = Mutex::new(arrivals);
-    let receive = |_, _, frame| arrivals.lock().receive(frame).ok_or_else(Error::malformed_frame);
+    let receive = |_, _, frame: Vec<u8>| {
+        let (_, label) = frames::split(&frame).ok_or_else(Error::malformed_frame)?;
+        let frame =
+            frames::resolve(frame, |block| base.as_ref()?.get(&label.item.partition()?)?.frame_of(block));
+        arrivals.lock().receive(label, frame);
+        Ok(())
+    };
     let (round, sent_bytes) = (mesh.round(&receive), AtomicU64::new(0));
     let damaged = parallel_map(outgoing, |buffer: &mut Vec<u8>, Outgoing { item, to, source }| {
         let send = &mut |frame: Vec<u8>| {
@@ -52,17 +65,19 @@ fn exchange(
         match source {
             Source::Survey => {
                 let bytes = survey.expect("the inventory said that there is one").to_bytes();
-                frames::encode(item, |take| take(&bytes), send)?;
+                frames::encode(item, |take| take(Change::Piece(&bytes)), send)?;
             }
             Source::Partition(partition) => {
                 buffer.clear();
                 partition.put(buffer);
-                frames::encode(item, |take| take(buffer), send)?;
+                frames::encode(item, |take| take(Change::Piece(buffer)), send)?;
             }
             Source::Snapshot(snapshot) => {
                 let partition = item.partition().expect("a state is of a partition");
-                let pieces =
-                    |take: TakePiece| take(&snapshot.header).and_then(|()| snapshot.read(partition, take));
+                let pieces = |take: TakeChange| {
+                    take(Change::Piece(&snapshot.header))?;
+                    snapshot.read_changes(partition, base.is_some(), take)
+                };
                 frames::encode(item, pieces, send)?;
             }
             Source::Copy(copy) => match copy.verified() {
