@@ -68,6 +68,16 @@ impl Set {
         (words.len() == vertices.div_ceil(64) && !has_strays).then(|| words.into())
     }
 
+    /// Returns the members of `words` that are among `vertices`, numbered from the first of those.
+    pub fn slice_of(words: &[u64], vertices: Range<usize>) -> Set {
+        let mut slice = all(vertices.len());
+        for (slice, word) in slice.iter_mut().zip(vertices.start / 64..) {
+            let pair = u128::from(words[word]) | u128::from(words.get(word + 1).copied().unwrap_or(0)) << 64;
+            *slice &= (pair >> (vertices.start % 64)) as u64;
+        }
+        slice.into()
+    }
+
     pub fn none(vertices: usize) -> Set {
         Set { words: none(vertices), occupied: Vec::new() }
     }

@@ -496,6 +496,7 @@ impl<D: Data> Course<D> {
         Outcome {
             stopping: self.pending_stop(orders, kept).map(|order| Stopping::of(order, self.rank)),
             cost: taken.cost + copying,
+            changes: kept.snapshots.get(taken.id).map(D::changes_in).unwrap_or_default(),
             graph_copy_cost: copying.mul_f64(kept.partitions.bytes() as f64 / sent_bytes.max(1) as f64),
             graph_costs: kept.partitions.costs(),
             ..Outcome::default()
@@ -555,7 +556,7 @@ impl<D: Data> Course<D> {
         }
         kept.prune(orders.complete);
         self.base = (outcome.is_copied && kept.snapshots.saves_anything()).then_some(taken.id);
-        kept.schedule.count_checkpoint(now, outcome.cost);
+        kept.schedule.count_checkpoint(now, outcome.cost, outcome.changes);
 
         if is_last && outcome.is_copied {
             Stage::Write

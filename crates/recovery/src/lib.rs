@@ -31,5 +31,6 @@ pub use self::agreement::Item;
 pub use self::member::{Member, Released};
 pub use self::replicas::Outcome;
 pub use self::retry::{Need, Retry};
+pub use self::schedule::Changes;
 pub use self::stop::Stopping;
 pub use self::task::{Base, Data, Event, Next, Outgoing, Restore, Source, State, Task, Upload};

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Item, Lineage};
 use crate::costs::GraphCosts;
+use crate::schedule::Changes;
 use crate::stop::Stopping;
 
 pub struct Replicas<C> {
@@ -41,6 +42,7 @@ pub struct Outcome {
     pub stopping: Option<Stopping>,
     /// The time that the checkpoint has kept the computation waiting.
     pub cost: Duration,
+    pub changes: Changes,
     /// What copying the graph would take, at the speed of this round.
     pub graph_copy_cost: Duration,
     pub graph_costs: GraphCosts,
@@ -53,6 +55,7 @@ impl Outcome {
             for_store: self.for_store && other.for_store,
             stopping: Stopping::merge(self.stopping, other.stopping),
             cost: self.cost.max(other.cost),
+            changes: self.changes.merge(other.changes),
             graph_copy_cost: self.graph_copy_cost.max(other.graph_copy_cost),
             graph_costs: self.graph_costs.merge(other.graph_costs),
         }

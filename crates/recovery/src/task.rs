@@ -9,6 +9,7 @@ use lockstep_protocol::{CheckpointId, PartitionId, Position, Rank, SavedFile, Tr
 use crate::agreement::Item;
 use crate::inventory::{Inventory, Numbering};
 use crate::replicas::Outcome;
+use crate::schedule::Changes;
 
 /// The driver's handles to what lasts between attempts. The state machine keeps them, and never looks inside.
 pub trait Data {
@@ -26,6 +27,9 @@ pub trait Data {
 
     /// Returns the partitions whose state is in `snapshot`, ascending.
     fn partitions_in(snapshot: &Self::Snapshot) -> Vec<PartitionId>;
+
+    /// Returns how much of `snapshot` differs from the one before it in its attempt.
+    fn changes_in(snapshot: &Self::Snapshot) -> Changes;
 }
 
 /// The answer to a thread that asks for work.

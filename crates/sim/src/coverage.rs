@@ -37,6 +37,7 @@ sightings! {
     StaleFrameInItsRound, SleeperLeftFile,
     // Copies on peers.
     CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, DamagedCopyFound, PartitionAdopted,
+    DifferenceApplied, DamagedBaseFound,
     PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers, ResumedFromPeersWithoutAMachine,
     PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned,
     // Moves.

@@ -10,6 +10,7 @@ use super::adjacency::Adjacency;
 use super::limit::{self, Front};
 use super::mail::Mail;
 use super::queue::Key;
+use crate::bits::Set;
 use crate::cache::{prefetch_past, scattered};
 use crate::calls::Stint;
 use crate::snapshot::Writer;
@@ -183,35 +184,26 @@ impl<P: Program> District<P> {
     pub fn put_state(&self, shard: usize, writer: &mut Writer) {
         let vertices = self.adjacency.vertices_of(shard);
         writer.put_values(&self.values[vertices.clone()]);
-        let active = (vertices.start / 64..vertices.end.div_ceil(64)).flat_map(|word| {
-            bits::ones(self.awake[word] | self.mail.addressees()[word]).map(move |bit| word * 64 + bit)
-        });
-        writer.put(|out| {
-            for vertex in active.filter(|vertex| vertices.contains(vertex)) {
-                let (is_awake, message) = (bits::contains(&self.awake, vertex), self.mail.peek(vertex));
-                ((vertex - vertices.start) as u32, is_awake, message.is_some()).encode(out);
-                message.inspect(|message| message.encode(out));
-            }
-        });
+        let [awake, mail] =
+            [&self.awake[..], self.mail.addressees()].map(|it| Set::slice_of(it, vertices.clone()));
+        writer.put(|out| awake.put(vertices.len(), out));
+        writer.put(|out| mail.put(vertices.len(), out));
+        writer.put_each(mail.ascending().filter_map(|nth| self.mail.peek(vertices.start + nth)));
     }
 
     pub fn take_state(&mut self, program: &P, shard: usize, mut input: &[u8]) -> Option<()> {
-        let vertices = self.adjacency.vertices_of(shard);
-        snapshot::take_values(&mut input, &mut self.values[vertices.clone()])?;
-        while !input.is_empty() {
-            let (nth, is_awake, has_mail): (u32, bool, bool) = Datum::decode(&mut input)?;
-            let vertex = vertices.clone().nth(nth as usize)?;
-            if is_awake {
-                bits::insert(&mut self.awake, vertex);
-                self.risers.push(vertex as u32);
-            }
+        let (input, vertices) = (&mut input, self.adjacency.vertices_of(shard));
+        snapshot::take_values(input, &mut self.values[vertices.clone()])?;
+        for vertex in Set::take(vertices.len(), input)?.ascending().map(|nth| vertices.start + nth) {
+            bits::insert(&mut self.awake, vertex);
+            self.risers.push(vertex as u32);
+        }
+        for vertex in Set::take(vertices.len(), input)?.ascending().map(|nth| vertices.start + nth) {
             // An earlier try may have left it.
             self.mail.take(vertex);
-            if has_mail {
-                self.mail.put(program, vertex, Datum::decode(&mut input)?);
-            }
+            self.mail.put(program, vertex, Datum::decode(input)?);
         }
-        Some(())
+        input.is_empty().then_some(())
     }
 }
 

@@ -17,8 +17,9 @@ pub(super) const BLOCK_BYTES: usize = 128 << 10;
 
 const HEAD_BYTES: usize = 20;
 
-/// A base that is this many times smaller than the block knows too little of it to be worth decoding.
-const LEAST_BASE_SHARE: usize = 4;
+/// No difference is made of a block that is compressed so many times, nor from one. It would seldom be shorter, and both
+/// blocks would have to be decoded to find that out.
+const GOOD_COMPRESSION: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct BlockHash(pub [u8; 16]);
@@ -50,7 +51,7 @@ impl Block {
 
     /// Returns the difference from `base`, if that is shorter than the block.
     pub fn difference_from(&self, base: &Block, [own, other]: &mut [Vec<u8>; 2]) -> Option<Vec<u8>> {
-        if base.encoded.len() * LEAST_BASE_SHARE < self.encoded.len() {
+        if self.encoded.len().min(base.encoded.len()) * GOOD_COMPRESSION < split(&self.encoded)?.1 {
             return None;
         }
         let (plain, base) = (unverified(&self.encoded, own)?, unverified(&base.encoded, other)?);
@@ -63,13 +64,12 @@ impl Block {
 }
 
 /// Returns the encoded block that a `difference` stands for, unless it is damaged or `base` is not its base.
-pub fn apply_difference(difference: &[u8], base: &[u8]) -> Option<Vec<u8>> {
+pub fn apply_difference(difference: &[u8], base: &[u8]) -> Option<Box<[u8]>> {
     let (mut scratch, (hash, length, body)) = (Vec::new(), split(difference)?);
     let base = unverified(base, &mut scratch).filter(|base| base.len() == length)?;
-    let mut block = Vec::with_capacity(HEAD_BYTES + length);
-    block.extend_from_slice(&difference[..HEAD_BYTES]);
-    residuals::take(body, Prediction::Base(base), length, &mut block)?;
-    (BlockHash::of(&block[HEAD_BYTES..]) == hash).then_some(block)
+    let mut plain = Vec::with_capacity(length);
+    residuals::take(body, Prediction::Base(base), length, &mut plain)?;
+    (BlockHash::of(&plain) == hash).then(|| Block::new(hash, &plain, &mut scratch).encoded)
 }
 
 /// Appends the plain bytes of an encoded block, and returns their hash.

@@ -57,6 +57,13 @@ impl Snapshot {
         self.parts.iter().map(|part| part.partition)
     }
 
+    /// Counts the blocks that differ from the previous snapshot's, and all blocks.
+    pub fn count_changes(&self) -> (u64, u64) {
+        let blocks: usize = self.parts.iter().map(|part| part.blocks.len()).sum();
+        let pairs = self.parts.iter().flat_map(|part| part.blocks.iter().zip(&part.previous));
+        ((blocks - pairs.filter(|(block, (hash, _))| block.hash == *hash).count()) as u64, blocks as u64)
+    }
+
     /// `partition` must be one of [`Self::partitions`].
     pub fn read(&self, partition: PartitionId, take: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
         self.read_changes(partition, false, &mut |change| match change {
@@ -145,8 +152,16 @@ pub(crate) struct Writer<'a> {
 impl Writer<'_> {
     /// These should come first, so that nothing of varying length moves them to other blocks.
     pub fn put_values<V: Datum>(&mut self, values: &[V]) {
-        for values in values.chunks(BLOCK_BYTES / size_of::<V>().clamp(1, BLOCK_BYTES)) {
+        for values in values.chunks(block_length::<V>()) {
             self.put(|out| V::encode_all(values, out));
+        }
+    }
+
+    /// This is for data whose number varies, such as the messages that wait.
+    pub fn put_each<'d, D: Datum>(&mut self, data: impl Iterator<Item = &'d D>) {
+        let mut data = data.peekable();
+        while data.peek().is_some() {
+            self.put(|out| data.by_ref().take(block_length::<D>()).for_each(|datum| datum.encode(out)));
         }
     }
 
@@ -172,6 +187,10 @@ impl Writer<'_> {
             self.count += 1;
         }
     }
+}
+
+fn block_length<D>() -> usize {
+    BLOCK_BYTES / size_of::<D>().clamp(1, BLOCK_BYTES)
 }
 
 /// Hands out the pieces of `shard`. Either function gives `None` for one that does not fit.
@@ -217,4 +236,21 @@ fn fingerprint(shard: &Shard) -> (u64, u64, (u64, u64)) {
     let (ids, renumbering) = (&shard.ids, shard.partition.renumbering().map_or(0, |hash| hash.0));
     let ends = ids.len().checked_sub(1).map_or((0, 0), |last| (ids.get(0), ids.get(last)));
     (renumbering, ids.len() as u64, ends)
+}
+
+#[cfg(test)]
+impl Snapshot {
+    /// Returns the same snapshot with the last block of each partition altered, and with checksums that fit.
+    pub(crate) fn with_last_blocks(&self, alter: impl Fn(&mut Vec<u8>)) -> Snapshot {
+        let forge = |part: &Part| {
+            let (mut blocks, mut plain, mut head) = (part.blocks.clone(), Vec::new(), part.head.clone());
+            block::decode(&blocks.pop().unwrap().encoded, &mut Vec::new(), &mut plain).unwrap();
+            alter(&mut plain);
+            blocks.push(Arc::new(Block::new(BlockHash::of(&plain), &plain, &mut Vec::new())));
+            head.truncate(head.len() - 8);
+            checksum(blocks.iter().map(|block| block.hash)).encode(&mut head);
+            Part { partition: part.partition, head, blocks, previous: Vec::new(), runs: Vec::new() }
+        };
+        Snapshot { header: self.header.clone(), parts: self.parts.iter().map(forge).collect() }
+    }
 }

@@ -20,9 +20,6 @@ use crate::{Plan, ReadPieces, Result, Shard, Spill, parallel_map};
 const INBOX: u8 = 0;
 const RULE: u8 = 1;
 
-/// So many combined messages are encoded before they are cut into blocks.
-const MESSAGES_AT_ONCE: usize = 1 << 14;
-
 /// The inbox must be open.
 pub(super) fn put_with_inbox<P: Program>(state: &State<P>, writer: &mut Writer) -> Vec<Arc<Run>> {
     let mail = &state.inbox.mail;
@@ -32,11 +29,7 @@ pub(super) fn put_with_inbox<P: Program>(state: &State<P>, writer: &mut Writer) 
     });
     match &state.inbox.messages {
         Waiting::Combined(combined) => {
-            let mut addressees = mail.ascending().peekable();
-            while addressees.peek().is_some() {
-                let some = addressees.by_ref().take(MESSAGES_AT_ONCE);
-                writer.put(|out| some.for_each(|vertex| combined[vertex].encode(out)));
-            }
+            writer.put_each(mail.ascending().map(|vertex| &combined[vertex]));
             Vec::new()
         }
         Waiting::Singly(runs) => runs.clone(),

@@ -10,7 +10,8 @@ use super::coding::ROUNDING;
 use super::{VERTICES, graph, program, scramble, serial};
 use crate::Error;
 
-/// Fingerprints and tags add about a fifth of a byte on these small graphs.
+/// Fingerprints and tags add about a fifth of a byte on these small graphs. The checksums of each partition and of its
+/// two blocks, with their lengths, are not counted.
 fn bytes_a_vertex(stopped: &Outcome) -> f64 {
     let mut bytes = 0;
     for snapshot in &stopped.snapshots {
@@ -19,6 +20,7 @@ fn bytes_a_vertex(stopped: &Outcome) -> f64 {
             Ok(())
         };
         snapshot.partitions().for_each(|partition| snapshot.read(partition, &mut count).unwrap());
+        bytes -= snapshot.partitions().count() * (16 + 2 * 20);
     }
     bytes as f64 / stopped.values.len() as f64
 }

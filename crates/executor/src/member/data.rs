@@ -5,6 +5,7 @@ use std::sync::Arc;
 use lockstep_engine::Snapshot;
 use lockstep_graph::Partition;
 use lockstep_protocol::PartitionId;
+use lockstep_recovery::Changes;
 
 use crate::replicas::Replica;
 
@@ -32,5 +33,10 @@ impl lockstep_recovery::Data for Data {
 
     fn partitions_in(snapshot: &Arc<Snapshot>) -> Vec<PartitionId> {
         snapshot.partitions().collect()
+    }
+
+    fn changes_in(snapshot: &Arc<Snapshot>) -> Changes {
+        let (changed_blocks, blocks) = snapshot.count_changes();
+        Changes { changed_blocks, blocks }
     }
 }

@@ -162,8 +162,10 @@ impl Arrivals {
     }
 
     /// Takes the next frame of an item, which must stand alone. Without one, the item is given up.
-    pub fn receive(&mut self, Label { item, ends }: Label, frame: Option<Vec<u8>>) {
+    /// Returns whether the item had been kept until now.
+    pub fn receive(&mut self, Label { item, ends }: Label, frame: Option<Vec<u8>>) -> bool {
         let so_far = self.partial.remove(&item).unwrap_or_else(|| Some(Replica::default()));
+        let was_kept = so_far.is_some();
         let copy = so_far.zip(frame).and_then(|(mut copy, frame)| {
             let frames = copy.frames.get_mut();
             if matches!(ends, Ends::Block | Ends::UnchangedBlock | Ends::ChangedBlock) {
@@ -176,6 +178,7 @@ impl Arrivals {
             Some(copy) if ends == Ends::Item => self.whole.push((item, Arc::new(copy))),
             copy => drop(self.partial.insert(item, copy)),
         }
+        was_kept
     }
 
     /// Returns the items that have been kept, and whether those are all.

@@ -53,7 +53,10 @@ fn exchange(
         let (_, label) = frames::split(&frame).ok_or_else(Error::malformed_frame)?;
         let frame =
             frames::resolve(frame, |block| base.as_ref()?.get(&label.item.partition()?)?.frame_of(block));
-        arrivals.lock().receive(label, frame);
+        let is_resolved = frame.is_some();
+        if arrivals.lock().receive(label, frame) && !is_resolved {
+            tracing::warn!("a copy is not kept, since its base is missing or damaged: {:?}", label.item);
+        }
         Ok(())
     };
     let (round, sent_bytes) = (mesh.round(&receive), AtomicU64::new(0));

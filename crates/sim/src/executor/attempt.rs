@@ -72,7 +72,7 @@ impl Executor {
             }
             Task::Adopt(copies) => self.adopt(assignment, copies),
             Task::Transfer(outgoing) => replicas::transfer(assignment, outgoing).await?,
-            Task::Copy(outgoing) => replicas::copy(assignment, outgoing).await?,
+            Task::Copy { outgoing, base } => replicas::copy(assignment, outgoing, base).await?,
             Task::Conclude(outcome) => {
                 Event::Concluded(assignment.all_reduce(outcome, Outcome::merge).await?)
             }

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use lockstep_protocol::{CheckpointId, PartitionId};
-use lockstep_recovery::Item;
+use lockstep_recovery::{Changes, Item};
 use serde::{Deserialize, Serialize};
 
 use crate::graph::{File, Vertex};
@@ -30,10 +30,16 @@ impl lockstep_recovery::Data for Data {
     fn partitions_in(snapshot: &Rc<Snapshot>) -> Vec<PartitionId> {
         snapshot.state.partitions()
     }
+
+    fn changes_in(_: &Rc<Snapshot>) -> Changes {
+        Changes::ALL
+    }
 }
 
 pub struct Snapshot {
     pub id: CheckpointId,
+    /// The snapshot that the executor took before this one, from which a difference would be made.
+    pub previous: Option<CheckpointId>,
     pub state: File,
 }
 
@@ -71,11 +77,13 @@ impl Snapshot {
 pub struct Holdings {
     snapshots: RefCell<Vec<Weak<Snapshot>>>,
     copies: RefCell<Vec<Weak<Replica>>>,
+    last_snapshot: Cell<Option<CheckpointId>>,
 }
 
 impl Holdings {
     pub fn new_snapshot(&self, id: CheckpointId, state: File) -> Rc<Snapshot> {
-        track(&self.snapshots, Snapshot { id, state })
+        let previous = self.last_snapshot.replace(Some(id)).filter(|it| it.attempt == id.attempt);
+        track(&self.snapshots, Snapshot { id, previous, state })
     }
 
     pub fn new_copy(&self, content: Content) -> Rc<Replica> {

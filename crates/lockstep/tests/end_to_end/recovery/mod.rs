@@ -6,6 +6,7 @@ mod connections;
 mod control_connections;
 mod coordinator_faults;
 mod crashes;
+mod differences;
 mod handover;
 mod handshakes;
 mod machines;

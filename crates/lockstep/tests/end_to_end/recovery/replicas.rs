@@ -12,14 +12,14 @@ use crate::support::network_rig::{
 use crate::support::{Signal, names, side_by_side};
 
 /// Keeps all workers from saving the graph or any checkpoint.
-fn block_saving(rig: &NetworkRig) {
+pub(super) fn block_saving(rig: &NetworkRig) {
     let workers = rig.names().into_iter().filter(|name| name.starts_with('w'));
     workers.for_each(|name| rig.hold_writes(&name, "/jobs/job/"));
 }
 
 /// Brings the job to a standstill past a checkpoint on the peers of `superstep` or later, and gives that of the newest.
 #[track_caller]
-fn advance_past_copy(job: &Job, superstep: u64) -> u64 {
+pub(super) fn advance_past_copy(job: &Job, superstep: u64) -> u64 {
     let status = job.advance_until(|status| status.peer_checkpoint_superstep >= Some(superstep));
     assert!(status.state == JobState::Running && status.superstep < SUPERSTEPS, "{status:?}");
     status.peer_checkpoint_superstep.unwrap()
@@ -27,7 +27,7 @@ fn advance_past_copy(job: &Job, superstep: u64) -> u64 {
 
 /// Finishes the job, and gives the superstep from which each attempt after the first has resumed.
 #[track_caller]
-fn finish(job: &mut Job) -> (JobStatus, Vec<u64>) {
+pub(super) fn finish(job: &mut Job) -> (JobStatus, Vec<u64>) {
     let (report, resumed) = (job.finish(), job.resumed_supersteps());
     if let [resumed] = resumed[..] {
         let reached =
@@ -167,7 +167,7 @@ fn a_loss_while_writing_repeats_no_superstep_though_the_store_has_no_checkpoint(
 }
 
 /// Runs a job until the store has a checkpoint, which stays its last, and the peers a newer one. Gives the store's.
-fn outrun_the_store(rig: &NetworkRig, workers: [u32; 2]) -> (Job, u64) {
+pub(super) fn outrun_the_store(rig: &NetworkRig, workers: [u32; 2]) -> (Job, u64) {
     let job = rig.submit("job", CHECKSUM, workers, "--checkpoint-every 10");
     job.advance_past_checkpoint(10);
     block_saving(rig);

@@ -1,0 +1,78 @@
+//! A holder is sent only what has changed since the checkpoint before, and its copy is as good as a whole one.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use lockstep_protocol::JobState;
+
+use super::replicas::{advance_past_copy, block_saving, finish, outrun_the_store};
+use crate::support::Storage::Bucket;
+use crate::support::network_rig::{CHECKSUM, FAILURE_TIMEOUT, NetworkRig, PAGERANK, SSSP, Target, WCC};
+use crate::support::{graphs, side_by_side};
+
+#[test]
+fn a_loss_after_many_incremental_checkpoints_resumes_from_the_last() {
+    side_by_side([CHECKSUM, PAGERANK, SSSP], |program| {
+        let mut rig = NetworkRig::start(Bucket, 3);
+        block_saving(&rig);
+        let mut job = rig.submit("job", program, [2, 3], "");
+        let mut copied = 0;
+        for _ in 0..4 {
+            copied = advance_past_copy(&job, copied + 1);
+        }
+        rig.kill("w1", Target::Both);
+        let (_, resumed) = finish(&mut job);
+        assert!(resumed[0] >= copied, "resumed from {resumed:?}, not from {copied}");
+    });
+}
+
+#[test]
+fn paths_and_components_that_may_settle_resume_from_an_incremental_checkpoint() {
+    side_by_side([("sssp --source 0", ""), WCC], |program| {
+        let mut rig = NetworkRig::with_timeout(Bucket, 3, FAILURE_TIMEOUT);
+        // Most edges stay within their partitions, and one path crosses between them at almost every step.
+        let path = graphs::chain(300).renamed(|place| place * 3371 % 9001);
+        rig.put_edges(graphs::self_loops(9001).and(path).tsv());
+        block_saving(&rig);
+        let mut job = rig.submit("job", program, [2, 3], "");
+        let mut copied = None;
+        for _ in 0..3 {
+            let status = job.advance_by(1024, |status| status.peer_checkpoint_superstep > copied);
+            assert_eq!(status.state, JobState::Running);
+            copied = status.peer_checkpoint_superstep;
+        }
+        rig.kill("w1", Target::Both);
+        let (report, resumed) = finish(&mut job);
+        assert!(Some(resumed[0]) >= copied && resumed[0] < report.superstep, "{resumed:?}, not {copied:?}");
+    });
+}
+
+/// Overwrites the files without names that a worker's executor has in its scratch folder, and counts them.
+fn damage_scratch(rig: &NetworkRig, name: &str) -> usize {
+    let descriptors =
+        fs::read_dir(format!("/proc/{}/fd", rig.executor(name).unwrap().as_raw_nonzero())).unwrap();
+    let paths = descriptors.filter_map(|entry| Some(entry.ok()?.path()));
+    let on_scratch =
+        paths.filter(|path| fs::read_link(path).is_ok_and(|it| it.starts_with(rig.scratch(name))));
+    let files = on_scratch.filter_map(|path| fs::OpenOptions::new().write(true).open(path).ok());
+    files
+        .inspect(|file| file.write_all_at(&vec![7; file.metadata().unwrap().len() as usize], 0).unwrap())
+        .count()
+}
+
+#[test]
+fn after_a_base_is_found_damaged_the_next_checkpoint_is_sent_whole() {
+    let mut rig = NetworkRig::start(Bucket, 0);
+    // With so little memory, they keep their copies on scratch.
+    let names = ["w0", "w1", "w2"];
+    names.iter().for_each(|name| rig.launch_with(name, "--memory 96MiB"));
+    rig.await_workers(3);
+    let (mut job, _) = outrun_the_store(&rig, [2, 3]);
+    let damaged_at = job.statuses.latest().unwrap().superstep;
+    assert!(damage_scratch(&rig, "w0") > 0 && damage_scratch(&rig, "w2") > 0);
+    let copied = advance_past_copy(&job, damaged_at + 25);
+    rig.await_log("w0", "its base is missing or damaged");
+    rig.kill("w1", Target::Both);
+    let (_, resumed) = finish(&mut job);
+    assert!(resumed[0] >= copied, "resumed from {resumed:?}, not from {copied}");
+}
