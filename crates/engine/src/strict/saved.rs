@@ -44,12 +44,11 @@ pub(super) fn put_with_rule<P: Program>(
     writer: &mut Writer,
 ) {
     // It makes no difference whether a vertex without edges has sent.
-    let all = Set::from(bits::all(shard.ids.len()));
-    let all_sent = resend::with_edges(shard, &all).all(|vertex| senders.contains(vertex));
+    let all = resend::have_all_sent(shard, senders).then(|| Set::from(bits::all(shard.ids.len())));
     put_vertices(state, writer, |out| {
         out.push(RULE);
         rule.put(out);
-        if all_sent { &all } else { senders }.put(shard.ids.len(), out);
+        all.as_ref().unwrap_or(senders).put(shard.ids.len(), out);
     });
 }
 

@@ -20,7 +20,7 @@ mod joiners;
 mod relief;
 mod speeds;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{Phases, Rank, STOP_PATIENCE, WorkerInfo};
@@ -38,7 +38,8 @@ use crate::Tick;
 use crate::io::Io;
 use crate::ledger::Roster;
 
-/// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore.
+/// Until a move has been measured, it is taken to cost this many times what the attempt took to link, plan and restore,
+/// and to take a checkpoint.
 const UNMEASURED_COST_FACTOR: f64 = 1.5;
 
 /// An order for relief or for joiners is withdrawn if the members have not stopped within this many supersteps, on top
@@ -147,12 +148,12 @@ impl Mover {
 
     fn cost(&self, attempt: &LiveAttempt) -> Duration {
         self.measured_cost.unwrap_or_else(|| {
-            let phases =
-                Phases::default().with_attempt(attempt.reports().map(|(_, it)| &it.progress.own.timing));
-            let start = Duration::from_secs_f64(
-                (phases.link + phases.plan + phases.restore) * UNMEASURED_COST_FACTOR,
-            );
-            start.max(RESTART_PER_MEMBER * attempt.seats().len() as u32)
+            let reports = || attempt.reports().map(|(_, work)| &work.progress);
+            let phases = Phases::default().with_attempt(reports().map(|it| &it.own.timing));
+            let checkpoint = reports().filter_map(|it| Some(it.checkpoint.as_ref()?.cost)).max();
+            let known = Duration::from_secs_f64(phases.link + phases.plan + phases.restore)
+                + checkpoint.unwrap_or_default();
+            known.mul_f64(UNMEASURED_COST_FACTOR).max(RESTART_PER_MEMBER * attempt.seats().len() as u32)
         })
     }
 
@@ -234,7 +235,14 @@ impl Mover {
             (self.order, self.last_barrier_at, self.failed_orders) = (None, None, self.failed_orders + 1);
             return None;
         };
-        let stopped_at = attempt.stopped_at(order.id);
+        // A member that has been given notice since the order, or has lost its connection, has handed nothing over.
+        // The move waits until a new order names it, or it is back, or it is lost.
+        let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
+        let left_out = attempt.ranks().filter(|&rank| !seated.contains(&attempt.worker(rank).incarnation));
+        let is_named =
+            |rank| matches!(&order.purpose, Purpose::Departure(leavers) if leavers.contains(&rank));
+        let names_all_that_go = left_out.chain(attempt.leavers(prospects.context.membership)).all(is_named);
+        let stopped_at = attempt.stopped_at(order.id).filter(|_| names_all_that_go);
         // The entry is proposed in every step until it is logged.
         if stopped_at.is_some() && !std::mem::replace(&mut order.is_followed_up, true) {
             (self.last_barrier_at, self.failed_orders) = (pace.superstep_began(), 0);
