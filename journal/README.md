@@ -54,6 +54,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 
 - [recovery](recovery.md): The graph is saved once and the state often, and loading and recovery are one mechanism.
 - [replicas](replicas.md): Members copy each checkpoint to holders on other machines and agree among themselves where to resume, and the store is the last resort.
+- [incremental-checkpoints](incremental-checkpoints.md): A snapshot is compressed blocks that are named by their hashes, and a holder is sent only those that have changed.
 - [light-checkpoints](light-checkpoints.md): A snapshot has no inbox if the engine finds that the messages follow from the values, and programs declare nothing.
 - [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.

@@ -20,7 +20,7 @@ The inboxes are left out only if all partitions have a rule and no vertex has se
 wait for ever. So `restore` only regenerates the messages, and the next step sends them first. The snapshot's totals count them as sent and not yet received, so nothing is counted
 twice, and the number that is sent again must be the same. They are rounded under their own superstep's number, so they spend no more of the error's budget.
 
-**Other savings.** Flags that are all alike take one byte. A value that repeats the one before takes one bit, which serves the labels of a large component and distances that are still infinite.
+**Other savings.** Flags that are all alike take one byte. A value that repeats the one before takes one bit, which serves the labels of a large component and distances that are still infinite. [Compressed blocks](incremental-checkpoints.md) have since replaced that bit.
 An inbox that is saved has only the vertices with messages. The last checkpoint has only values.
 
 **Figures,** on `web24` with 16.8 million vertices, on a busy machine:

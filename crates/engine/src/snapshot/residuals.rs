@@ -56,9 +56,9 @@ pub fn put(plain: &[u8], prediction: Prediction, goal_bytes: usize, out: &mut Ve
             Prediction::Base(base) => put_residuals(subtract(&words, &group_at(base, offset)), out),
             Prediction::PreviousWord if decimals == 0 => put_steps(&words, &mut last, out),
             Prediction::PreviousWord => {
-                let scaled = words.map(|word| scale(word, decimals));
+                let scaled = map(words, |word| scale(word, decimals));
                 put_steps(&scaled, &mut last, out);
-                put_steps(&subtract(&words, &scaled.map(|it| unscale(it, decimals))), &mut last_error, out);
+                put_steps(&subtract(&words, &map(scaled, |it| unscale(it, decimals))), &mut last_error, out);
             }
         }
         if (out.len() - start).saturating_sub(SLACK_BYTES) * plain.len() > goal_bytes * offset {
@@ -79,7 +79,7 @@ pub fn take(mut input: &[u8], prediction: Prediction, plain_bytes: usize, out: &
             Prediction::Base(base) => add(&take_residuals(input)?, &group_at(base, offset)),
             Prediction::PreviousWord if decimals == 0 => take_steps(input, &mut last)?,
             Prediction::PreviousWord => {
-                let rounded = take_steps(input, &mut last)?.map(|it| unscale(it, decimals));
+                let rounded = map(take_steps(input, &mut last)?, |it| unscale(it, decimals));
                 add(&rounded, &take_steps(input, &mut last_error)?)
             }
         };
@@ -112,6 +112,15 @@ fn unscale(scaled: u64, decimals: usize) -> u64 {
     ((f64::from_bits(scaled) - ROUNDER) * SCALES[decimals].1).to_bits()
 }
 
+/// The standard library's `map` of an array is not inlined, and showed in profiles.
+#[inline(always)]
+fn map(mut group: Group, mut change: impl FnMut(u64) -> u64) -> Group {
+    for word in &mut group {
+        *word = change(*word);
+    }
+    group
+}
+
 #[inline(always)]
 fn subtract(a: &Group, b: &Group) -> Group {
     std::array::from_fn(|nth| a[nth].wrapping_sub(b[nth]))
@@ -132,7 +141,7 @@ fn put_steps(words: &Group, last: &mut u64, out: &mut Vec<u8>) {
 
 #[inline(always)]
 fn take_steps(input: &mut &[u8], last: &mut u64) -> Option<Group> {
-    Some(take_residuals(input)?.map(|step| {
+    Some(map(take_residuals(input)?, |step| {
         *last = last.wrapping_add(step);
         *last
     }))
@@ -180,7 +189,7 @@ fn take_residuals(input: &mut &[u8]) -> Option<Group> {
         _ => return (header == ZEROS).then_some(kept),
     };
     take_group(input, mask.count_ones() as usize, &mut kept)?;
-    let kept = kept.map(|zigzag| (zigzag >> 1 ^ (zigzag & 1).wrapping_neg()) << (header % SPARSE));
+    let kept = map(kept, |zigzag| (zigzag >> 1 ^ (zigzag & 1).wrapping_neg()) << (header % SPARSE));
     if mask == u32::MAX {
         return Some(kept);
     }
