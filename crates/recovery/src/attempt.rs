@@ -243,9 +243,9 @@ impl<D: Data> Course<D> {
         let remaining = pace_micros
             .zip(supersteps_left)
             .map(|(pace, left)| Duration::from_micros(pace.saturating_mul(left)));
-        let for_peers = kept.snapshots.allows(superstep)
-            && !self.holders.is_empty()
-            && kept.schedule.is_due(now, remaining);
+        let is_due = kept.snapshots.is_due_by_interval(superstep);
+        let for_peers =
+            !self.holders.is_empty() && is_due.unwrap_or_else(|| kept.schedule.is_due(now, remaining));
         for_peers || kept.snapshots.vote(superstep, orders) || self.pending_stop(orders, kept).is_some()
     }
 

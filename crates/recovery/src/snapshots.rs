@@ -48,9 +48,9 @@ impl<S> Snapshots<S> {
         self.every != Some(0)
     }
 
-    /// Whether the job's own interval, if it has one, allows a checkpoint on the peers at the start of `superstep`.
-    pub fn allows(&self, superstep: u64) -> bool {
-        self.saves_anything() && self.every.is_none_or(|every| superstep.is_multiple_of(every))
+    /// Whether the job's own interval calls for a checkpoint at the start of `superstep`, if it has one.
+    pub fn is_due_by_interval(&self, superstep: u64) -> Option<bool> {
+        self.every.map(|every| every > 0 && superstep.is_multiple_of(every))
     }
 
     pub fn begin_attempt(&mut self, interruptions: u32, carried_on: Option<CheckpointId>) {

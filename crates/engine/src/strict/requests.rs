@@ -7,7 +7,7 @@
 
 use std::cell::Cell;
 
-use lockstep_graph::bytes::{put_array, take_array};
+use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_graph::{Numbering, Packed};
 use lockstep_net::{Cost, Mesh, Round};
 use lockstep_program::{Datum, Program, VertexId, host};
@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use super::UnknownIds;
 use super::state::State;
 use crate::frames::{self, ReturnAddress};
+use crate::snapshot::Writer;
 use crate::{Error, Plan, Result, parallel_map};
 
 /// Those that one shard's vertices make in a superstep.
@@ -104,17 +105,30 @@ impl<V: Datum> Responses<V> {
         (self.askers, self.places) = all.filter(|(_, place)| unknown.binary_search(place).is_err()).unzip();
     }
 
-    pub fn put(&self, out: &mut Vec<u8>) {
-        put_array(out, &self.askers);
-        put_array(out, &self.places);
-        self.values.encode(out);
+    pub fn is_empty(&self) -> bool {
+        self.askers.is_empty() && self.values.is_empty()
+    }
+
+    pub fn put_counts(&self, out: &mut Vec<u8>) {
+        put_count(out, self.askers.len() as u64);
+        put_count(out, self.values.len() as u64);
+    }
+
+    /// These follow the counts. Each starts a block, so that its words can be predicted.
+    pub fn put_arrays(&self, writer: &mut Writer) {
+        writer.put_values(&self.askers);
+        writer.put_values(&self.places);
+        writer.put_values(&self.values);
     }
 
     pub fn take(input: &mut &[u8]) -> Option<Self> {
-        let (askers, places): (Vec<u32>, Vec<u32>) = (take_array(input)?, take_array(input)?);
-        let values = Vec::decode(input)?;
-        let is_sound =
-            askers.len() == places.len() && places.iter().all(|&place| (place as usize) < values.len());
+        fn take_array<D: Datum>(input: &mut &[u8], count: u64) -> Option<Vec<D>> {
+            (0..count).map(|_| D::decode(input)).collect()
+        }
+        let (asker_count, value_count) = (take_count(input)?, take_count(input)?);
+        let (askers, places) = (take_array(input, asker_count)?, take_array::<u32>(input, asker_count)?);
+        let values = take_array(input, value_count)?;
+        let is_sound = places.iter().all(|&place| (place as usize) < values.len());
         is_sound.then_some(Responses { askers, places, values })
     }
 }

@@ -54,11 +54,19 @@ pub(super) fn put_with_rule<P: Program>(
 
 fn put_vertices<P: Program>(state: &State<P>, writer: &mut Writer, put_rest: impl FnOnce(&mut Vec<u8>)) {
     writer.put_values(&state.values);
-    writer.put(|out| {
+    let put_flags = |out: &mut Vec<u8>| {
         state.awake.put(state.values.len(), out);
-        state.responses.put(out);
-        put_rest(out);
-    });
+        state.responses.put_counts(out);
+    };
+    if state.responses.is_empty() {
+        return writer.put(|out| {
+            put_flags(out);
+            put_rest(out);
+        });
+    }
+    writer.put(put_flags);
+    state.responses.put_arrays(writer);
+    writer.put(put_rest);
 }
 
 /// `states` must not have run a superstep. After an error this may be called on them again.

@@ -115,3 +115,24 @@ pub fn decode<'a>(frames: impl Iterator<Item = &'a [u8]>, take: TakePiece) -> Re
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_protocol::PartitionId;
+
+    use super::*;
+
+    #[test]
+    fn a_reference_is_resolved_only_by_a_sound_frame_of_the_block_that_it_names() {
+        let label = |partition, ends| Label { item: Item::Graph(PartitionId(partition)), ends };
+        let (hash, block) = (BlockHash([7; 16]), [7; 100]);
+        let resolved_by = |base: Option<Vec<u8>>| {
+            let reference = frame(&[&hash.0], label(2, Ends::UnchangedBlock));
+            resolve(reference, |wanted| base.filter(|_| wanted == hash).map(Arc::new))
+        };
+        let mut base = frame(&[&block], label(1, Ends::Block));
+        assert_eq!(resolved_by(Some(base.clone())), Some(frame(&[&block], label(2, Ends::Block))));
+        base[50] ^= 1;
+        assert_eq!((resolved_by(Some(base)), resolved_by(None)), (None, None));
+    }
+}

@@ -15,11 +15,8 @@ fn a_loss_after_many_incremental_checkpoints_resumes_from_the_last() {
     side_by_side([CHECKSUM, PAGERANK, SSSP], |program| {
         let mut rig = NetworkRig::start(Bucket, 3);
         block_saving(&rig);
-        let mut job = rig.submit("job", program, [2, 3], "");
-        let mut copied = 0;
-        for _ in 0..4 {
-            copied = advance_past_copy(&job, copied + 1);
-        }
+        let mut job = rig.submit("job", program, [2, 3], "--checkpoint-every 1");
+        let copied = advance_past_copy(&job, 20);
         rig.kill("w1", Target::Both);
         let (_, resumed) = finish(&mut job);
         assert!(resumed[0] >= copied, "resumed from {resumed:?}, not from {copied}");
@@ -34,13 +31,10 @@ fn paths_and_components_that_may_settle_resume_from_an_incremental_checkpoint() 
         let path = graphs::chain(300).renamed(|place| place * 3371 % 9001);
         rig.put_edges(graphs::self_loops(9001).and(path).tsv());
         block_saving(&rig);
-        let mut job = rig.submit("job", program, [2, 3], "");
-        let mut copied = None;
-        for _ in 0..3 {
-            let status = job.advance_by(1024, |status| status.peer_checkpoint_superstep > copied);
-            assert_eq!(status.state, JobState::Running);
-            copied = status.peer_checkpoint_superstep;
-        }
+        let mut job = rig.submit("job", program, [2, 3], "--checkpoint-every 1");
+        let before = job.advance_by(1024, |status| status.peer_checkpoint_superstep >= Some(4));
+        let copied = before.peer_checkpoint_superstep;
+        assert_eq!(before.state, JobState::Running);
         rig.kill("w1", Target::Both);
         let (report, resumed) = finish(&mut job);
         assert!(Some(resumed[0]) >= copied && resumed[0] < report.superstep, "{resumed:?}, not {copied:?}");
