@@ -164,7 +164,7 @@ mod tests {
     #[test]
     fn a_wrong_base_and_any_damage_give_nothing() {
         let (base, other) = (block(&words(noise)), block(&words(|nth| noise(nth) ^ u64::from(nth == 77))));
-        let plain = words(|nth| noise(nth) ^ nth % 5);
+        let plain = words(|nth| noise(nth) ^ (nth % 5));
         let difference = block(&plain).difference_from(&base, &mut Default::default()).unwrap();
         assert_eq!(apply_difference(&difference, &other.encoded), None);
         assert_eq!(apply_difference(&difference, &block(&plain[8..]).encoded), None);
