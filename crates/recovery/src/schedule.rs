@@ -1,7 +1,7 @@
 //! When the members take a checkpoint on their peers. No I/O and no clock.
 //!
 //! The interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown, so the mean time between
-//! failures is taken to be the job's age, divided by its failures if it has had several. A young job overrates its
+//! failures is taken to be the job's age over two, or over its failures if it has had more. A young job overrates its
 //! failures by that, so checkpoints also keep to a budget, which grows with each failure.
 //!
 //! A checkpoint sends only the blocks that have changed, and a later one would have had to send those anyway. Sending a
@@ -13,8 +13,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// The share of its time that a job may spend on these checkpoints, and as much again for each failure.
-const BUDGET: f64 = 0.05;
+const ASSUMED_FAILURES: u32 = 2;
+
+/// The share of the supersteps' time that a job may spend on checkpoints, and what each failure adds to it.
+const BUDGET: f64 = 0.08;
+const BUDGET_A_FAILURE: f64 = 0.02;
 
 /// How many blocks a checkpoint has, and how many of them differ from the checkpoint before.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -57,10 +60,10 @@ impl Schedule {
         let (Some(copied_at), Some(&cost)) = (self.copied_at, self.costs.iter().flatten().min()) else {
             return true;
         };
-        let between_failures = now / self.failures.max(1);
+        let between_failures = now / self.failures.max(ASSUMED_FAILURES);
         let young =
             Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
-        let interval = young.max(cost.div_f64(BUDGET) / (self.failures + 1));
+        let interval = young.max(cost.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
         now >= copied_at + interval && remaining.is_none_or(|remaining| remaining > interval / 2)
     }
 
@@ -85,13 +88,13 @@ mod tests {
         let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
         assert_eq!(due_after(&schedule, 0), 0);
         schedule.count_checkpoint(seconds(80), seconds(2), Changes::ALL);
-        assert_eq!(due_after(&schedule, 80), 40);
+        assert_eq!(due_after(&schedule, 80), 25);
         schedule.begin_attempt(seconds(80), 1, true);
         assert_eq!(due_after(&schedule, 80), 20);
         let is_due_with = |remaining| schedule.is_due(seconds(100), Some(seconds(remaining)));
         assert!(is_due_with(11) && !is_due_with(9));
         schedule.begin_attempt(seconds(9900), 1, true);
-        assert_eq!(due_after(&schedule, 9900), 202);
+        assert_eq!(due_after(&schedule, 9900), 142);
         schedule.begin_attempt(seconds(80), 1, false);
         assert_eq!(due_after(&schedule, 80), 0);
     }
@@ -101,7 +104,7 @@ mod tests {
         let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
         schedule.count_checkpoint(seconds(10), seconds(1), Changes::ALL);
         schedule.count_checkpoint(seconds(60), seconds(30), Changes::ALL);
-        assert_eq!(due_after(&schedule, 60), 20);
+        assert_eq!(due_after(&schedule, 60), 13);
     }
 
     #[test]
@@ -115,6 +118,6 @@ mod tests {
             }
             due_after(&schedule, 70)
         };
-        assert_eq!([100, 25, 1].map(interval), [160, 40, 20]);
+        assert_eq!([100, 25, 1].map(interval), [100, 25, 13]);
     }
 }
