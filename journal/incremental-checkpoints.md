@@ -29,7 +29,7 @@ cnr-2000 took 1.3 s, or 23 ns a vertex, and 0.25 s before. No time on the networ
 
 **Wrong guesses.**
 
-- PageRank's values do not change only in their lowest bits. On both graphs five supersteps save only one or two bits of a difference. On the crawl, differences save about as much
+- PageRank's values do not change only in their lowest bits. On both graphs five supersteps save only one or two bits of a difference. By these figures, differences on the crawl save about as much
   time on a link of 30 MB/s as they cost.
 - The distances were expected to be whole numbers, whose differences have many trailing zeros. They are sums of tenths, which fill all 53 bits. Scaled by a power of ten, with the errors of
   rounding coded apart, they take 2.15 bytes each.
