@@ -36,6 +36,11 @@ What follows was found with a model of a job in `crates/control/tests/machines`,
 - *Partitions were never given back.* After relief, the busiest member holds 17 partitions instead of 16, so the gain is 6%. The first version capped one side of that difference at a pace that is counted in whole supersteps, which is probably where it was lost. The gain is now a ratio.
 - *An eviction seemed to have helped before it had happened.* While evicted members wait for the barrier the old attempt goes on, and its mean pace includes the time before the fault. An existing test of the backoff found this.
 
+**Saturated cores moved partitions and evicted sound workers.** In test suites at load averages of 300 to 1,100, workers with supersteps of microseconds were found 2.3 to 31 times as slow.
+The model had had only mild noise. A member must now stand out by 2.5 times the mean swing between windows, the move must gain a tenth in every window, and an eviction takes six windows.
+
+**A new leader took a completed move for a failed one,** as the audit found. It compared where the attempt had resumed with the last superstep in the log, which was far past the move.
+
 A member that is 2.5 times as slow still leaves, if a spare replaces it or it is under a tenth of the job's speed. Every barrier waits for it to be scheduled, however little it holds.
 
 ## Which partitions

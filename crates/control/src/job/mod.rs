@@ -246,7 +246,7 @@ impl Job {
         let is_move = logged.moved.is_some();
         self.mover.begin_attempt(&attempt, is_move);
         self.attempt = Some(attempt);
-        self.meter.begin_attempt(record);
+        self.meter.begin_attempt(record, is_inherited);
         self.pace.begin_attempt();
         self.monitor.begin_attempt(&logged.seats);
         self.holdup = Holdup::default();

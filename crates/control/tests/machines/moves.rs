@@ -368,6 +368,36 @@ fn a_new_leader_shows_the_same_attempt_and_moves_and_withdraws_the_order_of_the_
 }
 
 #[test]
+fn a_move_that_was_completed_long_ago_is_no_rollback_to_later_leaders() {
+    let mut job = sixteen();
+    job.world.give_notice(1);
+    for leader in 0..2 {
+        job.world.add_coordinator();
+        job.run(3 * SECOND);
+        let superstep = job.world.status().superstep;
+        job.world.checkpoint(superstep);
+        job.world.kill_coordinator(leader);
+        job.run(3 * TIMEOUT);
+        assert_eq!(counts(&mut job), (1, 1, 0));
+    }
+}
+
+/// The scheduler of a saturated machine holds each worker back by a different factor every half second.
+#[test]
+fn speeds_that_swing_widely_on_a_saturated_machine_move_nothing() {
+    let (mut job, mut random) = (ComputingJob::new(8, spec("out", 8)), 1u64);
+    job.partition_time = Duration::from_micros(200);
+    for _ in 0..400 {
+        for worker in 0..8 {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            job.slownesses.insert(worker, (5.0 * (random >> 40) as f64 / f64::from(1 << 24)).exp2());
+        }
+        job.run(SECOND / 2);
+    }
+    assert_eq!(counts(&mut job), (1, 0, 0));
+}
+
+#[test]
 fn moves_do_not_hurry_checkpoints_as_failures_would() {
     let mut job = ComputingJob::new(8, JobSpec { checkpoint_every: Some(10_000), ..spec("out", 8) });
     for worker in 4..8 {

@@ -25,8 +25,13 @@ const WINDOWS_IN_A_ROW: usize = 3;
 /// See [`balance::quotas`].
 const LOAD_TOLERANCE: f64 = 0.03;
 
-/// A move must shorten supersteps by at least this share.
+/// A move must shorten supersteps by this share on average. If it is for a member that has become slower or faster than
+/// most, it must gain the second share in every recent window.
 const LEAST_GAIN: f64 = 0.02;
+const LEAST_GAIN_FOR_UNEVEN_SHARES: f64 = 0.1;
+
+/// However cheap a move is, a loss of less than this is put up with.
+const LEAST_LOSS: Duration = Duration::from_millis(500);
 
 /// A member that is this slow also delays every barrier, however little it holds. It leaves if spares replace it, or
 /// if it adds no more than the share below to the speed of the job.
@@ -55,12 +60,14 @@ pub(super) struct Relief {
     assumed: BTreeMap<Incarnation, f64>,
     doublings: u32,
     calm_since: Tick,
+    /// For how many windows in a row there have been stragglers.
+    straggling: usize,
     evicted: usize,
 }
 
 impl Relief {
     pub fn begin_attempt(&mut self, attempt: &LiveAttempt) {
-        (self.speeds, self.lost_seconds) = Default::default();
+        (self.speeds, self.lost_seconds, self.straggling) = Default::default();
         self.assumed.retain(|&worker, _| attempt.rank_of(worker).is_some());
     }
 
@@ -102,18 +109,26 @@ impl Relief {
         let gains = Vec::from_iter(windows.iter().map(|window| gain(window, &members, &assumed, &quotas)));
         let mean = |sum: f64| sum / windows.len() as f64;
         let (delay, pace) = (mean(gains.iter().sum()), mean(windows.iter().map(|window| window.pace).sum()));
-        if delay < pace * LEAST_GAIN {
-            self.lost_seconds /= 2.0;
+        let deviation = |slowness: f64| slowness.ln().abs();
+        let is_more_uneven =
+            members.iter().zip(&assumed).any(|(it, &was)| deviation(it.slowness) > deviation(was));
+        let gains_much =
+            |(gain, window): (&f64, &Window)| *gain >= window.pace * LEAST_GAIN_FOR_UNEVEN_SHARES;
+        if delay < pace * LEAST_GAIN || (is_more_uneven && !gains.iter().zip(windows).all(gains_much)) {
+            (self.lost_seconds, self.straggling) = (self.lost_seconds / 2.0, 0);
             return None;
         }
         let losses = Vec::from_iter(gains.iter().zip(windows).map(|(gain, window)| gain * window.supersteps));
         self.lost_seconds = (self.lost_seconds + losses.last()?).max(losses.iter().sum());
         let loss = Loss { pace, delay, total: self.lost_seconds };
-        if !loss.outweighs(cost.as_secs_f64(), attempt.supersteps_left(), caution) {
+        // An eviction is not soon undone, so it takes twice as many windows.
+        self.straggling = if stragglers.is_empty() { 0 } else { self.straggling + 1 };
+        let is_premature = (1..=recent).contains(&self.straggling) || loss.total < LEAST_LOSS.as_secs_f64();
+        if is_premature || !loss.outweighs(cost.as_secs_f64(), attempt.supersteps_left(), caution) {
             return None;
         }
         (self.doublings, self.calm_since) = ((self.doublings + 1).min(MOST_DOUBLINGS), now);
-        (self.speeds, self.lost_seconds) = Default::default();
+        (self.speeds, self.lost_seconds, self.straggling) = Default::default();
         self.evicted += stragglers.len();
         Some(match stragglers.is_empty() {
             true => Remedy::Rebalance { slownesses: members.iter().map(|it| it.slowness).collect(), quotas },

@@ -13,10 +13,14 @@ use crate::Tick;
 const WINDOW: Duration = Duration::from_millis(500);
 
 /// A window lasts until every member has finished this many supersteps in it.
-const WINDOW_SUPERSTEPS: u64 = 2;
+const WINDOW_SUPERSTEPS: u64 = 3;
 
 /// A speed must change by this factor to cause a move.
 pub(super) const COARSE_FACTOR: f64 = 1.25;
+
+/// Where cores are saturated, the scheduler makes speeds swing widely. A member then counts as slow or fast only if it
+/// stands out by this many times the mean swing from one window to the next.
+const SWINGS: f64 = 2.5;
 
 /// A move also evens out speeds that have differed by this factor, in the median of so many windows.
 const FINE_FACTOR: f64 = 1.1;
@@ -41,6 +45,8 @@ pub(super) struct Window {
     pub partition_times: Vec<f64>,
     /// By rank. The median member has 1.
     slownesses: Vec<f64>,
+    /// By rank, the seconds for a unit of work.
+    work_times: Vec<f64>,
 }
 
 #[derive(Default)]
@@ -86,11 +92,15 @@ impl Speeds {
         let of = |member: usize, windows: &[Window]| {
             Vec::from_iter(windows.iter().map(|it| it.slownesses[member]))
         };
+        let factor = (SWINGS * self.mean_swing()).exp().max(COARSE_FACTOR);
         let changed = |(member, &assumed): (usize, &f64)| {
             let measured = of(member, self.latest(recent));
-            let has_changed = measured.iter().all(|&it| it >= assumed * COARSE_FACTOR)
-                || measured.iter().all(|&it| it <= assumed / COARSE_FACTOR);
-            has_changed.then(|| round_to(1.0, median(measured), COARSE_FACTOR))
+            // Noise is no reason to keep shares uneven.
+            let [rise, fall] =
+                [assumed < 1.0, assumed > 1.0].map(|evens| if evens { COARSE_FACTOR } else { factor });
+            let has_changed = measured.iter().all(|&it| it >= assumed * rise)
+                || measured.iter().all(|&it| it <= assumed / fall);
+            has_changed.then(|| round_to(1.0, median(measured), factor))
         };
         let changes = Vec::from_iter(assumed.iter().enumerate().map(changed));
         let is_refined = changes.iter().any(Option::is_some) && self.windows.len() >= *FINE_WINDOWS.start();
@@ -100,6 +110,23 @@ impl Speeds {
             None => assumed[member],
         };
         (0..assumed.len()).map(estimate).collect()
+    }
+
+    /// Gives the mean change of a member's speed from one window to the next, as the logarithm of a factor. A change
+    /// that follows the work, or that leaves the time the same, is none.
+    fn mean_swing(&self) -> f64 {
+        let mut swings = Vec::new();
+        for [before, after] in self.windows.array_windows() {
+            let swing = |time: fn(&Window, usize) -> f64, member| {
+                (time(after, member) / time(before, member)).ln().abs()
+            };
+            swings.extend((0..before.work_times.len()).map(|member| {
+                let for_a_partition =
+                    swing(|it, member| it.partition_times[member] * it.partition_seconds, member);
+                for_a_partition.min(swing(|it, member| it.work_times[member], member))
+            }));
+        }
+        swings.iter().sum::<f64>() / swings.len().max(1) as f64
     }
 }
 
@@ -128,7 +155,14 @@ impl Window {
         let slowness = |(&time, for_work): (&f64, &f64)| median(vec![1.0, time, for_work / work_seconds]);
         let slownesses = partition_times.iter().zip(&for_work).map(slowness).collect();
         let pace = length.as_secs_f64() / supersteps;
-        Some(Window { supersteps, pace, partition_seconds, partition_times, slownesses })
+        Some(Window {
+            supersteps,
+            pace,
+            partition_seconds,
+            partition_times,
+            slownesses,
+            work_times: for_work,
+        })
     }
 }
 

@@ -26,7 +26,7 @@ pub(crate) struct Meter {
     /// Where a halted attempt stood. If all turn out to have finished, it moves on only with the job's end,
     /// since the store can hold the job up again after the commit.
     halted_superstep: Option<u64>,
-    /// Where the job stood when this leader learned of the present attempt.
+    /// Where the job stood when this leader began the present attempt, or 0 if another leader began it.
     superstep_at_move: u64,
     /// The last superstep is behind, so time counts as writing even while the state is `running`.
     has_halted: bool,
@@ -80,9 +80,10 @@ impl Meter {
         self.counted_to = None;
     }
 
-    pub fn begin_attempt(&mut self, record: &JobRecord) {
+    /// An attempt is inherited if another leader began it, and may then be far past its start.
+    pub fn begin_attempt(&mut self, record: &JobRecord, is_inherited: bool) {
         (self.halted_superstep, self.since_barrier) = (None, [0.0; 2]);
-        self.superstep_at_move = self.tally.status.superstep;
+        self.superstep_at_move = if is_inherited { 0 } else { self.tally.status.superstep };
         self.tally.status.moves = record.tally.status.moves;
         self.follow_attempt(record);
     }

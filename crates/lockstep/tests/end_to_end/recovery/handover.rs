@@ -20,8 +20,9 @@ fn patient_rig(storage: Storage, workers: usize) -> NetworkRig {
 
 /// Brings a job to a standstill in mid-run, after a loading that was slow enough to be worth saving.
 fn hold_with_much_at_stake(job: &Job) -> JobStatus {
-    let began = job.until(|status| status.state == JobState::Loading).seconds.total;
-    job.until(|status| status.seconds.total > began + STAKE_SECONDS);
+    job.until(|status| status.state == JobState::Loading);
+    // No status is recorded for a change of the times alone.
+    std::thread::sleep(Duration::from_secs_f64(STAKE_SECONDS));
     job.advance_until(|status| status.superstep >= 20)
 }
 

@@ -42,6 +42,13 @@ fn give_notice(rig: &NetworkRig, job: &Job, leavers: &[&str]) {
     job.until(|status| status.reason.as_ref().is_some_and(|reason| reason.contains(ending)));
 }
 
+/// The job goes on before the run without faults is made, since a worker that is leaving cannot wait for that.
+#[track_caller]
+fn finish(rig: &NetworkRig, job: &mut Job) -> JobStatus {
+    rig.network().set_gate_open(true);
+    job.finish_with_the_same_rows()
+}
+
 #[test]
 fn a_worker_that_gets_sigterm_hands_its_partitions_over_and_no_superstep_is_redone() {
     let cases = [
@@ -58,7 +65,7 @@ fn a_worker_that_gets_sigterm_hands_its_partitions_over_and_no_superstep_is_redo
         let mut job = rig.submit("job", program, [2, 3], saving);
         let before = job.advance_by(256, |status| status.superstep >= 3);
         give_notice(&rig, &job, &["w1"]);
-        let report = job.finish_with_the_same_rows();
+        let report = finish(&rig, &mut job);
         rig.await_exit("w1").succeeded();
         assert_only_moved(&report);
         assert_eq!(names(&report), ["w0", "w2", "w3"][..workers - 1]);
@@ -76,7 +83,7 @@ fn workers_that_hold_each_others_copies_leave_together() {
         let mut job = rig.submit("job", CHECKSUM, [2, 9], &format!("{NEVER_SAVED} --exchange {exchange}"));
         let before = job.advance_until(|status| status.superstep >= 3);
         give_notice(&rig, &job, &["w0", "w1", "w2", "w3", "w4", "w6", "w7"]);
-        let report = job.finish_with_the_same_rows();
+        let report = finish(&rig, &mut job);
         ["w0", "w1", "w2", "w3", "w4", "w6", "w7"]
             .iter()
             .for_each(|name| _ = rig.await_exit(name).succeeded());
@@ -226,7 +233,7 @@ fn a_process_that_is_killed_at_any_point_of_a_move_costs_no_more_than_a_rollback
         let (mut rig, mut job) = hold_move(moment);
         rig.kill(victim, target);
         rig.store_proxy("c0").heal();
-        let report = job.finish_with_the_same_rows();
+        let report = finish(&rig, &mut job);
         if victim != "w1" {
             rig.await_exit("w1").succeeded();
         }
@@ -241,7 +248,7 @@ fn members_compute_on_while_a_move_cannot_be_logged_and_the_late_move_counts_as_
     let later = job.advance_until(|status| status.superstep > stopped.superstep + 5);
     assert_eq!((later.attempt, later.moves), (Attempt(1), 0));
     rig.store_proxy("c0").heal();
-    let report = job.finish_with_the_same_rows();
+    let report = finish(&rig, &mut job);
     rig.await_exit("w1").succeeded();
     assert_eq!(report.supersteps_redone > 0, report.attempt > Attempt(1), "{report:?}");
     let falls = |[before, after]: &[JobStatus; 2]| {
