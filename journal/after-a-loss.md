@@ -4,7 +4,8 @@
 We profiled `web24` on 8 workers with relays, killing one in the supersteps and one in writing.
 
 **Freed pages.** Linking took 0.1 s in later attempts and 0.01 s in the first. The time went into returning the old plan's and state's pages to the system. Then 29% of the plan and
-65% of the restore were spent in the kernel, mostly faulting the same amount in again. The allocator now keeps the pages, as long as the limit would hold even if none of them were used again.
+65% of the restore were spent in the kernel, mostly faulting the same amount in again. The allocator now keeps the pages, as long as the limit would hold the attempt's least needs even if none of them were used again.
+A rebuild still returns them first, because it plans with all spare memory. That was changed after the runs below.
 
 **An attempt that only writes** made a whole plan, although it needs only each partition's vertices. Members now remember those, and look only at the edges that lead into partitions with a new owner.
 The last checkpoint holds nothing but values, so a job that settles skips its index too. If no member saw the job finish, the attempt makes a whole plan as before.

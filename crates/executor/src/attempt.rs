@@ -107,8 +107,9 @@ impl Executor {
                 Ok(Event::Concluded(outcome))
             }
             Task::Build(_) => {
-                // Loading plans with all the memory that there is.
+                // Loading plans with all the memory that there is, and counts on freed edges leaving the process.
                 self.holdings.allow_memory(0);
+                memory::free_eagerly();
                 self.loader.perform(assignment, task)
             }
             Task::DropSpools => {
@@ -153,7 +154,11 @@ impl Executor {
         self.budget.settles = settles && !only_writes;
         let purpose = match only_writes {
             true => Purpose::Writing(&self.vertices),
-            false => Purpose::Supersteps { by_slot: self.combine && !settles },
+            false => {
+                // The budget has room for the ids of one plan.
+                self.vertices = KnownVertices::default();
+                Purpose::Supersteps { by_slot: self.combine && !settles }
+            }
         };
         let plan = load::agree_on_plan(assignment, &self.budget, survey, partitions, purpose)?;
         self.vertices = plan.known_vertices();

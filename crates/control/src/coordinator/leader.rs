@@ -85,6 +85,8 @@ impl Leader {
     pub fn step(&mut self, config: &Config, log: &mut Log, membership: &mut Membership, outbox: &mut Outbox) {
         self.follow_ledger(config, log.ledger());
         self.retention.step(config, log);
+        // This comes before the jobs' step, so that no status shows a job as running without such a member.
+        self.jobs.iter_mut().flat_map(Job::take_silent_members).for_each(|worker| membership.give_up(worker));
         let in_doubt = log.unconfirmed_for() > config.failure_timeout / 2;
         self.in_doubt = in_doubt;
         if in_doubt {
@@ -92,7 +94,6 @@ impl Leader {
             membership.expect_anew();
         }
         let mut entries = self.step_jobs(config, log, membership);
-        self.jobs.iter_mut().flat_map(Job::take_silent_members).for_each(|worker| membership.give_up(worker));
         let attempts = self.jobs.iter().filter_map(Job::live_attempt);
         self.permits.update(attempts.flat_map(|attempt| attempt.wishes(membership)));
         self.grant_permits(membership);

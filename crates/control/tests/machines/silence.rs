@@ -242,3 +242,15 @@ fn recovery_counts_from_the_last_barrier_before_a_loss() {
         assert!((after.load + after.compute + after.recovery + after.write - after.total).abs() < 1e-6);
     }
 }
+
+#[test]
+fn no_status_shows_a_job_as_running_without_the_member_that_it_has_given_up() {
+    let mut job = Watched::start(4, 4);
+    job.set_executor_frozen(2, true);
+    assert_eq!(job.run(SECOND), None);
+    while job.world.plan().attempt.0 == 1 {
+        let status = job.world.status();
+        assert!(status.state != JobState::Running || status.attempt.0 > 1 || status.workers.len() == 4);
+        job.world.run(Duration::from_millis(1));
+    }
+}

@@ -60,7 +60,8 @@ impl Permits {
 
     /// Takes in a worker's report, which has its present wish and the bytes of the last transfer that it ended.
     pub fn hear(&mut self, now: Tick, worker: Incarnation, wish: Option<Wish>, last_transfer_bytes: u64) {
-        let others_wait = self.wishes.len() > self.holders.len();
+        // A wish that has merely not been granted yet is no sign that the bound is reached.
+        let others_wait = self.wishes.len() > self.holders.len().max(self.limit());
         if let Some(Held { granted_at: Some(granted_at), .. }) = self.note(worker, wish)
             && others_wait
         {
@@ -136,5 +137,32 @@ impl Permits {
         let granted = || self.holders.values().filter_map(|held| held.permit.bytes_per_second).sum::<u64>();
         let fits = self.bytes_per_second.is_none_or(|total| granted() + share.unwrap_or(0) <= total);
         self.holders.is_empty() || (self.holders.len() < self.limit() && fits)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn members_that_all_fit_within_the_bound_never_lower_it() {
+        const MEMBERS: usize = 32;
+        let (mut permits, mut now) = (Permits::new(None, None), Tick::default());
+        let wish =
+            |worker, number| Some((Transfer { worker, job: JobKey(1), attempt: Attempt(1), number }, None));
+        let (one, other) = (Incarnation(1), Incarnation(2));
+        // One transfer always ends just after another member has asked, and before the next grant.
+        for number in 0..200 {
+            permits.hear(now, one, wish(one, number), 1000);
+            permits.grant(now, MEMBERS);
+            now = now + Duration::from_secs(1);
+            permits.hear(now, other, wish(other, number), 1000);
+            permits.hear(now, one, None, 1000);
+            permits.grant(now, MEMBERS);
+            permits.hear(now, other, None, 1000);
+            assert_eq!(permits.limit(), MEMBERS);
+        }
     }
 }

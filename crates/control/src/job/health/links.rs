@@ -93,12 +93,12 @@ impl BrokenLinks {
         // But if only one end is on a machine that its peers have found slow, they have borne the complaint out.
         // An attempt that has only just begun has no such finding, but the retransmissions of its handshakes and
         // pings show as well which end is on a lossy machine.
-        let paths = loss::packets(attempt);
+        let loss = loss::MachineLoss::new(loss::packets(attempt));
         self.lasting.extend(complaints.iter().map(|&(reporter, named)| {
             let [near, far] = [reporter, named].map(|rank| attempt.machines()[rank.index()]);
             let mut is_suspect = [near, far].map(|machine| slow_machines.contains(&machine));
             if is_suspect[0] == is_suspect[1] {
-                is_suspect = [(near, far), (far, near)].map(|(a, b)| loss::is_far_lossier(&paths, a, b));
+                is_suspect = [(near, far), (far, near)].map(|(a, b)| loss.is_far_lossier(a, b));
             }
             match (is_suspect, witnesses((reporter, named), complaints, attempt)) {
                 ([false, true], _) => (end(reporter), end(named)),

@@ -41,20 +41,40 @@ pub(super) fn share(packets: Packets) -> Option<f64> {
     (packets.sent > 0).then(|| packets.retransmitted as f64 / packets.sent as f64)
 }
 
-/// Returns whether `machine` loses far more packets than `other` does, on their paths to and from third machines.
-pub(super) fn is_far_lossier(paths: &Paths, machine: Machine, other: Machine) -> bool {
-    let totals = |own: Machine, left_out: Machine| {
-        [true, false].map(|is_inbound| {
-            let ends = |&(from, to): &(Machine, Machine)| if is_inbound { (to, from) } else { (from, to) };
-            let its = paths.iter().filter(|(path, _)| ends(path).0 == own && ends(path).1 != left_out);
-            its.fold(Packets::default(), |sum, (_, &packets)| sum + packets)
+/// The packets that each machine has received and sent, added up once for all the complaints of an attempt.
+pub(super) struct MachineLoss {
+    paths: Paths,
+    totals: BTreeMap<Machine, [Packets; 2]>,
+}
+
+impl MachineLoss {
+    pub fn new(paths: Paths) -> MachineLoss {
+        let mut totals: BTreeMap<Machine, [Packets; 2]> = BTreeMap::new();
+        for (&(from, to), &packets) in &paths {
+            for (direction, machine) in [to, from].into_iter().enumerate() {
+                let total = &mut totals.entry(machine).or_default()[direction];
+                *total = *total + packets;
+            }
+        }
+        MachineLoss { paths, totals }
+    }
+
+    /// Returns whether `machine` loses far more packets than `other` does, on their paths to and from third machines.
+    pub fn is_far_lossier(&self, machine: Machine, other: Machine) -> bool {
+        let usual = self.totals_without(other, machine).into_iter().filter_map(share).fold(0.0, f64::max);
+        self.totals_without(machine, other).into_iter().any(|packets| {
+            packets.retransmitted >= LEAST_RETRANSMITTED_IF_HEAVY
+                && share(packets) >= Some(HEAVY_SHARE.max(TIMES_THE_USUAL * usual))
         })
-    };
-    let usual = totals(other, machine).into_iter().filter_map(share).fold(0.0, f64::max);
-    totals(machine, other).into_iter().any(|packets| {
-        packets.retransmitted >= LEAST_RETRANSMITTED_IF_HEAVY
-            && share(packets) >= Some(HEAVY_SHARE.max(TIMES_THE_USUAL * usual))
-    })
+    }
+
+    fn totals_without(&self, own: Machine, left_out: Machine) -> [Packets; 2] {
+        let [inbound, outbound] = self.totals.get(&own).copied().unwrap_or_default();
+        [(inbound, (left_out, own)), (outbound, (own, left_out))].map(|(all, path)| {
+            let part = self.paths.get(&path).copied().unwrap_or_default();
+            Packets { sent: all.sent - part.sent, retransmitted: all.retransmitted - part.retransmitted }
+        })
+    }
 }
 
 /// Gives the machines that have lossy paths with over two thirds of their peers, and with at least two.

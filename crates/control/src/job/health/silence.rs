@@ -82,8 +82,11 @@ impl Silences {
             self.overdue.get(&peer).is_some_and(|&overdue| overdue > context.config.suspicion_timeout / 2)
                 || attempt.is_lost(peer, context.membership)
         };
+        // All reports are overdue when the coordinator is short of time, so only the accused are looked into.
+        let accusations = attempt.reports().filter_map(|(_, work)| work.progress.silent_peers.as_ref());
+        let accused = BTreeSet::from_iter(accusations.flatten());
         self.has_suspects = false;
-        for (&rank, &overdue) in &self.overdue {
+        for (&rank, &overdue) in self.overdue.iter().filter(|(rank, _)| accused.contains(rank)) {
             let Testimony { witnesses, accusers, is_heard } = Testimony::gather(attempt, rank, is_absent);
             self.has_suspects |= accusers > 0;
             if accusers == 0 || is_heard {
