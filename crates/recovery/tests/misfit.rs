@@ -9,7 +9,7 @@ use lockstep_protocol::{
     ProgramSpec, Rank, Trouble,
 };
 use lockstep_recovery::inventory::Numbering;
-use lockstep_recovery::{Data, Event, Item, Member, Next, Outcome, Task};
+use lockstep_recovery::{Changes, Data, Event, Item, Member, Next, Outcome, Task};
 
 const NOW: Duration = Duration::ZERO;
 
@@ -29,6 +29,10 @@ impl Data for Pair {
 
     fn partitions_in(snapshot: &PartitionId) -> Vec<PartitionId> {
         vec![*snapshot]
+    }
+
+    fn changes_in(_: &PartitionId) -> Changes {
+        Changes::ALL
     }
 }
 
@@ -104,7 +108,7 @@ impl Pair {
                 all.rotate_left(rank);
                 Event::Inventories(all.into())
             }
-            (_, Task::Transfer(outgoing) | Task::Copy(outgoing)) => Event::Received {
+            (_, Task::Transfer(outgoing) | Task::Copy { outgoing, .. }) => Event::Received {
                 copies: outgoing.iter().map(|it| (it.item, ())).collect(),
                 has_kept_all: true,
                 damaged: Vec::new(),
