@@ -52,6 +52,8 @@ pub struct Course<D: Data> {
     task_began: Duration,
     /// This is `None` until the computation is restored.
     position: Option<Position>,
+    /// The checkpoint of this attempt's previous snapshot, if all holders have kept it.
+    base: Option<CheckpointId>,
     has_spare_memory: bool,
     has_dropped_spools: bool,
     /// The id of the last order to stop that the members have carried out.
@@ -131,6 +133,7 @@ impl<D: Data> Course<D> {
             agreement: None,
             task_began: Duration::ZERO,
             position: None,
+            base: None,
             has_spare_memory: false,
             has_dropped_spools: false,
             last_stop: None,
@@ -191,11 +194,15 @@ impl<D: Data> Course<D> {
                 self.make_room_for_snapshot(orders, kept);
                 Task::Snapshot
             }
-            Stage::Copy(Copying { items, recipients, .. }) => {
+            Stage::Copy(Copying { purpose, items, recipients }) => {
                 let recipient = |item: Item| recipients.get(self.own.binary_search(&item.partition()?).ok()?);
                 let outgoing =
                     |&item| Some(Outgoing { item, to: *recipient(item)?, source: kept.source(item) });
-                Task::Copy(items.iter().filter_map(outgoing).collect())
+                let base = self.base.filter(|_| matches!(purpose, Purpose::Checkpoint(_)));
+                Task::Copy {
+                    outgoing: items.iter().filter_map(outgoing).collect(),
+                    base: base.map(|id| kept.replicas.copies_of(id)),
+                }
             }
             Stage::OfferToStore(taken) => {
                 // Members that vote for an upload have then all counted the last one as completed.
@@ -237,9 +244,9 @@ impl<D: Data> Course<D> {
         let remaining = pace_micros
             .zip(supersteps_left)
             .map(|(pace, left)| Duration::from_micros(pace.saturating_mul(left)));
-        let for_peers = kept.snapshots.allows(superstep)
-            && !self.holders.is_empty()
-            && kept.schedule.is_due(now, remaining);
+        let is_due = kept.snapshots.is_due_by_interval(superstep);
+        let for_peers =
+            !self.holders.is_empty() && is_due.unwrap_or_else(|| kept.schedule.is_due(now, remaining));
         for_peers || kept.snapshots.vote(superstep, orders) || self.pending_stop(orders, kept).is_some()
     }
 
@@ -358,7 +365,7 @@ impl<D: Data> Course<D> {
         kept.announce().trouble = Some(match (trouble, self.checkpoint_on_peers()) {
             // The coordinator would take this for news of the store's checkpoint.
             (Trouble::CheckpointDamaged(why), Some(misfit)) => {
-                kept.release_checkpoints(|id| id == misfit);
+                kept.replicas.misfit = Some(misfit);
                 Trouble::Broken(why)
             }
             (trouble, _) => trouble,
@@ -433,6 +440,7 @@ impl<D: Data> Course<D> {
         kept.partitions.keep_only(&self.own);
         kept.release_checkpoints(|id| {
             ![resumed_from, stored, agreement.unfinished_upload].contains(&Some(id))
+                || agreement.misfits.contains(&id)
         });
         kept.snapshots.begin_attempt(agreement.interrupted_uploads, agreement.unfinished_upload);
         kept.announce().resumed_superstep = Some(resumed_from.map_or(0, |id| id.superstep));
@@ -505,6 +513,7 @@ impl<D: Data> Course<D> {
         Outcome {
             stopping: self.pending_stop(orders, kept).map(|order| Stopping::of(order, self.rank)),
             cost: taken.cost + copying,
+            changes: kept.snapshots.get(taken.id).map(D::changes_in).unwrap_or_default(),
             graph_copy_cost: copying.mul_f64(kept.partitions.bytes() as f64 / sent_bytes.max(1) as f64),
             graph_costs: kept.partitions.costs(),
             ..Outcome::default()
@@ -563,7 +572,8 @@ impl<D: Data> Course<D> {
             queued.cost += outcome.cost.saturating_sub(taken.cost);
         }
         kept.prune(orders.complete);
-        kept.schedule.count_checkpoint(now, outcome.cost);
+        self.base = (outcome.is_copied && kept.snapshots.saves_anything()).then_some(taken.id);
+        kept.schedule.count_checkpoint(now, outcome.cost, outcome.changes);
 
         if is_last && outcome.is_copied {
             Stage::Write
