@@ -71,7 +71,7 @@ fn check_progress(world: &World, job: &mut JobFacts, rank: Rank, progress: &Prog
     let is_newest = progress.attempt.0 as usize == job.attempts.len();
     let attempt = &mut job.attempts[progress.attempt.0 as usize - 1];
     attempt.has_run |= progress.phase > Phase::Loading;
-    attempt.furthest = attempt.furthest.max(progress.superstep);
+    attempt.furthest = attempt.furthest.max(progress.superstep + u64::from(progress.phase >= Phase::Halted));
     if progress.stopped.is_some_and(|stopped| attempt.stops.insert((rank, stopped.superstep))) {
         world.see(Seen::MemberStopped);
     }
