@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Item, Lineage};
 use crate::costs::GraphCosts;
+use crate::schedule::Changes;
 use crate::stop::Stopping;
 
 pub struct Replicas<C> {
@@ -21,6 +22,8 @@ pub struct Replicas<C> {
     /// States that were another member's when they were taken, are now this member's, and have been verified.
     pub adopted: BTreeMap<Item, C>,
     pub lineage: Option<Lineage>,
+    /// The last checkpoint on the peers that this member could not restore. Its copies are sound, so they are no better.
+    pub misfit: Option<CheckpointId>,
     /// Those of this member's items that are known to have a copy at a holder.
     pub replicated: BTreeSet<Item>,
     pub copies_graph: bool,
@@ -41,6 +44,7 @@ pub struct Outcome {
     pub stopping: Option<Stopping>,
     /// The time that the checkpoint has kept the computation waiting.
     pub cost: Duration,
+    pub changes: Changes,
     /// What copying the graph would take, at the speed of this round.
     pub graph_copy_cost: Duration,
     pub graph_costs: GraphCosts,
@@ -53,6 +57,7 @@ impl Outcome {
             for_store: self.for_store && other.for_store,
             stopping: Stopping::merge(self.stopping, other.stopping),
             cost: self.cost.max(other.cost),
+            changes: self.changes.merge(other.changes),
             graph_copy_cost: self.graph_copy_cost.max(other.graph_copy_cost),
             graph_costs: self.graph_costs.merge(other.graph_costs),
         }
@@ -65,6 +70,7 @@ impl<C> Replicas<C> {
             copies: BTreeMap::new(),
             adopted: BTreeMap::new(),
             lineage: None,
+            misfit: None,
             replicated: BTreeSet::new(),
             copies_graph: false,
             complete: None,
@@ -74,6 +80,14 @@ impl<C> Replicas<C> {
 
     pub fn keep(&mut self, copies: Vec<(Item, C)>) {
         self.released.extend(copies.into_iter().filter_map(|(item, copy)| self.copies.insert(item, copy)));
+    }
+
+    pub fn copies_of(&self, id: CheckpointId) -> BTreeMap<PartitionId, C>
+    where
+        C: Clone,
+    {
+        let copies = self.copies.iter().filter(|(item, _)| item.checkpoint() == Some(id));
+        copies.filter_map(|(item, copy)| Some((item.partition()?, copy.clone()))).collect()
     }
 
     pub fn release_copies(&mut self, is_useless: impl Fn(Item) -> bool) {
