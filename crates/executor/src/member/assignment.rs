@@ -14,6 +14,7 @@ use lockstep_store::Pace;
 
 use super::data::{Event, Member, Task, Upload};
 use super::line::Line;
+use super::whereabouts;
 
 pub struct Assignment {
     pub plan: Arc<AttemptPlan>,
@@ -95,7 +96,13 @@ impl Assignment {
     pub fn tell(&self, event: Event) {
         // Supersteps can be very short, and the end of one gives no other thread anything to do.
         let may_bring_work = !matches!(event, Event::Stepped { .. });
+        let may_bring_agreement = matches!(event, Event::Inventories(_));
         self.line.drive(|member, now| member.handle(now, self.plan.attempt, event));
+        if may_bring_agreement {
+            self.report(|progress| {
+                progress.resumed_superstep.into_iter().for_each(whereabouts::enter_superstep)
+            });
+        }
         if may_bring_work {
             self.line.heard.notify_all();
         }

@@ -42,6 +42,8 @@ pub(crate) struct Holdup {
     /// How much the members have loaded together, and since when.
     loaded: Option<(f64, Tick)>,
     explanation: Option<String>,
+    /// Whether the supersteps had begun at the last review. What held loading up is no news once they have.
+    was_computing: bool,
 }
 
 impl Holdup {
@@ -52,7 +54,9 @@ impl Holdup {
         pace: &Pace,
         congestion: impl FnOnce() -> Option<Congestion>,
     ) -> Option<String> {
-        if now >= self.next_review {
+        let is_computing = attempt.furthest().is_some();
+        if std::mem::replace(&mut self.was_computing, is_computing) != is_computing || now >= self.next_review
+        {
             self.next_review = now + REVIEW_INTERVAL;
             let (awaited, congestion) = (barrier::awaited(attempt, now), congestion());
             let has_long_waited = awaited.as_ref().is_some_and(|it| it.lasted >= NOTABLE_WAIT);

@@ -50,6 +50,9 @@ pub fn start_and_freeze(rig: &mut StorageRig) -> (Job, [u64; 2]) {
     rig.start("", 3);
     let job = rig.submit("--workers 3 --checkpoint-every 2");
     let checkpoints = rig.freeze_checkpoints(&job);
+    // Until the peers have a newer one, a survivor's copies of the store's newest would stand in for its files.
+    let copied = job.statuses.until(|status| status.peer_checkpoint_superstep > Some(checkpoints[1]));
+    job.statuses.until(|status| status.superstep > copied.superstep + 1);
     (job, checkpoints)
 }
 
