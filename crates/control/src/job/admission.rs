@@ -148,9 +148,11 @@ fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
     }
     let workers = spec.workers.unwrap_or(present.max(spec.min_workers.unwrap_or(1)));
     let min_workers = spec.min_workers.unwrap_or(workers.div_ceil(2));
+    // A checkup takes no workers in later.
+    let least_to_begin = spec.min_workers.filter(|_| spec.checkup.is_none()).unwrap_or(workers);
     if free >= workers {
         Size::Now { workers, min_workers }
-    } else if is_complete && spec.min_workers.unwrap_or(workers) > most {
+    } else if is_complete && least_to_begin > most {
         Size::Never(format!(
             "the job needs {workers} workers, and this cluster has never had more than {most}; \
              start more workers, ask for fewer, or let it begin on fewer with --min-workers"
