@@ -38,6 +38,14 @@ Each figure is of six trials, and every answer was verified. The new build is `9
 
 A checkpoint took 33 to 65 ms, a superstep about 95 ms, and checkpoints came at most 8 supersteps apart. The recovery from the kill took 0.25 s.
 
+On `generate road --scale 24`, with the same workers, a store of 20 MiB/s and incremental checkpoints, one worker was killed halfway. These are two runs each on a busy machine
+(a load of 50 to 110), so only the supersteps and the order of the times mean much. All four answers were verified.
+
+| | Killed at superstep | Redone | Recovery | Total | Total without the kill |
+|---|---|---|---|---|---|
+| `sssp` | 55, 48 | 14, 16 | 0.4, 0.9 s | 2.0, 5.8 s | 1.3, 3.3 s |
+| `wcc` | 15, 15 | 7, 5 | 0.5, 0.8 s | 9.4, 10.2 s | 7.7, 7.8 s |
+
 ## What went wrong on the way
 
 - **The first budget was 5% of the time, and none after a failure.** A checkpoint cost twice the 20 ms that had been guessed, so on a busy machine they came 7 to 18
@@ -48,7 +56,7 @@ A checkpoint took 33 to 65 ms, a superstep about 95 ms, and checkpoints came at 
   put at 0.5 to 68 s. The time of the shuffle now caps the estimate.
 - **The upload first began after the copy.** On slow links the store's checkpoint then waited for the peers', and two tests that hold the links nearly shut timed out.
   The members now settle on the upload in a round of its own, before they copy.
-- **Checkpoints on the peers first ignored `--checkpoint-every`.** The option now governs both kinds.
+- **Checkpoints on the peers first ignored `--checkpoint-every`.** The option now governs both kinds, and the peers take one at each multiple.
 - **A state that an earlier attempt had adopted was not verified again.** The simulator damaged one between two attempts, and the next attempt broke down
   instead of falling back. Every attempt now verifies all that it has adopted before the inventories are exchanged.
 
