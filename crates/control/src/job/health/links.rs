@@ -158,8 +158,12 @@ fn faulty_machines<'a>(links: &'a BTreeSet<(End, End)>, attempt: &LiveAttempt) -
         let broken = Vec::from_iter(crossing().filter(|(_, end)| end.machine == *machine));
         let at_fault = BTreeSet::from_iter(broken.iter().map(|(_, end)| end.worker));
         let mut members = attempt.seats().iter().map(|seat| &seat.worker).filter(|it| it.machine == *machine);
+        // A worker that has been evicted alone explains its own links, so together they count as one.
+        let is_member = |worker: Incarnation| attempt.rank_of(worker).is_some();
+        let count = broken.iter().filter(|(_, end)| is_member(end.worker)).count()
+            + at_fault.iter().filter(|&&worker| !is_member(worker)).count();
         at_fault.len() > 1
-            && (broken.len() > MOST_COINCIDING_LINKS || members.all(|it| at_fault.contains(&it.incarnation)))
+            && (count > MOST_COINCIDING_LINKS || members.all(|it| at_fault.contains(&it.incarnation)))
     });
     machines
 }
