@@ -229,6 +229,15 @@ fn a_machine_that_is_cut_off_goes_whole_and_the_worker_that_it_accuses_stays() {
 }
 
 #[test]
+fn one_broken_link_does_not_take_a_machine_that_has_just_lost_a_worker() {
+    let mut world = World::on_machines(4, 12, spec("out", 12));
+    break_links(&mut world, [0, 1, 2, 4, 5].map(|worker| (worker, 3)));
+    assert_eq!(world.executors.len(), 11);
+    break_links(&mut world, [(7, 0)]);
+    assert_eq!(Vec::from_iter(world.executors.keys().copied()), [0, 1, 2, 4, 5, 6, 8, 9, 10, 11]);
+}
+
+#[test]
 fn one_worker_that_is_cut_off_does_not_take_its_machine_with_it() {
     let mut world = World::on_machines(4, 12, spec("out", 12));
     break_links(&mut world, (0..12).map(|worker| (worker, if worker == 3 { 0 } else { 3 })));
