@@ -80,6 +80,7 @@ impl Job {
         spill.allow(1 << 20);
         let compression = Compression { when: Compress::Always, may_round: true };
         let settings = Settings {
+            log_folder: None,
             settle,
             combine,
             compression,

@@ -1,6 +1,7 @@
 //! The engine with the program's types erased, so that nothing above it is compiled once a program.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use lockstep_net::Mesh;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::settle::Settling;
 use crate::strict::Strict;
 use crate::supersteps::{Engine, Supersteps};
-use crate::{Compression, InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
+use crate::{Compression, InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill, Survivor};
 
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
@@ -94,12 +95,15 @@ pub struct Settings {
     /// The memory for bins, which change no result and make busy supersteps faster. See [`crate::useful_bin_bytes`].
     pub bin_bytes: u64,
     pub spill: Arc<Spill>,
+    /// Where to log what is sent, for confined recovery. All members must have one, or none. Only strict supersteps
+    /// with a combiner and without requests are logged.
+    pub log_folder: Option<PathBuf>,
     /// Freed after superstep 0.
     pub initial: InitialValues,
 }
 
 /// One member's part in running a program. All members make the same calls with a mesh, in the same
-/// order. After an error a computation is good for nothing.
+/// order. After an error a computation can only be suspended.
 pub trait Computation: Send + Sync {
     fn position(&self) -> Position;
 
@@ -117,6 +121,17 @@ pub trait Computation: Send + Sync {
 
     /// Takes up the state of snapshots that any members took of the same superstep.
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()>;
+
+    /// Ends the computation, wherever it was stopped, and returns what a later attempt can use of it.
+    fn suspend(self: Box<Self>) -> Option<Survivor>;
+
+    /// Brings the partitions that survived forward to where they were, so that the supersteps up to there are replayed
+    /// only for the others. It is called once, after any [`Self::restore`], and `survivor` stays if a link fails.
+    /// Returns how many of the job's partitions are not brought forward, or `None` if this computation keeps no log.
+    fn resume(&mut self, mesh: &Mesh, survivor: &mut Option<Survivor>) -> Result<Option<usize>>;
+
+    /// Drops the log of the supersteps before `first`, whose checkpoint is complete.
+    fn prune_log(&mut self, first: u64);
 
     /// The results of some vertices of one of the plan's shards.
     fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn>;
@@ -136,6 +151,8 @@ pub struct Position {
 pub struct Step {
     /// Whether all members voted yes.
     pub unanimous: bool,
+    /// Whether it had been completed in an earlier attempt, and was run only for the partitions that were lost.
+    pub is_replay: bool,
     /// Of the program, by all members.
     pub calls: u64,
     /// Sent by all members.

@@ -39,6 +39,7 @@ pub use slots::bins::{span_bytes, useful_bin_bytes};
 pub use snapshot::{ReadPieces, Snapshot};
 pub use spill::scratch::{Extent, Scratch};
 pub use spill::sorter::Spill;
+pub use strict::Survivor;
 
 #[cfg(test)]
 mod tests;

@@ -10,7 +10,7 @@ use lockstep_program::{NamedColumn, Output, Program};
 use lockstep_protocol::Span;
 
 use crate::barrier::Tally;
-use crate::{Computation, Plan, Position, ReadPieces, Result, Snapshot, Step};
+use crate::{Computation, Plan, Position, ReadPieces, Result, Snapshot, Step, Survivor};
 
 /// One way to call a program and to deliver its messages. It holds this member's vertices and their mail.
 pub(crate) trait Engine<P: Program>: Send + Sync {
@@ -26,6 +26,18 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
 
     /// Gives the tally's part of the `header`.
     fn restore<'a>(&mut self, header: &'a [u8], read: &ReadPieces) -> Result<&'a [u8]>;
+
+    /// This and the next two are as in [`Computation`]. An engine that keeps no log has nothing to do for them.
+    fn suspend(&mut self) -> Option<Survivor> {
+        None
+    }
+
+    /// `first` is the superstep that all shards stand at. Returns `None` if the engine keeps no log.
+    fn resume(&mut self, _: &Mesh, _first: u64, _: &mut Option<Survivor>) -> Result<Option<usize>> {
+        Ok(None)
+    }
+
+    fn prune_log(&mut self, _first: u64) {}
 
     /// Of one of the plan's shards.
     fn values(&self, shard: usize) -> &[P::Value];
@@ -81,6 +93,20 @@ impl<P: Program> Computation for Supersteps<P> {
 
     fn restore(&mut self, header: &[u8], read: &ReadPieces) -> Result<()> {
         self.tally.restore(self.engine.restore(header, read)?)
+    }
+
+    fn suspend(mut self: Box<Self>) -> Option<Survivor> {
+        self.engine.suspend()
+    }
+
+    fn resume(&mut self, mesh: &Mesh, survivor: &mut Option<Survivor>) -> Result<Option<usize>> {
+        let behind = self.engine.resume(mesh, self.tally.position.superstep, survivor)?;
+        *survivor = None;
+        Ok(behind)
+    }
+
+    fn prune_log(&mut self, first: u64) {
+        self.engine.prune_log(first);
     }
 
     fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn> {

@@ -1,14 +1,15 @@
 //! One attempt at running a program, from links to parts of the output. [`Executor::run`] has its stages in order.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use lockstep_engine::{
     AnyProgram, Compression, Computation, Error, InitialValues, Plan, Result, Settings, Snapshot, Spill,
-    Traits, settling_pays,
+    Survivor, Traits, settling_pays,
 };
 use lockstep_formats::IdType;
 use lockstep_program::{Parameters, Signedness};
-use lockstep_protocol::{Activity, Engine, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources};
+use lockstep_protocol::{Activity, Engine, Ids, JobSetup, Phase, ProgramSpec, Rank, Resources, Trouble};
 use lockstep_store::Store;
 
 use crate::compute::{self, Checkpoints, Meter};
@@ -39,6 +40,10 @@ pub struct Executor {
     /// For the log, once.
     note: Option<String>,
     snapshots: Cadence<Arc<Snapshot>>,
+    scratch: PathBuf,
+    /// The last attempt's, if nothing suggests that its state is wrong. The next attempt turns it into the `survivor`.
+    stopped: Option<Box<dyn Computation>>,
+    survivor: Option<Survivor>,
 }
 
 impl Executor {
@@ -58,7 +63,10 @@ impl Executor {
         Ok(Executor {
             note: loader.consider_prepared(&traits),
             loader,
-            spill: Arc::new(Spill::new(resources.scratch)),
+            spill: Arc::new(Spill::new(resources.scratch.clone())),
+            scratch: resources.scratch,
+            stopped: None,
+            survivor: None,
             snapshots: Cadence::new(job.spec.checkpoint_every),
             job,
             store,
@@ -72,6 +80,9 @@ impl Executor {
     }
 
     pub fn run(&mut self, assignment: &Arc<Assignment>, build: BuildProgram) -> Result<()> {
+        if let Some(stopped) = self.stopped.take() {
+            self.survivor = stopped.suspend();
+        }
         memory::free_eagerly();
         assignment.link()?;
         if let Some(note) = self.note.take().filter(|_| assignment.mesh.rank() == Rank(0)) {
@@ -85,10 +96,15 @@ impl Executor {
         let room = self.budget.admit_planned(assignment, &plan, compression)?;
         assignment.begin(Activity::Restore);
         let mut computation = self.restore(assignment, &plan, survey.ids, &room)?;
-        assignment.begin(Activity::Supersteps);
-        self.compute(assignment, &mut *computation)?;
-        assignment.begin(Activity::StageParts);
-        let parts = self.write(assignment, &plan, &*computation, survey.ids, &room)?;
+        let behind = computation.resume(&assignment.mesh, &mut self.survivor)?;
+        let parts = self.compute(assignment, &mut *computation, behind).and_then(|()| {
+            assignment.begin(Activity::StageParts);
+            self.write(assignment, &plan, &*computation, survey.ids, &room)
+        });
+        if matches!(parts, Ok(_) | Err(Error::Interrupted | Error::Trouble(Trouble::Unreachable(_)))) {
+            self.stopped = behind.map(|_| computation);
+        }
+        let parts = parts?;
         assignment.turn_to(None);
         assignment.announce(|progress| (progress.phase, progress.parts) = (Phase::Finished, parts));
         Ok(())
@@ -156,6 +172,8 @@ impl Executor {
         room: &Room,
     ) -> Result<Box<dyn Computation>> {
         let checkpoint = assignment.plan.restore.as_ref();
+        // Without checkpoints the log would never be pruned.
+        let log_folder = self.snapshots.saves_anything().then(|| self.scratch.clone());
         let in_memory = self.snapshots.begin_attempt(checkpoint.map(|checkpoint| checkpoint.id));
         let initial = match checkpoint {
             None => initial::read(assignment, &self.job, &self.store, &self.budget, plan, ids)?,
@@ -170,6 +188,7 @@ impl Executor {
             index: room.for_index,
             bin_bytes: room.bin_bytes,
             spill: self.spill.clone(),
+            log_folder,
             initial,
         };
         let mut computation =
@@ -184,12 +203,19 @@ impl Executor {
                 &mut *computation,
             )?;
         }
-        // Nobody is running until everybody is.
-        assignment.mesh.barrier()?;
         Ok(computation)
     }
 
-    fn compute(&mut self, assignment: &Arc<Assignment>, computation: &mut dyn Computation) -> Result<()> {
+    /// `behind` is what [`Computation::resume`] returned.
+    fn compute(
+        &mut self,
+        assignment: &Arc<Assignment>,
+        computation: &mut dyn Computation,
+        behind: Option<usize>,
+    ) -> Result<()> {
+        // Nobody is running until everybody is.
+        assignment.mesh.barrier()?;
+        assignment.begin(Activity::Supersteps);
         let saver = self.snapshots.saves_anything().then(|| {
             Saver::start(
                 assignment.clone(),
@@ -198,10 +224,11 @@ impl Executor {
                 self.loader.unsaved(),
             )
         });
-        let checkpoints = Checkpoints::new(assignment, &mut self.snapshots, saver.transpose()?);
+        let checkpoints =
+            Checkpoints::new(assignment, &mut self.snapshots, saver.transpose()?, behind.is_some());
         let engine = if self.budget.settles { Engine::Settling } else { Engine::Strict };
         let meter = Meter::start(assignment, computation, engine, self.loader.copies_of_edge());
-        compute::run(assignment, computation, checkpoints, meter, &mut self.loader)
+        compute::run(assignment, computation, checkpoints, meter, &mut self.loader, behind)
     }
 
     /// Gives the names of the staged parts.

@@ -79,6 +79,7 @@ impl<P: Program> Tally<P> {
         self.position.finished = ends_job || (!all.any_awake && all.sent == 0);
         let step = Step {
             unanimous: !all.veto,
+            is_replay: false,
             calls: all.calls,
             messages: all.sent,
             network_bytes,
@@ -87,6 +88,24 @@ impl<P: Program> Tally<P> {
             work,
         };
         Ok((all, step))
+    }
+
+    /// After a barrier that was passed in an earlier attempt too, takes up the `header` that it led to then.
+    pub fn repeat(&mut self, header: &[u8]) -> Result<()> {
+        let again = self.position.totals.messages_sent;
+        self.restore(header)?;
+        let Position { superstep, totals: Totals { messages_sent: first, .. }, .. } = self.position;
+        if first != again {
+            return Err(Error::broken(format!(
+                "before superstep {superstep}, {first} messages were sent the first time but {again} in the replay"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns whether all messages that were sent have been counted as received.
+    pub fn is_reconciled(&self) -> bool {
+        self.position.totals.messages_sent == self.position.totals.messages_received
     }
 
     /// For when no next barrier will check what this member has `received` since the last.

@@ -49,6 +49,24 @@ pub struct Plan {
     pub signedness: Signedness,
 }
 
+/// The partitions that are to get a superstep's messages. In a replay, the others have read them already.
+#[derive(Clone, Copy)]
+pub(crate) struct Recipients<'a> {
+    /// For the partitions that survived a loss, the first superstep that each had not computed.
+    pub ahead: &'a BTreeMap<PartitionId, u64>,
+    pub superstep: u64,
+}
+
+impl Recipients<'_> {
+    pub fn include(self, partition: PartitionId) -> bool {
+        self.ahead.get(&partition).is_none_or(|&next| next <= self.superstep + 1)
+    }
+
+    pub fn are_all(self) -> bool {
+        self.ahead.values().all(|&next| next <= self.superstep + 1)
+    }
+}
+
 impl Plan {
     /// All members call this together, each with the partitions that `owners` gives it, ascending.
     /// Unless `by_slot`, no slots are kept, and a row whose target is in its own shard is never given one.

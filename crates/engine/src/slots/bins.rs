@@ -111,9 +111,15 @@ impl Wave {
         bins: &mut [K::Total],
         send: impl Fn(&Stripe, &mut [K::Total]) -> Result<()> + Sync,
     ) -> Result<()> {
-        self.fill::<P, K>(sending, bins)?;
+        // A replay needs few of the stripes, and bins would be filled for all of them.
+        let uses_bins = sending.recipients.are_all();
+        if uses_bins {
+            self.fill::<P, K>(sending, bins)?;
+        }
         let stripes = sending.plan.stripes[self.stripes.clone()].iter().zip(&self.first_bins);
+        let stripes = stripes.filter(|(stripe, _)| stripe.reaches_any(sending.recipients));
         parallel_map(stripes, |totals: &mut Vec<K::Total>, (stripe, first_bins)| {
+            let first_bins = if uses_bins { first_bins } else { &vec![None; first_bins.len()] };
             totals.clear();
             totals.resize(stripe.slots, K::Combiner::empty());
             fold::<P, K>(sending, &stripe.rows, first_bins, bins, totals);

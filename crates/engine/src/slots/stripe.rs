@@ -17,6 +17,7 @@ use super::rows::{Broadcast, Piece, RowMap};
 use super::totals::{Pass, Source};
 use crate::coding::{Encoder, Filled, SenderState};
 use crate::frames::{BY_SLOT, put_parcel};
+use crate::plan::Recipients;
 use crate::{Error, Plan, Result};
 
 /// With 8-byte messages this many slots take 512 KiB, which is a small second-level cache. A stripe has more only if
@@ -207,6 +208,7 @@ pub(crate) struct Sending<'a, P: Program> {
     pub broadcasts: &'a [Broadcast<P::Message>],
     pub round: &'a Round<'a, Error>,
     pub encoder: Encoder<'a>,
+    pub recipients: Recipients<'a>,
 }
 
 impl<'a, P: Program> Sending<'a, P> {
@@ -244,11 +246,19 @@ impl Stripe {
         self.outflows.chunk_by(|a, b| a.relay == b.relay).map(|outflows| (outflows[0].relay, outflows))
     }
 
+    pub fn reaches_any(&self, recipients: Recipients) -> bool {
+        self.outflows.iter().any(|outflow| recipients.include(outflow.partition))
+    }
+
     /// Sends the slots' `totals`, in a superstep in which every sender sent.
     pub fn send_all<P: Program>(&self, sending: &Sending<P>, totals: &[P::Message]) -> Result<()> {
         for (relay, outflows) in self.by_relay() {
+            let outflows = outflows.iter().filter(|outflow| sending.recipients.include(outflow.partition));
+            let Some(edges) = outflows.clone().map(|outflow| outflow.edges).reduce(|a, b| a + b) else {
+                continue;
+            };
             let parcel_bytes = |outflow: &Outflow| 32 + size_of_val(&totals[outflow.slots.clone()]);
-            let plain_bytes = 1 + outflows.iter().map(parcel_bytes).sum::<usize>();
+            let plain_bytes = 1 + outflows.clone().map(parcel_bytes).sum::<usize>();
             let mut frame =
                 Vec::with_capacity(if sending.encoder.codes_for(relay) { 0 } else { plain_bytes });
             frame.push(BY_SLOT);
@@ -261,7 +271,7 @@ impl Stripe {
                     &mut frame,
                 )?;
             }
-            sending.round.send(relay, outflows.iter().map(|outflow| outflow.edges).sum(), frame)?;
+            sending.round.send(relay, edges, frame)?;
         }
         Ok(())
     }
@@ -275,7 +285,7 @@ impl Stripe {
         let (mut slots, mut entries) = (Vec::new(), Vec::new());
         for (relay, outflows) in self.by_relay() {
             let (mut frame, mut frame_messages) = (vec![BY_SLOT], 0);
-            for outflow in outflows {
+            for outflow in outflows.iter().filter(|outflow| sending.recipients.include(outflow.partition)) {
                 let mut messages = 0;
                 for (slot, (total, count)) in
                     (0..).zip(&mut totals[outflow.slots.clone()]).filter(|(_, total)| total.1 > 0)

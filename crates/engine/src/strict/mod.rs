@@ -11,6 +11,7 @@
 //!
 //! `neighbours.rs` chooses so that a superstep costs in proportion to its active vertices and messages.
 //! A vertex can also ask for another's value, which takes no message (`requests.rs`).
+//! What each shard sends is logged (`log.rs`), so that after a loss only the lost ones are computed again (`replay.rs`).
 //!
 //! Invariant: no fold's order depends on the timing of frames or on the number of threads. Given the
 //! same partitions at the same ranks and the same routes, a strict superstep gives the same bits, unless its sums
@@ -18,25 +19,32 @@
 
 mod hubs;
 mod inbox;
+mod log;
 mod neighbours;
 mod outbox;
+mod replay;
 mod requests;
 mod saved;
 mod state;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_net::{Forward, Mesh, Round};
-use lockstep_program::host::Superstep;
 use lockstep_program::{Datum, Fold, Program};
+use lockstep_protocol::PartitionId;
 
 use self::hubs::FromHubs;
 use self::inbox::{Arrivals, Received, Trays};
+use self::log::{Entry, Track, Writer};
 use self::outbox::{Outbox, Sent};
+use self::replay::Headers;
+pub use self::replay::Survivor;
 use self::state::{Computed, State};
 use crate::barrier::{Note, Tally};
 use crate::calls::Stint;
 use crate::coding::{Encoder, Policy};
+use crate::plan::Recipients;
 use crate::slots::bins::{Bins, Wave};
 use crate::slots::rows::Broadcast;
 use crate::slots::stripe::Sending;
@@ -64,6 +72,13 @@ pub(crate) struct Strict<P: Program> {
     waves: Vec<Wave>,
     bins: Bins<P::Message>,
     coding: Policy,
+    /// It is `None` if the job keeps no log.
+    writer: Option<Writer>,
+    /// For each shard.
+    tracks: Vec<Track>,
+    headers: Headers,
+    /// See [`Recipients::ahead`]. It is empty unless a replay is under way.
+    ahead: BTreeMap<PartitionId, u64>,
 }
 
 /// What becomes of a message or a request for an id that is no vertex.
@@ -95,12 +110,17 @@ impl<P: Program> Engine<P> for Strict<P> {
             |from, messages, frame, forward: Forward| arrivals.receive::<P>(from, messages, frame, forward);
         let round = mesh.relaying_round(&receive);
 
-        let mut shards = self.compute(mesh, &tally.superstep(), &round)?;
+        let (superstep, ahead) = (tally.position.superstep, std::mem::take(&mut self.ahead));
+        let recipients = Recipients { ahead: &ahead, superstep };
+        let is_replay = self.headers.contains_key(&(superstep + 1));
+
+        let mut shards = self.compute(mesh, tally, &round, recipients)?;
         self.settings.initial = InitialValues::default();
-        self.send_to_neighbours(&mut shards, &round)?;
-        self.send_by_slot(&shards, &round, encoder)?;
+        self.send_to_neighbours(&mut shards, &round, recipients)?;
+        self.send_by_slot(&shards, &round, encoder, recipients)?;
         let work = self.work(&shards);
-        let (crossing, row) = round.turn(self.note(shards, tally.note(vote())))?;
+        // In a replay the shards are not all at the same superstep, so there is no state to take a snapshot of.
+        let (crossing, row) = round.turn(self.note(shards, tally.note(!is_replay && vote())))?;
         arrivals.relay.finish::<P>(mesh.rank(), &crossing)?;
         let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
         if rows.iter().any(|row| row.any_requests) {
@@ -109,28 +129,60 @@ impl<P: Program> Engine<P> for Strict<P> {
             cost = cost + more;
         }
         let (all, step) = tally.advance(&self.program, rows, cost, work)?;
+        if is_replay {
+            tally.repeat(&self.headers[&(superstep + 1)])?;
+        } else if self.writer.is_some() {
+            self.headers.insert(superstep + 1, tally.header());
+        }
+        if self.writer.as_ref().is_some_and(Writer::has_failed) {
+            self.prune_log(superstep + 1);
+        }
         tally.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
         self.from_hubs.replace(&all.from_hubs)?;
-        for (state, arrived) in self.states.iter_mut().zip(arrivals.into_shards()?) {
-            state.inbox.unopened = Some(arrived);
+        for ((shard, state), arrived) in plan.shards.iter().zip(&mut self.states).zip(arrivals.into_shards()?)
+        {
+            state.inbox.unopened = recipients.include(shard.id).then_some(arrived);
         }
-        Ok(step)
+        if is_replay {
+            self.ahead = ahead;
+        }
+        Ok(Step { is_replay, ..step })
     }
 
     fn take_in(&mut self) -> Result<u64> {
         let received = parallel_map(self.plan.shards.iter().zip(&mut self.states), |(), (shard, state)| {
             state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays)
         })?;
+        self.tracks
+            .iter_mut()
+            .zip(&received)
+            .for_each(|(track, received)| track.taken_in += received.messages);
         Ok(received.iter().map(|received| received.messages).sum())
     }
 
     fn snapshot(&self, tally_header: Vec<u8>) -> Result<Snapshot> {
+        self.writer.iter().for_each(Writer::begin_file);
         snapshot::take(tally_header, &self.plan, |shard, out| saved::put_state(&self.states[shard], out))
     }
 
     fn restore<'a>(&mut self, header: &'a [u8], read: &ReadPieces) -> Result<&'a [u8]> {
         saved::restore(read, &self.plan, &self.settings.spill, &mut self.states)?;
         Ok(header)
+    }
+
+    fn suspend(&mut self) -> Option<Survivor> {
+        self.take_survivor()
+    }
+
+    fn resume(&mut self, mesh: &Mesh, first: u64, survivor: &mut Option<Survivor>) -> Result<Option<usize>> {
+        self.writer.is_some().then(|| self.take_up(mesh, first, survivor)).transpose()
+    }
+
+    fn prune_log(&mut self, first: u64) {
+        self.tracks.iter_mut().for_each(|track| track.forget_before(first));
+        while let Some(header) = self.headers.first_entry().filter(|header| *header.key() <= first) {
+            header.remove();
+        }
     }
 
     fn values(&self, shard: usize) -> &[P::Value] {
@@ -147,6 +199,14 @@ impl<P: Program> Strict<P> {
         let waves = Wave::all::<P::Message>(&plan, settings.bin_bytes);
         Strict {
             coding: Policy::new(&*program, settings.compression),
+            writer: settings
+                .log_folder
+                .clone()
+                .filter(|_| settings.combine && !program.declarations().requests)
+                .map(Writer::new),
+            tracks: plan.shards.iter().map(|_| Track::default()).collect(),
+            headers: Headers::new(),
+            ahead: BTreeMap::new(),
             bins: Bins::new(&waves),
             waves,
             program,
@@ -159,31 +219,58 @@ impl<P: Program> Strict<P> {
         }
     }
 
+    /// A shard that computed the superstep in an earlier attempt repeats it from its log.
     fn compute(
         &mut self,
         mesh: &Mesh,
-        superstep: &Superstep<P>,
+        tally: &Tally<P>,
         round: &Round<Error>,
+        recipients: Recipients,
     ) -> Result<Vec<Outcome<P>>> {
         let (program, plan) = (&*self.program, &*self.plan);
-        let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
-        parallel_map(shards.enumerate(), |(), (first_shard, ((shard, state), broadcast))| {
+        let (superstep, writer) = (&tally.superstep(), self.writer.as_ref());
+        let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts).zip(&mut self.tracks);
+        parallel_map(shards.enumerate(), |bytes, (first_shard, (((shard, state), broadcast), track))| {
             mesh.interrupt().check()?;
+            if let Some(entry) = track.entry(superstep.number) {
+                entry.send_addressed(plan, recipients, round)?;
+                let outcome = entry.read(shard, broadcast, bytes)?;
+                // A checkpoint has counted the messages of its first superstep.
+                let received = if tally.is_reconciled() { Received::default() } else { outcome.received };
+                return Ok(Outcome { received, ..outcome });
+            }
+            // If the shard is left half computed, its track stays empty and it counts as lost.
+            let mut entries = std::mem::take(&mut track.entries);
             let received = state.inbox.open(program, shard, &self.from_hubs, &self.trays)?;
             let responses = std::mem::take(&mut state.responses);
-            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings).with(responses);
+            let mut outbox =
+                Outbox::new(program, plan, shard, round, &self.settings, recipients).with(responses, writer);
             let stint = Stint::Vertices { superstep: superstep.number, plan: self.plan.clone(), first_shard };
             let computed = stint
                 .run(|caller| state.compute(program, superstep, shard, broadcast, &mut outbox, caller))??;
             state.inbox.close(&self.trays);
             let mut sent = outbox.finish()?;
             state.responses = std::mem::take(&mut sent.requests).send(shard.id, plan, round)?;
-            Ok(Outcome { received, computed, sent, by_slot: 0 })
+            let mut outcome = Outcome { received, computed, sent, by_slot: 0 };
+            let read = received.messages + std::mem::take(&mut track.taken_in);
+            track.next = superstep.number + 1;
+            if let Some(entry) =
+                writer.and_then(|it| Entry::write(it, shard, read, &mut outcome, broadcast, bytes))
+            {
+                entries.push_back(entry);
+                track.entries = entries;
+            }
+            Ok(outcome)
         })
     }
 
     /// Chooses each shard's way, and sends all that does not go by slot.
-    fn send_to_neighbours(&self, shards: &mut [Outcome<P>], round: &Round<Error>) -> Result<()> {
+    fn send_to_neighbours(
+        &self,
+        shards: &mut [Outcome<P>],
+        round: &Round<Error>,
+        recipients: Recipients,
+    ) -> Result<()> {
         let (program, plan) = (&*self.program, &*self.plan);
         let messages = Vec::from_iter(shards.iter().map(|outcome| outcome.computed.to_neighbours));
         let by_slot = neighbours::by_slot(plan, &self.settings, &messages);
@@ -191,7 +278,7 @@ impl<P: Program> Strict<P> {
         let sending = shards.filter(|((_, broadcast), _)| !broadcast.senders.is_empty());
         parallel_map(sending, |(), ((shard, broadcast), (outcome, by_slot))| {
             let sent = std::mem::take(&mut outcome.sent);
-            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings).after(sent);
+            let mut outbox = Outbox::new(program, plan, shard, round, &self.settings, recipients).after(sent);
             neighbours::send_rest(shard, broadcast, by_slot > 0, &mut outbox);
             (outcome.sent, outcome.by_slot) = (outbox.finish()?, by_slot);
             Ok(())
@@ -199,7 +286,13 @@ impl<P: Program> Strict<P> {
         .map(drop)
     }
 
-    fn send_by_slot(&mut self, shards: &[Outcome<P>], round: &Round<Error>, encoder: Encoder) -> Result<()> {
+    fn send_by_slot(
+        &mut self,
+        shards: &[Outcome<P>],
+        round: &Round<Error>,
+        encoder: Encoder,
+        recipients: Recipients,
+    ) -> Result<()> {
         let (program, plan) = (&*self.program, &*self.plan);
         let by_slot: u64 = shards.iter().map(|outcome| outcome.by_slot).sum();
         if by_slot == 0 {
@@ -214,7 +307,7 @@ impl<P: Program> Strict<P> {
                 Ok(())
             })?;
         }
-        let sending = Sending { program, plan, broadcasts: &self.broadcasts, round, encoder };
+        let sending = Sending { program, plan, broadcasts: &self.broadcasts, round, encoder, recipients };
         self.waves.iter().try_for_each(|wave| match all_sent {
             true => wave.run::<P, All>(&sending, self.bins.plain(), |stripe, totals| {
                 stripe.send_all(&sending, totals)

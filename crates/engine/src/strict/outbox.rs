@@ -8,7 +8,9 @@ use lockstep_program::host::Host;
 use lockstep_program::{Edges, Number, Program, VertexId, combine_all};
 use lockstep_protocol::Trouble;
 
+use super::log::{LoggedFrame, Writer};
 use super::requests::{Reader, Requests, Responses};
+use crate::plan::Recipients;
 use crate::plan::shard::{HUB, Hub, Shard};
 use crate::slots::totals::along;
 use crate::{Caller, Error, Plan, Result, Settings, frames};
@@ -23,6 +25,8 @@ pub(super) struct Outbox<'a, P: Program> {
     shard: &'a Shard,
     round: &'a Round<'a, Error>,
     settings: &'a Settings,
+    recipients: Recipients<'a>,
+    log: Option<&'a Writer>,
     batch: Vec<(VertexId, P::Message)>,
     batch_bytes: usize,
     sent: Sent<P::Message>,
@@ -43,6 +47,7 @@ pub(super) struct Sent<M> {
     pub finding: u64,
     /// These are left for the caller to send.
     pub requests: Requests,
+    pub logged: Vec<LoggedFrame>,
 }
 
 impl<'a, P: Program> Outbox<'a, P> {
@@ -52,6 +57,7 @@ impl<'a, P: Program> Outbox<'a, P> {
         shard: &'a Shard,
         round: &'a Round<'a, Error>,
         settings: &'a Settings,
+        recipients: Recipients<'a>,
     ) -> Self {
         Outbox {
             program,
@@ -59,6 +65,8 @@ impl<'a, P: Program> Outbox<'a, P> {
             shard,
             round,
             settings,
+            recipients,
+            log: None,
             batch: Vec::new(),
             batch_bytes: 0,
             sent: Sent::default(),
@@ -67,9 +75,9 @@ impl<'a, P: Program> Outbox<'a, P> {
         }
     }
 
-    /// For a shard whose vertices may read `responses`.
-    pub fn with(self, responses: Responses<P::Value>) -> Self {
-        Outbox { responses: responses.into_reader(), ..self }
+    /// For a shard whose vertices may read `responses`, and whose addressed messages go to the `log` too.
+    pub fn with(self, responses: Responses<P::Value>, log: Option<&'a Writer>) -> Self {
+        Outbox { responses: responses.into_reader(), log, ..self }
     }
 
     /// For a shard that has `sent` some already.
@@ -130,7 +138,16 @@ impl<'a, P: Program> Outbox<'a, P> {
                 });
             }
             let frame = frames::addressed(partition, &ids, &messages);
-            self.round.send(self.plan.owners[partition.index()], count as u64, frame)?;
+            if let Some(log) = self.log {
+                self.sent.logged.push(LoggedFrame {
+                    to: partition,
+                    messages: count as u64,
+                    extent: log.append(&frame),
+                });
+            }
+            if self.recipients.include(partition) {
+                self.round.send(self.plan.owners[partition.index()], count as u64, frame)?;
+            }
             ids.clear();
             messages.clear();
         }

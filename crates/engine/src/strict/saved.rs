@@ -62,7 +62,11 @@ pub(super) fn restore<P: Program>(
     .map(drop)
 }
 
-fn restore_vertices<P: Program>(mut input: &[u8], shard: &Shard, state: &mut State<P>) -> Option<()> {
+pub(super) fn restore_vertices<P: Program>(
+    mut input: &[u8],
+    shard: &Shard,
+    state: &mut State<P>,
+) -> Option<()> {
     fn decode_into<T: Datum>(data: &mut [T], input: &mut &[u8]) -> Option<()> {
         data.iter_mut().try_for_each(|datum| T::decode(input).map(|decoded| *datum = decoded))
     }

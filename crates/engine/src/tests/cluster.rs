@@ -100,6 +100,7 @@ impl Cluster<'_> {
                     index: self.index,
                     bin_bytes: self.bin_bytes,
                     spill,
+                    log_folder: None,
                     initial,
                 },
             );

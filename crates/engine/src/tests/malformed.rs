@@ -26,6 +26,7 @@ fn plan(mesh: &Mesh) -> Result<Arc<Plan>> {
 fn start(mesh: &Mesh) -> Result<Box<dyn crate::Computation>> {
     let (spill, initial) = (Arc::new(Spill::new(std::env::temp_dir())), InitialValues::default());
     let settings = Settings {
+        log_folder: None,
         settle: false,
         combine: true,
         compression: crate::Compression::NONE,

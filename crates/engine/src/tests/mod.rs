@@ -8,6 +8,7 @@ mod malformed;
 mod master;
 mod names;
 mod quiet;
+mod replay;
 mod requests;
 mod serial;
 mod settling;

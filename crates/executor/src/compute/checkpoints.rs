@@ -18,6 +18,8 @@ pub struct Checkpoints<'a> {
     snapshots: &'a mut Cadence<Arc<Snapshot>>,
     /// `None` in a job that saves nothing.
     saver: Option<Saver>,
+    /// Whether a loss costs only a replay for the lost partitions.
+    has_log: bool,
     /// When the last two snapshots were taken, or else when the supersteps began.
     earlier_at: Instant,
     last_at: Instant,
@@ -28,9 +30,10 @@ impl<'a> Checkpoints<'a> {
         assignment: &'a Assignment,
         snapshots: &'a mut Cadence<Arc<Snapshot>>,
         saver: Option<Saver>,
+        has_log: bool,
     ) -> Self {
         let now = Instant::now();
-        Checkpoints { assignment, snapshots, saver, earlier_at: now, last_at: now }
+        Checkpoints { assignment, snapshots, saver, has_log, earlier_at: now, last_at: now }
     }
 
     /// Whether this member would take a snapshot of the start of `superstep`.
@@ -65,7 +68,8 @@ impl<'a> Checkpoints<'a> {
         let saved_at = if self.snapshots.is_saving(orders) { self.earlier_at } else { self.last_at };
         let id = self.snapshot(computation, meter)?;
         // It is worth waiting for only as long as it would save much more.
-        let patience = (saved_at.elapsed() / 2).max(LEAST_PATIENCE);
+        let at_stake = if self.has_log { Duration::ZERO } else { saved_at.elapsed() };
+        let patience = (at_stake / 2).max(LEAST_PATIENCE);
         self.assignment.await_orders(patience, |orders| orders.complete == Some(id)).map(drop)
     }
 

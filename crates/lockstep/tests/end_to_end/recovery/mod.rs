@@ -12,6 +12,7 @@ mod machines;
 mod partitions;
 mod regions;
 mod relays;
+mod replay;
 mod settling;
 mod sleepers;
 mod slow_links;
