@@ -79,6 +79,8 @@ pub(crate) struct Strict<P: Program> {
     headers: Headers,
     /// See [`Recipients::ahead`]. It is empty unless a replay is under way.
     ahead: BTreeMap<PartitionId, u64>,
+    /// How many replays in a row have been begun and not finished, including any that is under way.
+    unfinished_replays: u32,
 }
 
 /// What becomes of a message or a request for an id that is no vertex.
@@ -146,6 +148,9 @@ impl<P: Program> Engine<P> for Strict<P> {
         if is_replay {
             self.ahead = ahead;
         }
+        if !self.headers.contains_key(&(superstep + 2)) {
+            self.unfinished_replays = 0;
+        }
         Ok(Step { is_replay, ..step })
     }
 
@@ -207,6 +212,7 @@ impl<P: Program> Strict<P> {
             tracks: plan.shards.iter().map(|_| Track::default()).collect(),
             headers: Headers::new(),
             ahead: BTreeMap::new(),
+            unfinished_replays: 0,
             bins: Bins::new(&waves),
             waves,
             program,

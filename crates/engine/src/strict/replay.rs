@@ -26,6 +26,10 @@ use super::state::State;
 use super::{Strict, saved};
 use crate::{Result, Snapshot, parallel_map, snapshot};
 
+/// No checkpoint can be taken during a replay, so a job whose losses come faster than its replays end would never advance.
+/// After this many replays in a row were interrupted, all partitions roll back instead.
+const MOST_UNFINISHED_REPLAYS: u32 = 2;
+
 /// The tally's header at the start of each superstep that has been reached since the checkpoint.
 pub(super) type Headers = BTreeMap<u64, Vec<u8>>;
 
@@ -35,6 +39,7 @@ pub struct Survivor {
     /// A partition that has been dropped and built again may have other vertices, so its track is not used.
     tracks: BTreeMap<PartitionId, (Weak<Partition>, Track)>,
     headers: Headers,
+    unfinished_replays: u32,
 }
 
 impl<P: Program> Strict<P> {
@@ -45,7 +50,8 @@ impl<P: Program> Strict<P> {
         let values = snapshot::take(Vec::new(), &self.plan, put).ok()?;
         let tracks = self.plan.shards.iter().zip(self.tracks.drain(..));
         let tracks = tracks.map(|(shard, track)| (shard.id, (Arc::downgrade(&shard.partition), track)));
-        Some(Survivor { values, tracks: tracks.collect(), headers: std::mem::take(&mut self.headers) })
+        let (headers, unfinished_replays) = (std::mem::take(&mut self.headers), self.unfinished_replays);
+        Some(Survivor { values, tracks: tracks.collect(), headers, unfinished_replays })
     }
 
     /// All shards stand at the start of superstep `first`. Returns how many of the job's partitions stay there.
@@ -69,10 +75,16 @@ impl<P: Program> Strict<P> {
                 headers = survivor.headers.clone().split_off(&(first + 1));
             }
         }
-        let (ahead, headers) = mesh.all_reduce((ahead, headers), |mut a, mut b| {
-            a.0.append(&mut b.0);
-            (a.0, std::cmp::max_by_key(a.1, b.1, Headers::len))
-        })?;
+        let unfinished = survivor.as_ref().map_or(0, |survivor| survivor.unfinished_replays);
+        let (mut ahead, mut headers, unfinished) =
+            mesh.all_reduce((ahead, headers, unfinished), |mut a, mut b| {
+                a.0.append(&mut b.0);
+                (a.0, std::cmp::max_by_key(a.1, b.1, Headers::len), a.2.max(b.2))
+            })?;
+        if unfinished >= MOST_UNFINISHED_REPLAYS {
+            (ahead, headers) = Default::default();
+        }
+        self.unfinished_replays = if headers.is_empty() { 0 } else { unfinished + 1 };
 
         self.tracks.iter_mut().for_each(|track| track.next = first);
         if let Some(Survivor { values, mut tracks, .. }) = survivor.take() {

@@ -202,6 +202,14 @@ fn supersteps_that_grow_busy_and_quiet_again_survive_losses_anywhere() {
 }
 
 #[test]
+fn after_two_interrupted_replays_all_partitions_roll_back() {
+    let schedules = [vec![Loss::Before(8), Loss::Before(5), Loss::Before(5)]];
+    assert_survives::<Checksum>(&[("iterations", "8")], &schedules, None, |members, _| {
+        assert_eq!((members[0].behind, members[0].replayed), (12, 0));
+    });
+}
+
+#[test]
 fn only_the_lost_partitions_and_those_without_a_log_are_computed_again() {
     for (without_disk, behind) in [(None, 2), (Some(Rank(1)), 4)] {
         let schedules = [vec![Loss::AtTheBarrierOf(7)]];
