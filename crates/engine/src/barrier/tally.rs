@@ -90,11 +90,13 @@ impl<P: Program> Tally<P> {
         Ok((all, step))
     }
 
-    /// After a barrier that was passed in an earlier attempt too, takes up the `header` that it led to then.
+    /// After a barrier that was passed in an earlier attempt too, takes up the aggregate and the verdict of the master
+    /// from the `header` that it led to then. The totals stay those of the replay, which the job's history has too.
     pub fn repeat(&mut self, header: &[u8]) -> Result<()> {
-        let again = self.position.totals.messages_sent;
+        let Position { superstep, totals, .. } = self.position;
         self.restore(header)?;
-        let Position { superstep, totals: Totals { messages_sent: first, .. }, .. } = self.position;
+        let (first, again) =
+            (std::mem::replace(&mut self.position.totals, totals).messages_sent, totals.messages_sent);
         if first != again {
             return Err(Error::broken(format!(
                 "before superstep {superstep}, {first} messages were sent the first time but {again} in the replay"

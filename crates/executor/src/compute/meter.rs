@@ -32,13 +32,10 @@ impl<'a> Meter<'a> {
     /// `step` is the one that `computation` has just run.
     pub fn record(&mut self, computation: &dyn Computation, step: &Step) {
         self.assignment.report(|progress| {
-            // A replay's work is uneven, and says nothing about the speed of a member.
-            if !step.is_replay {
-                progress.own.busy += step.spent.computing + step.spent.on_links;
-                progress.own.on_links += step.spent.on_links;
-                progress.own.blocked += step.spent.blocked;
-                progress.own.work += step.work;
-            }
+            progress.own.busy += step.spent.computing + step.spent.on_links;
+            progress.own.on_links += step.spent.on_links;
+            progress.own.blocked += step.spent.blocked;
+            progress.own.work += step.work;
             progress.own.network_bytes += step.network_bytes;
             progress.own.network_bytes_between_machines += step.network_bytes_between_machines;
         });
