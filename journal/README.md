@@ -57,6 +57,7 @@ a busy machine; the current ones are in [docs/](../docs/performance.md). These a
 - [incremental-checkpoints](incremental-checkpoints.md): A snapshot is compressed blocks that are named by their hashes, and a holder is sent only those that have changed.
 - [light-checkpoints](light-checkpoints.md): A snapshot has no inbox if the engine finds that the messages follow from the values, and programs declare nothing.
 - [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.
+- [confined-recovery](confined-recovery.md): Replaying only the lost partitions from local logs was faster on PageRank, but replicas serve every program, so we keep those.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
 - [store-writers](store-writers.md): The bound on writers climbs towards the number that fills the store.
 - [stragglers](stragglers.md): How a slow worker is told from a busy one, and why it was at first only evicted.
