@@ -22,3 +22,8 @@ writers that begin together also end together.
 
 The bound never settles. If `k` writers fill the store, it goes round `k`, `2k`, `k` and `k/2`, so the store is half idle in one trial of four. Saving is behind the computation, so we took
 that for the sake of a rule without memory. A new leader begins again at 32. A cluster of up to 32 workers never has anyone waiting, so it measures nothing and behaves as before.
+
+## On real machines
+
+At full size (`925d82a`) the bound rose to its ceiling of 399 in all three runs. The graph and a first checkpoint were in the store 39 to 46 s after the first superstep began, against 52 s with a fixed 200 and never with 32.
+That checkpoint was much smaller than the earlier ones, so the comparison flatters the new rule. On 200 workers the bound reached 99, its ceiling there. No real store was slow enough to push it down; only the tests have shown that.
