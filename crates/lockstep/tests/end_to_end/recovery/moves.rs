@@ -154,19 +154,13 @@ fn a_slow_worker_holds_less_unless_the_job_is_repeatable() {
         let site = Site::new();
         site.write("edges.tsv", heavy_graph());
         let cluster = Cluster::start(&site, 3);
-        let question = "checksum --iterations 400 --input edges.tsv --output out";
-        let job = cluster.submit(&format!("{question} --no-combiner --min-workers 3 {repeatable}"));
-        // Relief takes about 30 supersteps. The worker is then let go, since a starved machine slows it far more.
-        let is_decided = |status: &JobStatus| match repeatable {
-            "" => status.moves > 0 && status.reason.is_none() && share_of(status, "w1") < 0.25,
-            _ => status.superstep >= 100,
-        };
-        cluster.workers["w1"].slowed_down(SLOW, || cluster.await_status(&job, is_decided));
-        let report = cluster.await_done(&job);
-        site.lockstep(&format!("verify {question}")).succeeded();
+        let how = format!("--no-combiner --min-workers 3 {repeatable}");
+        let check = || cluster.check("checksum --iterations 400 --input edges.tsv", &how);
+        let report = cluster.workers["w1"].slowed_down(SLOW, check);
         if repeatable.is_empty() {
             assert_only_moved(&report);
-            let events = cluster.history(&job).events;
+            assert!(share_of(&report, "w1") < 0.25, "{report:?}");
+            let events = cluster.history(&report.job.0).events;
             assert_eq!(events.iter().filter(|it| it.kind == EventKind::Move).count(), report.moves as usize);
         } else {
             assert!(report.moves == 0 && share_of(&report, "w1") > 0.3, "{report:?}");
