@@ -100,7 +100,7 @@ impl Executor {
             Task::Superstep => running.as_mut().expect(IN_ORDER).superstep(),
             Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
             Task::Copy { outgoing, base } => {
-                replicas::copy(&assignment.mesh, &mut self.holdings, outgoing, base)
+                replicas::copy(&assignment.mesh, &self.budget, &mut self.holdings, outgoing, base)
             }
             Task::Conclude(outcome) => {
                 let outcome = assignment.mesh.all_reduce(outcome, Outcome::merge)?;

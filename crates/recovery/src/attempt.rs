@@ -253,7 +253,8 @@ impl<D: Data> Course<D> {
     /// Takes an event of this attempt, after the member has taken in what outlives the attempt.
     pub fn handle(&mut self, now: Duration, event: Event<D>, orders: &Orders, kept: &mut Kept<D>) {
         match event {
-            Event::Linked { uses_prepared, holders } => {
+            Event::Linked { uses_prepared, holders, capacity } => {
+                kept.partitions.make_room(&self.own, capacity);
                 kept.progress.uses_prepared_partitions = uses_prepared;
                 (self.holders, self.stage) = (holders, Stage::Adopt);
             }

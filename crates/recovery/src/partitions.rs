@@ -61,6 +61,17 @@ impl<D: Data> Partitions<D> {
         self.released.extend(others.map(|(_, held)| held.partition));
     }
 
+    /// A member keeps its former partitions for their new owners, but only as many as fit beside all of its `own`, which
+    /// ascend. The new owners get the rest as they would get those of a lost member.
+    pub fn make_room(&mut self, own: &[PartitionId], capacity: usize) {
+        // What it holds already has been found to fit.
+        let room = capacity.max(self.held.len()).saturating_sub(own.len());
+        let former = self.ids().filter(|id| own.binary_search(id).is_err()).take(room);
+        let mut kept = Vec::from_iter(former.chain(own.iter().copied()));
+        kept.sort_unstable();
+        self.keep_only(&kept);
+    }
+
     pub fn insert(&mut self, id: PartitionId, partition: D::Partition, unsaved_since: Option<Attempt>) {
         self.held.insert(id, Held { partition, unsaved_since });
     }

@@ -1,4 +1,4 @@
-//! Members whose tasks all succeed at once, except that one of them cannot restore a checkpoint.
+//! Members whose tasks all succeed at once, except where a test says that something does not fit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -52,19 +52,23 @@ impl Pair {
         Pair([Member::new(job.clone()), Member::new(job)])
     }
 
-    /// Begins an attempt, and returns the checkpoint that its members are then about to restore.
-    fn begin(&mut self, attempt: u32) -> Option<CheckpointId> {
+    fn announce(&mut self, attempt: u32, owners: [Rank; 2]) {
         let plan = Arc::new(AttemptPlan {
             attempt: Attempt(attempt),
             members: 2,
             machines: [0, 1].into(),
             rows: 1,
             addresses: BTreeMap::new(),
-            owners: [Rank(0), Rank(1)].into(),
+            owners: owners.into(),
             graph: Vec::new(),
             restore: None,
         });
         (0..).zip(&mut self.0).for_each(|(rank, member)| _ = member.handle_begin(plan.clone(), Rank(rank)));
+    }
+
+    /// Begins an attempt, and returns the checkpoint that its members are then about to restore.
+    fn begin(&mut self, attempt: u32) -> Option<CheckpointId> {
+        self.announce(attempt, [Rank(0), Rank(1)]);
         match self.run_until(|task| matches!(task, Task::Restore(_))) {
             Task::Restore(restore) => restore.map(|restore| restore.id),
             _ => unreachable!(),
@@ -97,7 +101,9 @@ impl Pair {
     fn perform(&mut self, rank: usize, tasks: &[Task<Pair>; 2]) -> Event<Pair> {
         let (partition, numbering) = (PartitionId(rank as u32), Numbering(None));
         match (&tasks[rank], &tasks[1 - rank]) {
-            (Task::Link, _) => Event::Linked { uses_prepared: false, holders: vec![Rank(1 - rank as u32)] },
+            (Task::Link, _) => {
+                Event::Linked { uses_prepared: false, holders: vec![Rank(1 - rank as u32)], capacity: 1 }
+            }
             (Task::Adopt(copies), _) => Event::Adopted {
                 numbering: Some(numbering),
                 partitions: vec![(partition, ())],
@@ -139,4 +145,23 @@ fn a_checkpoint_that_one_member_cannot_restore_is_not_fetched_again_from_its_hol
     pair.tell(1, Event::GaveUp(Trouble::CheckpointDamaged("it does not decode".into())));
     assert!(matches!(pair.0[1].progress().trouble, Some(Trouble::Broken(_))));
     assert_eq!(pair.begin(3), None);
+}
+
+#[test]
+fn a_member_keeps_a_partition_for_its_new_owner_only_if_that_fits_beside_its_own() {
+    let offered = |owners: [u32; 2], capacity| {
+        let mut pair = Pair::new();
+        pair.begin(1);
+        pair.announce(2, owners.map(Rank));
+        pair.tell(0, Event::Linked { uses_prepared: false, holders: vec![Rank(1)], capacity });
+        let numbering = Some(Numbering(None));
+        pair.tell(0, Event::Adopted { numbering, partitions: Vec::new(), states: Vec::new() });
+        match pair.0[0].poll_task(NOW, Attempt(2)) {
+            Next::Run(Task::Exchange(inventory)) => inventory.graph.len(),
+            _ => panic!("the inventories are exchanged next"),
+        }
+    };
+    assert_eq!([offered([1, 0], 2), offered([1, 0], 1)], [1, 0]);
+    // A member that takes nothing needs no more memory than it has used so far.
+    assert_eq!([offered([1, 1], 0), offered([0, 1], 0)], [1, 1]);
 }

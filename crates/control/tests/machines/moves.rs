@@ -150,6 +150,35 @@ fn several_workers_that_are_far_slower_than_the_rest_leave_together() {
 }
 
 #[test]
+fn among_uneven_machines_only_those_that_stay_far_slower_leave_and_not_those_that_are_slow_for_a_moment() {
+    let mut job = ComputingJob::of(World::on_machines(100, 100, spec("out", 100)));
+    let stragglers = [7, 50, 90];
+    for second in 0..30 {
+        let slowness = |worker: usize| match worker {
+            _ if stragglers.contains(&worker) => 950.0,
+            _ if worker == 10 + second => 600.0,
+            _ => 150.0 + (worker * 37 % 150) as f64,
+        };
+        job.slownesses = (0..100).map(|worker| (worker, slowness(worker) / 600.0)).collect();
+        job.run(SECOND);
+    }
+    assert_eq!(Vec::from_iter((0..100).filter(|&worker| job.share(worker) == 0)), stragglers);
+}
+
+#[test]
+fn members_that_take_turns_at_being_slow_all_stay() {
+    let mut job = ComputingJob::new(4, spec("out", 4));
+    job.partition_time = Duration::from_micros(2400);
+    for turn in 0..15 {
+        job.slownesses = [(turn % 4, 5.0)].into();
+        job.run(2 * SECOND);
+        assert_eq!((counts(&mut job).0, job.world.plan().members), (1, 4));
+    }
+    // The first turn cannot be told from a lasting fault, so one member is relieved and then gets its share back.
+    assert_eq!((counts(&mut job), [0, 1, 2, 3].map(|worker| job.share(worker))), ((1, 2, 0), [16; 4]));
+}
+
+#[test]
 fn a_move_by_speed_must_have_been_paid_for_and_have_time_to_pay_back() {
     let moves_after = |seconds, start_seconds, last_superstep| {
         let mut job = sixteen();

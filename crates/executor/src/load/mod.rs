@@ -76,7 +76,8 @@ impl Loader {
     pub fn linked(&self, assignment: &Assignment) -> Event {
         let mesh = &assignment.mesh;
         let holders = mesh.routes().holders(mesh.rank(), assignment.partitions().count(), |_| true);
-        Event::Linked { uses_prepared: self.uses_prepared, holders }
+        let capacity = assignment.footprint().map_or(usize::MAX, |footprint| self.budget.capacity(footprint));
+        Event::Linked { uses_prepared: self.uses_prepared, holders, capacity }
     }
 
     /// Performs one of the tasks between linking and planning.
@@ -84,7 +85,7 @@ impl Loader {
         let read = match task {
             Task::Adopt(copies) => return Ok(self.adopt(copies)),
             Task::Transfer(outgoing) => {
-                return replicas::transfer(&assignment.mesh, self.survey.as_deref(), outgoing);
+                return replicas::transfer(&assignment.mesh, &self.budget, self.survey.as_deref(), outgoing);
             }
             Task::ReadGraph { missing, files } => {
                 save::read_graph(assignment, &self.store, &self.budget, &missing, &files, &mut self.survey)?

@@ -172,9 +172,22 @@ impl Budget {
 
     /// How many threads may read from a bucket at once, in half of the memory that is free just now.
     pub fn bucket_readers(&self) -> usize {
-        let free_bytes = self.limit_bytes.saturating_sub(BASE_BYTES + resident_bytes());
-        (free_bytes / 2 / BUCKET_READER_BYTES).clamp(self.threads, self.threads * BUCKET_READERS_A_THREAD)
-            as usize
+        (self.free_bytes() / 2 / BUCKET_READER_BYTES)
+            .clamp(self.threads, self.threads * BUCKET_READERS_A_THREAD) as usize
+    }
+
+    /// How many threads may each encode a partition of so many bytes at once, in half of the memory that is free just now.
+    pub fn partition_encoders(&self, partition_bytes: usize) -> usize {
+        (self.free_bytes() as usize / 2 / partition_bytes.max(1)).max(1)
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.limit_bytes.saturating_sub(BASE_BYTES + resident_bytes())
+    }
+
+    /// How many partitions fit at once, with all that computing on them takes.
+    pub fn capacity(&self, footprint: Footprint) -> usize {
+        (self.limit_bytes.saturating_sub(footprint.fixed_bytes) / footprint.partition_bytes.max(1)) as usize
     }
 
     /// For work whose needs depend on the graph's shape, and so are asked for bit by bit: whether so many

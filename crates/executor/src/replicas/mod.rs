@@ -9,7 +9,7 @@ mod holdings;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use lockstep_engine::{Change, Error, Result, parallel_map};
+use lockstep_engine::{Change, Error, Result, parallel_map_on};
 use lockstep_net::Mesh;
 use lockstep_protocol::PartitionId;
 use lockstep_recovery::{Item, Source};
@@ -20,15 +20,17 @@ use self::holdings::Arrivals;
 pub use self::holdings::{Holdings, Replica};
 use crate::load::Survey;
 use crate::member::{Base, Event, Outgoing, State};
+use crate::memory::Budget;
 
 /// Performs [`lockstep_recovery::Task::Copy`].
 pub fn copy(
     mesh: &Mesh,
+    budget: &Budget,
     holdings: &mut Holdings,
     outgoing: Vec<Outgoing>,
     base: Option<Base>,
 ) -> Result<Event> {
-    let received = exchange(mesh, None, outgoing, base, holdings.arrivals())?;
+    let received = exchange(mesh, budget, None, outgoing, base, holdings.arrivals())?;
     if let Event::Received { copies, sent_bytes, .. } = &received {
         tracing::debug!(sent_bytes, "this worker has sent its copies");
         copies.iter().for_each(|(_, copy)| holdings.count(copy));
@@ -37,12 +39,18 @@ pub fn copy(
 }
 
 /// Performs [`lockstep_recovery::Task::Transfer`]. An owner's budget has room for its partitions and their state.
-pub fn transfer(mesh: &Mesh, survey: Option<&Survey>, outgoing: Vec<Outgoing>) -> Result<Event> {
-    exchange(mesh, survey, outgoing, None, Arrivals::in_memory())
+pub fn transfer(
+    mesh: &Mesh,
+    budget: &Budget,
+    survey: Option<&Survey>,
+    outgoing: Vec<Outgoing>,
+) -> Result<Event> {
+    exchange(mesh, budget, survey, outgoing, None, Arrivals::in_memory())
 }
 
 fn exchange(
     mesh: &Mesh,
+    budget: &Budget,
     survey: Option<&Survey>,
     outgoing: Vec<Outgoing>,
     base: Option<Base>,
@@ -59,37 +67,43 @@ fn exchange(
         }
         Ok(())
     };
+    let partition_bytes = outgoing.iter().filter_map(|outgoing| match &outgoing.source {
+        Source::Partition(partition) => Some(partition.heap_bytes() + partition.strings.heap_bytes()),
+        _ => None,
+    });
+    let threads = partition_bytes.max().map_or(usize::MAX, |bytes| budget.partition_encoders(bytes));
     let (round, sent_bytes) = (mesh.round(&receive), AtomicU64::new(0));
-    let damaged = parallel_map(outgoing, |buffer: &mut Vec<u8>, Outgoing { item, to, source }| {
-        let send = &mut |frame: Vec<u8>| {
-            sent_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
-            round.send(to, 0, frame)
-        };
-        match source {
-            Source::Survey => {
-                let bytes = survey.expect("the inventory said that there is one").to_bytes();
-                frames::encode(item, |take| take(Change::Piece(&bytes)), send)?;
+    let damaged =
+        parallel_map_on(threads, outgoing, |buffer: &mut Vec<u8>, Outgoing { item, to, source }| {
+            let send = &mut |frame: Vec<u8>| {
+                sent_bytes.fetch_add(frame.len() as u64, Ordering::Relaxed);
+                round.send(to, 0, frame)
+            };
+            match source {
+                Source::Survey => {
+                    let bytes = survey.expect("the inventory said that there is one").to_bytes();
+                    frames::encode(item, |take| take(Change::Piece(&bytes)), send)?;
+                }
+                Source::Partition(partition) => {
+                    buffer.clear();
+                    partition.put(buffer);
+                    frames::encode(item, |take| take(Change::Piece(buffer)), send)?;
+                }
+                Source::Snapshot(snapshot) => {
+                    let partition = item.partition().expect("a state is of a partition");
+                    let pieces = |take: TakeChange| {
+                        take(Change::Piece(&snapshot.header))?;
+                        snapshot.read_changes(partition, base.is_some(), take)
+                    };
+                    frames::encode(item, pieces, send)?;
+                }
+                Source::Copy(copy) => match copy.verified() {
+                    Some(copy) => copy.pass_on(send)?,
+                    None => return Ok(Some(item)),
+                },
             }
-            Source::Partition(partition) => {
-                buffer.clear();
-                partition.put(buffer);
-                frames::encode(item, |take| take(Change::Piece(buffer)), send)?;
-            }
-            Source::Snapshot(snapshot) => {
-                let partition = item.partition().expect("a state is of a partition");
-                let pieces = |take: TakeChange| {
-                    take(Change::Piece(&snapshot.header))?;
-                    snapshot.read_changes(partition, base.is_some(), take)
-                };
-                frames::encode(item, pieces, send)?;
-            }
-            Source::Copy(copy) => match copy.verified() {
-                Some(copy) => copy.pass_on(send)?,
-                None => return Ok(Some(item)),
-            },
-        }
-        Ok(None)
-    })?;
+            Ok(None)
+        })?;
     round.finish()?;
     let damaged = Vec::from_iter(damaged.into_iter().flatten().inspect(|&item| warn_of_damage(item)));
     let (copies, has_kept_all) = arrivals.into_inner().finish();

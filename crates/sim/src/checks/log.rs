@@ -220,6 +220,7 @@ fn uses_prepared(world: &World, job: &JobFacts) -> bool {
 
 fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> Verdict {
     let id = checkpoint.id;
+    ensure!(job.checkpoints.last().is_none_or(|last| last.id < id), "checkpoint {id:?} is not the newest");
     if id.attempt.0 as usize != job.attempts.len() {
         // The job's line goes back from each attempt to the checkpoint that it resumed from.
         let origin = |attempt: usize| job.attempts[attempt - 1].resumed_from.flatten();

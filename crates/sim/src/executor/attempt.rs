@@ -70,7 +70,8 @@ impl Executor {
                 assignment.wait_until_linked().await?;
                 let holders =
                     assignment.routes.holders(assignment.rank, assignment.partitions().count(), |_| true);
-                Event::Linked { uses_prepared: self.plan().uses_prepared(self.graph.vertices), holders }
+                let uses_prepared = self.plan().uses_prepared(self.graph.vertices);
+                Event::Linked { uses_prepared, holders, capacity: usize::MAX }
             }
             Task::Adopt(copies) => self.adopt(assignment, copies),
             Task::Transfer(outgoing) => replicas::transfer(assignment, outgoing).await?,

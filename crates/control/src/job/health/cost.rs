@@ -71,3 +71,18 @@ impl Loss {
 pub(crate) fn are_few(evicted: usize, all: usize) -> bool {
     evicted <= all.div_ceil(4)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_eviction_must_have_been_paid_for_and_have_time_to_pay_back() {
+        let loss = Loss { pace: 0.2, delay: 0.14, total: 2.1 };
+        let cheap = Rollback { members: 1000, last_took: None, supersteps_to_redo: 1, supersteps_left: None };
+        assert!(loss.is_worth(&cheap, 1));
+        assert!(!loss.is_worth(&Rollback { supersteps_to_redo: 10, ..cheap }, 1));
+        assert!(!loss.is_worth(&Rollback { last_took: Some(Duration::from_secs(3)), ..cheap }, 1));
+        assert!(!loss.is_worth(&Rollback { supersteps_left: Some(10), ..cheap }, 1));
+    }
+}

@@ -95,9 +95,21 @@ fn distances_to_donors(candidates: &[Candidate], quotas: &[u32]) -> Vec<(bool, u
 
 /// Gives each partition's next owner, from its present one. Owners are positions among the candidates.
 ///
+/// A member keeps the partitions that it gives up until all have arrived. If it lacks the memory for those together
+/// with the ones that it takes, machines are disregarded, and then no member both gives and takes.
+pub(super) fn assign(owners: &[usize], candidates: &[Candidate], quotas: &[u32]) -> Vec<usize> {
+    let next = assign_by_machine(owners, candidates, quotas);
+    let mut during_move = Vec::from_iter(candidates.iter().map(|it| it.held));
+    owners.iter().zip(&next).filter(|(from, to)| from != to).for_each(|(_, &to)| during_move[to] += 1);
+    match candidates.iter().zip(during_move).all(|(it, partitions)| partitions <= it.capacity) {
+        true => next,
+        false => meet_quotas(owners.iter().copied().map(Some).collect(), quotas),
+    }
+}
+
 /// Traffic between machines depends on how contiguous their ranges are, so the partitions are first assigned to
 /// machines, and then within each machine to its members.
-pub(super) fn assign(owners: &[usize], candidates: &[Candidate], quotas: &[u32]) -> Vec<usize> {
+fn assign_by_machine(owners: &[usize], candidates: &[Candidate], quotas: &[u32]) -> Vec<usize> {
     let machine_count = candidates.iter().map(|it| it.machine + 1).max().unwrap_or(0);
     let mut members = vec![Vec::new(); machine_count];
     candidates.iter().enumerate().for_each(|(index, it)| members[it.machine].push(index));

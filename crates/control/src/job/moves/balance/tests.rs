@@ -99,6 +99,8 @@ fn quotas_fit_memory_leave_nobody_empty_and_cannot_be_improved_by_one_more_move(
         for (index, (candidate, &quota)) in shares().enumerate() {
             assert!((1..=candidate.capacity).contains(&quota));
             assert_eq!(next.iter().filter(|&&owner| owner == index).count(), quota as usize);
+            let during_move = owners.iter().zip(&next).filter(|&(&from, &to)| from == index || to == index);
+            assert!(during_move.count() <= candidate.capacity as usize, "{owners:?} become {next:?}");
         }
         let busiest = shares().filter(|(_, quota)| **quota > 1).map(|(it, &quota)| it.load(quota));
         let highest = busiest.fold(0.0, f64::max);
