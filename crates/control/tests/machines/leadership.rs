@@ -238,3 +238,33 @@ fn members_that_cannot_find_a_new_leader_because_the_store_is_down_are_not_lost(
     world.run(2 * TIMEOUT);
     world.assert_job(Running, 1, "");
 }
+
+#[test]
+fn a_new_leader_waits_for_a_member_whose_dead_namesake_is_still_in_a_paused_job() {
+    let mut world = World::running(1, spec("out", 1));
+    (0..2).for_each(|_| world.add_worker());
+    world.run(SECOND);
+    let paused = JobSpec { min_workers: Some(2), ..spec("paused", 2) };
+    assert_eq!(world.submit("paused", paused), Reply::Submitted);
+    for worker in [2, 0] {
+        world.kill_worker(worker);
+        world.run(SECOND);
+    }
+    let namesake = world.add_worker_with(|config| config.name = "w2".into());
+    world.run(3 * SECOND);
+    let before = world.status();
+    assert_eq!((before.state, before.workers.len()), (Running, 1), "{:?}", before.reason);
+    assert_eq!(world.status_of("paused").state, Paused);
+
+    world.kill_coordinator(0);
+    world.workers[namesake].is_frozen = true;
+    world.add_coordinator();
+    while world.ask(Request::Status(id("job"))) == Reply::NotLeader {
+        world.run(MOMENT / 4);
+    }
+    let reason = world.status().reason.unwrap_or_default();
+    assert!(!reason.contains("lost"), "{reason}");
+    world.workers[namesake].is_frozen = false;
+    world.run(TIMEOUT);
+    world.assert_job(Running, before.attempt.0, "");
+}

@@ -60,8 +60,9 @@ pub(crate) struct Membership {
     contacts: BTreeMap<ConnectionId, Contact>,
     by_name: BTreeMap<String, ConnectionId>,
     by_incarnation: FxHashMap<Incarnation, ConnectionId>,
-    /// By name, with the deadline. Another worker of that name ends the wait.
-    expected: BTreeMap<String, Absentee>,
+    /// Any worker of an absentee's name ends the wait for it. Several may share a name, since a paused job still lists
+    /// its dead members after their successors have joined other jobs.
+    expected: BTreeMap<Incarnation, Absentee>,
     /// Until then, going by the last of them to arrive, those that are expected may still be coming in.
     returns_end: Tick,
     last_arrival: Tick,
@@ -74,7 +75,7 @@ pub(crate) struct Membership {
 
 /// A worker that is [`Standing::Expected`].
 struct Absentee {
-    incarnation: Incarnation,
+    name: String,
     deadline: Tick,
     /// If its connection has closed, this ends when its port is found closed too.
     probe: Option<Task<()>>,
@@ -202,7 +203,7 @@ impl Membership {
                 );
                 self.register.warn(now, name, warning);
             }
-            if self.expected.remove(&contact.worker.name).is_some() {
+            if self.expected.extract_if(.., |_, absentee| absentee.name == *name).count() > 0 {
                 self.returns_end = self.io.now() + 2 * beat_interval(self.failure_timeout);
             }
             if self.io.now() - self.last_arrival > WAVE_GAP {
@@ -245,7 +246,7 @@ impl Membership {
 
     /// Takes a worker for lost until it speaks again.
     pub fn give_up(&mut self, worker: Incarnation) {
-        self.expected.retain(|_, absentee| absentee.incarnation != worker);
+        self.expected.remove(&worker);
         let connection = self.by_incarnation.get(&worker);
         if let Some(contact) = connection.and_then(|connection| self.contacts.get_mut(connection)) {
             contact.given_up_at = Some(self.io.now());
@@ -269,7 +270,7 @@ impl Membership {
         self.forget_old_refusals();
         // Of many workers, some always have a slow answer from the store.
         let extended = |deadline: Tick| self.returns_end.clamp(deadline, deadline + self.failure_timeout);
-        self.expected.retain(|name, absentee| {
+        self.expected.retain(|_, absentee| {
             let has_disconnected = absentee.probe.is_some();
             let why = if absentee.probe.as_mut().and_then(Task::poll).is_some() {
                 "its connection and its port closed"
@@ -279,7 +280,7 @@ impl Membership {
                 return true;
             };
             if has_disconnected {
-                self.register.note(self.io.now(), name, format_args!("left: {why}"));
+                self.register.note(self.io.now(), &absentee.name, format_args!("left: {why}"));
             }
             false
         });
@@ -296,13 +297,7 @@ impl Membership {
             Some(contact) if contact.is_leaving => Standing::Leaving,
             Some(contact) if self.io.now() - contact.heard_at > self.failure_timeout / 2 => Standing::Quiet,
             Some(_) => Standing::Present,
-            None if self
-                .expected
-                .get(&worker.name)
-                .is_some_and(|it| it.incarnation == worker.incarnation) =>
-            {
-                Standing::Expected
-            }
+            None if self.expected.contains_key(&worker.incarnation) => Standing::Expected,
             None => Standing::Lost,
         }
     }
@@ -361,8 +356,7 @@ impl Membership {
     }
 
     fn expect(&mut self, worker: &WorkerInfo, deadline: Tick, probe: Option<Task<()>>) {
-        self.expected
-            .insert(worker.name.clone(), Absentee { incarnation: worker.incarnation, deadline, probe });
+        self.expected.insert(worker.incarnation, Absentee { name: worker.name.clone(), deadline, probe });
     }
 
     fn search_deadline(&self) -> Tick {
