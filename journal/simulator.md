@@ -143,7 +143,20 @@ checkpoint that it was really taken at. The checks keep weak references to them,
 | All members have stopped at that superstep, and a `--repeatable` job does not move by speed | A move is logged |
 | It repeats no superstep, and reads neither the store nor the input, unless a fault has taken something from it | A move's attempt begins |
 
-FIGURES
+At `f742d1b`, on a very busy machine, seeds 2,000,000 to 2,029,999 of `--peers` passed. Of the 70,000 ordinary seeds from 2,000,000 one failed, which is the last bug below.
+With its fix, and with the changes merged by then, 20,000 ordinary seeds from 2,020,000 and the first 5,000 of `--peers` pass. The 30,000 had:
+
+| | | | |
+|---|--:|---|--:|
+| Checkpoints complete on the peers | 325,726 | Moves to joiners | 20,307 |
+| Rollbacks | 38,693 | Moves from leavers | 11,253 |
+| Attempts resumed from the peers | 37,594 | Moves for speed | 3,680 |
+| Of those, after the loss of several workers of one machine | 2,360 | Moves that became rollbacks | 125 |
+| Attempts resumed from the store with no survivor | 5,371 | Members interrupted in a copy or a transfer | 15,035 |
+| Owners killed with their holders | 7,611 | Damaged copies found | 32,975 |
+| Workers that returned to a job | 4,101 | Uploads that a later attempt carried on | 215 |
+
+The bugs that were found have the seeds of the simulator at the time:
 
 | Seed | Bug | Fix |
 |--:|---|---|
@@ -152,6 +165,8 @@ FIGURES
 | 150, 209, 4796 | A status named a checkpoint on the peers after its owner and its holder had been evicted, or lost in turn | Only the present attempt's word counts |
 | 161, 3701 | A move left out a member that had got notice, or lost its connection, since the order, and so had handed nothing over | The move waits until the order names all that go |
 | 176, 554 | A member that was given up early lost its permit while it was still alive, so one transfer too many ran | It keeps it until its attempt is replaced |
+| 21, 1000157 | A new leader took a move that had succeeded for a rollback. The audit found this first, and the check was added then | A new leader accepts a completed move |
+| 2032774 | One broken link evicted a whole machine, because another of its workers had just been evicted for many. This bug is older than copies | The links of a worker that has gone count as one |
 
 On 400 workers about half of a run's time went to the agreement on where to resume, which built a tree of all items on every member. With one pass over arrays
 the run took 18 s instead of 37, on a busy machine.
@@ -163,7 +178,9 @@ the run took 18 s instead of 37, on a busy machine.
 - A move whose entry took 25 s to reach the log found that the members had computed on, and let go of what the leavers had handed over (1052).
 - A straggler leaves by a rollback if the job has no memory for a snapshot (687), or if links stall until its time to leave is up (1625).
 
-PLANTED
+Twenty bugs were planted in the rules for copies, moves and the executor's machine, and each is caught within 2,000 seeds. `scripts/planted-bugs` now
+stops at the first batch of seeds in which one fails. One was missed at first: a worker that ignores `member_since` still ends its executor, because it is told that it has no job
+before it is taken back. That bug now removes both guards.
 
 ## What it does not cover
 
