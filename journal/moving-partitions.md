@@ -56,7 +56,31 @@ An evicted worker cannot be measured while it is out, so it is simply tried agai
 
 ## Figures
 
-FIGURES
+`bench/moves` ran 200 iterations of PageRank on `lockstep generate web --scale 24`, with 16 workers of one thread, and verified every answer. Times are in seconds.
+
+On a quiet virtual machine of 32 cores, in three alternating trials of `53c31a1` and of `8c37d4c`, which is from before moves:
+
+| | Total | Last supersteps, ms | Moves | Total before | Last supersteps before, ms |
+|---|---|---|---|---|---|
+| Healthy | 23.8, 24.1, 23.5 | 100, 101, 98 | 0 | 23.2, 23.0, 23.2 | 104, 105, 105 |
+| A busy loop on one worker's core | 25.0, 25.6, 25.8 | 102, 104, 103 | 0 | 20.0, 24.7, 24.4 | 87, 109, 107 |
+| 8 joined by 8, with 5 s in the queue | 32.5, 31.8, 30.3 | 106, 103, 105 | 1, within 2 supersteps | 29.5, 27.6, 32.8 | 110, 100, 125 on 8 workers |
+| SIGTERM | 26.4, 26.2, 25.5 | 112, 110, 107 | 1, within 3 supersteps | 24.0, 23.8, 24.3 | 110, 107, 110 |
+
+**These say little about the gain.** On that machine 8 workers were as fast as 16, and the busy loop hardly slowed the old code, so something that the cores share, probably the memory's bandwidth,
+set the pace. Spreading the workers over every other core did not change that: with the busy loop the job took 1.04 to 1.06 times as long, and was relieved in one trial of three.
+The join gained nothing there, since its gain is estimated as if cores were independent. SIGTERM cost about 1.5 s more than before, with a fast store in memory and no superstep redone either way.
+
+On a machine where cores did set the pace, but which others kept busy (load average 90 to 800), `b8bac92` was run once or twice. That is from before the rule about swings.
+
+| | Total | Last supersteps, ms | Supersteps until the last move | Moves |
+|---|---|---|---|---|
+| Healthy | 14.0 | 60 | | 0 |
+| A busy loop on one worker's core | 16.9, 18.0 | 66, 66 | 15, 13 | 1, 1 |
+| 8 joined by 8, with 5 s in the queue | 25.8, 24.5 | 72, 66 | 6, 1 | 2, 1 |
+| SIGTERM | 16.0 | 67 | 5 | 1 |
+
+There the slow worker cost 1.21 and 1.28 times, against a target of 1.2, and supersteps after the join took 1.20 and 1.09 times those of a fresh 16, against 1.15.
 
 ## What is left
 
