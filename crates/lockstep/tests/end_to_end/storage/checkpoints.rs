@@ -56,7 +56,8 @@ fn no_more_workers_than_the_bound_save_or_restore_at_once_in_all_jobs_together()
 
 #[test]
 fn saving_and_restoring_keep_to_the_bound_on_bytes_a_second() {
-    const BYTES_PER_SECOND: f64 = 200_000.0;
+    /// Even the least that this job restores, about 250 KB, must take long enough at this rate to show a breach.
+    const BYTES_PER_SECOND: f64 = 100_000.0;
     /// For the headers of a request or a reply, and a file's index.
     const OVERHEAD_BYTES: u64 = 1_000;
     in_each([BUCKET], |rig| {
