@@ -66,3 +66,12 @@ On `generate road --scale 24`, with the same workers, a store of 20 MiB/s and in
   and a kill at superstep 79 went back to superstep 1. That was before checkpoints were incremental.
 - Two workers that are lost together on different machines often take both copies of some partition. A second holder would double the cost.
 - An attempt that resumes from the peers while the store has nothing takes a new checkpoint for the store at once, and copies it, although it could upload the one that it resumed from.
+
+## At full size
+
+On 800 workers (`925d82a`), a checkpoint on the peers stopped the job for 2.4 to 3.1 s, in which a worker sent 32 to 38 MB of its 43 MB of state. The three runs redid 2, 2 and 4 supersteps.
+[The page on scale](../docs/scale.md#full-size) has the rest. Two things there should be improved next:
+
+- The store's only checkpoint was of superstep 1. It waits behind the graph for about 40 s, and its cost then put the second one off beyond the job's end. Uploading the newest checkpoint that the
+  peers have, as soon as the graph is saved, would need no further stop.
+- The first checkpoint costs only 0.5 s, because all ranks are still equal. The schedule trusts that figure, and took two dear ones at supersteps 4 and 8.

@@ -1,0 +1,188 @@
+//! How an attempt takes checkpoints, copies them to the holders, and uploads some of them to the store.
+
+use std::time::Duration;
+
+use lockstep_protocol::{CheckpointId, CheckpointPart, Orders, PartitionId};
+
+use super::{Copying, Course, Purpose, Stage, Taken, files_with};
+use crate::kept::Kept;
+use crate::replicas::Outcome;
+use crate::stop::Stopping;
+use crate::task::{Data, Next, Upload};
+
+/// How long writing waits for a last checkpoint that only the store can have, however little is at stake.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A last checkpoint that is on the peers leaves the store to the output, unless writing takes this many times as long.
+const LAST_UPLOAD_DELAY: u32 = 20;
+
+impl<D: Data> Course<D> {
+    /// Without spare memory a member has two snapshots at most, with the one that is to come. An upload holds on to
+    /// its snapshot, and the holders have the state of any other.
+    pub(super) fn make_room_for_snapshot(&self, orders: &Orders, kept: &mut Kept<D>) {
+        if !self.has_spare_memory {
+            let uploading = kept.snapshots.last_for_store().filter(|_| kept.snapshots.is_saving(orders));
+            let wanted = uploading.or(kept.replicas.complete).or(orders.complete);
+            kept.release_states(|id| Some(id) != wanted);
+        }
+    }
+
+    pub(super) fn copy(
+        &self,
+        purpose: Purpose,
+        state: Option<CheckpointId>,
+        graph: bool,
+        kept: &Kept<D>,
+    ) -> Stage {
+        let mut items = kept.replicas.unreplicated(&self.own, state, graph);
+        if matches!(purpose, Purpose::Repair) {
+            let carried_on = kept.snapshots.last_for_store().filter(|&id| Some(id) != state);
+            items.extend(kept.replicas.unreplicated(&self.own, carried_on, false));
+        }
+        Stage::Copy(Copying { purpose, items, recipients: self.holders.clone() })
+    }
+
+    pub(super) fn own_outcome(
+        &self,
+        now: Duration,
+        purpose: Purpose,
+        sent_bytes: u64,
+        orders: &Orders,
+        kept: &Kept<D>,
+    ) -> Outcome {
+        let Purpose::Checkpoint(taken) = purpose else { return Outcome::default() };
+        let copying = now - self.task_began;
+        Outcome {
+            stopping: self.pending_stop(orders, kept).map(|order| Stopping::of(order, self.rank)),
+            cost: taken.cost + copying,
+            changes: kept.snapshots.get(taken.id).map(D::changes_in).unwrap_or_default(),
+            graph_copy_cost: copying.mul_f64(kept.partitions.bytes() as f64 / sent_bytes.max(1) as f64),
+            graph_costs: kept.partitions.costs(),
+            ..Outcome::default()
+        }
+    }
+
+    pub(super) fn send_to_store(&mut self, now: Duration, taken: Taken, delay: Duration, kept: &mut Kept<D>) {
+        kept.snapshots.send_to_store(taken.id);
+        (self.queued, self.snapshot_times) = (Some((taken, now + delay)), [self.snapshot_times[1], now]);
+    }
+
+    /// Takes the outcome of a round of copies on all members, and returns the next stage.
+    pub(super) fn conclude(
+        &mut self,
+        now: Duration,
+        copying: Copying,
+        outcome: Outcome,
+        orders: &Orders,
+        kept: &mut Kept<D>,
+    ) -> Stage {
+        if outcome.is_copied && !matches!(copying.purpose, Purpose::HandOver) {
+            if let Purpose::Checkpoint(taken) = copying.purpose {
+                kept.replicas.complete = Some(taken.id);
+                kept.replicas.replicated.retain(|item| item.checkpoint().is_none());
+            }
+            kept.replicas.replicated.extend(copying.items);
+            if !matches!(copying.purpose, Purpose::Graph) {
+                kept.announce().peer_checkpoint = kept.replicas.complete.map(|id| id.superstep);
+            }
+        }
+        match copying.purpose {
+            Purpose::Repair => Stage::Plan,
+            Purpose::Graph => Stage::Superstep,
+            Purpose::HandOver => self.await_move(now, kept),
+            Purpose::Checkpoint(taken) => self.conclude_checkpoint(now, taken, outcome, orders, kept),
+        }
+    }
+
+    fn conclude_checkpoint(
+        &mut self,
+        now: Duration,
+        taken: Taken,
+        outcome: Outcome,
+        orders: &Orders,
+        kept: &mut Kept<D>,
+    ) -> Stage {
+        let (is_last, [earlier_at, last_at]) = (self.position().finished, self.snapshot_times);
+        let saved_at = if kept.snapshots.is_saving(orders) { earlier_at } else { last_at };
+        if is_last {
+            // No vote has made sure that the members count alike.
+            kept.snapshots.interruptions = 0;
+            let delay = (outcome.cost * LAST_UPLOAD_DELAY).max(LEAST_PATIENCE);
+            self.send_to_store(now, taken, if outcome.is_copied { delay } else { Duration::ZERO }, kept);
+        } else if let Some((queued, _)) = self.queued.as_mut().filter(|(queued, _)| queued.id == taken.id) {
+            // The coordinator paces the store's checkpoints by their cost, and each of them is copied too.
+            queued.cost += outcome.cost.saturating_sub(taken.cost);
+        }
+        kept.prune(orders.complete);
+        self.base = (outcome.is_copied && kept.snapshots.saves_anything()).then_some(taken.id);
+        kept.schedule.count_checkpoint(now, outcome.cost, outcome.changes);
+
+        if is_last && outcome.is_copied {
+            Stage::Write
+        } else if is_last {
+            // It is worth waiting for only as long as it would save much more.
+            Stage::AwaitLastCheckpoint {
+                id: taken.id,
+                deadline: now + ((now - saved_at) / 2).max(LEAST_PATIENCE),
+            }
+        } else if let Some(stopping) = outcome.stopping {
+            self.stop(now, taken.id, &stopping, kept)
+        } else if outcome.is_copied
+            && kept.snapshots.saves_anything()
+            && !kept.replicas.copies_graph
+            && outcome.graph_costs.favours_copying(outcome.graph_copy_cost, self.plan.members)
+        {
+            kept.replicas.copies_graph = true;
+            self.copy(Purpose::Graph, None, true, kept)
+        } else {
+            Stage::Superstep
+        }
+    }
+
+    /// The graph goes first, since no checkpoint in the store is complete without it.
+    pub fn poll_upload(&mut self, now: Duration, kept: &mut Kept<D>) -> Next<Upload<D>> {
+        if !kept.snapshots.saves_anything() {
+            return Next::Over;
+        }
+        if self.position.is_none() {
+            return Next::Wait(None);
+        }
+        let is_prepared = kept.progress.uses_prepared_partitions;
+        let partitions = if is_prepared { Vec::new() } else { kept.partitions.next_to_save() };
+        kept.partitions.time_saving(now, !partitions.is_empty());
+        let folder = &self.job.folder;
+        if let Some((first, _)) = partitions.first() {
+            let path = format!("{folder}/graph/{}-{first}", self.plan.attempt);
+            return Next::Run(Upload::Graph { path, partitions });
+        }
+        match self.queued {
+            Some((taken, upload_at)) if upload_at <= now => self.upload_states(taken, kept),
+            queued => Next::Wait(queued.map(|(_, upload_at)| upload_at)),
+        }
+    }
+
+    /// Returns the next file of a checkpoint, or reports this member's part if all of it is in the store.
+    fn upload_states(&mut self, Taken { id, cost }: Taken, kept: &mut Kept<D>) -> Next<Upload<D>> {
+        let files = &kept.snapshots.files;
+        let is_unsaved = |it: &PartitionId| !files.iter().any(|file| file.partitions.contains(it));
+        let mut unsaved = Vec::from_iter(self.own.iter().copied().filter(is_unsaved));
+        let Some(&first) = unsaved.first() else {
+            let files = files_with(files, &self.own);
+            (kept.announce().checkpoint, self.queued) = (Some(CheckpointPart { id, files, cost }), None);
+            return Next::Wait(None);
+        };
+        let mut name = self.rank.to_string();
+        if kept.snapshots.is_resumable() {
+            unsaved.truncate(1);
+            name = format!("{}-{first}", self.plan.attempt);
+        }
+        let state = |it| (it, kept.state(id, it).expect("a checkpoint is kept while it is uploaded"));
+        self.uploading = Some(id);
+        let path = format!("{}/{name}", id.folder(&self.job.folder));
+        Next::Run(Upload::Snapshot { path, id, states: unsaved.into_iter().map(state).collect() })
+    }
+
+    pub fn is_overtaken(&self) -> bool {
+        self.uploading.is_some() && self.uploading != self.queued.map(|(taken, _)| taken.id)
+    }
+}
