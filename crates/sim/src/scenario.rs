@@ -174,7 +174,8 @@ impl Scenario {
             id: JobId("job0".to_owned()),
             cluster: 0,
             spec: JobSpec { workers: Some((workers - spares) as u32), ..plain_spec(0, 0) },
-            last_superstep: 7,
+            // The job must outlast its first checkpoint in the store, and the faults that follow that.
+            last_superstep: 13,
             superstep_time: millis(1200),
             load_time: millis(500),
             has_spare_memory: true,

@@ -125,6 +125,7 @@ fn two_thousand_workers_come_through_their_faults_without_flooding_the_coordinat
     println!("{}{}", summary.coverage, summary.load);
     assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
     assert_eq!(summary.coverage.count(Seen::WorkerKilled), 11);
+    assert!(summary.coverage.count(Seen::Rollback) >= 5, "a loss came after the job's end");
     for event in [Seen::SpreadOverSurvivors, Seen::RestoredFromStore, Seen::Takeover, Seen::Done] {
         assert!(summary.coverage.count(event) > 0, "the run had no {event:?}");
     }

@@ -72,7 +72,7 @@ impl Saboteur {
         self.workers().iter().filter(|worker| machine_of(worker) == machine).cloned().collect()
     }
 
-    fn workers_on(&self, hosts: &[Host]) -> Vec<Rc<Node>> {
+    pub(super) fn workers_on(&self, hosts: &[Host]) -> Vec<Rc<Node>> {
         self.workers().iter().filter(|worker| hosts.contains(&worker.host)).cloned().collect()
     }
 

@@ -14,6 +14,8 @@ enum Loss {
     TenKilled,
     Frozen,
     CutOff,
+    /// The owner of a partition and its holders, so that only the store has its state.
+    KeepersKilled,
 }
 
 impl Saboteur {
@@ -27,17 +29,10 @@ impl Saboteur {
             if losses.len() == left_at_checkpoint {
                 moment = Seen::CheckpointLogged;
             }
-            world.await_seeing(&self.process, moment, seconds(60)).await;
-            self.process.sleep(dice.at_any_scale(millis(400))).await;
-            let rollbacks = world.times_seen(Seen::Rollback);
-            self.inflict(losses.swap_remove(dice.among(0..=losses.len() - 1))).await;
-            if world.times_seen(Seen::Rollback) == rollbacks {
-                world.await_seeing(&self.process, Seen::Rollback, seconds(60)).await;
-            }
-            // Long enough for the older attempt to have wound down.
-            self.process.sleep(millis(100)).await;
+            self.strike_after(moment, losses.swap_remove(dice.among(0..=losses.len() - 1))).await;
             moment = Seen::Superstep;
         }
+        self.strike_after(moment, Loss::KeepersKilled).await;
         world.await_seeing(&self.process, moment, seconds(60)).await;
         world.checks.allowance.renew(std::iter::empty(), 0);
         world.see(Seen::StoreSlow);
@@ -51,10 +46,28 @@ impl Saboteur {
         leader.start();
     }
 
+    /// Returns once the job has rolled back for the loss.
+    async fn strike_after(&self, moment: Seen, loss: Loss) {
+        let world = self.world();
+        world.await_seeing(&self.process, moment, seconds(60)).await;
+        self.process.sleep(self.dice().at_any_scale(millis(400))).await;
+        let rollbacks = world.times_seen(Seen::Rollback);
+        self.inflict(loss).await;
+        if world.times_seen(Seen::Rollback) == rollbacks {
+            world.await_seeing(&self.process, Seen::Rollback, seconds(60)).await;
+        }
+        // Long enough for the older attempt to have wound down.
+        self.process.sleep(millis(100)).await;
+    }
+
     async fn inflict(&self, loss: Loss) {
         let (world, dice) = (self.world(), self.dice());
-        let (count, attempts) = if matches!(loss, Loss::TenKilled) { (10, 2) } else { (1, 1) };
-        let victims = self.some_members(count);
+        let some_members = |count| Vec::from_iter(self.some_members(count).into_iter().cloned());
+        let (victims, attempts) = match loss {
+            Loss::TenKilled => (some_members(10), 2),
+            Loss::KeepersKilled => (self.workers_on(&world.checks.keepers_of_a_partition(dice)), 1),
+            _ => (some_members(1), 1),
+        };
         world.checks.allowance.renew(victims.iter().map(|victim| victim.name.clone()), attempts);
         for victim in victims {
             match loss {
@@ -63,6 +76,7 @@ impl Saboteur {
                     victim.kill();
                     self.process.sleep(dice.up_to(millis(80))).await;
                 }
+                Loss::KeepersKilled => victim.kill(),
                 Loss::Frozen => {
                     world.see(Seen::WorkerPaused);
                     let (sleepers, process) = (victim.freeze(), self.process.clone());

@@ -85,10 +85,12 @@ impl StorageRig<'_> {
         let holder = Some(self.cluster.workers[&members[1].name].pid());
         let mut executors = self.cluster.site.processes_running("execute").into_iter().map(|it| it.pid);
         let executor = executors.find(|&pid| getpgid(Some(pid)).ok() == holder).unwrap();
-        // Stopped first, so that it cannot hand its copies on between the two deaths.
-        kill_process(executor, Signal::STOP).unwrap();
+        // The coordinator is stopped meanwhile, so that no attempt can begin between the two deaths.
+        self.cluster.coordinators.iter().for_each(|it| it.signal_group(Signal::STOP));
         self.kill_worker(&members[0].name);
         kill_process(executor, Signal::KILL).unwrap();
+        self.cluster.workers[&members[1].name].await_log("gives the attempt up");
+        self.cluster.coordinators.iter().for_each(|it| it.signal_group(Signal::CONT));
         self.worker_tap.await_struck(&graph);
     }
 
