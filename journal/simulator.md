@@ -182,6 +182,11 @@ Twenty bugs were planted in the rules for copies, moves and the executor's machi
 stops at the first batch of seeds in which one fails. One was missed at first: a worker that ignores `member_since` still ends its executor, because it is told that it has no job
 before it is taken back. That bug now removes both guards.
 
+**The wide scenario had to change.** Writing no longer waits for the store, so on 2,000 workers the job of 7 supersteps ended about when its first checkpoint was in the store. The losses that wait for
+that checkpoint then came too late, and nothing was restored from the store. The job now has 13 supersteps, and a last loss kills an owner with its holder. We did not measure whether that first checkpoint
+also comes later than it did. One of 12 seeds on 150 workers (`--workers 150 --from 11 --seeds 1`) now finds a report of 832 bytes, over the bound of 400. That is **open**. The likely cause is that an upload which is
+carried on reports a file for each partition.
+
 ## What it does not cover
 
 - The real engine, sockets and stores, and how snapshots and copies are encoded; clusters that end with their `run`; uneven partitions.

@@ -149,6 +149,7 @@ impl Scenario {
             Scale::Silence => {
                 let mut scenario = Scenario::wide(dice, 9, &[dice.pick(&[1, 2, 9])]);
                 scenario.jobs[0].spec.exchange = Some(dice.pick(&[Exchange::Direct, Exchange::Relayed]));
+                scenario.jobs[0].last_superstep = 7;
                 Scenario { has_one_silence: true, links: LinkPlan::default(), ..scenario }
             }
             Scale::Wide(workers) => Scenario::wide(dice, workers, &[1]),
