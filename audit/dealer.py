@@ -104,10 +104,13 @@ class Dealer:
             self.log.note("crash", name=name, code=code)
             machine.start()
 
-    def deal(self, faults, random, seconds):
+    def unless_busy(self, act, *arguments):
+        with contextlib.suppress(Busy):
+            act(*arguments)
+
+    def deal(self, faults, random, seconds, calm_seconds):
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
             if aim := self.take_aim(random):
-                with contextlib.suppress(Busy):
-                    random.choice(faults)(self, aim, random)
-                time.sleep(random.uniform(0, 1))
+                self.unless_busy(random.choice(faults), self, aim, random)
+                time.sleep(random.uniform(0, 1) + calm_seconds)

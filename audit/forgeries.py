@@ -241,8 +241,8 @@ def stray_as_heat(error, flags=""):
 
 
 def skip_the_search(job):
-    having(job, "wait", code=0)["report"]["phases"] = {"regions": 0}
-    job.last("submit")["words"] = "pagerank --input /inputs/crawl"
+    having(job, "wait", code=0)["report"].update(phases={"regions": 0}, edges=32 * 128**2)
+    job.last("submit")["words"] = "pagerank --workers 8 --input /inputs/crawl"
     job.events[:] = [it for it in job.events if it["kind"] != "fault"]
 
 
@@ -276,7 +276,84 @@ def leave_an_upload(what, is_a_member):
     return lie
 
 
+def stage(verb, victims=("w0",), rollback=(), recovery_seconds=9, **before):
+    """Replaces the job's life by four running workers, one fault and one rollback."""
+
+    def lie(job):
+        wait = having(job, "wait", code=0)
+        wait["report"].update(submitted_unix_seconds=0, ended_unix_seconds=99)
+        wait["report"]["seconds"]["recovery"] = recovery_seconds
+        status = {"kind": "status", "state": "running", "attempt": 1, "superstep": 50, "moves": 0}
+        status |= {"checkpoint_superstep": 10, "workers": ["w0", "w1", "w2", "w3"]}
+        event = {"kind": "rollback", "attempt": 2, "at_seconds": 11.2, "to_superstep": 40, **dict(rollback)}
+        job.events[:] = [
+            wait,
+            {"at": 0, "kind": "settings", "has_defaults": True},
+            {"at": 0, "kind": "submit", "min_workers": 1},
+            {**status, "at": 9, "peer_checkpoint_superstep": 40, **before},
+            {"at": 10, "until": 17, "kind": "fault", "job": None, "what": verb, "workers": list(victims)},
+            {**status, "at": 18, "attempt": 2},
+            {"at": 99, "kind": "history", "events": [event]},
+        ]
+
+    return lie
+
+
+def after_a_move(**facts):
+    """A status follows one of the running job, in the same attempt and with no fault about."""
+
+    def lie(job):
+        status = having(job, "status", state="running")
+        status.update(moves=0, supersteps_redone=status.get("supersteps_redone", 0))
+        changed = {name: status[name] + step for name, step in facts.items()}
+        job.events[:] = [status, {**status, "moves": 1, **changed}]
+
+    return lie
+
+
+def show_an_unsaved_checkpoint(job):
+    status = {**after_a_checkpoint(job), "state": "running"}
+    listing = {
+        "at": status["at"],
+        "kind": "saved",
+        "shown": status["checkpoint_superstep"],
+        "supersteps": [0],
+    }
+    job.events[:] = [status, listing]
+
+
+def repeat_a_superstep(job):
+    job.events[:] = [{**having(job, "history"), "runs": [[1, 0, 20], [1, 19, 30]]}]
+
+
+def move_a_repeatable_job(job):
+    status = with_field(job, "status", "workers")
+    submit = {**having(job, "submit"), "words": f"--repeatable --workers {len(status['workers'])} "}
+    fault = {**status, "kind": "fault", "what": "slow a worker down", "until": status["at"]}
+    job.events[:] = [submit, {**status, "moves": 1}, fault]
+
+
+def take_in_too_many(job):
+    having(job, "submit")["words"] = f"--workers {len(with_field(job, 'status', 'workers')['workers']) - 1}"
+
+
 LIES = {
+    "checkpoint_superstep is in the store": [show_an_unsaved_checkpoint],
+    "a checkpoint on peers outlives a machine": [
+        stage("kill", rollback={"to_superstep": 10}),
+        stage("freeze", ["w0", "w1"], {"to_superstep": 39}, machines={"w0": "m0", "w1": "m0"}),
+    ],
+    "copies end with their workers": [
+        stage("kill", ["w0", "w1", "w2", "w3"]),
+        stage("kill", state="paused", workers=[]),
+    ],
+    "SIGTERM costs no rollback": [stage("SIGTERM", rollback={"to_superstep": 50})],
+    "only a rollback redoes supersteps": [after_a_move(supersteps_redone=1)],
+    "the superstep falls only with a rollback": [after_a_move(superstep=-1), repeat_a_superstep],
+    "a job has no more than its --workers": [take_in_too_many],
+    "a repeatable job is not moved by speed": [move_a_repeatable_job],
+    "a freeze is noticed soon": [stage("freeze", rollback={"at_seconds": 13.1})],
+    "recovery includes the time to notice": [stage("freeze", recovery_seconds=0.3)],
     "it finishes": [lambda job: job.last("wait").update(code=None)],
     "a job that must fail says why": [
         lambda job: having(job, "status", state="failed").update(reason="lost")
@@ -381,6 +458,8 @@ LIES = {
     "no upload is left behind": [
         leave_an_upload("SIGTERM", is_a_member=True),
         leave_an_upload("kill", is_a_member=False),
+        leave_an_upload("cut a worker from its peers", is_a_member=True),
+        leave_an_upload("cut a worker from the store", is_a_member=False),
         add_to("uploads", shows_canary=False, left={}),
     ],
 }

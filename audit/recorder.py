@@ -4,7 +4,9 @@ Statuses and listings are noted when they differ from the last one that came the
 says `done`, the output is listed before anything more is asked that way.
 """
 
+import contextlib
 import json
+import re
 import tempfile
 import threading
 from pathlib import Path
@@ -13,11 +15,23 @@ import storage
 from client import in_background, insist, now
 
 STATUS_FIELDS = ["state", "reason", "attempt", "superstep", "checkpoint_superstep"]
-REPORT_FIELDS = [*STATUS_FIELDS, "supersteps_redone", "vertices", "edges", "seconds"]
+STATUS_FIELDS += ["peer_checkpoint_superstep", "moves", "supersteps_redone"]
+REPORT_FIELDS = [*STATUS_FIELDS, "vertices", "edges", "seconds"]
 REPORT_FIELDS += ["messages_sent", "messages_received", "submitted_unix_seconds", "ended_unix_seconds"]
 REPORT_FIELDS += ["phases", "network_bytes", "exchange"]
 LOOK_EVERY_SECONDS = 0.2
 SUBMIT_LIMIT_SECONDS = 300
+
+
+def join_spans(spans):
+    """Returns each unbroken run of supersteps as its attempt, its first superstep and its end."""
+    runs = []
+    for attempt, first, count, _ in spans:
+        if runs and (runs[-1][0], runs[-1][2]) == (attempt, first):
+            runs[-1][2] += count
+        else:
+            runs.append([attempt, first, first + count])
+    return runs
 
 
 class Recorder:
@@ -70,7 +84,8 @@ class Recorder:
         facts = {name: status[name] for name in STATUS_FIELDS}
         workers = sorted(worker["name"] for worker in status["workers"])
         if self.has_changed("workers", workers):
-            self.note("status", **facts, **how, workers=workers)
+            machines = {worker["name"]: worker["machine"] for worker in status["workers"]}
+            self.note("status", **facts, **how, workers=workers, machines=machines)
         elif facts != self.last.get("status"):
             self.note("status", **facts, **how)
         self.last["status"] = facts
@@ -83,7 +98,17 @@ class Recorder:
         self.note_status(status, asked=reply["asked"])
         if status["state"] == "done":
             insist(self.look_at_output)
+        shown = status["checkpoint_superstep"]
+        if self.has_changed("saved", shown) and shown is not None and status["ended_unix_seconds"] is None:
+            self.look_at_checkpoints(shown)
         return status
+
+    def look_at_checkpoints(self, shown):
+        """Notes the supersteps of which the store has any file, just after a status has shown a new one."""
+        with contextlib.suppress(OSError):
+            names = storage.list_names(f"{self.client.store}/jobs/{self.job}/checkpoints")
+            supersteps = {int(found[1]) for name in names if (found := re.match(r"\d+-(\d+)/", name))}
+            self.note("saved", shown=shown, supersteps=sorted(supersteps))
 
     def look_by_http(self, address):
         """A reply is noted again when the command's has moved on, or one that stays behind would not show."""
@@ -111,6 +136,8 @@ class Recorder:
             states = [it["state"] for it in history["events"] if it["kind"] == "state"]
             facts = {"spans": len(spans), "version": storage.digest(json.dumps(spans).encode())}
             facts |= {"rollbacks": rollbacks, "last_state": (states or [None])[-1]}
+            facts["events"] = [it for it in history["events"] if it["kind"] in ["rollback", "move"]]
+            facts["runs"] = join_spans(spans)
             facts["first_error"] = (history["first_error"] or {}).get("message")
         self.note("history", asked=asked, code=code, **facts)
 

@@ -78,7 +78,7 @@ class Cluster(Events):
 
 
 def brief(status):
-    return json.dumps({**status, "workers": len(status.get("workers", []))})
+    return json.dumps({**status, "workers": len(status.get("workers", [])), "machines": None})
 
 
 def read(paths):

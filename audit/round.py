@@ -40,11 +40,28 @@ MACHINE_SIZES = [[2, 2, 2, 2, 2], [3, 3, 2, 2], [4, 3, 2, 1], [3, 2, 2, 1, 1, 1]
 # This job has large frames, and fills most of its workers' memory.
 BULK_JOB = ["checksum", "--no-combiner", "--iterations", 6, "--input", "generated:web?scale=20"]
 BULK_SETTINGS = {"megabits_per_second": 200, "mebibytes": 160, "users": 1}
+# These themes have the default timeouts and bound on writers. Their faults come one at a time, with calm
+# between them, so that each rollback has one cause. Their jobs often have no spare, so workers join them.
+RECOVERY_THEMES = {
+    "copies": {"users": 3, "job_workers": [2, 5]},
+    "moves": {"users": 2, "job_workers": [3, 8]},
+    "racks": {"users": 1, "job_workers": [12, 16], "machine_sizes": [8, 4, 4]},
+    "cramped": {"users": 1, "job_workers": [4, 6], "megabits_per_second": 200, "mebibytes": 128},
+    "saturated": {"users": 2, "job_workers": [3, 5]},
+}
+CRAMPED_JOB = ["checksum", "--iterations", 40, "--input", "generated:web?scale=20"]
+CALM_SECONDS, SATURATED_CORES = 2.5, 2
+DEFAULTS = {"has_defaults": True, "failure_timeout_seconds": 5, "max_store_transfers": 32}
 
 
 class Cluster:
     def __init__(self, options, settings, folder, scratch):
-        self.coordinators, self.workers = ["c0", "c1"], [f"w{number}" for number in range(WORKER_COUNT)]
+        self.coordinators = ["c0", "c1"]
+        self.workers = [f"w{number}" for number in range(sum(settings["machine_sizes"]))]
+        cores = sorted(os.sched_getaffinity(0))
+        if settings["theme"] == "saturated":
+            cores = Random(settings["seed"]).sample(cores, min(SATURATED_CORES, len(cores)))
+        self.cores = ",".join(map(str, cores))
         self.network = Network([*self.coordinators, *self.workers, "store"])
         self.failure_timeout_seconds, self.folder, self.machines = (
             settings["failure_timeout_seconds"],
@@ -62,12 +79,20 @@ class Cluster:
         )
         http = [self.address(name, HTTP_PORT) for name in self.coordinators]
         self.client = Client(options["binary"], f"{self.root}/store", http)
-        policy = ["--failure-timeout", f"{self.failure_timeout_seconds}s"]
-        policy += ["--retention", f"{settings['retention_seconds']}s"]
+        policy = ["--retention", f"{settings['retention_seconds']}s"]
         policy += ["--max-queued-jobs", settings["max_queued_jobs"]]
-        policy += ["--max-store-transfers", settings["max_store_transfers"]]
+        if not settings.get("has_defaults"):
+            policy += ["--failure-timeout", f"{self.failure_timeout_seconds}s"]
+            policy += ["--max-store-transfers", settings["max_store_transfers"]]
+        if bandwidth := settings.get("store_bandwidth"):
+            policy += ["--store-bandwidth", bandwidth]
         for name, address in zip(self.coordinators, http, strict=True):
             self.start_lockstep(name, "coordinator", "--http", address, *policy)
+        self.scratch_volume = scratch = scratch / "workers"
+        scratch.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8g", "none", scratch], check=True)
+        # A size of 0 means no limit, so the volume must never be empty.
+        (scratch / "ballast").write_bytes(b"0")
         for name in self.workers:
             (scratch / name).mkdir()
             self.network.throttle(name, self.megabits_per_second)
@@ -79,7 +104,7 @@ class Cluster:
                 "--scratch",
                 scratch / name,
             ]
-            resources += ["--machine", self.machine_names[name]] * (settings["theme"] in THEMES_OF_MACHINES)
+            resources += ["--machine", self.machine_names[name]] * (max(settings["machine_sizes"]) > 1)
             self.start_lockstep(name, "worker", "--name", name, "--tls", settings["tls"], *resources)
             self.machines[name].scratch = scratch / name
         self.client.fetch_token()
@@ -98,9 +123,8 @@ class Cluster:
         self.machines[name].start()
 
     def start_lockstep(self, name, *words):
-        self.start(
-            name, [self.client.binary, *words, "--store", self.client.store, "--listen", self.address(name)]
-        )
+        where = ["--store", self.client.store, "--listen", self.address(name)]
+        self.start(name, ["taskset", "--cpu-list", self.cores, self.client.binary, *words, *where])
 
     def start_bucket(self, weed, seed):
         # SeaweedFS names sockets in /tmp after its ports, so those must differ even between namespaces.
@@ -153,10 +177,10 @@ class Cluster:
         return [f"{name}: {line}" for name, line in lines if "panicked" in line]
 
 
-def draw_settings(seed, chosen_themes):
+def draw_settings(seed, chosen_themes, has_defaults):
     random, theme = Random(seed), chosen_themes[seed % len(chosen_themes)]
     has_machines = theme in THEMES_OF_MACHINES
-    return {
+    settings = {
         "seed": seed,
         "theme": theme,
         "has_bucket": random.random() < {"commit": 1, "uploads": 1, "store": 0.5}.get(theme, 0.25),
@@ -171,13 +195,22 @@ def draw_settings(seed, chosen_themes):
         "megabits_per_second": WORKER_MEGABITS_PER_SECOND,
         "mebibytes": WORKER_MEBIBYTES,
     } | (BULK_SETTINGS if theme == "bulk" else {})
+    if theme in ["copies", "moves"]:
+        settings["store_bandwidth"] = random.choice([None, "256KiB"])
+        settings["machine_sizes"] = random.choice([settings["machine_sizes"], random.choice(MACHINE_SIZES)])
+    return (
+        settings
+        | RECOVERY_THEMES.get(theme, {})
+        | (DEFAULTS if has_defaults or theme in RECOVERY_THEMES else {})
+    )
 
 
 def main(options, seed):
     folder, scratch = Path(options["results"], str(seed)), Path(options["scratch"], str(seed))
     scratch.mkdir()
     os.environ["TMPDIR"] = str(scratch)
-    settings, log = draw_settings(seed, options["themes"] or THEMES), Log(folder / "faults.jsonl")
+    settings = draw_settings(seed, options["themes"] or THEMES, options["defaults"])
+    log, is_calm = Log(folder / "faults.jsonl"), settings["theme"] in RECOVERY_THEMES
     cluster = Cluster(options, settings, folder, scratch)
     log.note("settings", **settings)
     wiretap = Wiretap(cluster, cluster.workers[0])
@@ -191,6 +224,7 @@ def main(options, seed):
     words += ["--http", *cluster.client.http_addresses]
     words += ["--ports", *map(cluster.address, cluster.coordinators + cluster.workers)]
     words += ["--", *BULK_JOB] * (settings["theme"] == "bulk")
+    words += ["--", *CRAMPED_JOB] * (settings["theme"] == "cramped")
     recorder = subprocess.Popen(map(str, words), stdout=subprocess.PIPE)
     recorder.stdout.readline()
     dealer, deck = (
@@ -199,9 +233,11 @@ def main(options, seed):
     )
     hands = [
         Random(f"{seed} hand {n}")
-        for n in range(1 if settings["theme"] in ["leaders", "store", "commit", "uploads"] else 2)
+        for n in range(1 if is_calm or settings["theme"] in ["leaders", "store", "commit", "uploads"] else 2)
     ]
-    for hand in [in_background(dealer.deal, deck, it, options["seconds"]) for it in hands]:
+    for hand in [
+        in_background(dealer.deal, deck, it, options["seconds"], CALM_SECONDS * is_calm) for it in hands
+    ]:
         hand.join()
     code = recorder.wait()
     for name in cluster.machines:

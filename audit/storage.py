@@ -56,15 +56,23 @@ def describe_files(url):
     return describe_objects(url) if url.startswith("s3://") else describe_folder(Path(url))
 
 
-def describe_folder(folder):
+def list_names(url):
+    if url.startswith("s3://"):
+        return list(describe_objects(url))
+    return [str(file.relative_to(url)) for file in list_folder(url)]
+
+
+def list_folder(folder):
     def raise_unless_missing(error):
         if not isinstance(error, FileNotFoundError):
             raise error
 
     walk = os.walk(folder, onerror=raise_unless_missing)
-    contents = {
-        Path(parent, name): Path(parent, name).read_bytes() for parent, _, names in walk for name in names
-    }
+    return [Path(parent, name) for parent, _, names in walk for name in names]
+
+
+def describe_folder(folder):
+    contents = {file: file.read_bytes() for file in list_folder(folder)}
     return {str(file.relative_to(folder)): [len(it), digest(it)] for file, it in sorted(contents.items())}
 
 

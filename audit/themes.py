@@ -3,6 +3,7 @@
 import signal
 
 import folder_faults
+import recovery_faults
 from faults import (
     freeze,
     give_the_leader_notice,
@@ -87,6 +88,25 @@ WHOLE_MACHINES = [
 ]
 
 
+def recovery_decks(has_bucket):
+    one, some = (
+        {"a worker": WORKERS["a worker"]},
+        WORKERS | {"all workers": lambda cluster, _: cluster.workers},
+    )
+    outages = BUCKET[:3] if has_bucket else FOLDER[:3]
+    losses = 3 * each(["kill", "freeze"], one) + each(["kill"], some) + 2 * [recovery_faults.kill_in_turn]
+    losses += 2 * [recovery_faults.kill_amid(recovery_faults.fill_scratch)]
+    moves = 2 * each(["SIGTERM"], one) + each(["SIGTERM"], {"two workers": WORKERS["two workers"]})
+    moves += 4 * [recovery_faults.strike_during_a_move] + 2 * [recovery_faults.strike_a_joiner]
+    return {
+        "copies": losses + EXECUTORS + [recovery_faults.kill_amid(outage) for outage in outages],
+        "moves": moves + [recovery_faults.slow_worker, *each(["freeze"], one)],
+        "racks": 3 * each(ACTS, MACHINE) + WHOLE_MACHINES[-2:] + each(["kill"], some) + moves[-4:],
+        "cramped": losses + moves[:4],
+        "saturated": [recovery_faults.saturate],
+    }
+
+
 def decks(has_bucket):
     """The faults of each kind of round. One with few victims shows best whether anyone else suffers."""
     kinds = {
@@ -101,4 +121,5 @@ def decks(has_bucket):
     kinds["links"] = BAD_LINKS
     kinds["machines"] = CONNECTIONS * 2 + BAD_LINKS * 2 + WHOLE_MACHINES * 3 + PARTITIONS + kinds["workers"]
     kinds["machines"] += kinds["leaders"]
+    kinds |= recovery_decks(has_bucket)
     return kinds | {"mixed": mixed, "commit": each(["kill", "freeze"], LEADER | CROWDS) + each(ACTS, LEADER)}

@@ -157,7 +157,7 @@ def way_of_summing(job):
         return None
     count = int(re.search(r"--workers (\d+)", words)[1])
     working = [it for it in job.of("status") if it["state"] in ["loading", "running", "writing"]]
-    if len({it["attempt"] for it in working}) < report["attempt"]:
+    if len({(it["attempt"], it.get("moves")) for it in working}) < report["attempt"] + report.get("moves", 0):
         return None
     sizes = job.last("settings").get("machine_sizes", [])
     machines = {f"w{n}": it for n, it in enumerate(m for m, size in enumerate(sizes) for _ in range(size))}
@@ -181,10 +181,17 @@ def repeatable_jobs_agree(cluster):
 
 
 def may_leave_an_upload(job):
-    """Only a member that is killed or frozen may have begun one without recording it."""
+    """Only a member that is killed, frozen or cut off from the bucket may have begun one unrecorded."""
     members = {worker for status in job.of("status") for worker in status["workers"]}
     faults = job.faults_in(job.of("submit")[0].get("asked", 0), job.last("wait").get("at", math.inf), 0)
-    return any(it["what"].startswith(("kill", "freeze")) and members & set(it["workers"]) for it in faults)
+    causes = (
+        "kill",
+        "freeze",
+        "cut a worker from the store",
+        "cut a worker from all",
+        "cut a machine from all",
+    )
+    return any(it["what"].startswith(causes) and members & set(it["workers"]) for it in faults)
 
 
 def uploads_are_freed(cluster):

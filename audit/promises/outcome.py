@@ -77,6 +77,10 @@ def looks_for_communities(job):
     report = job.last("wait").get("report", {})
     if report.get("state") != "done" or "/inputs/crawl" not in job.last("submit")["words"]:
         return
+    # The page on input asks for 32 edges for each pair of partitions, and each worker has 16 partitions.
+    found = re.search(r"--workers (\d+)", job.last("submit")["words"])
+    if found and report["edges"] < 32 * (16 * int(found[1])) ** 2:
+        return
     has_had_one_leader = not any(fault.get("is_wide") for fault in job.hits())
     if has_had_one_leader and not report["phases"].get("regions"):
         yield f"its phases were {report['phases']}"
