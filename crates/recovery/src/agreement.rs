@@ -11,6 +11,7 @@ use lockstep_protocol::{Attempt, AttemptPlan, CheckpointId, PartitionId, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::inventory::{self, Inventory};
+use crate::snapshots::INTERRUPTIONS_BEFORE_RESUMING;
 
 /// The latest agreement that a member took part in. It abandoned every other checkpoint of earlier attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,10 +41,13 @@ pub struct Agreement {
     pub checkpoint: Option<CheckpointId>,
     /// Whether the members hold all of that checkpoint. Otherwise the owners read the rest from the store.
     pub is_from_peers: bool,
+    /// How many uploads to the store have been interrupted in a row, and the one that this attempt carries on with.
+    pub interrupted_uploads: u32,
+    pub unfinished_upload: Option<CheckpointId>,
     /// These bring each owner whatever it lacks and another member has.
     pub transfers: Vec<Transfer>,
     /// The items of which a member that can fail apart from their owner has a copy.
-    pub replicated: BTreeSet<Item>,
+    pub replicated: Vec<Item>,
     pub copies_graph: bool,
 }
 
@@ -71,29 +75,23 @@ impl Item {
 
 /// `inventories` are by rank. Of the `plan`, only what is the same for all members is read.
 pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
-    let from_peers = newest_covered(plan, inventories);
-    let checkpoint = from_peers.or(plan.restore.as_ref().map(|stored| stored.id));
+    let (stored, covered) = (plan.restore.as_ref().map(|stored| stored.id), covered(plan, inventories));
+    let lineage = inventories.iter().filter_map(|inventory| inventory.lineage).max();
+    let is_eligible =
+        |id| Some(id) == stored || (Some(id) > stored && lineage.is_none_or(|it| it.includes(id)));
+    let from_peers = covered.iter().rev().copied().find(|&id| is_eligible(id));
+    let checkpoint = from_peers.or(stored);
+
+    let (interrupted_uploads, resumable) = review_uploads(stored, inventories);
+    let unfinished_upload = resumable.filter(|id| covered.contains(id) && Some(*id) <= from_peers);
     let numbering = inventory::survey_holder(inventories).and_then(|rank| inventories[rank].numbering);
     let members = || (0..).map(Rank).zip(inventories);
-
-    let mut keepers: BTreeMap<Item, Vec<Rank>> = BTreeMap::new();
-    for (rank, inventory) in members() {
-        let graph = inventory
-            .graph
-            .iter()
-            .chain(&inventory.graph_copies)
-            .filter(|_| inventory.numbering == numbering);
-        let states = inventory.states.iter().filter(|(id, _)| Some(*id) == checkpoint);
-        let states = states.flat_map(|(id, partitions)| partitions.iter().map(|&it| Item::State(*id, it)));
-        graph
-            .map(|&it| Item::Graph(it))
-            .chain(states)
-            .for_each(|it| keepers.entry(it).or_default().push(rank));
-    }
 
     let mut agreement = Agreement {
         checkpoint,
         is_from_peers: from_peers.is_some(),
+        interrupted_uploads,
+        unfinished_upload,
         copies_graph: inventories.iter().any(|inventory| inventory.copies_graph),
         ..Agreement::default()
     };
@@ -104,39 +102,88 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
         agreement.transfers.push(Transfer { item: Item::Survey, from, to });
     }
 
-    let is_one_machine = plan.machines.iter().all(|&machine| machine == 0);
-    for (item, keepers) in keepers {
-        let Some(&owner) = item.partition().and_then(|it| plan.owners.get(it.index())) else { continue };
-        let is_remote = |keeper: &Rank| plan.machines[keeper.index()] != plan.machines[owner.index()];
-        let stays = |keeper: &&Rank| !matches!(item, Item::Graph(it) if inventories[keeper.index()].graph.contains(&it));
-        if keepers.iter().filter(stays).any(|it| is_remote(it) || (is_one_machine && *it != owner)) {
-            agreement.replicated.insert(item);
-        }
-        // An owner whose graph has other ids builds all of its partitions again.
-        let has_other_ids = ![None, numbering].contains(&inventories[owner.index()].numbering);
-        if !keepers.contains(&owner) && !(has_other_ids && matches!(item, Item::Graph(_))) {
-            let from = keepers.into_iter().min_by_key(is_remote).expect("an item is listed with a keeper");
-            agreement.transfers.push(Transfer { item, from, to: owner });
-        }
+    // An old owner is about to drop the partitions that it has laid out, so those are no copies.
+    let graphs = members().filter(|(_, it)| it.numbering == numbering).flat_map(|(rank, it)| {
+        [
+            Holding { rank, partitions: &it.graph, stays: false },
+            Holding { rank, partitions: &it.graph_copies, stays: true },
+        ]
+    });
+    // An owner whose graph has other ids builds all of its partitions again.
+    let takes_graph = |owner: Rank| [None, numbering].contains(&inventories[owner.index()].numbering);
+    agreement.locate(plan, Item::Graph, graphs, takes_graph);
+    for id in BTreeSet::from_iter(checkpoint.into_iter().chain(unfinished_upload)) {
+        let states = members().flat_map(|(rank, it)| {
+            let of_checkpoint = it.states.iter().filter(move |(held, _)| *held == id);
+            of_checkpoint.map(move |(_, partitions)| Holding { rank, partitions, stays: true })
+        });
+        agreement.locate(plan, |partition| Item::State(id, partition), states, |_| true);
     }
     agreement
 }
 
-/// The newest checkpoint that may be resumed from and of which the members hold every partition.
-fn newest_covered(plan: &AttemptPlan, inventories: &[Inventory]) -> Option<CheckpointId> {
-    let stored = plan.restore.as_ref().map(|checkpoint| checkpoint.id);
-    let lineage = inventories.iter().filter_map(|inventory| inventory.lineage).max();
-    let is_eligible =
-        |id| Some(id) == stored || (Some(id) > stored && lineage.is_none_or(|it| it.includes(id)));
+/// Some items of one kind that one member has.
+struct Holding<'a> {
+    rank: Rank,
+    partitions: &'a [PartitionId],
+    /// Whether the member goes on keeping those that it does not own.
+    stays: bool,
+}
+
+impl Agreement {
+    /// Adds the transfers and the replicated items of one kind. Every member does this for the whole job, so it takes
+    /// one pass. An item comes from the owner's own machine if it can, and otherwise from the lowest rank that has it.
+    fn locate<'a>(
+        &mut self,
+        plan: &AttemptPlan,
+        item: impl Fn(PartitionId) -> Item,
+        all: impl Iterator<Item = Holding<'a>>,
+        takes_it: impl Fn(Rank) -> bool,
+    ) {
+        let is_one_machine = plan.machines.iter().all(|&machine| machine == 0);
+        let mut nearest: Vec<Option<(bool, bool, Rank)>> = vec![None; plan.owners.len()];
+        let mut is_replicated = vec![false; plan.owners.len()];
+        for Holding { rank, partitions, stays } in all {
+            for index in partitions.iter().map(|it| it.index()).filter(|&index| index < plan.owners.len()) {
+                let owner = plan.owners[index];
+                let (is_other, is_remote) =
+                    (rank != owner, plan.machines[rank.index()] != plan.machines[owner.index()]);
+                is_replicated[index] |= stays && (is_remote || (is_one_machine && is_other));
+                let source = (is_other, is_remote, rank);
+                nearest[index] = Some(nearest[index].map_or(source, |other| other.min(source)));
+            }
+        }
+        for (partition, &to) in (0..).map(PartitionId).zip(&*plan.owners) {
+            if is_replicated[partition.index()] {
+                self.replicated.push(item(partition));
+            }
+            if let Some((true, _, from)) = nearest[partition.index()].filter(|_| takes_it(to)) {
+                self.transfers.push(Transfer { item: item(partition), from, to });
+            }
+        }
+    }
+}
+
+/// Returns how many uploads have now been interrupted in a row, and the last of them if it was resumable.
+fn review_uploads(stored: Option<CheckpointId>, inventories: &[Inventory]) -> (u32, Option<CheckpointId>) {
+    match inventories.iter().map(|inventory| (inventory.last_upload, inventory.interrupted_uploads)).max() {
+        None => (0, None),
+        Some((None, before)) => (before, None),
+        Some((last, _)) if last <= stored => (0, None),
+        Some((last, before)) => (before + 1, last.filter(|_| before >= INTERRUPTIONS_BEFORE_RESUMING)),
+    }
+}
+
+/// Returns the checkpoints of which the members hold every partition, oldest first.
+fn covered(plan: &AttemptPlan, inventories: &[Inventory]) -> Vec<CheckpointId> {
     let mut coverage: BTreeMap<CheckpointId, Vec<bool>> = BTreeMap::new();
-    let states = inventories.iter().flat_map(|inventory| &inventory.states);
-    for (id, partitions) in states.filter(|(id, _)| is_eligible(*id)) {
+    for (id, partitions) in inventories.iter().flat_map(|inventory| &inventory.states) {
         let is_held = coverage.entry(*id).or_insert_with(|| vec![false; plan.owners.len()]);
         for partition in partitions {
             is_held.get_mut(partition.index()).into_iter().for_each(|slot| *slot = true);
         }
     }
-    coverage.into_iter().rev().find(|(_, is_held)| !is_held.contains(&false)).map(|(id, _)| id)
+    coverage.into_iter().filter(|(_, is_held)| !is_held.contains(&false)).map(|(id, _)| id).collect()
 }
 
 #[cfg(test)]
@@ -177,7 +224,7 @@ mod tests {
         assert_eq!((agreement.checkpoint, agreement.is_from_peers), (Some(id(1, 5)), true));
         let item = Item::State(id(1, 5), PartitionId(1));
         assert_eq!(agreement.transfers, [Transfer { item, from: Rank(0), to: Rank(1) }]);
-        assert_eq!(Vec::from_iter(agreement.replicated), [item]);
+        assert_eq!(agreement.replicated, [item]);
 
         let agreement = agree(&plan, &[holding(&[(id(1, 9), &[0])]), Inventory::default()]);
         assert_eq!((agreement.checkpoint, agreement.is_from_peers), (Some(id(1, 2)), false));
@@ -191,6 +238,19 @@ mod tests {
         let inventories = [abandoned, witness];
         assert_eq!(agree(&plan(&[0, 1], None), &inventories).checkpoint, Some(id(1, 5)));
         assert_eq!(agree(&plan(&[0, 1], Some(id(2, 7))), &inventories).checkpoint, Some(id(2, 7)));
+    }
+
+    #[test]
+    fn an_upload_is_carried_on_once_two_before_it_were_interrupted_and_while_the_members_have_all_of_it() {
+        let outcome = |interrupted_uploads, held: &[u32], stored| {
+            let states = holding(&[(id(3, 5), held), (id(3, 9), &[0, 1])]);
+            let member = Inventory { last_upload: Some(id(3, 5)), interrupted_uploads, ..states };
+            let agreement = agree(&plan(&[0, 1], stored), &[member, Inventory::default()]);
+            (agreement.interrupted_uploads, agreement.unfinished_upload, agreement.transfers.len())
+        };
+        assert_eq!(outcome(2, &[0, 1], None), (3, Some(id(3, 5)), 2));
+        assert_eq!([outcome(1, &[0, 1], None), outcome(2, &[0], None)], [(2, None, 1), (3, None, 1)]);
+        assert_eq!(outcome(2, &[0, 1], Some(id(3, 5))), (0, None, 1));
     }
 
     #[test]

@@ -35,7 +35,7 @@ pub struct Replicas<C> {
 pub struct Outcome {
     /// Every copy has been kept by its holder.
     pub is_copied: bool,
-    /// The checkpoint goes to the store too.
+    /// The checkpoint goes to the store too. The members settle this in a round of its own, before they copy.
     pub for_store: bool,
     /// The members stop for a move after the checkpoint.
     pub stopping: Option<Stopping>,
@@ -78,6 +78,12 @@ impl<C> Replicas<C> {
 
     pub fn release_copies(&mut self, is_useless: impl Fn(Item) -> bool) {
         self.released.extend(self.copies.extract_if(.., |&item, _| is_useless(item)).map(|(_, it)| it));
+    }
+
+    /// A state that was verified when it was adopted may have been damaged since. It must not be offered again.
+    pub fn release_damaged(&mut self, damaged: &[Item]) {
+        let held = damaged.iter().flat_map(|item| [self.copies.remove(item), self.adopted.remove(item)]);
+        self.released.extend(held.flatten());
     }
 
     pub fn release_adopted(&mut self, is_useless: impl Fn(CheckpointId) -> bool) {
