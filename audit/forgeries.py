@@ -299,6 +299,12 @@ def stage(verb, victims=("w0",), rollback=(), recovery_seconds=9, **before):
     return lie
 
 
+def lose_copies_in_an_outage(job):
+    stage("kill", rollback={"to_superstep": 10, "at_seconds": 25})(job)
+    outage = {"at": 9.5, "until": 25, "what": "freeze the store", "workers": [], "is_wide": True}
+    job.events.append({**outage, "kind": "fault", "job": None})
+
+
 def after_a_move(**facts):
     """A status follows one of the running job, in the same attempt and with no fault about."""
 
@@ -341,6 +347,7 @@ LIES = {
     "checkpoint_superstep is in the store": [show_an_unsaved_checkpoint],
     "a checkpoint on peers outlives a machine": [
         stage("kill", rollback={"to_superstep": 10}),
+        lose_copies_in_an_outage,
         stage("freeze", ["w0", "w1"], {"to_superstep": 39}, machines={"w0": "m0", "w1": "m0"}),
     ],
     "copies end with their workers": [

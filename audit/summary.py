@@ -7,6 +7,7 @@ from collections import Counter
 
 from promises.cluster import twins
 from promises.outcome import UNROUNDED_BOUND
+from promises.recovery import lone_hits
 
 
 def count(clusters):
@@ -39,6 +40,14 @@ def count(clusters):
     compared = [job for cluster in clusters for group in twins(cluster) for job in group]
     yield tally(
         "repeatable jobs with a twin", (f"attempt {it.last('status')['attempt']}:" for it in compared)
+    )
+    moves = [
+        it for job in jobs for it in (job.of("history") or [{}])[0].get("events", []) if it["kind"] == "move"
+    ]
+    yield tally("moves", (re.sub(r"\w+ w\d+( and \d+ more)? |[\d.]+ ", "", it["reason"]) for it in moves))
+    yield tally(
+        "faults that came alone to a running job",
+        (verb for job in jobs for verb in ["kill", "freeze", "SIGTERM"] for _ in lone_hits(job, verb)),
     )
     yield f"uploads left in buckets: {sum(len(it['left']) for it in every('uploads'))}"
     yield tally("faults", (fault["what"] for fault in every("fault")))

@@ -11,6 +11,7 @@ SETTLING_SECONDS = 2
 NOTICE_SECONDS = 3
 # One more barrier may open after a freeze has begun, and its report takes time on a loaded machine.
 LAST_BARRIER_SECONDS = 0.5
+STORE_OUTAGES = ["freeze the store", "slow the store", "take the folder away", "fill the folder's disk"]
 
 
 def rollbacks(job):
@@ -27,19 +28,23 @@ def concerns(job, fault):
     return fault.get("is_wide") or any(set(fault["workers"]) & set(it.get("workers", [])) for it in statuses)
 
 
-def lone_hits(job, verb):
+def lone_hits(job, verb, despite=()):
     """Yields each fault of that kind to members of the running job that no other fault came near.
 
-    With it come the status before it and the members that it hit.
+    With it come the status before it and the members that it hit. Faults named in `despite` may be near,
+    and it is then taken to last as long as they do.
     """
     for fault in job.of("fault"):
         before = job.status_at(fault["at"])
         if not fault["what"].startswith(verb) or fault.get("is_wide") or before.get("state") != "running":
             continue
-        near = job.faults_in(fault["at"], fault["until"] + SETTLING_SECONDS, SETTLING_SECONDS)
+        outages = [it for it in job.faults_in(fault["at"], fault["until"], 0) if it["what"] in despite]
+        until = max(it["until"] for it in [fault, *outages])
+        near = job.faults_in(fault["at"], until + SETTLING_SECONDS, SETTLING_SECONDS)
+        others = [it for it in near if it is not fault and it["what"] not in despite]
         victims = set(fault["workers"]) & set(before["workers"])
-        if victims and not any(it is not fault and concerns(job, it) for it in near):
-            yield fault, before, victims
+        if victims and not any(concerns(job, it) for it in others):
+            yield {**fault, "until": until}, before, victims
 
 
 def can_spare(job, status, victims):
@@ -78,9 +83,9 @@ def stored_checkpoint_is_in_the_store(job):
 
 
 def peer_checkpoint_is_true(job):
-    """A checkpoint that is shown with a copy of every partition outlives any one machine."""
+    """A checkpoint that is shown on the peers outlives any one machine, whatever the store does."""
     for verb in ["kill", "freeze"]:
-        for fault, before, victims in lone_hits(job, verb):
+        for fault, before, victims in lone_hits(job, verb, despite=STORE_OUTAGES):
             shown = before.get("peer_checkpoint_superstep")
             is_one_of_many = len(machines_of(job, victims)) == 1 < len(machines_of(job, before["workers"]))
             has_copies = is_one_of_many or len(victims) == 1 < len(before["workers"])
@@ -164,7 +169,11 @@ def freeze_is_noticed_soon(job):
         lone_hits(job, "freeze") if job.last("settings").get("has_defaults") else []
     ):
         witnesses = machines_of(job, set(before["workers"]) - victims)
-        is_first = before["attempt"] == 1 and not before.get("moves") and job.hits()[:1] == [fault]
+        is_first = (
+            before["attempt"] == 1
+            and not before.get("moves")
+            and all(it["at"] >= fault["at"] for it in job.hits())
+        )
         is_clear = len(machines_of(job, victims)) == 1 and len(witnesses) >= 2
         is_clear &= 2 * len(victims) < len(before["workers"])
         rollback = rollback_after(job, fault)
