@@ -170,6 +170,7 @@ def overfill_the_queue(cluster):
 def raise_the_peak(cluster):
     view, bound = having(cluster, "cluster"), cluster.last("settings")["max_store_transfers"]
     view["peak_store_transfers"] = max(view["peak_store_transfers"], bound) + 1
+    cluster.events[:] = [it for it in cluster.events if it["kind"] != "fault"]
 
 
 def blame_a_sleeper(excess=1, what="freeze", was_lost=True, woke_seconds_ago=0.2):

@@ -45,11 +45,17 @@ BULK_SETTINGS = {"megabits_per_second": 200, "mebibytes": 160, "users": 1}
 RECOVERY_THEMES = {
     "copies": {"users": 3, "job_workers": [2, 5]},
     "moves": {"users": 2, "job_workers": [3, 8]},
+    "returns": {"users": 1, "job_workers": [8, 10]},
     "racks": {"users": 1, "job_workers": [12, 16], "machine_sizes": [8, 4, 4]},
     "cramped": {"users": 1, "job_workers": [4, 6], "megabits_per_second": 200, "mebibytes": 128},
     "saturated": {"users": 2, "job_workers": [3, 5]},
 }
-CRAMPED_JOB = ["checksum", "--iterations", 40, "--input", "generated:web?scale=20"]
+# Every job of these themes asks the same. That of `returns` lasts long enough to take workers in again.
+ONLY_JOBS = {
+    "bulk": BULK_JOB,
+    "cramped": ["checksum", "--iterations", 40, "--input", "generated:web?scale=20"],
+    "returns": ["checksum", "--iterations", 1500, "--input", "generated:web?scale=14"],
+}
 CALM_SECONDS, SATURATED_CORES = 2.5, 2
 DEFAULTS = {"has_defaults": True, "failure_timeout_seconds": 5, "max_store_transfers": 32}
 
@@ -195,7 +201,7 @@ def draw_settings(seed, chosen_themes, has_defaults):
         "megabits_per_second": WORKER_MEGABITS_PER_SECOND,
         "mebibytes": WORKER_MEBIBYTES,
     } | (BULK_SETTINGS if theme == "bulk" else {})
-    if theme in ["copies", "moves"]:
+    if theme in ["copies", "moves", "returns"]:
         settings["store_bandwidth"] = random.choice([None, "256KiB"])
         settings["machine_sizes"] = random.choice([settings["machine_sizes"], random.choice(MACHINE_SIZES)])
     return (
@@ -223,8 +229,7 @@ def main(options, seed):
     ]
     words += ["--http", *cluster.client.http_addresses]
     words += ["--ports", *map(cluster.address, cluster.coordinators + cluster.workers)]
-    words += ["--", *BULK_JOB] * (settings["theme"] == "bulk")
-    words += ["--", *CRAMPED_JOB] * (settings["theme"] == "cramped")
+    words += ["--", *ONLY_JOBS[settings["theme"]]] if settings["theme"] in ONLY_JOBS else []
     recorder = subprocess.Popen(map(str, words), stdout=subprocess.PIPE)
     recorder.stdout.readline()
     dealer, deck = (

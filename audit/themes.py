@@ -101,6 +101,10 @@ def recovery_decks(has_bucket):
     return {
         "copies": losses + EXECUTORS + [recovery_faults.kill_amid(outage) for outage in outages],
         "moves": moves + [recovery_faults.slow_worker, *each(["freeze"], one)],
+        "returns": moves
+        + 4 * [recovery_faults.strike_a_joiner]
+        + losses[:8]
+        + 2 * [recovery_faults.slow_worker],
         "racks": 3 * each(ACTS, MACHINE) + WHOLE_MACHINES[-2:] + each(["kill"], some) + moves[-4:],
         "cramped": losses + moves[:4],
         "saturated": [recovery_faults.saturate],

@@ -158,7 +158,9 @@ def repeatable_job_ignores_speed(job):
         or f"--workers {len(statuses[0]['workers'])} " not in words
     ):
         return
-    faults = [it for it in job.faults_in(statuses[0]["at"], statuses[-1]["at"]) if concerns(job, it)]
+    faults = job.faults_in(job.of("submit")[0].get("asked", 0), statuses[-1]["at"])
+    # A job's first status can come late, so its members at the time of an earlier fault are unknown.
+    faults = [it for it in faults if concerns(job, it) or it["workers"] and it["at"] < statuses[0]["at"]]
     if statuses[-1].get("moves") and all(it["what"] == "slow a worker down" for it in faults):
         yield f"it ended as {brief(statuses[-1])}"
 
