@@ -45,7 +45,7 @@ BULK_SETTINGS = {"megabits_per_second": 200, "mebibytes": 160, "users": 1}
 RECOVERY_THEMES = {
     "copies": {"users": 3, "job_workers": [2, 5]},
     "moves": {"users": 2, "job_workers": [3, 8]},
-    "returns": {"users": 1, "job_workers": [8, 10]},
+    "returns": {"users": 1, "job_workers": [10, 10], "min_workers": 5},
     "racks": {"users": 1, "job_workers": [12, 16], "machine_sizes": [8, 4, 4]},
     "cramped": {"users": 1, "job_workers": [4, 6], "megabits_per_second": 200, "mebibytes": 128},
     "saturated": {"users": 2, "job_workers": [3, 5]},
@@ -201,6 +201,9 @@ def draw_settings(seed, chosen_themes, has_defaults):
         "megabits_per_second": WORKER_MEGABITS_PER_SECOND,
         "mebibytes": WORKER_MEBIBYTES,
     } | (BULK_SETTINGS if theme == "bulk" else {})
+    if theme in RECOVERY_THEMES:
+        # The checks need the history of every job.
+        settings["retention_seconds"] = 86400
     if theme in ["copies", "moves", "returns"]:
         settings["store_bandwidth"] = random.choice([None, "256KiB"])
         settings["machine_sizes"] = random.choice([settings["machine_sizes"], random.choice(MACHINE_SIZES)])
@@ -224,6 +227,7 @@ def main(options, seed):
     words = [sys.executable, Path(__file__).with_name("record"), "--store", cluster.client.store]
     words += ["--data", cluster.root, "--results", folder, "--seed", seed, "--users", settings["users"]]
     words += ["--workers", *settings["job_workers"]]
+    words += ["--min-workers", settings["min_workers"]] if "min_workers" in settings else []
     words += [
         word for name in ["binary", "katz", "answers", "seconds"] for word in (f"--{name}", options[name])
     ]

@@ -58,7 +58,7 @@ class User:
         words += random.choice([[], *(["--checkpoint-every", it] for it in [0, 1, 5, 20, 100, 100])])
         words += random.choice([[], [], ["--exchange", "relayed"]])
         words += random.choice([[], [], ["--strict"]])
-        return words, random.choice([1, (workers + 1) // 2, workers])
+        return words, self.options.min_workers or random.choice([1, (workers + 1) // 2, workers])
 
 
 def meddle(recorder, fate, random, graph, question):
