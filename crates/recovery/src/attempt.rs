@@ -52,6 +52,8 @@ pub struct Course<D: Data> {
     task_began: Duration,
     /// This is `None` until the computation is restored.
     position: Option<Position>,
+    /// The checkpoint of this attempt's previous snapshot, if all holders have kept it.
+    base: Option<CheckpointId>,
     has_spare_memory: bool,
     has_dropped_spools: bool,
     /// The id of the last order to stop that the members have carried out.
@@ -131,6 +133,7 @@ impl<D: Data> Course<D> {
             agreement: None,
             task_began: Duration::ZERO,
             position: None,
+            base: None,
             has_spare_memory: false,
             has_dropped_spools: false,
             last_stop: None,
@@ -153,7 +156,8 @@ impl<D: Data> Course<D> {
             }
             Stage::Adopt => {
                 let own = kept.replicas.copies.extract_if(.., |&item, _| self.is_own(item));
-                Task::Adopt(own.collect())
+                // What an earlier attempt adopted may have been damaged since.
+                Task::Adopt(own.chain(std::mem::take(&mut kept.replicas.adopted)).collect())
             }
             Stage::Exchange => {
                 let missing = kept.partitions.missing(&self.own);
@@ -190,11 +194,15 @@ impl<D: Data> Course<D> {
                 self.make_room_for_snapshot(orders, kept);
                 Task::Snapshot
             }
-            Stage::Copy(Copying { items, recipients, .. }) => {
+            Stage::Copy(Copying { purpose, items, recipients }) => {
                 let recipient = |item: Item| recipients.get(self.own.binary_search(&item.partition()?).ok()?);
                 let outgoing =
                     |&item| Some(Outgoing { item, to: *recipient(item)?, source: kept.source(item) });
-                Task::Copy(items.iter().filter_map(outgoing).collect())
+                let base = self.base.filter(|_| matches!(purpose, Purpose::Checkpoint(_)));
+                Task::Copy {
+                    outgoing: items.iter().filter_map(outgoing).collect(),
+                    base: base.map(|id| kept.replicas.copies_of(id)),
+                }
             }
             Stage::OfferToStore(taken) => {
                 // Members that vote for an upload have then all counted the last one as completed.
@@ -236,9 +244,9 @@ impl<D: Data> Course<D> {
         let remaining = pace_micros
             .zip(supersteps_left)
             .map(|(pace, left)| Duration::from_micros(pace.saturating_mul(left)));
-        let for_peers = kept.snapshots.allows(superstep)
-            && !self.holders.is_empty()
-            && kept.schedule.is_due(now, remaining);
+        let is_due = kept.snapshots.is_due_by_interval(superstep);
+        let for_peers =
+            !self.holders.is_empty() && is_due.unwrap_or_else(|| kept.schedule.is_due(now, remaining));
         for_peers || kept.snapshots.vote(superstep, orders) || self.pending_stop(orders, kept).is_some()
     }
 
@@ -262,8 +270,16 @@ impl<D: Data> Course<D> {
                 kept.replicas.release_damaged(&damaged);
                 kept.replicas.keep(copies);
                 self.stage = match std::mem::replace(&mut self.stage, Stage::Adopt) {
+                    // A member copies only what it needs itself.
+                    Stage::Copy(_) if !damaged.is_empty() => {
+                        self.give_up(
+                            Trouble::Broken("the state that it has adopted is damaged".into()),
+                            kept,
+                        );
+                        Stage::Finished
+                    }
                     Stage::Copy(copying) => {
-                        let is_copied = has_kept_all && damaged.is_empty() && !self.holders.is_empty();
+                        let is_copied = has_kept_all && !self.holders.is_empty();
                         let outcome = self.own_outcome(now, copying.purpose, sent_bytes, orders, kept);
                         Stage::Conclude(copying, Outcome { is_copied, ..outcome })
                     }
@@ -496,6 +512,7 @@ impl<D: Data> Course<D> {
         Outcome {
             stopping: self.pending_stop(orders, kept).map(|order| Stopping::of(order, self.rank)),
             cost: taken.cost + copying,
+            changes: kept.snapshots.get(taken.id).map(D::changes_in).unwrap_or_default(),
             graph_copy_cost: copying.mul_f64(kept.partitions.bytes() as f64 / sent_bytes.max(1) as f64),
             graph_costs: kept.partitions.costs(),
             ..Outcome::default()
@@ -554,7 +571,8 @@ impl<D: Data> Course<D> {
             queued.cost += outcome.cost.saturating_sub(taken.cost);
         }
         kept.prune(orders.complete);
-        kept.schedule.count_checkpoint(now, outcome.cost);
+        self.base = (outcome.is_copied && kept.snapshots.saves_anything()).then_some(taken.id);
+        kept.schedule.count_checkpoint(now, outcome.cost, outcome.changes);
 
         if is_last && outcome.is_copied {
             Stage::Write
