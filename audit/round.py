@@ -48,12 +48,14 @@ RECOVERY_THEMES = {
     "returns": {"users": 1, "job_workers": [10, 10], "min_workers": 5},
     "racks": {"users": 1, "job_workers": [12, 16], "machine_sizes": [8, 4, 4]},
     "cramped": {"users": 1, "job_workers": [4, 6], "megabits_per_second": 200, "mebibytes": 128},
+    "roads": {"users": 1, "job_workers": [3, 5], "megabits_per_second": 50},
     "saturated": {"users": 2, "job_workers": [3, 5]},
 }
 # Every job of these themes asks the same. That of `returns` lasts long enough to take workers in again.
 ONLY_JOBS = {
     "bulk": BULK_JOB,
     "cramped": ["checksum", "--iterations", 40, "--input", "generated:web?scale=20"],
+    "roads": ["sssp", "--source", 1125750, "--input", "generated:road?side=1500"],
     "returns": ["checksum", "--iterations", 1500, "--input", "generated:web?scale=14"],
 }
 CALM_SECONDS, SATURATED_CORES = 2.5, 2

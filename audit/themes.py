@@ -107,6 +107,7 @@ def recovery_decks(has_bucket):
         + 2 * [recovery_faults.slow_worker],
         "racks": 3 * each(ACTS, MACHINE) + WHOLE_MACHINES[-2:] + each(["kill"], some) + moves[-4:],
         "cramped": losses + moves[:4],
+        "roads": losses + moves,
         "saturated": [recovery_faults.saturate],
     }
 
