@@ -324,7 +324,7 @@ def show_an_unsaved_checkpoint(job):
         "at": status["at"],
         "kind": "saved",
         "shown": status["checkpoint_superstep"],
-        "supersteps": [0],
+        "supersteps": [status["checkpoint_superstep"] - 1, status["checkpoint_superstep"] + 1],
     }
     job.events[:] = [status, listing]
 

@@ -78,7 +78,12 @@ def stored_checkpoint_is_in_the_store(job):
         after = next((it for it in job.of("status") if it.get("asked", 0) >= listing["at"]), None)
         after = after or job.status_at(listing["at"] + SETTLING_SECONDS)
         is_superseded = after["state"] in ENDED or after["checkpoint_superstep"] != listing["shown"]
-        if listing["shown"] not in listing["supersteps"] and not is_superseded:
+        # The final checkpoint holds the end of the last superstep, so its files are named for the next.
+        is_last = listing["shown"] == job.last("wait").get("report", {}).get("superstep")
+        if (
+            not {listing["shown"], listing["shown"] + is_last} & set(listing["supersteps"])
+            and not is_superseded
+        ):
             yield f"the status showed {listing['shown']}, and the store then held {listing['supersteps']}"
 
 
