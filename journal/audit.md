@@ -123,7 +123,51 @@ We take it that three workers make uneven rows, so that one relays more than the
 
 Under this load a Python job took so long to submit that few met a fault: 11 of `heat`, and no `stir` that finished.
 
+## Copies on peers and moves
+
+Recovery from peers brought [thirteen more promises](../audit/README.md#the-promises), ten checks and seven themes. There are now 92 forgeries. In the older themes faults
+overlap, and only 4 of 549 came alone to a running job, so that nearly any rollback had an excuse. The new themes therefore deal one fault at a time. They
+also have the default timeouts. The machine had other work throughout, with load averages between 45 and 650 on 32 cores.
+
+| Commit | Seeds | Rounds | Jobs | Hit | Faults | Violations |
+|---|---|--:|--:|--:|--:|---|
+| `e6bd162` | 180000 to 180005, 180010 to 180014 | 11 | 332 | 132 | 328 | A twice, B, C four times |
+| `b2b3bef` | 180100 to 180114 | 15 | 211 | 53 | 103 | C five times |
+| `8b79891` | 180200 to 180215, 180300 to 180315 | 32 | 604 | 197 | 524 | A |
+| `c55840f` | 180400 to 180415, 180500 to 180515 | 32 | 832 | 332 | 730 | D twice, E |
+| `db73e8f` | 180600 to 180607 | 8 | 157 | 45 | 107 | None |
+| `fa19da6` | 181000 to 181019, 181100 to 181115, 181200 to 181203 | 40 | 1,182 | 452 | 923 | None ([all counts](../bench/results/audit/counts-181000.txt)) |
+| `fa19da6` | 180001, 180004, 180010 and 180509 again | 4 | 204 | | | F |
+
+**No answer was wrong, no output was lost or changed, and no job hung.** The themes changed between these runs, and a seed does not repeat its timing, so a seed that passes
+again is weak evidence of a fix. [The records](../bench/results/audit) of the seeds below are kept.
+
+| | Violation | Seeds | State |
+|---|---|---|---|
+| A | A new leader took a move that had succeeded for a failed one. It raised `attempt`, and the history showed a rollback to before the store's checkpoint | 180001, 180004, 180215 | Fixed, and now checked by the simulator |
+| B | When an executor was given up early, the status said `running` with fewer than `--min-workers` until the next attempt began | 180010 | Fixed in `6563356` |
+| C | A job's checkpoints stayed in the store after a move | 180001, 180004 | Fixed in `38cf9ef` |
+| D | A new leader took sound members for lost at once and rolled back without one, because a paused job listed a dead worker of the same name. That job showed the dead worker as its member again | 180509 | Fixed in `b2bac10` |
+| E | A sound worker was evicted while loading, because it could not reach a machine that lost packets | 180505 | Open. It is the limit that the guarantees state for a link that breaks before any traffic has been timed |
+| F | A coordinator got SIGTERM 8 ms after it was started, and died of the signal instead of exiting with 0 | 180004 again | Open. It had logged nothing, so the signal may have reached the commands that set up its namespaces |
+
+Three older checks changed, and one forgery was mended.
+
+- **Communities.** A crawl need not be searched if it has fewer than 32 edges for each pair of partitions, as the page on input now says. That puts the line between eight workers and nine, where it was seen.
+- **Uploads.** A member that was cut off from the bucket may leave one, as the page on operations now says. A cut from its peers alone excuses nothing.
+- **Repeatable jobs** are compared only if the record shows their workers after each move, as it already had to after each rollback.
+- **The forgery of the peak of transfers** now removes the faults that could excuse it.
+
+Three of the new checks were wrong at first, and were corrected after they had reported a violation.
+
+- When all workers die moments apart, the history has a rollback that names a checkpoint on peers but never resumes. Only the last rollback is now held to the store's checkpoint (seed 180012).
+- A repeatable job moved for SIGTERM before its first status had been seen, and the check took that for a move by speed (seed 180109).
+- The files of the final checkpoint are named for the superstep after the last, while the status shows the last (seed 180514).
+
+At `fa19da6` the record has 121 moves: 89 for workers that left, 28 for workers that joined, and 4 for slow links. None was for a slow worker, although three were slowed down, so
+relief was seen only on earlier commits, four times. The checks of lone faults rest on 32 kills, 15 freezes and 19 SIGTERMs. Nineteen faults came just after a status had shown a move.
+
 ## What it does not show
 
-Outside the themes of machines, the graphs have at most 656,000 edges, and a job at most four workers, so memory, spilling and balance are not tried. Folders are in memory
+Outside `bulk`, `cramped` and `roads`, the graphs have at most 656,000 edges, and no job has more than 16 workers, so memory, spilling and balance are hardly tried. Folders are in memory
 and a killed process loses no write, so durability rests on the power cuts. No bug was planted in the engine to see the audit catch it. Only the record was doctored.
