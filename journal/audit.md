@@ -138,6 +138,7 @@ also have the default timeouts. The machine had other work throughout, with load
 | `db73e8f` | 180600 to 180607 | 8 | 157 | 45 | 107 | None |
 | `fa19da6` | 181000 to 181019, 181100 to 181115, 181200 to 181203 | 40 | 1,182 | 452 | 923 | None ([all counts](../bench/results/audit/counts-181000.txt)) |
 | `fa19da6` | 180001, 180004, 180010 and 180509 again | 4 | 204 | | | F |
+| `3b8fc12` | 182000 to 182015 | 16 | 453 | 175 | 347 | G |
 
 **No answer was wrong, no output was lost or changed, and no job hung.** The themes changed between these runs, and a seed does not repeat its timing, so a seed that passes
 again is weak evidence of a fix. [The records](../bench/results/audit) of the seeds below are kept.
@@ -150,6 +151,7 @@ again is weak evidence of a fix. [The records](../bench/results/audit) of the se
 | D | A new leader took sound members for lost at once and rolled back without one, because a paused job listed a dead worker of the same name. That job showed the dead worker as its member again | 180509 | Fixed in `b2bac10` |
 | E | A sound worker was evicted while loading, because it could not reach a machine that lost packets | 180505 | Open. It is the limit that the guarantees state for a link that breaks before any traffic has been timed |
 | F | A coordinator got SIGTERM 8 ms after it was started, and died of the signal instead of exiting with 0 | 180004 again | Open. It had logged nothing, so the signal may have reached the commands that set up its namespaces |
+| G | A worker got SIGTERM seven supersteps before the end. No move came, and the job went on without it at the last superstep, where the documents say that it moves or finishes writing. `attempt` rose, though no superstep was redone | 182011 | Open |
 
 Three older checks changed, and one forgery was mended.
 
