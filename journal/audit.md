@@ -169,6 +169,12 @@ Three of the new checks were wrong at first, and were corrected after they had r
 At `fa19da6` the record has 121 moves: 89 for workers that left, 28 for workers that joined, and 4 for slow links. None was for a slow worker, although three were slowed down, so
 relief was seen only on earlier commits, four times. The checks of lone faults rest on 32 kills, 15 freezes and 19 SIGTERMs. Nineteen faults came just after a status had shown a move.
 
+**A second reading of the new checks found three gaps, which are open.**
+
+- `freeze_is_noticed_soon` passes if a freeze is never noticed, since only a late rollback counts against it.
+- `only_a_workers_fault_rolls_back` excuses a rollback for 20 s after any fault of a worker, so one that a slowed or joining worker causes can pass.
+- The correction made for seed 180109 is too broad. A fault of any worker from 20 s before a submission until the first status excuses all of that job's moves.
+
 ## What it does not show
 
 Outside `bulk`, `cramped` and `roads`, the graphs have at most 656,000 edges, and no job has more than 16 workers, so memory, spilling and balance are hardly tried. Folders are in memory

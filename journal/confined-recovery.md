@@ -60,7 +60,8 @@ The replicas in all these runs predate the copying of differences, which makes t
 
 ## At full size (an estimate)
 
-There are 800 workers with 4 partitions and 5.4 million vertices each. A machine has 8 workers and about 22 GB of free disk, and a superstep takes 1.35 s.
+This estimate took each of the 800 workers to have 4 partitions. A graph this large has a few dozen for each, so a replay would have more adopters and be quicker than we estimated.
+A worker has 5.4 million vertices. A machine has 8 workers and about 22 GB of free disk, and a superstep takes 1.35 s.
 
 | | Confined | Replicas |
 |---|---|---|
@@ -91,4 +92,4 @@ Until then, the figures say that copies should be rare while the store keeps up.
 
 - No checkpoint can be taken during a replay, because the partitions are at different supersteps. A job that lost a worker every 20 supersteps therefore never
   advanced, which an existing test found. The fix was to roll everything back after two interrupted replays.
-- With only four adopters for a lost worker, we expected a replayed superstep of 0.2 s or more on real machines. It took about 0.1 s.
+- Believing that a lost worker had only four adopters, we expected a replayed superstep of 0.2 s or more on real machines. It took about 0.1 s.
