@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_net::Routes;
-use lockstep_protocol::{AttemptPlan, Checkpoint, Exchange, Rank, SavedFile};
+use lockstep_protocol::{AttemptPlan, Checkpoint, Exchange, Rank, SavedFile, WorkerInfo};
 
 use crate::ledger::{Plan, Seat};
 
@@ -19,7 +19,7 @@ pub(super) struct Briefing {
 
 impl Briefing {
     pub fn new(plan: Arc<Plan>, seats: &[Seat], edges: u64, exchange: Option<Exchange>) -> Briefing {
-        let (members, machines) = (seats.len(), number_machines(seats));
+        let (members, machines) = (seats.len(), number_machines(seats.iter().map(|seat| &seat.worker)));
         let checkpoint_files = plan.restore.as_ref().map_or(&[][..], |checkpoint| &checkpoint.files);
         Briefing {
             routes: Routes::choose(machines.clone(), edges, exchange),
@@ -49,13 +49,14 @@ impl Briefing {
     }
 }
 
-fn number_machines(seats: &[Seat]) -> Arc<[u32]> {
+/// Returns the number of each worker's machine. Machines are numbered from 0 in the order of their first workers.
+pub(in crate::job) fn number_machines<'a>(workers: impl Iterator<Item = &'a WorkerInfo>) -> Arc<[u32]> {
     let mut numbers = BTreeMap::new();
-    let number = |seat: &Seat| {
+    let number = |worker: &'a WorkerInfo| {
         let next = numbers.len() as u32;
-        *numbers.entry(seat.worker.machine.clone()).or_insert(next)
+        *numbers.entry(&worker.machine).or_insert(next)
     };
-    seats.iter().map(number).collect()
+    workers.map(number).collect()
 }
 
 /// By rank, the positions in a list of the files that hold any of that member's partitions, ascending.

@@ -17,6 +17,7 @@ use lockstep_protocol::{
 use rustc_hash::FxHashMap;
 
 use self::briefing::Briefing;
+pub(super) use self::briefing::number_machines;
 use crate::Tick;
 use crate::coordinator::Config;
 use crate::coordinator::membership::{Membership, Standing};

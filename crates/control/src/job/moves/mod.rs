@@ -20,7 +20,7 @@ mod joiners;
 mod relief;
 mod speeds;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lockstep_protocol::{Phases, Rank, STOP_PATIENCE, WorkerInfo};
@@ -29,7 +29,7 @@ use self::balance::Candidate;
 use self::joiners::Joiners;
 use self::relief::{Relief, Remedy};
 use super::LiveAttempt;
-use super::attempt::StopOrder;
+use super::attempt::{StopOrder, number_machines};
 use super::health::Departure;
 use super::health::cost::RESTART_PER_MEMBER;
 use super::pace::Pace;
@@ -268,13 +268,14 @@ fn candidates(
 ) -> Vec<Candidate> {
     let workers = prospects.attempt.seats().iter().map(|seat| &seat.worker).chain(joiners);
     let held = prospects.attempt.partition_counts().into_iter().chain(std::iter::repeat(0));
-    let mut machines = BTreeMap::new();
-    let candidate = |(worker, held): (&WorkerInfo, u32)| {
-        let next = machines.len();
-        let machine = *machines.entry(worker.machine.clone()).or_insert(next);
-        Candidate { machine, held, capacity: prospects.room_of(worker).max(held), slowness: slowness(worker) }
+    let machines = number_machines(workers.clone());
+    let candidate = |((worker, held), &machine): ((&WorkerInfo, u32), &u32)| Candidate {
+        machine: machine as usize,
+        held,
+        capacity: prospects.room_of(worker).max(held),
+        slowness: slowness(worker),
     };
-    workers.zip(held).map(candidate).collect()
+    workers.zip(held).zip(&*machines).map(candidate).collect()
 }
 
 /// Members keep their ranks, and the joiners follow them.
