@@ -26,7 +26,8 @@ pub struct Inventory {
     /// The partitions whose state it has, by checkpoint. Its own snapshots and its copies count alike.
     pub states: Vec<(CheckpointId, Vec<PartitionId>)>,
     pub lineage: Option<Lineage>,
-    /// The last checkpoint on the peers that it could not restore.
+    /// This is the last checkpoint that this member took from its peers' replicas and failed to restore. No member resumes
+    /// from those replicas again.
     pub misfit: Option<CheckpointId>,
     /// The last checkpoint that it has sent to the store, and how many uploads before that one were interrupted in a row.
     pub last_upload: Option<CheckpointId>,

@@ -95,11 +95,11 @@ pub type Base<D> = BTreeMap<PartitionId, <D as Data>::Copy>;
 /// Where the state of a member's partitions comes from.
 pub struct Restore<D: Data> {
     pub id: CheckpointId,
-    /// The partitions whose state is here, ascending.
+    /// This member already has the state of these partitions. They are in ascending order.
     pub in_memory: Vec<(PartitionId, State<D>)>,
-    /// The others, ascending.
+    /// The state of these partitions must be read from the store. They are in ascending order.
     pub from_store: Vec<PartitionId>,
-    /// The checkpoint's files that hold any of those.
+    /// These files of the store's checkpoint hold the state of the partitions in `from_store`.
     pub files: Vec<SavedFile>,
 }
 

@@ -72,7 +72,7 @@ pub fn apply_difference(difference: &[u8], base: &[u8]) -> Option<Box<[u8]>> {
     (BlockHash::of(&plain) == hash).then(|| Block::new(hash, &plain, &mut scratch).encoded)
 }
 
-/// Appends the plain bytes of an encoded block, and returns their hash.
+/// Decompresses one block of a snapshot onto the end of `out`, and returns the hash of the decompressed bytes.
 pub(super) fn decode(encoded: &[u8], scratch: &mut Vec<u8>, out: &mut Vec<u8>) -> Option<BlockHash> {
     let plain = unverified(encoded, scratch)?;
     out.extend_from_slice(plain);

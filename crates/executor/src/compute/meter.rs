@@ -56,7 +56,8 @@ impl<'a> Meter<'a> {
         self.stopwatch = Stopwatch::start();
     }
 
-    /// Returns the computation's position with the edges counted as the user has them, and notes it for log lines.
+    /// Returns how far the computation is, and records its superstep for later log lines. The edge count is that of the
+    /// user's graph, without the reversed copies that loading may have added.
     pub fn position(&self, computation: &dyn Computation) -> Position {
         let mut position = computation.position();
         position.totals.edges /= self.copies_of_edge;

@@ -58,7 +58,8 @@ impl std::fmt::Display for FailureTimeout {
     }
 }
 
-/// Workers ping each other at a share of the longer time, so they cannot agree much sooner than in a fifth of it.
+/// Parses one time, or a range such as `1s..5s`. The interval between workers' pings follows from the end of the range, and
+/// a missed ping takes about a fifth of that to notice. A range therefore may not begin any earlier.
 pub fn failure_timeout(text: &str) -> Result<FailureTimeout, &'static str> {
     let (least, most) = text.split_once("..").unwrap_or((text, text));
     let (least, most) = (duration(least)?, duration(most)?);

@@ -87,11 +87,11 @@ enum Stage {
     Finished,
 }
 
-/// A round of copies to the holders.
+/// One exchange in which this member sends replicas of its partitions, or of their state, to the peers that keep them.
 struct Copying {
     purpose: Purpose,
     items: Vec<Item>,
-    /// Where each of this member's partitions is copied to, in their order.
+    /// The nth of these members receives the replicas of this member's nth partition.
     recipients: Vec<Rank>,
 }
 

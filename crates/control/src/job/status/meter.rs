@@ -105,8 +105,9 @@ impl Meter {
         is_rollback
     }
 
-    /// Gives the superstep from which a move's attempt has resumed, if that is a step back that the log lacks.
-    /// The members that stopped may also have gone on, if the move was logged late.
+    /// Detects a move that has turned into a rollback which is not logged yet, and returns the superstep that it resumed from.
+    /// That happens when the new attempt resumes before the furthest superstep that the members had reached. They may have
+    /// computed beyond the barrier at which they stopped, if the move was logged late.
     pub fn failed_move(&self, record: &JobRecord, attempt: &LiveAttempt) -> Option<u64> {
         let reached = record.moved_at()?.max(self.superstep_at_move);
         attempt.resumed_superstep().filter(|&resumed| resumed < reached)
