@@ -22,6 +22,12 @@ pub(crate) trait Backend: Send + Sync {
     fn create_private(&self, path: &str, content: Bytes) -> Result<()> {
         self.put(path, content, Existing::Keep)
     }
+    fn make_private(&self, _folder: &str) -> Result<()> {
+        Ok(())
+    }
+    fn check_trusted(&self, _path: &str) -> Result<()> {
+        Ok(())
+    }
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>>;
     /// A hard link or a copy can be published anywhere, so by default the destination does not matter.
     fn stage(&self, folder: &str, name: &str, _destination: &Location) -> Result<(String, Box<dyn Upload>)> {

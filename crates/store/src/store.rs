@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backend::{Backend, Existing};
 use crate::bucket::Bucket;
-use crate::folder::Folder;
+use crate::folder::{Anchor, Folder};
 use crate::url::{Location, join};
 use crate::{Error, Owned, Result, Writer, atomicity};
 
@@ -57,12 +57,37 @@ impl Store {
         let location = Location::parse(url)?;
         let url = location.url().into();
         let backend: Arc<dyn Backend> = match location {
-            Location::Folder(root) => Arc::new(Folder::new(root)),
+            Location::Folder(root) => Arc::new(Folder::new(root, None)),
             Location::Bucket { provider, root, prefix } => {
                 Arc::new(Bucket::open(provider, root, prefix, settings)?)
             }
         };
         Ok(Store { url, backend })
+    }
+
+    /// Gives the same store for use once it exists. In a folder, no write then makes the root, and every call is
+    /// [`Error::Unavailable`] while the root is missing, as it is when its mount has vanished.
+    ///
+    /// A mount may also leave an empty root behind. So if `marks` names some small objects that never change, at
+    /// least one of them must be there, as it was when this store first read it.
+    pub fn anchored(&self, marks: &[&str]) -> Store {
+        if !self.is_local() {
+            return self.clone();
+        }
+        let folder = Folder::new(self.url.to_string(), Some(Anchor::new(marks)));
+        Store { url: self.url.clone(), backend: Arc::new(folder) }
+    }
+
+    /// Makes a directory that only its owner can enter, and their group if the umask is 007. One that exists keeps
+    /// its permissions, but must pass [`Store::check_trusted`]. The folder `""` is the root. Buckets have no directories.
+    pub fn make_private(&self, folder: &str) -> Result<()> {
+        self.backend.make_private(self.checked(folder)?)
+    }
+
+    /// Refuses a directory or file that a stranger owns or can write to, and a file that a stranger can read. Root
+    /// is no stranger, and nor are the members of its group, if that is one of ours. What does not exist passes.
+    pub fn check_trusted(&self, path: &str) -> Result<()> {
+        self.backend.check_trusted(self.checked(path)?)
     }
 
     /// The store's absolute URL.

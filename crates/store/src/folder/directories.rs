@@ -2,14 +2,17 @@
 //!
 //! A name survives a power cut only once its directory is synced, and so on upwards. That a directory
 //! exists does not show that it was synced, since its maker may be paused or dead. So every write syncs
-//! all the way to the store's root, and beyond the root for as far as it made directories itself.
+//! all the way to the store's root. The directories above the root are synced by a store's first write, and
+//! again after any write that had to make the root.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use super::io_error;
+use super::{Root, io_error, trust};
 use crate::{Error, Result};
 
 /// How often to remake a directory that others remove, as empty, before a file gets into it.
@@ -18,17 +21,22 @@ const REMAKES: usize = 4;
 /// The directories that lead to one file.
 pub(super) struct Directories {
     parent: PathBuf,
-    /// The highest one that must be synced.
-    top: PathBuf,
+    root: Arc<Root>,
     /// Those that this write made, outermost first.
     made: Vec<PathBuf>,
     is_parent_private: bool,
 }
 
 impl Directories {
-    pub fn above(file: &Path, root: &Path) -> Directories {
-        let parent = file.parent().unwrap_or(file).into();
-        Directories { parent, top: root.into(), made: Vec::new(), is_parent_private: false }
+    /// The directories from the root down to `parent`.
+    pub fn down_to(parent: &Path, root: &Arc<Root>) -> Result<Directories> {
+        root.check()?;
+        Ok(Directories {
+            parent: parent.into(),
+            root: root.clone(),
+            made: Vec::new(),
+            is_parent_private: false,
+        })
     }
 
     /// One that exists already keeps its permissions.
@@ -54,10 +62,15 @@ impl Directories {
     fn make(&mut self) -> io::Result<()> {
         let missing: Vec<&Path> = self.parent.ancestors().take_while(|path| !path.exists()).collect();
         for directory in missing.into_iter().rev() {
+            if self.root.path.starts_with(directory) {
+                self.root.check().map_err(io::Error::other)?;
+                self.root.is_synced.store(false, Ordering::SeqCst);
+            }
             let outer = directory.parent().and_then(|outer| File::open(outer).ok());
             let outer_is_alive =
                 || outer.and_then(|outer| outer.metadata().ok()).is_some_and(|it| it.nlink() > 0);
-            let mode = if self.is_parent_private && directory == self.parent { 0o700 } else { 0o777 };
+            let is_private = self.is_parent_private && directory == self.parent;
+            let mode = if is_private { trust::private_mode() } else { 0o777 };
             match DirBuilder::new().mode(mode).create(directory) {
                 Ok(()) => self.made.push(directory.into()),
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
@@ -66,9 +79,6 @@ impl Directories {
                     return Err(io::Error::new(ErrorKind::Unsupported, "no folder can be made there"));
                 }
                 Err(error) => return Err(error),
-            }
-            if self.top.starts_with(directory) {
-                self.top = directory.parent().unwrap_or(directory).into();
             }
         }
         Ok(())
@@ -91,13 +101,57 @@ impl Directories {
             }
             Err(error) => return Err(io_error("write", file, error)),
         };
-        for directory in self.parent.ancestors().take_while(|path| path.starts_with(&self.top)) {
+        self.sync_with(sync)?;
+        self.root.check()?;
+        outcome
+    }
+
+    fn sync_with(&self, mut sync: impl FnMut(&Path) -> io::Result<()>) -> Result<()> {
+        let root = &self.root.path;
+        for directory in self.parent.ancestors().take_while(|path| path.starts_with(root)) {
             sync(directory).map_err(|error| io_error("sync", directory, error))?;
         }
-        outcome
+        if self.root.is_synced.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        let device = |path: &Path| fs::metadata(path).map(|metadata| metadata.dev()).ok();
+        for directory in root.ancestors().skip(1).take_while(|outer| device(outer) == device(root)) {
+            // A directory that we may not read, or that takes no sync, is not one that we have made.
+            match sync(directory).map_err(|error| io_error("sync", directory, error)) {
+                Ok(()) | Err(Error::Refused(_)) => {}
+                failure => return failure,
+            }
+        }
+        self.root.is_synced.store(true, Ordering::SeqCst);
+        Ok(())
     }
 }
 
 pub(super) fn sync(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_retry_syncs_the_directories_that_a_failed_write_has_made() {
+        let outer = tempfile::tempdir().unwrap();
+        let path = outer.path().join("new/deeper");
+        let start = |root| Directories::down_to(&path.join("claims"), root).unwrap();
+        let synced_by = |write: Directories| {
+            let mut synced = Vec::new();
+            write.sync_with(|directory| sync(directory).map(|()| synced.push(directory.to_owned()))).unwrap();
+            synced
+        };
+        let (first, successor) = (Root::new(path.clone(), None), Root::new(path.clone(), None));
+        for root in [&first, &first, &successor] {
+            fs::remove_dir_all(outer.path().join("new")).ok();
+            start(&first).make().unwrap();
+            let synced = synced_by(start(root));
+            assert!(synced.contains(&outer.path().join("new")) && synced.contains(&outer.path().into()));
+            assert_eq!(synced_by(start(root)), [path.join("claims"), path.clone()]);
+        }
+    }
 }

@@ -3,9 +3,11 @@
 //! An object is written under a hidden name, synced, and renamed into place; then the directories that
 //! lead to it are synced. Symbolic links are followed, and names are used as they are.
 
+mod anchor;
 mod directories;
 mod listing;
 mod removal;
+mod trust;
 mod upload;
 
 use std::fs::{self, File, Metadata};
@@ -13,12 +15,15 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::join;
 use crate::{Error, Object, Owned, Result};
+pub(crate) use anchor::Anchor;
 use directories::Directories;
 use upload::FileUpload;
 
@@ -27,27 +32,56 @@ const ORDINARY_MODE: u32 = 0o666;
 const PRIVATE_MODE: u32 = 0o600;
 
 pub(crate) struct Folder {
-    root: String,
+    url: String,
+    root: Arc<Root>,
+}
+
+/// The directory that is the store.
+struct Root {
+    path: PathBuf,
+    /// Without one, a write makes the directory if it is missing.
+    anchor: Option<Anchor>,
+    /// Whether the directories above it are known to be durable.
+    is_synced: AtomicBool,
+}
+
+impl Root {
+    fn new(path: PathBuf, anchor: Option<Anchor>) -> Arc<Root> {
+        Arc::new(Root { path, is_synced: anchor.is_some().into(), anchor })
+    }
+
+    fn check(&self) -> Result<()> {
+        self.anchor.as_ref().map_or(Ok(()), |anchor| anchor.check(&self.path))
+    }
+
+    /// What a call has not found, or may not touch, says nothing about the store if the root is gone.
+    fn vouch_for<T>(&self, outcome: Result<T>) -> Result<T> {
+        self.check().and(outcome)
+    }
 }
 
 impl Folder {
-    pub fn new(root: String) -> Folder {
-        Folder { root }
+    pub fn new(url: String, anchor: Option<Anchor>) -> Folder {
+        Folder { root: Root::new(url.clone().into(), anchor), url }
     }
 
     fn file(&self, path: &str) -> PathBuf {
-        join(&self.root, path).into()
+        join(&self.url, path).into()
     }
 
-    fn directories_above(&self, file: &Path) -> Directories {
-        Directories::above(file, Path::new(&self.root))
+    fn directories_above(&self, file: &Path) -> Result<Directories> {
+        Directories::down_to(file.parent().unwrap_or(file), &self.root)
+    }
+
+    fn read_error(&self, file: &Path, error: io::Error) -> Error {
+        self.root.check().err().unwrap_or_else(|| read_error(file, error))
     }
 
     /// Some FUSE mounts give two names of one file different inode numbers. They still agree on its time.
     fn is_link_to(&self, from: &str, to: &str) -> Result<bool> {
         let look = |path| {
             let file = self.file(path);
-            fs::symlink_metadata(&file).map_err(|error| read_error(&file, error))
+            fs::symlink_metadata(&file).map_err(|error| self.read_error(&file, error))
         };
         let (source, target) = (look(from)?, look(to)?);
         if (source.dev(), source.ino()) == (target.dev(), target.ino()) {
@@ -59,7 +93,7 @@ impl Folder {
 
     fn start_upload(&self, path: &str) -> Result<FileUpload> {
         let file = self.file(path);
-        let directories = self.directories_above(&file);
+        let directories = self.directories_above(&file)?;
         FileUpload::start(file, directories, ORDINARY_MODE)
     }
 }
@@ -67,12 +101,12 @@ impl Folder {
 impl Backend for Folder {
     fn get(&self, path: &str) -> Result<Bytes> {
         let file = self.file(path);
-        fs::read(&file).map(Bytes::from).map_err(|error| read_error(&file, error))
+        fs::read(&file).map(Bytes::from).map_err(|error| self.read_error(&file, error))
     }
 
     fn head(&self, path: &str) -> Result<Object> {
         let file = self.file(path);
-        let metadata = fs::metadata(&file).map_err(|error| read_error(&file, error))?;
+        let metadata = fs::metadata(&file).map_err(|error| self.read_error(&file, error))?;
         if !metadata.is_file() {
             return Err(Error::NotFound(format!("{} is not a regular file", file.display())));
         }
@@ -81,7 +115,7 @@ impl Backend for Folder {
 
     fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
         let path = self.file(&object.path);
-        let failed = |error| read_error(&path, error);
+        let failed = |error| self.read_error(&path, error);
         let file = File::open(&path).map_err(failed)?;
         let outcome = append_range(&file, range, into);
         // Looking afterwards also catches a change in the middle of the read.
@@ -92,11 +126,11 @@ impl Backend for Folder {
     }
 
     fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        listing::list(&self.root, folder)
+        self.root.vouch_for(listing::list(&self.url, folder))
     }
 
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
-        listing::sample_names(&self.file(folder), most)
+        self.root.vouch_for(listing::sample_names(&self.file(folder), most))
     }
 
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()> {
@@ -107,10 +141,22 @@ impl Backend for Folder {
 
     fn create_private(&self, path: &str, content: Bytes) -> Result<()> {
         let file = self.file(path);
-        let directories = self.directories_above(&file).with_private_parent();
+        let directories = self.directories_above(&file)?.with_private_parent();
         let mut upload = FileUpload::start(file, directories, PRIVATE_MODE)?;
         upload.write(&content)?;
         upload.commit(Existing::Keep)
+    }
+
+    fn make_private(&self, folder: &str) -> Result<()> {
+        let directory = self.file(folder);
+        let mut directories = Directories::down_to(&directory, &self.root)?.with_private_parent();
+        let made = directories.make_for(|| fs::read_dir(&directory).map(drop));
+        trust::check(&directory)?;
+        directories.settle(&directory, made)
+    }
+
+    fn check_trusted(&self, path: &str) -> Result<()> {
+        trust::check(&self.file(path))
     }
 
     fn upload(&self, path: &str) -> Result<Box<dyn Upload>> {
@@ -120,7 +166,7 @@ impl Backend for Folder {
     fn publish(&self, from: &str, to: &str) -> Result<()> {
         self.head(from)?;
         let (source, file) = (self.file(from), self.file(to));
-        let mut directories = self.directories_above(&file);
+        let mut directories = self.directories_above(&file)?;
         let linked = directories.make_for(|| fs::hard_link(&source, &file));
         if linked.as_ref().is_err_and(|error| error.kind() != ErrorKind::AlreadyExists) {
             // The source may have gone since the check, and then not even a folder may stay.
@@ -135,17 +181,20 @@ impl Backend for Folder {
 
     fn delete(&self, path: &str) -> Result<()> {
         let file = self.file(path);
-        settle_removal(&file, fs::remove_file(&file))
+        self.root.check()?;
+        self.root.vouch_for(settle_removal(&file, fs::remove_file(&file)))
     }
 
     fn delete_folder(&self, folder: &str) -> Result<()> {
         let directory = self.file(folder);
-        settle_removal(&directory, fs::remove_dir_all(&directory))
+        self.root.check()?;
+        self.root.vouch_for(settle_removal(&directory, fs::remove_dir_all(&directory)))
     }
 
     fn delete_own(&self, folder: &str, owned: Owned) -> Result<()> {
         let directory = self.file(folder);
-        settle_removal(&directory, removal::remove_own(&directory, "", owned))
+        self.root.check()?;
+        self.root.vouch_for(settle_removal(&directory, removal::remove_own(&directory, "", owned)))
     }
 
     fn remove_folder_if_empty(&self, folder: &str) -> Result<()> {

@@ -1,7 +1,7 @@
 //! What only a folder has: directories, links, hidden files and disks that fill.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::process::Command;
 
 use lockstep_store::Store;
@@ -129,4 +129,67 @@ fn deleting_the_clusters_files_follows_no_link_and_leaves_no_directory_of_its_ow
     assert_eq!(names_in(folder.path()), ["a", "b", "mine"]);
     assert_eq!(names_in(&folder.path().join("a")), ["graph"]);
     assert_eq!(store.get("mine/graph/1-0").unwrap(), "x");
+}
+
+#[test]
+fn an_anchored_store_never_makes_its_root() {
+    let (folder, parent) = folder();
+    let store = Store::open(&format!("{}/mount/staging", parent.url())).unwrap().anchored(&[]);
+    assert_fails!(store.put("a/b", "x".into()), Unavailable, "is gone");
+    assert_fails!(store.get("a/b"), Unavailable);
+    assert!(names_in(folder.path()).is_empty());
+    parent.make_private("mount/staging").unwrap();
+    store.put("a/b", "x".into()).unwrap();
+    assert_fails!(store.get("a/c"), NotFound);
+}
+
+#[test]
+fn an_empty_mount_point_or_another_store_in_its_place_is_an_outage() {
+    let (folder, parent) = folder();
+    let (root, aside) = (folder.path().join("store"), folder.path().join("aside"));
+    parent.put("store/first", "one".into()).unwrap();
+    let store = Store::open(root.to_str().unwrap()).unwrap().anchored(&["first", "second"]);
+    store.put("second", "two".into()).unwrap();
+    let writer = store.writer("begun").unwrap();
+
+    fs::rename(&root, &aside).unwrap();
+    fs::create_dir(&root).unwrap();
+    assert_fails!(writer.finish(), Unavailable);
+    for names in [&[][..], &["first"]] {
+        names.iter().for_each(|name| fs::write(root.join(name), "another store's").unwrap());
+        assert_fails!(store.create("log/1", "x".into()), Unavailable, "mounted");
+        assert_fails!(store.get("second"), Unavailable);
+        assert_fails!(store.list("log"), Unavailable);
+        assert_fails!(store.delete("first"), Unavailable);
+        assert_eq!(names_in(&root), names);
+    }
+
+    fs::remove_dir_all(&root).unwrap();
+    fs::rename(&aside, &root).unwrap();
+    fs::remove_file(root.join("first")).unwrap();
+    store.create("log/1", "x".into()).unwrap();
+}
+
+#[test]
+fn a_private_folder_is_refused_if_every_user_can_write_to_it() {
+    let (folder, store) = folder();
+    let set_mode =
+        |path, mode| fs::set_permissions(folder.path().join(path), PermissionsExt::from_mode(mode));
+    store.make_private("outer/own").unwrap();
+    assert_eq!(folder.path().join("outer/own").metadata().unwrap().mode() & 0o007, 0);
+    store.put("outer/own/key", "x".into()).unwrap();
+
+    let open = TempDir::new_in("/dev/shm").unwrap();
+    symlink(open.path(), folder.path().join("open")).unwrap();
+    store.create_private("open/key", "x".into()).unwrap();
+    for (path, shared, public) in [("open", 0o2775, 0o1777), ("open/key", 0o640, 0o644)] {
+        set_mode(path, shared).unwrap();
+        store.check_trusted(path).unwrap();
+        set_mode(path, public).unwrap();
+        assert_fails!(store.check_trusted(path), Refused, "every user");
+    }
+    assert_fails!(store.make_private("open"), Refused, "chmod o-rwx");
+    // No stranger gets as far as this one.
+    set_mode("outer/own/key", 0o666).unwrap();
+    store.check_trusted("outer/own/key").unwrap();
 }

@@ -1,0 +1,52 @@
+//! Telling that a folder is still the one that this process has been using.
+//!
+//! A mount that vanishes leaves an empty, writable directory, in which writes would succeed and objects would seem
+//! not to exist. So a folder is known by its *marks*: small files that never change. It is still there if any of
+//! them has the content that it had when this process first read it.
+
+use std::fs;
+use std::path::Path;
+
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Error, Result};
+
+pub(crate) struct Anchor {
+    marks: Vec<String>,
+    /// The hash of each mark, once it has been read.
+    known: Mutex<Vec<Option<u64>>>,
+}
+
+impl Anchor {
+    pub fn new(marks: &[&str]) -> Anchor {
+        let known = Mutex::new(vec![None; marks.len()]);
+        Anchor { marks: marks.iter().map(|&mark| mark.to_owned()).collect(), known }
+    }
+
+    /// Without marks, it is enough that the directory exists.
+    pub fn check(&self, root: &Path) -> Result<()> {
+        let is_there = if self.marks.is_empty() { root.is_dir() } else { self.recognises(root) };
+        is_there.then_some(()).ok_or_else(|| {
+            Error::Unavailable(format!(
+                "{} is gone, or has been emptied or replaced; check that it is mounted on this machine",
+                root.display()
+            ))
+        })
+    }
+
+    fn recognises(&self, root: &Path) -> bool {
+        let hash = |mark: &String| fs::read(root.join(mark)).ok().map(|content| xxh3_64(&content));
+        let found = Vec::from_iter(self.marks.iter().map(hash));
+        let mut known = self.known.lock();
+        let is_first_look = known.iter().all(Option::is_none);
+        let is_same = found
+            .iter()
+            .zip(&*known)
+            .any(|(found, known)| found.is_some() && (is_first_look || found == known));
+        if is_same {
+            known.iter_mut().zip(found).for_each(|(known, found)| *known = known.or(found));
+        }
+        is_same
+    }
+}
