@@ -14,7 +14,7 @@ use crate::io::{Answer, Io, Operation, Task};
 use crate::ledger::{Fingerprint, JobRecord};
 use crate::output::Output;
 
-/// Listing some kinds of input reads much of them, and a client waits only so long for a reply.
+/// A client waits only so long for a reply.
 const INPUT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The number of files is that of the commit, so a part that is removed even before this listing is missed later.
@@ -60,11 +60,14 @@ pub(crate) fn check_input(io: &Io, record: &JobRecord) -> Task<Finding> {
     Task::start(io, |io| async move {
         let Some(read) = read else { return Finding::Unknown("the job has not started".to_owned()) };
         let url = &input.edges;
-        match io.start(Operation::ListInput(input.clone())).within(&io, INPUT_PATIENCE).await {
-            Some(Ok(Answer::Input { files, .. })) => match of(&files) == read {
-                true => Finding::Unchanged,
-                false => Finding::Changed(format!("its input has changed since it read {url}")),
-            },
+        match io.start(Operation::FindInput(input.clone())).within(&io, INPUT_PATIENCE).await {
+            Some(Ok(Answer::Objects(files))) if of(&files) == read => Finding::Unchanged,
+            Some(Ok(Answer::Objects(files))) if files.is_empty() => {
+                Finding::Unknown(format!("no files found at {url}"))
+            }
+            Some(Ok(Answer::Objects(_))) => {
+                Finding::Changed(format!("its input has changed since it read {url}"))
+            }
             Some(Ok(other)) => panic!("the driver answered a listing with {other:?}"),
             Some(Err(error)) => Finding::Unknown(error.to_string()),
             None => Finding::Unknown(format!("listing {url} takes too long")),

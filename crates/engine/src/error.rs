@@ -28,6 +28,14 @@ impl Error {
         Error::Trouble(Trouble::Broken(reason.to_string()))
     }
 
+    /// For an input that gives other edges than it gave before.
+    pub fn input_changed() -> Error {
+        Error::fatal(
+            "the input has changed since the job first read it, although its files have kept their sizes and times; \
+             leave the input alone while a job runs, and submit the job again",
+        )
+    }
+
     /// For what unwinds outside any vertex's call. A program's combiner and `along_edge` run there too.
     pub fn unwound(place: &str, payload: &(dyn Any + Send)) -> Error {
         Error::fatal(match payload.downcast_ref() {

@@ -155,7 +155,7 @@ impl Preparer {
         };
         let ids = survey.ids;
         self.stage(assignment, |draft| {
-            let survey = draft.write_survey(&survey.to_bytes()).map_err(failure::of_store)?;
+            let survey = draft.write_survey(&survey.to_prepared_bytes()).map_err(failure::of_store)?;
             let survey_path = draft.path_of(&survey.name);
             let files = files.iter().cloned().chain([survey]).collect();
             Ok([survey_path, draft.write_manifest(graph, ids, files).map_err(failure::of_store)?])

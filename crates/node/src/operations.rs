@@ -84,6 +84,9 @@ impl Operations {
                     reading: listing.reading().into(),
                 })
             }
+            Operation::FindInput(input) => {
+                lockstep_formats::find_files(&input).map(Answer::Objects).map_err(input_error)
+            }
             Operation::CheckInput(bytes) => {
                 let listing = Listing::from_bytes(&bytes).map_err(input_error)?;
                 listing.check_unchanged().map(|()| Answer::Done).map_err(input_error)

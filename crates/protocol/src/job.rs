@@ -111,6 +111,13 @@ impl ProgramSpec {
         ProgramSpec { name: name.to_owned(), parameters: BTreeMap::new(), code: None }
     }
 
+    /// The value of an option that is on or off. It is off unless it is given.
+    pub fn flag(&self, name: &str) -> Result<bool, String> {
+        let parse =
+            |text: &String| text.parse().map_err(|_| format!("--{name} {text}: must be true or false"));
+        self.parameters.get(name).map_or(Ok(false), parse)
+    }
+
     /// The same program with other `parameters`.
     pub fn with(&self, parameters: BTreeMap<String, String>) -> ProgramSpec {
         ProgramSpec { parameters, ..self.clone() }

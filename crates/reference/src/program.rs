@@ -37,14 +37,14 @@ impl Program {
                     damping: parameter(spec, "damping")?.unwrap_or(0.85),
                     tolerance,
                     bias: Bias {
-                        is_weighted: spec.parameters.contains_key("weighted"),
+                        is_weighted: spec.flag("weighted").map_err(Error::BadProgram)?,
                         seeds: ids(spec, "personalise")?,
                     },
                 }
             }
             "sssp" => Program::Sssp {
                 sources: sources(spec)?,
-                predecessors: spec.parameters.contains_key("predecessors"),
+                predecessors: spec.flag("predecessors").map_err(Error::BadProgram)?,
             },
             "bfs" => Program::Bfs { sources: sources(spec)? },
             "cdlp" => Program::Cdlp { iterations: parameter(spec, "iterations")?.unwrap_or(10) },

@@ -19,6 +19,8 @@ pub enum Operation {
     Store { url: String, path: String, call: StoreCall },
     /// Lists a job's input files. Gives [`Answer::Input`].
     ListInput(InputSpec),
+    /// Gives [`Answer::Objects`]: the files that `ListInput` would give, even if it would refuse them.
+    FindInput(InputSpec),
     /// Refuses if a file in this encoded listing has changed.
     CheckInput(Bytes),
     /// Refuses an output URL that is local, and is a file, a link, a mount point, or holds a directory.

@@ -71,6 +71,7 @@ impl Storage {
                 prepared: None,
                 reading: Box::default(),
             }),
+            Operation::FindInput(_) => Ok(Answer::Objects(Vec::new())),
             Operation::CheckInput(_) if self.input_has_changed => {
                 Err(Error::Refused("the input changed".into()))
             }

@@ -19,6 +19,7 @@ use crate::{Error, Plan, Position, Result, Spent, Step};
 
 pub(crate) struct Tally<P: Program> {
     pub position: Position,
+    input_digest: u64,
     aggregated: Aggregate<P>,
     /// What the last superstep cost this member, until it has told the others.
     untold: Late,
@@ -32,7 +33,14 @@ impl<P: Program> Tally<P> {
         let totals = Totals { vertices: plan.vertices, edges: plan.edges, ..Totals::default() };
         let position = Position { totals, ..Position::default() };
         let (aggregated, untold) = (P::Aggregator::identity(), Late::default());
-        Tally { position, aggregated, untold, began: Instant::now(), latest_costs: Vec::new() }
+        Tally {
+            position,
+            input_digest: plan.input_digest,
+            aggregated,
+            untold,
+            began: Instant::now(),
+            latest_costs: Vec::new(),
+        }
     }
 
     /// Starts a superstep, or a snapshot.
@@ -137,6 +145,7 @@ impl<P: Program> Tally<P> {
     pub fn header(&self) -> Vec<u8> {
         let mut header = postcard::to_stdvec(&self.position).expect("a position is plain data");
         self.aggregated.encode(&mut header);
+        self.input_digest.encode(&mut header);
         header
     }
 
@@ -148,8 +157,14 @@ impl<P: Program> Tally<P> {
                 0 => totals.messages_received == totals.messages_sent,
                 _ => totals.messages_received <= totals.messages_sent,
             })
-            .and_then(|(position, mut rest)| Some((position, Datum::decode(&mut rest)?, rest)));
-        let (position, aggregated, rest) = decoded.ok_or_else(|| Error::misfit("a checkpoint's header"))?;
+            .and_then(|(position, mut rest)| {
+                Some((position, Datum::decode(&mut rest)?, u64::decode(&mut rest)?, rest))
+            });
+        let (position, aggregated, input_digest, rest) =
+            decoded.ok_or_else(|| Error::misfit("a checkpoint's header"))?;
+        if input_digest != self.input_digest {
+            return Err(Error::input_changed());
+        }
         (self.position, self.aggregated) = (position, aggregated);
         Ok(rest)
     }

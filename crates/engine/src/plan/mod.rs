@@ -48,6 +48,8 @@ pub struct Plan {
     pub first_occupied: Option<PartitionId>,
     /// Errors name vertices by this. It is unsigned until the caller sets it.
     pub signedness: Signedness,
+    /// A hash of the graph's input. Snapshots hold it, and fit no plan with another. It is 0 until the caller sets it.
+    pub input_digest: u64,
 }
 
 impl Plan {
@@ -108,6 +110,7 @@ impl Plan {
             edges,
             first_occupied,
             signedness: Signedness::Unsigned,
+            input_digest: 0,
         })
     }
 

@@ -233,6 +233,7 @@ impl Loader {
         let (survey, grouping) = match inventory::survey_holder(inventories) {
             Some(holder) => {
                 let survey = survey::of_holder(mesh, inventories, holder, self.survey.as_deref())?;
+                surveyor.check_same_input(&survey)?;
                 let grouping = survey.grouping;
                 (survey, grouping)
             }
@@ -281,6 +282,7 @@ pub fn agree_on_plan(
         }
     };
     plan.signedness = survey.ids.signedness();
+    plan.input_digest = survey.input_digest;
     Ok(plan)
 }
 

@@ -69,7 +69,9 @@ impl Loader {
         let reader = persist(assignment, || PartitionReader::open(folder, &own))?;
         let survey = match &self.survey {
             Some(survey) => survey,
-            None => self.survey.insert(Arc::new(persist(assignment, || reader.survey(Survey::from_bytes))?)),
+            None => self
+                .survey
+                .insert(Arc::new(persist(assignment, || reader.survey(Survey::from_prepared_bytes))?)),
         };
         self.budget.admit_prepared(
             assignment,

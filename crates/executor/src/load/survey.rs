@@ -29,6 +29,8 @@ pub struct Survey {
     pub grouping: Option<Grouping>,
     /// It is saved with the graph, because a later attempt may read none of the input.
     pub ids: IdType,
+    /// The digest of all that was read. It is 0 for the survey of a prepared graph, whose files have checksums.
+    pub input_digest: u64,
 }
 
 /// What the runs of new ids in a renumbered graph stand for.
@@ -40,14 +42,24 @@ pub enum Grouping {
 
 impl Survey {
     pub fn to_bytes(&self) -> Vec<u8> {
+        [&self.input_digest.to_le_bytes(), &self.to_prepared_bytes()[..]].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Survey> {
+        let (digest, rest) = bytes.split_first_chunk()?;
+        Some(Survey { input_digest: u64::from_le_bytes(*digest), ..Survey::from_prepared_bytes(rest)? })
+    }
+
+    pub fn to_prepared_bytes(&self) -> Vec<u8> {
         let head = postcard::to_stdvec(&(self.chunk_bytes, self.renumbering, self.grouping, self.ids))
             .expect("plain numbers");
         [head, self.cuts.to_bytes()].concat()
     }
 
-    pub fn from_bytes(bytes: &[u8]) -> Option<Survey> {
+    pub fn from_prepared_bytes(bytes: &[u8]) -> Option<Survey> {
         let ((chunk_bytes, renumbering, grouping, ids), cuts) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Survey { cuts: Arc::new(Cuts::from_bytes(cuts)?), chunk_bytes, renumbering, grouping, ids })
+        let cuts = Arc::new(Cuts::from_bytes(cuts)?);
+        Some(Survey { cuts, chunk_bytes, renumbering, grouping, ids, input_digest: 0 })
     }
 }
 
@@ -70,6 +82,8 @@ impl Surveyor<'_> {
     /// Also gives this member's sample.
     pub fn of_input(&self) -> Result<(Survey, Sample)> {
         let (all, ids) = self.count()?;
+        // All members have read their splits by now. If none has changed since, they are of one version of the input.
+        self.spools.input().check_unchanged(self.assignment, self.budget, self.share.splits)?;
         if all.edges + all.listed == 0 {
             let input = &self.job.spec.input.edges;
             return Err(Error::fatal(format!(
@@ -98,6 +112,13 @@ impl Surveyor<'_> {
         let sample = sample_each(share, |split| self.replay(share, split, Sampler::new(stride, split)))?;
         let survey = self.cut(all, ids, share, &sample, stride)?;
         Ok(Survey { renumbering: Some(renumbering), grouping: Some(grouping), ..survey })
+    }
+
+    /// Fails unless the members' spools hold what they held for this `earlier` survey.
+    pub fn check_same_input(&self, earlier: &Survey) -> Result<()> {
+        let own = self.spools.counts(self.share.splits).digest;
+        let digest = self.assignment.mesh.all_reduce(own, u64::wrapping_add)?;
+        if digest == earlier.input_digest { Ok(()) } else { Err(Error::input_changed()) }
     }
 
     /// Exactly, whereas the cuts only estimate it.
@@ -136,6 +157,7 @@ impl Surveyor<'_> {
             renumbering: None,
             grouping: None,
             ids,
+            input_digest: all.digest,
         })
     }
 }

@@ -5,7 +5,7 @@ use hashbrown::hash_table::Entry;
 use lockstep_engine::Result;
 use lockstep_graph::Strings;
 use lockstep_graph::bytes::{put_array, take_array};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Its end, its entry in a table that may be half empty, and its two places while it is sorted.
 const STRING_BYTES: u64 = 8 + 20 + 8;
@@ -52,6 +52,11 @@ impl Table {
             admit(bytes / 2)?;
         }
         Ok(())
+    }
+
+    /// A hash of all strings, in the order of their numbers.
+    pub fn digest(&self) -> u64 {
+        xxh3_64_with_seed(&self.bytes, xxh3_64(bytemuck::cast_slice(&self.ends)))
     }
 
     pub fn into_sorted(self) -> Sorted {

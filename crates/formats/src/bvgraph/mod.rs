@@ -45,6 +45,14 @@ impl BvGraph {
         Ok(Some(Properties::read(&open(&properties)?)?.nodes))
     }
 
+    /// The files of the graph that [`Self::among`] would give. This reads only its properties.
+    pub(crate) fn sets_among(found: &FileSet) -> Result<Option<Vec<FileSet>>> {
+        let Some((name, graph, properties)) = BvGraph::locate(found)? else { return Ok(None) };
+        let uses_offsets = Properties::read(&open(&properties)?)?.lead_lists.is_some();
+        let offsets = one_file(&name, ".offsets")?.filter(|_| uses_offsets);
+        Ok(Some([graph, properties].into_iter().chain(offsets).collect()))
+    }
+
     /// The graph's `NAME`, its graph file and its properties.
     fn locate(found: &FileSet) -> Result<Option<(String, FileSet, FileSet)>> {
         let urls = found.files.iter().map(|file| found.url_of(file));

@@ -54,6 +54,10 @@ impl FileSet {
         self.url_at(&file.path)
     }
 
+    pub(super) fn with_whole_urls(&self) -> impl Iterator<Item = Object> {
+        self.files.iter().map(|file| Object { path: self.url_of(file), ..file.clone() })
+    }
+
     pub(super) fn url_at(&self, path: &str) -> String {
         format!("{}/{path}", self.root.trim_end_matches('/'))
     }

@@ -1,9 +1,11 @@
 //! The input as it was when the job began, and its division into splits.
 
+mod bare;
 mod checks;
 pub(crate) mod find;
 mod look;
 mod split;
+mod stamp;
 
 use lockstep_generate::{Base, Graph, GraphSpec, Lift, Recipe};
 use lockstep_protocol::{Ids, InputSpec, PreparedGraph, Reading};
@@ -11,10 +13,12 @@ use lockstep_store::Object;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::bare::find_files;
 use self::checks::Role;
 use self::find::FileSet;
 use self::look::Look;
 pub use self::split::Split;
+pub use self::stamp::Stamp;
 use crate::bvgraph::BvGraph;
 use crate::file::damaged;
 use crate::file::encoding::Encoding;
@@ -162,8 +166,7 @@ impl Listing {
 
     /// Every file of the input, with its whole URL as its path.
     pub fn files(&self) -> Vec<Object> {
-        let with_url = |set: &FileSet, file: &Object| Object { path: set.url_of(file), ..file.clone() };
-        self.all_sets().flat_map(|set| set.files.iter().map(move |file| with_url(set, file))).collect()
+        self.all_sets().flat_map(FileSet::with_whole_urls).collect()
     }
 
     fn all_sets(&self) -> impl Iterator<Item = &FileSet> {

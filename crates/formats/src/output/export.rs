@@ -12,19 +12,19 @@ use std::ops::{ControlFlow, Range};
 
 use lockstep_generate::{Base, Recipe};
 use lockstep_protocol::{InputSpec, OutputFormat};
-use lockstep_store::Store;
 use lockstep_store::outputs::check_outside;
+use lockstep_store::{Store, Writer, real_url};
 use rayon::prelude::*;
 
 use super::isolated::isolated_vertices;
+use super::marker::{MARKER, Marker};
 use super::shuffled;
 use crate::generated::check_ids;
 use crate::reader::batch::BATCH_ROWS;
-use crate::{Batch, EdgeWriter, Listing, Reader, Split, Weights};
+use crate::{Batch, EdgeWriter, Listing, Reader, Split, Weights, would_include};
 
 /// Splits end where a base's files do, so they are uneven. Runs of this many are not.
 const SPLITS_PER_FILE: usize = 16;
-const VERTICES_NAME: &str = "part-00000.tsv";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Files<'a> {
@@ -69,6 +69,8 @@ impl Share {
 pub enum ExportError {
     #[error("{0} is not empty; choose another folder, or empty this one")]
     FolderInUse(String),
+    #[error("files in {0} would be read as part of the base; choose a folder outside it")]
+    FolderInBase(String),
     #[error(
         "the base has {count} vertices that are in no edge, such as {first}, and edge files cannot hold those; pass \
          --vertices-output FOLDER, and give that folder to the job as --vertices"
@@ -86,20 +88,25 @@ pub enum ExportError {
 
 /// Returns the number of edges written. The weights of a base in files are left out.
 ///
-/// The folder must be new or empty, since whatever else is in it would be read as part of the graph. A
-/// share allows the files of any share there, and replaces its own, so one that failed can be run again.
+/// The folder must be new or empty, since whatever else is in it would be read as part of the graph. A share allows
+/// the files of any share of the same graph there, and replaces its own, so one that failed can be run again.
+///
+/// A [marker](super::marker) comes first. It goes once all files are written, but a share cannot know that.
 pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64, ExportError> {
-    let names: Vec<String> = (0..files.count)
-        .map(|file| {
-            format!("part-{file:0digits$}.{}", files.format.extension(), digits = digits(files.count))
-        })
-        .collect();
-    let folder = open_unused(folder_url, &names, files.share)?;
-    let vertices_folder = match files.vertices_url {
+    let marker = |holds_vertices, count, format| Marker {
+        recipe: recipe.to_string(),
+        holds_vertices,
+        is_shuffled: files.is_shuffled,
+        files: count,
+        format,
+    };
+    let open = |url, marker| Destination::open(recipe, url, marker, files.share);
+    let edges = open(folder_url, marker(false, files.count, files.format))?;
+    let vertices = match files.vertices_url {
         Some(url) if format!("{url}/").starts_with(&format!("{}/", folder_url.trim_end_matches('/'))) => {
             return Err(ExportError::VerticesAmongEdges(url.into()));
         }
-        url => url.map(|url| open_unused(url, &[VERTICES_NAME.to_owned()], files.share)).transpose()?,
+        url => url.map(|url| open(url, marker(true, 1, OutputFormat::Tsv))).transpose()?,
     };
 
     let input = InputSpec { edges: recipe.to_string(), ..InputSpec::default() };
@@ -111,20 +118,30 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64
         Base::Files { url, .. } => isolated_vertices(url)?,
         Base::Generated(_) => Vec::new(),
     };
-    match (vertices_folder, isolated.first()) {
+    match (vertices, isolated.first()) {
         (None, Some(&first)) => return Err(ExportError::IsolatedVertices { count: isolated.len(), first }),
-        (Some(folder), _) if files.share.is_none_or(|share| share.index == 0) => {
-            write_vertices(recipe, &isolated, &folder)?
+        (Some(vertices), _) if files.share.is_none_or(|share| share.index == 0) => {
+            vertices.fill(|folder, names| write_vertices(recipe, &isolated, folder.writer(&names[0])?))?
         }
         _ => {}
     }
+    edges.fill(|folder, names| write_edges(&listing, &reader, is_weighted, files, folder, names))
+}
 
+fn write_edges(
+    listing: &Listing,
+    reader: &Reader,
+    is_weighted: bool,
+    files: Files<'_>,
+    folder: &Store,
+    names: &[String],
+) -> Result<u64, ExportError> {
     let open = |file: usize| -> Result<_, ExportError> {
         Ok(EdgeWriter::new(files.format, is_weighted, folder.writer(&names[file])?)?)
     };
     let own = files.share.map_or(0..names.len(), |share| share.of(names.len()));
     if files.is_shuffled {
-        return shuffled::for_each_file(&listing, &reader, names.len(), own, |file, rows| {
+        return shuffled::for_each_file(listing, reader, names.len(), own, |file, rows| {
             let mut writer = open(file)?;
             for batch in rows.chunks(BATCH_ROWS) {
                 let (sources, targets): (Vec<_>, Vec<_>) =
@@ -140,28 +157,61 @@ pub fn export(recipe: &Recipe, folder_url: &str, files: Files<'_>) -> Result<u64
     let write_file = |file: usize| {
         let mut writer = open(file)?;
         let own = &splits[Share { index: file as u32, count: files.count }.of(splits.len())];
-        let edges =
-            own.iter().map(|split| copy_split(&reader, split, &mut writer)).sum::<Result<u64, _>>()?;
+        let edges = own.iter().map(|split| copy_split(reader, split, &mut writer)).sum::<Result<u64, _>>()?;
         writer.finish()?.finish()?;
         Ok(edges)
     };
     own.into_par_iter().with_max_len(1).map(write_file).sum()
 }
 
-/// The folder may hold nothing, or for a share, nothing but `names`, which are in order.
-fn open_unused(url: &str, names: &[String], share: Option<Share>) -> Result<Store, ExportError> {
-    let folder = Store::open(url)?;
-    let is_expected = |name: &String| share.is_some() && names.binary_search(name).is_ok();
-    if !folder.list("")?.iter().all(|object| is_expected(&object.path)) {
-        return Err(ExportError::FolderInUse(url.into()));
+/// A folder that holds nothing of the user's.
+struct Destination {
+    folder: Store,
+    marker: Marker,
+    names: Vec<String>,
+    is_shared: bool,
+}
+
+impl Destination {
+    fn open(recipe: &Recipe, url: &str, marker: Marker, share: Option<Share>) -> Result<Self, ExportError> {
+        let (folder, names) = (Store::open(url)?, Vec::from_iter(marker.names()));
+        let is_expected =
+            |name: &String| name == MARKER || share.is_some() && names.binary_search(name).is_ok();
+        let found = folder.list("")?;
+        if !found.iter().all(|object| is_expected(&object.path))
+            || !found.is_empty() && !marker.is_in(&folder)?
+        {
+            return Err(ExportError::FolderInUse(url.into()));
+        }
+        if let (Base::Files { url: base, .. }, Some(name)) = (recipe.base(), names.first())
+            && would_include(base, &format!("{}/{name}", real_url(url)?.trim_end_matches('/')))
+        {
+            return Err(ExportError::FolderInBase(url.into()));
+        }
+        check_outside("the folder", url)?;
+        Ok(Destination { folder, marker, names, is_shared: share.is_some() })
     }
-    check_outside("the folder", url)?;
-    Ok(folder)
+
+    /// Has `write` write the files while the marker is in place.
+    fn fill<T>(
+        &self,
+        write: impl FnOnce(&Store, &[String]) -> Result<T, ExportError>,
+    ) -> Result<T, ExportError> {
+        if !self.marker.create(&self.folder)? {
+            return Err(ExportError::FolderInUse(self.folder.url().into()));
+        }
+        let written = write(&self.folder, &self.names);
+        // After a failure that left no file, the folder can be used again with other options.
+        if !self.is_shared && (written.is_ok() || self.folder.list("").is_ok_and(|found| found.len() == 1)) {
+            self.folder.delete(MARKER)?;
+        }
+        written
+    }
 }
 
 /// Writes every copy of the base's `vertices`.
-fn write_vertices(recipe: &Recipe, vertices: &[u64], folder: &Store) -> Result<(), ExportError> {
-    let mut file = io::BufWriter::new(folder.writer(VERTICES_NAME)?);
+fn write_vertices(recipe: &Recipe, vertices: &[u64], file: Writer) -> Result<(), ExportError> {
+    let mut file = io::BufWriter::new(file);
     writeln!(file, "id")?;
     match recipe.lift() {
         None => vertices.iter().try_for_each(|id| writeln!(file, "{id}"))?,
@@ -174,11 +224,6 @@ fn write_vertices(recipe: &Recipe, vertices: &[u64], folder: &Store) -> Result<(
     }
     file.into_inner().map_err(io::IntoInnerError::into_error)?.finish()?;
     Ok(())
-}
-
-/// Enough for the names to sort as the numbers do.
-fn digits(count: u32) -> usize {
-    count.to_string().len().max(5)
 }
 
 fn copy_split(

@@ -5,6 +5,7 @@
 mod delimited;
 pub(crate) mod export;
 mod isolated;
+pub(crate) mod marker;
 mod read_back;
 mod row_groups;
 mod shuffled;

@@ -146,6 +146,8 @@ fn a_folder_with_other_files_in_it_is_refused() {
         ("older.tsv", None),
         ("part-00000.tsv", None),
         ("older.tsv", Share::new(0, 2)),
+        ("part-00000.tsv", Share::new(0, 2)),
+        ("part-00001.tsv", Share::new(0, 2)),
         ("part-00002.tsv", Share::new(0, 2)),
     ] {
         let folder = Folder::new();
@@ -153,6 +155,44 @@ fn a_folder_with_other_files_in_it_is_refused() {
         let files = Files { share, ..files(2, OutputFormat::Tsv) };
         let result = export(&recipe(&generated("web?scale=4")), &folder.input("").edges, files);
         assert!(matches!(result, Err(ExportError::FolderInUse(_))), "{older}");
+    }
+}
+
+#[test]
+fn a_share_replaces_no_file_of_another_graph_of_the_vertices_or_of_its_base() {
+    let folder = Folder::new();
+    let url = |name| folder.input(name).edges;
+    let share = Files { share: Share::new(0, 2), ..files(2, OutputFormat::Tsv) };
+    let write = |rest: &str, output, files| export(&recipe(&generated(rest)), &url(output), files);
+    write("web?scale=4", "out", share).unwrap();
+    assert!(matches!(write("web?scale=5", "out", share), Err(ExportError::FolderInUse(_))));
+    let shuffled = Files { is_shuffled: true, ..share };
+    assert!(matches!(write("web?scale=4", "out", shuffled), Err(ExportError::FolderInUse(_))));
+
+    folder.write("base/part-00000.tsv", "1\t2\n");
+    let (lift, base) = (format!("files?scale=2&copies=3&base={}", url("base")), url("base"));
+    assert!(matches!(write(&lift, "base", share), Err(ExportError::FolderInUse(_))));
+    assert!(matches!(write(&lift, "base/lift", share), Err(ExportError::FolderInBase(_))));
+    let with_vertices = Files { vertices_url: Some(&base), ..share };
+    assert!(matches!(write(&lift, "lift", with_vertices), Err(ExportError::FolderInUse(_))));
+    assert_eq!(edges(&folder.input("base")), [(1, 2, 1.0)]);
+}
+
+#[test]
+fn a_graph_that_lacks_a_share_or_whose_writing_failed_is_refused_as_input() {
+    let folder = Folder::new();
+    let first_share = Files { share: Share::new(0, 2), ..files(2, OutputFormat::Tsv) };
+    export(&recipe(&generated("web?scale=8")), &folder.input("all/shares").edges, first_share).unwrap();
+    // Only the first of these two files can be lifted.
+    folder.write("base/a.tsv", "1\t2\n");
+    folder.write("base/b.tsv", "1\t9\n");
+    let lift = recipe(&generated(&format!("files?scale=2&copies=2&base={}", folder.input("base").edges)));
+    let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    one_thread
+        .install(|| export(&lift, &folder.input("failed").edges, files(4, OutputFormat::Tsv)))
+        .unwrap_err();
+    for name in ["all/shares", "all/shares/*.tsv", "all", "failed"] {
+        assert_bad_input(read(&folder.input(name), Weights::Any, 1), &["part-00001.tsv is missing"]);
     }
 }
 

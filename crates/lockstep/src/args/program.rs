@@ -50,7 +50,7 @@ pub struct ProgramArgs {
 impl Choice for ProgramArgs {
     fn choose(&self, ids: Ids) -> Result<ChosenProgram, UsageError> {
         if compiled::is_file(&self.program) {
-            let parameters = self.parameters(ids);
+            let parameters = self.parameters(ids)?;
             let mut chosen = compiled::choose(self.program.as_ref(), ids.with_stand_ins(&parameters))
                 .map_err(UsageError)?;
             chosen.spec.parameters = parameters;
@@ -62,12 +62,12 @@ impl Choice for ProgramArgs {
 
 impl ProgramArgs {
     pub fn to_spec(&self, ids: Ids) -> Result<ProgramSpec, UsageError> {
-        let spec = ProgramSpec { name: self.program.clone(), parameters: self.parameters(ids), code: None };
+        let spec = ProgramSpec { name: self.program.clone(), parameters: self.parameters(ids)?, code: None };
         builtin::check(&spec.with(ids.with_stand_ins(&spec.parameters))).map_err(UsageError)?;
         Ok(spec)
     }
 
-    fn parameters(&self, ids: Ids) -> BTreeMap<String, String> {
+    fn parameters(&self, ids: Ids) -> Result<BTreeMap<String, String>, UsageError> {
         let options = [
             ("iterations", &self.iterations),
             ("damping", &self.damping),
@@ -77,7 +77,14 @@ impl ProgramArgs {
             ("source", &(!self.source.is_empty()).then(|| self.source.join(ids.separator()))),
             ("predecessors", &self.predecessors.then(|| "true".into())),
         ];
-        let given = options.into_iter().filter_map(|(name, value)| Some((name.into(), value.clone()?)));
-        given.chain(self.own.to_map(ids)).collect()
+        let mut parameters = self.own.to_map(ids);
+        for (name, value) in options.into_iter().filter_map(|(name, value)| Some((name, value.clone()?))) {
+            if parameters.insert(name.into(), value.clone()).is_some_and(|other| other != value) {
+                return Err(UsageError(format!(
+                    "--{name} and --param {name} disagree; give only one of them"
+                )));
+            }
+        }
+        Ok(parameters)
     }
 }

@@ -41,20 +41,25 @@ impl Builtin {
 }
 
 fn pagerank(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
-    let mut spec = spec.clone();
-    match spec.parameters.remove("weighted") {
-        Some(_) => build::<WeightedPageRank>(&spec),
-        None if spec.parameters.contains_key("personalise") => build::<PersonalisedPageRank>(&spec),
-        None => build::<PageRank>(&spec),
+    match take_flag(spec, "weighted")? {
+        (true, spec) => build::<WeightedPageRank>(&spec),
+        (false, spec) if spec.parameters.contains_key("personalise") => build::<PersonalisedPageRank>(&spec),
+        (false, spec) => build::<PageRank>(&spec),
     }
 }
 
 fn shortest_paths(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {
-    let mut spec = spec.clone();
-    match spec.parameters.remove("predecessors") {
-        Some(_) => build::<ShortestPathTree>(&spec),
-        None => build::<ShortestPaths>(&spec),
+    match take_flag(spec, "predecessors")? {
+        (true, spec) => build::<ShortestPathTree>(&spec),
+        (false, spec) => build::<ShortestPaths>(&spec),
     }
+}
+
+/// Gives the value of an option that chooses between programs, and the spec without it.
+fn take_flag(spec: &ProgramSpec, name: &str) -> Result<(bool, ProgramSpec), String> {
+    let mut rest = spec.clone();
+    rest.parameters.remove(name);
+    Ok((spec.flag(name)?, rest))
 }
 
 fn find(spec: &ProgramSpec) -> Result<Arc<dyn AnyProgram>, String> {

@@ -186,7 +186,9 @@ impl Request {
     fn ailment(&self) -> Option<Ailment> {
         let url = match &self.operation {
             Operation::Store { url, .. } | Operation::CheckOutputFolder(url) => url,
-            Operation::ListInput(_) | Operation::CheckInput(_) => crate::scenario::INPUTS,
+            Operation::ListInput(_) | Operation::FindInput(_) | Operation::CheckInput(_) => {
+                crate::scenario::INPUTS
+            }
             Operation::ProbeAddress(_) | Operation::ProbeProcess(_) => return None,
         };
         let affects = |ailment: &&Ailment| {
@@ -218,6 +220,7 @@ impl Request {
                     reading: Box::default(),
                 })
             }
+            Operation::FindInput(_) => Ok(Answer::Objects(Vec::new())),
             Operation::CheckInput(listing) => {
                 let (path, _): (&str, Option<Duration>) = postcard::from_bytes(listing).expect("a listing");
                 let changed = || Error::Refused(format!("{path} has changed since it was listed"));

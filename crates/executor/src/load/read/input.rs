@@ -1,15 +1,19 @@
-//! The job's input, as chunks. A split gives the same chunks whenever it is read, and by whoever.
+//! The job's input, as chunks. A split gives the same chunks whenever it is read, and by whoever,
+//! or else the job fails.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use lockstep_engine::{Error, Result};
-use lockstep_formats::{Batch, IdsSeen, Listing, Reader, Split};
+use lockstep_formats::{Batch, IdsSeen, Listing, Reader, Split, Stamp};
 use lockstep_graph::{Chunk, Sample};
 use lockstep_program::Weights;
 use lockstep_protocol::{Ids, JobSetup};
 use lockstep_store::Store;
+use parking_lot::Mutex;
 
+use super::digest::Digester;
 use crate::member::{Assignment, Need};
 use crate::memory::Budget;
 use crate::storage::failure;
@@ -23,6 +27,8 @@ pub struct Input {
     reader: Reader,
     splits: Vec<Split>,
     both_ways: bool,
+    /// For each split that this member has read, its digest and the stamp that its file had just before.
+    first_reads: Mutex<BTreeMap<usize, (u64, Option<Stamp>)>>,
     pub has_string_ids: bool,
     /// For a sample, from the sizes of the files.
     pub guessed_stride: u64,
@@ -36,6 +42,7 @@ impl Input {
             reader: Reader::new(&listing, &job.spec.input, weights).map_err(failure::of_input)?,
             splits: listing.splits(job.partitions as usize),
             both_ways,
+            first_reads: Mutex::default(),
             has_string_ids: job.spec.input.ids == Ids::String,
             guessed_stride: Sample::stride(listing.estimated_edges() << u32::from(both_ways), job.partitions),
             listing,
@@ -60,22 +67,42 @@ impl Input {
         self.listing.check_edge_count(edges >> u32::from(self.both_ways)).map_err(failure::of_input)
     }
 
+    /// Of a split that this member has read.
+    pub fn digest(&self, split: usize) -> u64 {
+        self.first_reads.lock()[&split].0
+    }
+
+    /// Fails unless the `splits` still hold what this member has read. It reads only those whose files were touched.
+    pub fn check_unchanged(&self, assignment: &Assignment, budget: &Budget, splits: &[usize]) -> Result<()> {
+        for &split in splits {
+            let (_, stamp) = self.first_reads.lock()[&split];
+            if self.listing.stamp(&self.splits[split]).is_some_and(|now| Some(now) != stamp) {
+                self.read(assignment, budget, split, 0, &mut |_| assignment.check())?;
+            }
+        }
+        Ok(())
+    }
+
     /// Hands each chunk of a split from number `first` on to `take`, once, even through outages.
     /// Gives its string ids, if it has such.
     pub fn read(
         &self,
         assignment: &Assignment,
         budget: &Budget,
-        split: usize,
+        number: usize,
         mut first: usize,
         take: UseChunk,
     ) -> Result<Table> {
-        let (split, mut chunk) = (&self.splits[split], Chunk::default());
+        let (split, mut chunk) = (&self.splits[number], Chunk::default());
+        let (stamp, mut digester) = (self.listing.stamp(split), Digester::default());
         let table = assignment.retry(Need::Essential, || {
             let (mut seen, mut taken, table) = (0, Ok(()), RefCell::new(Table::default()));
             let admit = |bytes| budget.admit_on_each_thread(assignment, bytes);
             let sink = &mut |batch: Batch| {
                 seen += 1;
+                if seen > digester.batches {
+                    digester.add(&batch);
+                }
                 if seen > first {
                     first = seen;
                     self.convert(batch, &mut chunk);
@@ -91,7 +118,9 @@ impl Input {
             taken.and(read.map_err(failure::of_input)).map(|()| table.into_inner())
         })?;
         assignment.count_input(split.bytes());
-        Ok(table)
+        let digest = digester.finish(number, &table);
+        let (first_digest, _) = *self.first_reads.lock().entry(number).or_insert((digest, stamp));
+        if digest == first_digest { Ok(table) } else { Err(Error::input_changed()) }
     }
 
     fn convert(&self, batch: Batch, chunk: &mut Chunk) {

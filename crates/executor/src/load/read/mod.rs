@@ -2,6 +2,7 @@
 //! once (`input.rs`) into spools (`spool.rs`), from which all later stages replay them.
 
 mod deal;
+mod digest;
 mod input;
 mod spool;
 mod string_ids;

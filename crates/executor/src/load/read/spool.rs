@@ -63,6 +63,7 @@ pub struct Counts {
     /// Ids in `--vertices`.
     pub listed: u64,
     pub chunk_bytes: u64,
+    pub digest: u64,
 }
 
 impl Sum for Counts {
@@ -71,6 +72,7 @@ impl Sum for Counts {
             edges: a.edges + b.edges,
             listed: a.listed + b.listed,
             chunk_bytes: a.chunk_bytes + b.chunk_bytes,
+            digest: a.digest.wrapping_add(b.digest),
         })
     }
 }
@@ -170,6 +172,7 @@ impl Spools {
                 spool.append(chunk, scratch.as_mut(), bytes);
                 Ok(())
             })?;
+            spool.counts.digest = input.digest(split);
             if input.has_string_ids {
                 spool.strings = SpooledStrings::new(table, scratch.as_mut());
             }

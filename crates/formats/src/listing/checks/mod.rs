@@ -5,6 +5,7 @@
 //! choice of files to the user. A URL that names one file is such a choice, and is not checked.
 
 mod commits;
+mod exports;
 mod mixtures;
 mod partitions;
 mod tables;
@@ -32,6 +33,7 @@ pub(super) fn check(set: &FileSet, all: &[Object], role: Role, input: &InputSpec
     }
     tables::check(set, all)?;
     commits::check(set, all)?;
+    exports::check(set, all)?;
     mixtures::check(set, role)?;
     partitions::check(set, role, input)
 }

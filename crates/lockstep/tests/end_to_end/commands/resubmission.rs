@@ -71,6 +71,20 @@ fn submitting_again_fails_if_the_input_has_changed_but_not_if_it_is_gone() {
 }
 
 #[test]
+fn submitting_again_fails_for_a_changed_input_that_a_new_job_would_refuse() {
+    let site = Site::new();
+    let cluster = with_finished_job(&site);
+    site.write("edges/b.tsv.gz", "");
+    submit_again(&cluster, 1, "its input has changed");
+    fs::remove_file(site.path("edges/b.tsv.gz")).unwrap();
+    site.write("edges/a.tsv", "a.com\tb.com\nb.com\tc.com\n");
+    submit_again(&cluster, 1, "its input has changed");
+    site.write("edges/_temporary/0/part-0.tsv", "1\t2\n");
+    fs::remove_file(site.path("edges/a.tsv")).unwrap();
+    submit_again(&cluster, 1, "its input has changed");
+}
+
+#[test]
 fn submitting_again_succeeds_while_a_job_runs_and_fails_once_it_is_cancelled() {
     let site = Site::new();
     site.write("edges.tsv", "1\t2\n2\t1\n");

@@ -57,3 +57,16 @@ fn unknown_seeds_and_unusable_weights_fail_the_job_and_are_named() {
         assert!(status.reason.as_ref().is_some_and(|reason| reason.contains(complaint)), "{status:?}");
     }
 }
+
+#[test]
+fn an_option_that_is_set_to_false_is_off_for_the_job_and_for_verify() {
+    let site = Site::new();
+    site.write("edges.txt", "0 1 1\n0 2 9\n1 0 1\n2 0 1\n");
+    let cluster = Cluster::start(&site, 1);
+    for (program, option) in [("pagerank", "weighted"), ("sssp --source 0", "predecessors")] {
+        cluster.check_into(option, &format!("{program} --param {option}=false --input edges.txt"), "");
+        let verify = format!("verify {program} --input edges.txt --output {option}");
+        site.lockstep(&verify).succeeded();
+        site.lockstep(&format!("{verify} --param {option}=true")).exited_with(1, &["the output is wrong"]);
+    }
+}

@@ -1,5 +1,7 @@
 //! A job never answers for a mixture of two inputs, nor for one that has since been replaced.
 
+use std::fs::{self, File};
+
 use lockstep_protocol::JobState;
 
 use super::damage::{Damage, Loss, damage, lose, start_and_freeze};
@@ -10,6 +12,59 @@ fn change_one_edge(rig: &StorageRig) {
     let mut text = rig.volume.get(INPUT).unwrap().to_vec();
     text[0] = if text[0] == b'1' { b'2' } else { b'1' };
     rig.volume.put(INPUT, text.into()).unwrap();
+}
+
+/// Replaces the input by a file of the same size and modification time.
+fn replace_in_disguise(rig: &StorageRig, change: impl Fn(&str) -> String) {
+    let (path, draft) = (rig.cluster.site.path("volume").join(INPUT), rig.cluster.site.path("draft"));
+    fs::write(&draft, change(&fs::read_to_string(&path).unwrap())).unwrap();
+    let modified = fs::metadata(&path).unwrap().modified().unwrap();
+    File::options().write(true).open(&draft).unwrap().set_modified(modified).unwrap();
+    fs::rename(draft, path).unwrap();
+}
+
+/// Every part of the file then has other edges, between the same vertices.
+fn reverse_edges(text: &str) -> String {
+    let reverse = |line: &str| {
+        let [source, target, weight] = Vec::from_iter(line.split('\t'))[..] else { panic!("{line}") };
+        format!("{target}\t{source}\t{weight}\n")
+    };
+    text.lines().map(reverse).collect()
+}
+
+#[test]
+fn a_rebuild_from_other_edges_fails_the_job_although_the_size_and_time_are_the_same() {
+    let cases = [Loss::OwnerAndHolder, Loss::Everything];
+    in_each_case(cases.map(|loss| (FOLDER, loss)), |rig, loss| {
+        let (job, _) = start_and_freeze(rig);
+        // With everything lost, only the checkpoint is left to tell what was read.
+        rig.volume.delete_folder("store/jobs/job/graph").unwrap();
+        replace_in_disguise(rig, reverse_edges);
+        lose(rig, &job, loss);
+        rig.worker_tap.reset();
+        rig.release_brake();
+        rig.assert_ends_without_output(&job, JobState::Failed, &["changed since the job first read it"]);
+    });
+}
+
+#[test]
+fn a_file_that_is_replaced_in_disguise_while_loading_fails_the_job_unless_it_is_equal() {
+    in_each_case([true, false].map(|is_equal| (FOLDER, is_equal)), |rig, is_equal| {
+        rig.start("", 1);
+        let late = Tap::new(rig.storage);
+        late.hold_reads(INPUT);
+        rig.add_worker_through(&late, "late");
+        rig.release_brake();
+        let job = rig.submit("--workers 2");
+        job.statuses.until(|status| status.input_bytes_read > 0);
+        replace_in_disguise(rig, |text| if is_equal { text.to_owned() } else { reverse_edges(text) });
+        late.heal();
+        if is_equal {
+            rig.finish(&job);
+        } else {
+            rig.assert_ends_without_output(&job, JobState::Failed, &["changed since the job first read it"]);
+        }
+    });
 }
 
 #[test]

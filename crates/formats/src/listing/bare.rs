@@ -1,0 +1,39 @@
+//! The files that an input has now, whether or not a job would accept them.
+
+use lockstep_generate::{Base, Recipe};
+use lockstep_protocol::InputSpec;
+use lockstep_store::Object;
+
+use super::find::FileSet;
+use crate::bvgraph::BvGraph;
+use crate::{Error, Result};
+
+/// Gives what [`Listing::files`](super::Listing::files) would, in any order, without judging the files.
+pub fn find_files(input: &InputSpec) -> Result<Vec<Object>> {
+    let recipe = Recipe::from_url(&input.edges)?;
+    let mut sets = match recipe.as_ref().map(Recipe::base) {
+        None => of_edges(&input.edges)?,
+        Some(Base::Files { url, .. }) => of_edges(url)?,
+        Some(Base::Generated(_)) => Vec::new(),
+    };
+    for url in input.vertices.iter().chain(&input.initial) {
+        sets.push(FileSet::find(url)?);
+    }
+    Ok(sets.iter().flat_map(FileSet::with_whole_urls).collect())
+}
+
+fn of_edges(url: &str) -> Result<Vec<FileSet>> {
+    let (mut set, all) = FileSet::find_among(url)?;
+    match BvGraph::sets_among(&set) {
+        Ok(Some(sets)) => return Ok(sets),
+        // Files that no longer make a graph in that format are compared as they are.
+        Ok(None) | Err(Error::BadInput(_)) => {}
+        Err(error) => return Err(error),
+    }
+    // Spark deletes the old parts before it writes the new ones. Such an input has changed, and is not gone.
+    if set.files.is_empty() {
+        set.files
+            .extend(all.into_iter().filter(|file| file.path.split('/').any(|name| name == "_temporary")));
+    }
+    Ok(vec![set])
+}
