@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_net::Mesh;
-use lockstep_program::{Declarations, Delivery, Edges, NamedColumn, Program, VertexId, Weights};
+use lockstep_program::{Declarations, Delivery, Edges, NamedColumn, Output, Program, VertexId, Weights};
 use lockstep_protocol::{Footprint, JobSpec, Layout, Position, Span};
 
 use crate::settle::Settling;
@@ -28,6 +28,8 @@ pub struct Traits {
     /// Messages or requests.
     pub sends_by_id: bool,
     pub requests: bool,
+    /// The output's columns after `id`, without any rows.
+    pub columns: Vec<NamedColumn>,
     pub id_columns: Vec<&'static str>,
     pub required_vertices: Vec<VertexId>,
     pub supersteps: Option<u64>,
@@ -51,6 +53,7 @@ impl Traits {
             any_order: delivery == Delivery::AnyOrder,
             sends_by_id: sends_by_id || requests,
             requests,
+            columns: P::Value::columns(&[]),
             id_columns: Vec::new(),
             required_vertices: Vec::new(),
             supersteps: None,

@@ -8,12 +8,14 @@ use lockstep_engine::{
     Traits, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
-use lockstep_protocol::{Activity, Engine, Ids, JobSetup, ProgramSpec, Rank, Resources};
+use lockstep_protocol::{
+    Activity, Engine, ID_PARAMETERS, Ids, JobSetup, ProgramSpec, Rank, Resources, with_numbers,
+};
 use lockstep_recovery::Outcome;
 use lockstep_store::Store;
 
 use crate::compute::Running;
-use crate::id_writer::IdWriter;
+use crate::id_writer::{self, IdWriter};
 use crate::load::{self, Loader, Partitions, Purpose, initial};
 use crate::member::{Assignment, Event, Restore, Task};
 use crate::memory::{self, Budget, Room};
@@ -185,18 +187,36 @@ impl Executor {
     fn rebuild_program(&mut self, assignment: &Assignment, plan: &Plan, build: BuildProgram) -> Result<()> {
         let given = &self.job.spec.program;
         let number_strings = || strings::number_parameters(&assignment.mesh, plan, given);
-        let (numbered, numbers) = self.has_string_ids().then(number_strings).transpose()?.unzip();
-        let mut options = numbered.unwrap_or_else(|| given.clone());
-        let is_signed = plan.signedness == Signedness::Signed;
-        options.parameters.insert(Parameters::SIGNED_IDS.into(), is_signed.to_string());
+        let numbers = self.has_string_ids().then(number_strings).transpose()?;
+        let with_numbers_raised_by = |step: u64| {
+            let mut options = given.clone();
+            if let Some(numbers) = &numbers {
+                options.parameters = with_numbers(&given.parameters, |string| numbers[string] + step);
+                options.parameters.insert(Parameters::NUMBERED.into(), ID_PARAMETERS.join(","));
+            }
+            let is_signed = plan.signedness == Signedness::Signed;
+            options.parameters.insert(Parameters::SIGNED_IDS.into(), is_signed.to_string());
+            options
+        };
+        let options = with_numbers_raised_by(0);
         if options != self.options {
             self.program = build(&options)?;
             (self.traits, self.options) = (self.program.traits(), options);
         }
-        let Some(numbers) = numbers else { return Ok(()) };
-        match self.traits.required_vertices.iter().find(|id| !numbers.contains(id)) {
+        id_writer::check_columns(&self.traits, self.has_string_ids())
+            .map_err(|why| Error::fatal(format!("{} cannot be run: {why}", given.name)))?;
+        if numbers.is_none() || self.traits.required_vertices.is_empty() {
+            return Ok(());
+        }
+        // A vertex that the program has from a string follows that string's number. One that stays has another origin,
+        // even if it happens to equal such a number.
+        let mut required = self.traits.required_vertices.clone();
+        required.sort_unstable();
+        let mut raised = build(&with_numbers_raised_by(1))?.traits().required_vertices;
+        raised.sort_unstable();
+        match required.into_iter().zip(raised).find(|&(id, raised)| id.wrapping_add(1) != raised) {
             None => Ok(()),
-            Some(id) => Err(Error::fatal(format!(
+            Some((id, _)) => Err(Error::fatal(format!(
                 "{} was given the vertex {id} by number; with --ids string, only parameters named \
                  source or personalise can name vertices",
                 self.options.name

@@ -1,7 +1,7 @@
 //! Gives the ids in a job's results the type that they had in its input: those in the column `id`, and those in the
 //! columns that the program declares to hold ids.
 
-use lockstep_engine::{Computation, Plan, Result, parallel_map};
+use lockstep_engine::{Computation, Plan, Result, Traits, parallel_map};
 use lockstep_formats::{self as formats, IdType, Integer};
 use lockstep_net::Mesh;
 use lockstep_program::{Column, NamedColumn, Signedness};
@@ -82,9 +82,68 @@ impl<'a> IdWriter<'a> {
     }
 }
 
+/// Refuses a program whose output could not be read, or would show the engine's numbers in place of string ids.
+pub fn check_columns(program: &Traits, has_string_ids: bool) -> Result<(), String> {
+    let mut names = vec!["id"];
+    for (name, _) in &program.columns {
+        if names.contains(name) {
+            return Err(format!(
+                "its output would have two columns named {name}; rename a field of its value"
+            ));
+        }
+        names.push(name);
+    }
+    for name in program.id_columns.iter().filter(|&&name| name != "id") {
+        match program.columns.iter().find(|column| column.0 == *name) {
+            None => return Err(format!("it declares that {name} holds ids, but its columns are {names:?}")),
+            Some((_, Column::I64(_) | Column::F64(_))) if has_string_ids => {
+                return Err(format!("its column {name} cannot hold string ids; give it the type VertexId"));
+            }
+            Some(_) => {}
+        }
+    }
+    Ok(())
+}
+
 fn words(column: &Column) -> Option<&[u64]> {
     match column {
         Column::U64(values) => Some(values),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_program::{Messages, NoCombiner, Parameters, Program, Vertex};
+
+    use super::*;
+
+    struct Idle;
+
+    impl Program for Idle {
+        type Value = u64;
+        type Message = u64;
+        type Combiner = NoCombiner;
+        type Aggregator = ();
+
+        fn new(_: &mut Parameters) -> Result<Self, String> {
+            Ok(Idle)
+        }
+
+        fn compute(&self, _: &mut Vertex<Self>, _: Messages<Self>) {}
+    }
+
+    #[test]
+    fn columns_that_could_not_be_read_as_they_are_meant_are_refused() {
+        let refusal = |names: &[&'static str], id_columns: &[&'static str], has_string_ids| {
+            let columns = names.iter().map(|&name| (name, Column::I64(Vec::new()))).collect();
+            let program = Traits { columns, id_columns: id_columns.to_vec(), ..Traits::of::<Idle>() };
+            check_columns(&program, has_string_ids).err().unwrap_or_default()
+        };
+        assert_eq!(refusal(&["best", "score"], &["best"], false), "");
+        assert!(refusal(&["id", "score"], &[], false).contains("two columns named id"));
+        assert!(refusal(&["score", "score"], &[], false).contains("two columns named score"));
+        assert!(refusal(&["best"], &["value"], false).contains("declares that value holds ids"));
+        assert!(refusal(&["best"], &["best"], true).contains("cannot hold string ids"));
     }
 }

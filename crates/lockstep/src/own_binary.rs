@@ -62,6 +62,7 @@ use crate::{display, local, logging, own_build};
 /// ```
 pub fn main<P: Program>() -> ExitCode {
     own_program::restore_name();
+    own_program::keep_exit_statuses();
     let command: Command<P> = args::parse();
     logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
     exit_code(match command {

@@ -2,7 +2,8 @@
 //!
 //! All data are *words*: the 8 bytes of an `f64`, `i64` or `u64`. A record is its fields' words in order.
 //! The symbol `lockstep_manifest` is an array of JSON that ends in NUL. Each function below is the symbol of
-//! its name, such as `lockstep_along_edge`. It may be called by many threads at once, and does not unwind.
+//! its name, such as `lockstep_along_edge`. It may be called by many threads at once, and does not unwind by
+//! itself. A callback may unwind, as when a combiner raises. The library has nothing to clean up, and lets that pass.
 //!
 //! The engine sets the word `lockstep_signed_ids` to 1 for a graph with a negative id. The library then reads every
 //! id as an `i64`, and `lockstep_signed_manifest` describes it instead.
@@ -40,7 +41,7 @@ impl Raised {
     }
 }
 
-pub type Compute = unsafe extern "C" fn(call: *mut Call) -> Raised;
+pub type Compute = unsafe extern "C-unwind" fn(call: *mut Call) -> Raised;
 /// `combine`, for messages, and `fold_aggregates`, for the words of all aggregators at once.
 pub type Fold = unsafe extern "C" fn(into: *mut Word, item: *const Word) -> Raised;
 pub type AlongEdge = unsafe extern "C" fn(parameters: *const Word, message: *mut Word, weight: f64) -> Raised;
@@ -90,18 +91,18 @@ pub struct Call {
 /// The less usual things that a vertex asks for. Each takes the call that is under way.
 #[repr(C)]
 pub struct Callbacks {
-    pub id: unsafe extern "C" fn(*mut Call) -> u64,
+    pub id: unsafe extern "C-unwind" fn(*mut Call) -> u64,
     /// Gives 0 when there are no more. With a combiner there is one at most.
-    pub next_message: unsafe extern "C" fn(*mut Call, out: *mut Word) -> u64,
+    pub next_message: unsafe extern "C-unwind" fn(*mut Call, out: *mut Word) -> u64,
     /// Sends `outgoing` to all neighbours, and clears `sent`.
-    pub flush: unsafe extern "C" fn(*mut Call),
-    pub send: unsafe extern "C" fn(*mut Call, to: u64, message: *const Word),
+    pub flush: unsafe extern "C-unwind" fn(*mut Call),
+    pub send: unsafe extern "C-unwind" fn(*mut Call, to: u64, message: *const Word),
     /// Writes the target and the weight of an edge, whose number is below the out-degree.
-    pub edge: unsafe extern "C" fn(*mut Call, nth: u64, out: *mut [Word; 2]),
-    pub request: unsafe extern "C" fn(*mut Call, of: u64),
+    pub edge: unsafe extern "C-unwind" fn(*mut Call, nth: u64, out: *mut [Word; 2]),
+    pub request: unsafe extern "C-unwind" fn(*mut Call, of: u64),
     /// A value that lasts for the call, or null.
-    pub response: unsafe extern "C" fn(*mut Call) -> *const Word,
+    pub response: unsafe extern "C-unwind" fn(*mut Call) -> *const Word,
     /// Writes the vertex's initial value, in the type of the value's first field. Gives 0 if it has none, and
     /// after superstep 0.
-    pub initial: unsafe extern "C" fn(*mut Call, out: *mut Word) -> u64,
+    pub initial: unsafe extern "C-unwind" fn(*mut Call, out: *mut Word) -> u64,
 }

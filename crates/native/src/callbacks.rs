@@ -53,13 +53,13 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
         Self::shape().pack(Words::padded(unsafe { std::slice::from_raw_parts(message, message_words()) }))
     }
 
-    unsafe extern "C" fn id(call: *mut abi::Call) -> u64 {
+    unsafe extern "C-unwind" fn id(call: *mut abi::Call) -> u64 {
         // SAFETY: the library's promise above.
         let frame = unsafe { Self::of(call) };
         frame.host.id(frame.index)
     }
 
-    unsafe extern "C" fn next_message(call: *mut abi::Call, out: *mut Word) -> u64 {
+    unsafe extern "C-unwind" fn next_message(call: *mut abi::Call, out: *mut Word) -> u64 {
         // SAFETY: the library's promise above.
         unsafe {
             if std::mem::take(&mut (*call).has_message) != 0 {
@@ -73,7 +73,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
         }
     }
 
-    unsafe extern "C" fn flush(call: *mut abi::Call) {
+    unsafe extern "C-unwind" fn flush(call: *mut abi::Call) {
         // SAFETY: the library's promise above.
         unsafe {
             let frame = Self::of(call);
@@ -82,7 +82,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
         }
     }
 
-    unsafe extern "C" fn send(call: *mut abi::Call, to: u64, message: *const Word) {
+    unsafe extern "C-unwind" fn send(call: *mut abi::Call, to: u64, message: *const Word) {
         // SAFETY: the library's promise above.
         unsafe {
             let frame = Self::of(call);
@@ -90,7 +90,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
         }
     }
 
-    unsafe extern "C" fn edge(call: *mut abi::Call, nth: u64, out: *mut [Word; 2]) {
+    unsafe extern "C-unwind" fn edge(call: *mut abi::Call, nth: u64, out: *mut [Word; 2]) {
         // SAFETY: the library's promise above.
         unsafe {
             let extras = Self::of(call).extras.as_ref().expect("a program that reads its edges declares so");
@@ -99,19 +99,19 @@ impl<S: Shape<M>, const V: usize, const M: usize> Frame<'_, '_, S, V, M> {
         }
     }
 
-    unsafe extern "C" fn request(call: *mut abi::Call, of: u64) {
+    unsafe extern "C-unwind" fn request(call: *mut abi::Call, of: u64) {
         // SAFETY: the library's promise above.
         let frame = unsafe { Self::of(call) };
         frame.host.request(frame.index, of);
     }
 
-    unsafe extern "C" fn response(call: *mut abi::Call) -> *const Word {
+    unsafe extern "C-unwind" fn response(call: *mut abi::Call) -> *const Word {
         // SAFETY: the library's promise above.
         let frame = unsafe { Self::of(call) };
         frame.host.response(frame.index).map_or(std::ptr::null(), |value| value.0.as_ptr())
     }
 
-    unsafe extern "C" fn initial(call: *mut abi::Call, out: *mut Word) -> u64 {
+    unsafe extern "C-unwind" fn initial(call: *mut abi::Call, out: *mut Word) -> u64 {
         // SAFETY: the library's promise above.
         unsafe {
             let Some(word) = Self::of(call).extras.as_ref().and_then(|extras| extras.initial) else {

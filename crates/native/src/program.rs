@@ -174,7 +174,7 @@ impl<S: Shape<M>, const V: usize, const M: usize> Program for Native<S, V, M> {
 }
 
 impl<S: Shape<M>, const V: usize, const M: usize> Native<S, V, M> {
-    /// Called ahead of the library, because a number of the wrong kind fails the job, which a callback cannot do.
+    /// A number of the wrong kind fails the job.
     #[inline(never)]
     fn as_first_field(&self, initial: lockstep_program::Number) -> Word {
         let word = match self.library.manifest().value[0].number {

@@ -19,6 +19,13 @@ pub fn command() -> Command {
     command
 }
 
+/// Daemons often ignore SIGCHLD, and all that they start inherits this. The kernel then discards the exit status of
+/// every child, and waiting for one fails.
+pub fn keep_exit_statuses() {
+    // SAFETY: the default action runs no code of ours.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+}
+
 /// The kernel names a child of [`command`] `exe`. This gives it the program's name again, for `top` and `pgrep`.
 pub fn restore_name() {
     let program = env::args_os().next().unwrap_or_default();

@@ -15,11 +15,17 @@ pub struct Parameters {
     of_graph: Option<Signedness>,
     /// That which the ids in the options have required so far.
     of_options: Option<Signedness>,
+    /// The value of [`Self::NUMBERED`].
+    numbered: Option<String>,
 }
 
 impl Parameters {
     /// The option by which the engine says whether the loaded graph has a negative id: `true` or `false`.
     pub const SIGNED_IDS: &str = "signed-ids";
+
+    /// The option by which the engine says that the graph's ids are strings. It lists, with commas between them, the
+    /// options in which those have been replaced by their numbers. No command line can spell this name.
+    pub const NUMBERED: &str = "=numbered";
 
     /// Builds a program, refusing any option that it does not take.
     pub fn build<P: Program>(options: BTreeMap<String, String>) -> Result<P, String> {
@@ -33,7 +39,9 @@ impl Parameters {
     ) -> Result<T, String> {
         let signedness = |flag| if flag == "true" { Signedness::Signed } else { Signedness::Unsigned };
         let of_graph = options.remove(Parameters::SIGNED_IDS).map(signedness);
-        let mut parameters = Parameters { left: options, defaulted: Vec::new(), of_graph, of_options: None };
+        let numbered = options.remove(Parameters::NUMBERED);
+        let mut parameters =
+            Parameters { left: options, defaulted: Vec::new(), of_graph, of_options: None, numbered };
         let taken = take(&mut parameters)?;
         match parameters.left.keys().next() {
             Some(name) => Err(format!("this program does not take --{name}")),
@@ -128,6 +136,13 @@ impl Parameters {
     }
 
     fn id_within(&mut self, name: &str, option: &str, text: &str) -> Result<VertexId, String> {
+        if let Some(numbered) = self.numbered.as_ref().filter(|all| !all.split(',').any(|it| it == name)) {
+            let numbered = numbered.replace(',', " or ");
+            return Err(format!(
+                "--{name} names a vertex by number; with --ids string, only parameters named {numbered} can name \
+                 vertices"
+            ));
+        }
         let number = parse_id(text.trim()).map_err(|error| {
             format!("--{name} {option}: {error}; an id is a whole number from -2^63 to 2^64 - 1")
         })?;

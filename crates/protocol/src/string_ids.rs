@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 /// Those that name vertices, whichever program takes them.
-const ID_PARAMETERS: [&str; 2] = ["source", "personalise"];
+pub const ID_PARAMETERS: [&str; 2] = ["source", "personalise"];
 
 /// What the input and the output call vertices by.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

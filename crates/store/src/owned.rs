@@ -53,6 +53,7 @@ impl Owned {
             Owned::Checkpoint => &["#", "#-#"],
             Owned::History => &["0?????????"],
             Owned::Client => &[
+                "in-use",
                 "edges.parquet",
                 "vertices.parquet",
                 "initial.parquet",

@@ -29,7 +29,8 @@ use crate::output::{Output, claim};
 /// Where clients keep the tables that they send, and results that were given no place.
 const CLIENTS_FOLDER: &str = "clients";
 
-/// Files that no job owns may be about to be submitted, or be a result that somebody has yet to read.
+/// Files that no job owns may be about to be submitted, or be a result that somebody has yet to read. A client
+/// that still holds a result writes a file in its folder every hour.
 const SHORTEST_STRAY_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);

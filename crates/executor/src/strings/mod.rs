@@ -13,12 +13,12 @@ mod sort;
 mod spell;
 mod table;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lockstep_engine::{Error, Plan, Result};
 use lockstep_graph::Strings;
 use lockstep_net::Mesh;
-use lockstep_protocol::{PartitionId, ProgramSpec, string_ids, with_numbers};
+use lockstep_protocol::{PartitionId, ProgramSpec, string_ids};
 
 pub use self::sort::sort;
 pub use self::spell::Spellings;
@@ -55,13 +55,8 @@ fn runs(plan: &Plan) -> impl Iterator<Item = (PartitionId, &Strings)> {
     plan.shards.iter().map(|shard| (shard.id, &shard.partition.strings))
 }
 
-/// The `program` with numbers for the strings that its parameters name, and those numbers.
-/// All members call this together.
-pub fn number_parameters(
-    mesh: &Mesh,
-    plan: &Plan,
-    program: &ProgramSpec,
-) -> Result<(ProgramSpec, BTreeSet<u64>)> {
+/// The number of each string that the `program`'s parameters name. All members call this together.
+pub fn number_parameters(mesh: &Mesh, plan: &Plan, program: &ProgramSpec) -> Result<BTreeMap<String, u64>> {
     let bounds = Bounds::agree(mesh, runs(plan))?;
     let find = |string: &str| {
         let (id, place) = runs(plan).find_map(|(id, run)| Some((id, run.search(string.as_bytes()).ok()?)))?;
@@ -70,10 +65,7 @@ pub fn number_parameters(
     let own: BTreeMap<String, u64> = string_ids(&program.parameters).filter_map(find).collect();
     let found = mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?;
     match string_ids(&program.parameters).find(|&string| !found.contains_key(string)) {
-        None => {
-            let parameters = with_numbers(&program.parameters, |string| found[string]);
-            Ok((program.with(parameters), found.into_values().collect()))
-        }
+        None => Ok(found),
         Some(string) => Err(Error::fatal(format!(
             "{} was given {string:?}, which is not a vertex; choose an id that occurs in an edge or in \
              --vertices, and repeat the option for each",

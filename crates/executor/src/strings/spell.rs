@@ -30,7 +30,7 @@ impl<'a> Spellings<'a> {
     ) -> Result<Self> {
         let bounds = Bounds::agree(&assignment.mesh, runs(plan))?;
         let asked = exchange(assignment, budget, (0..plan.shards.len()).collect(), |shard, send| {
-            let ids = ids_in_results(plan, computation, shard, id_columns);
+            let ids = ids_in_results(plan, computation, shard, id_columns)?;
             let mut rest = &ids[..];
             while let Some(&first) = rest.first() {
                 let run = bounds.run_of(first).ok_or_else(|| {
@@ -68,33 +68,66 @@ impl<'a> Spellings<'a> {
 
     /// Turns a column of a shard's output to strings, if it holds ids.
     pub fn spell(&self, shard: usize, name: &str, column: &mut Column) {
-        let Column::U64(ids) = column else { return };
         if name != "id" && !self.id_columns.contains(&name) {
             return;
         }
         let letters = &self.by_shard[shard];
         let mut cursors: Vec<_> = letters.iter().map(|letter| letter.strings.cursor()).collect();
-        let string_of = |&id: &u64| {
+        let mut string_of = |id: u64| {
             let nth = letters.partition_point(|letter| letter.numbers.get(0) <= id) - 1;
             let place = letters[nth].numbers.find(0, id).expect("every id in the results was asked for");
             String::from_utf8(cursors[nth].get(place).to_vec()).expect("it was read as UTF-8")
         };
-        *column = Column::Text(ids.iter().map(string_of).collect());
+        match column {
+            Column::U64(ids) => *column = Column::Text(ids.iter().map(|&id| string_of(id)).collect()),
+            Column::Text(lists) => {
+                for list in lists {
+                    let ids = items(list).map(|id| id.expect("it was read as an id when it was asked for"));
+                    *list = Vec::from_iter(ids.map(|id| as_item(string_of(id)))).join(" ");
+                }
+            }
+            Column::I64(_) | Column::F64(_) => unreachable!("such a program is refused before it starts"),
+        }
     }
 }
 
 /// Ascending, and each once.
-fn ids_in_results(plan: &Plan, computation: &dyn Computation, shard: usize, id_columns: &[&str]) -> Vec<u64> {
+fn ids_in_results(
+    plan: &Plan,
+    computation: &dyn Computation,
+    shard: usize,
+    id_columns: &[&str],
+) -> Result<Vec<u64>> {
     let mut ids: Vec<u64> = plan.shards[shard].names().iter().collect();
     if !id_columns.is_empty() {
         for (name, column) in computation.results(shard, 0..ids.len()) {
             match column {
                 Column::U64(values) if id_columns.contains(&name) => ids.extend(values),
+                Column::Text(lists) if id_columns.contains(&name) => {
+                    for item in lists.iter().flat_map(|list| items(list)) {
+                        ids.push(item.map_err(|item| {
+                            Error::fatal(format!(
+                                "the program declares that {name} holds ids, but {item:.40} is no vertex"
+                            ))
+                        })?);
+                    }
+                }
                 _ => {}
             }
         }
     }
     ids.sort_unstable();
     ids.dedup();
-    ids
+    Ok(ids)
+}
+
+/// The ids in a list, or else the text of an item that is none.
+fn items(list: &str) -> impl Iterator<Item = Result<u64, &str>> {
+    list.split_whitespace().map(|item| item.parse().map_err(|_| item))
+}
+
+/// Spaces part the items of a list, so a string that could be misread is quoted as in RFC 4180.
+fn as_item(string: String) -> String {
+    let is_plain = !string.is_empty() && !string.contains(|it: char| it == '"' || it.is_whitespace());
+    if is_plain { string } else { format!("\"{}\"", string.replace('"', "\"\"")) }
 }

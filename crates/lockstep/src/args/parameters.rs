@@ -20,6 +20,10 @@ pub struct ParameterArgs {
     /// An option of the program's own. --NAME VALUE does the same, unless Lockstep has an option of that name
     #[arg(long = "param", value_name = "NAME=VALUE", value_parser = name_and_value)]
     given: Vec<(String, String)>,
+    /// An argument that the Python package has taken for Lockstep's own, and may not have passed on.
+    /// [`refuse_shadowed`] finds it among the words.
+    #[arg(long, hide = true, value_name = "NAME")]
+    taken_by_caller: Vec<String>,
 }
 
 impl ParameterArgs {
@@ -60,7 +64,8 @@ pub fn parse<C: Parser>() -> C {
 /// then quietly answer another question.
 pub fn refuse_shadowed(defaulted: Vec<String>) -> Result<(), String> {
     let words: Vec<String> = std::env::args_os().map(|word| word.to_string_lossy().into_owned()).collect();
-    let given = || words.iter().filter_map(|word| word.strip_prefix("--")?.split('=').next());
+    let options = || words.iter().filter_map(|word| word.strip_prefix("--"));
+    let given = || options().filter_map(|it| it.trim_start_matches("taken-by-caller=").split('=').next());
     match defaulted.iter().find(|name| given().any(|option| option == *name)) {
         Some(name) => Err(format!(
             "--{name} is an option of both Lockstep and the program; give the program's as --param {name}=VALUE"

@@ -46,8 +46,9 @@ pub fn choose(file: &Path, parameters: BTreeMap<String, String>) -> Result<Chose
 fn compile(source: &Path, library: &Path) -> Result<(), String> {
     let python = python();
     let advice = "install lockstep's Python package with pip, or set LOCKSTEP_PYTHON to a Python that has it";
+    // Without `-P`, Python would import any file of the working folder in place of the module of that name.
     let output = Command::new(&python)
-        .args(["-m", "lockstep.compile"])
+        .args(["-P", "-m", "lockstep.compile"])
         .args([source, library])
         .stdin(Stdio::null())
         .output()
@@ -55,6 +56,9 @@ fn compile(source: &Path, library: &Path) -> Result<(), String> {
     let said = String::from_utf8_lossy(&output.stderr);
     match output.status.code() {
         Some(0) => Ok(()),
+        _ if said.starts_with("Unknown option: -P") => {
+            Err(format!("{} is older than Python 3.11; {advice}", python.display()))
+        }
         Some(REFUSED) => Err(said.trim_end().into()),
         _ if said.contains("No module named") && said.contains("lockstep.compile") => {
             Err(format!("{} has no lockstep package to compile with; {advice}", python.display()))

@@ -23,6 +23,7 @@ use crate::{display, driven, local, logging, own_build};
 /// The whole of the `lockstep` binary.
 pub fn command() -> ExitCode {
     own_program::restore_name();
+    own_program::keep_exit_statuses();
     let command = args::parse();
     logging::start(matches!(command, Command::Coordinator(_) | Command::Worker(_) | Command::Execute));
     driven::watch(&command);

@@ -5,7 +5,7 @@ use lockstep_node::{Client, Submission, Submitted};
 
 use crate::args::PrepareArgs;
 use crate::commands::{job, run};
-use crate::display;
+use crate::{display, driven};
 
 pub fn prepare(args: PrepareArgs) -> Result<()> {
     let submission = Submission { spec: args.to_spec()?, id: args.id, code: None };
@@ -15,6 +15,10 @@ pub fn prepare(args: PrepareArgs) -> Result<()> {
         Some(url) => {
             let mut client = Client::connect(url)?;
             let Submitted { id, earlier } = job::submit_to_follow(&mut client, submission)?;
+            // A driver may cancel the job once it knows that the id was not refused.
+            if driven::is_on() {
+                display::result(&id)?;
+            }
             if earlier.is_none() {
                 display::note(format_args!(
                     "submitted as job {id}, which goes on even if this command is stopped"

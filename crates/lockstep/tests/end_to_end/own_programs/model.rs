@@ -5,8 +5,8 @@
 mod example;
 
 use std::collections::BTreeMap;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use lockstep::Harness;
 use lockstep_protocol::{JobState, JobStatus};
@@ -15,7 +15,7 @@ use self::example::Routes;
 use crate::support::Storage::Folder;
 use crate::support::network_rig::{NetworkRig, Target};
 use crate::support::own_programs::{binary, spawn};
-use crate::support::{StatusRecorder, graphs};
+use crate::support::{Site, StatusRecorder, graphs};
 
 #[test]
 fn a_route_takes_the_short_cut() -> Result<(), String> {
@@ -75,4 +75,25 @@ fn data_of_varying_size_outlive_a_lost_worker_and_the_master_ends_the_job_with_a
         (ids.next().unwrap(), ids.collect::<Vec<_>>())
     };
     assert!(BTreeMap::from_iter(rows.lines().map(parse)) == expected.values);
+}
+
+#[test]
+fn with_string_ids_a_list_of_ids_holds_strings_and_no_other_option_names_a_vertex() {
+    let site = Site::new();
+    site.write("edges.tsv", "source\ttarget\n10\t1\n2\t1\n1\t3\nNew York\t3\n");
+    let run = |name: &str, more: &str| {
+        let line =
+            format!("run --input edges.tsv --ids string --output-format tsv --workers 2 --threads 1 {more}");
+        spawn(&site, &binary(name), &line).finish()
+    };
+    run("linkers", "--output out --source 10").succeeded();
+    let part = |name: &String| fs::read_to_string(site.path("out").join(name)).unwrap();
+    let rows: String = site.names_in("out").iter().map(part).collect();
+    let lists = BTreeMap::from_iter(rows.lines().map(|row| row.split_once('\t').unwrap()));
+    assert_eq!((lists["1"], lists["3"]), ("10 2", r#""1 ""New York""""#));
+
+    // The string 10 has the number 1.
+    let said = ["only parameters named source or personalise"];
+    run("linkers", "--output other --source 10 --needed 1").exited_with(1, &said);
+    run("routes", "--output other --from 1 --to 3").exited_with(1, &said);
 }
