@@ -3,7 +3,7 @@
 import inspect
 import math
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, get_args, get_origin, get_type_hints
 
@@ -20,6 +20,13 @@ Function = Callable[..., Any]
 COMBINERS: dict[Any, Callable[[Any], Fold[Any]]] = {sum: Sum, min: Min, max: Max}
 ABSENT = {FLOAT: math.nan, INT: INT.least}
 """What the executor passes for a parameter that is None."""
+
+
+class AscendingIds(frozenset[Any]):
+    """A set that is looped over in the order in which a compiled program has it."""
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(sorted(super().__iter__(), key=lambda it: (isinstance(it, str), it)))
 
 
 @dataclass(frozen=True)
@@ -62,7 +69,7 @@ class Parameter:
             raise UsageError(f"`{self.name}`: {error}") from None
         if self.default is None and repr(values[0]) == repr(ABSENT[self.word]):
             raise UsageError(f"`{self.name}` cannot be {given}, which a compiled program would take for None")
-        return frozenset(values) if self.is_set else values[0]
+        return AscendingIds(values) if self.is_set else values[0]
 
 
 @dataclass(kw_only=True)
@@ -171,6 +178,10 @@ def program(
             )
             if fold and vars(fold.layout) != vars(Layout(message)):
                 raise TypeError("the combiner is for another type than the messages have")
+            if "id" in Layout(value).names:
+                raise TypeError(
+                    "the output's column `id` holds the vertex, so rename that field of the value"
+                )
             if priority and not fold:
                 raise TypeError("a program with a priority needs a combiner")
             if relative_error is not None and not (isinstance(fold, Sum) and message is float):

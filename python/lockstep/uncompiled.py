@@ -88,7 +88,8 @@ class Job:
         program = self.program
         while self.awake or self.sent:
             self.compute(parameters)
-            self.responses = {asker: self.values.get(asked) for asker, asked in self.requests.items()}
+            requests = self.requests.items()
+            self.responses = {asker: self.values[asked] for asker, asked in requests if self.reaches(asked)}
             lasting = {fold: item for fold, item in self.aggregated.items() if isinstance(fold, Broadcast)}
             self.requests, self.aggregated, self.aggregates = {}, self.aggregates | lasting, {}
             if program.master:
@@ -175,8 +176,7 @@ class PlainVertex:
         return self._job.responses.get(self.id)
 
     def request(self, of: int) -> None:
-        self._job.reaches(of)
-        self._job.requests[self.id] = of
+        self._job.requests[self.id] = ID.convert(of)
 
     def send_to_neighbours(self, message: Any) -> None:
         program = self._job.program

@@ -1,14 +1,20 @@
 """The compiler's command: what it refuses and how it says so, and that its output repeats."""
 
+import ast
+import ctypes
+import importlib
+import linecache
 import os
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+from typing import NamedTuple
 
 import pytest
 
-from lockstep import CompileError
+import lockstep
+from lockstep import CompileError, Sum, Vertex, program
 from lockstep.compile.__main__ import load
 
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
@@ -52,6 +58,8 @@ def command(file, library, **environment):
         ("n = halve(n)", 8, "int has no attribute half"),
         ("n = forever(n)", 5, "forever calls itself"),
         ("n = (1, 2) if n else 3", 13, "sometimes"),
+        ("halve(vertex).value += 1", 13, "a call cannot be a part of what is updated"),
+        ("n = sum([halve(vertex) for _ in (1, 2)], start=vertex.value)", 13, "assign `vertex.value`"),
         ("n = = 1", 13, "invalid syntax"),
     ],
 )
@@ -81,3 +89,88 @@ def test_the_same_source_gives_the_same_bytes_in_any_process_and_folder(tmp_path
     load(EXAMPLES / "kcore.py").compile(tmp_path / "b.so")
     assert elsewhere.communicate()[1] == ""
     assert (tmp_path / "a.so").read_bytes() == (tmp_path / "b.so").read_bytes()
+
+
+WORTH = """\
+import math
+from lockstep import Vertex, program
+
+def worth(message):
+    return math.floor({})
+
+@program(priority=lambda message: worth(message), combiner=min)
+def edited(vertex: Vertex[int, int], messages):
+    vertex.vote_to_halt()
+"""
+
+
+def compiled_priority(program, library):
+    program.compile(library)
+    priority = ctypes.c_double()
+    ctypes.CDLL(str(library)).lockstep_priority(None, ctypes.byref(ctypes.c_int64()), ctypes.byref(priority))
+    return priority.value
+
+
+def test_what_is_compiled_is_the_function_and_not_what_its_file_says_or_said(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    file = tmp_path / "edited_module.py"
+    file.write_text(WORTH.format(1))
+    module = importlib.import_module(file.stem)
+    file.write_text(WORTH.format(20))
+    with pytest.raises(CompileError, match="worth is not what this file now says"):
+        module.edited.compile(tmp_path / "never.so")
+    assert compiled_priority(importlib.reload(module).edited, tmp_path / "20.so") == 20
+    file.write_text(WORTH.format(300))
+    assert compiled_priority(module.edited, tmp_path / "still-20.so") == 20
+    assert compiled_priority(importlib.reload(module).edited, tmp_path / "300.so") == 300
+
+
+def test_a_function_of_a_notebook_is_compiled(tmp_path, monkeypatch):
+    """A notebook keeps a cell's text in `linecache`, and compiles each of its statements alone."""
+    text, names = WORTH.format(7), {"__name__": "__main__"}
+    monkeypatch.setitem(linecache.cache, "<cell>", (len(text), None, text.splitlines(True), "<cell>"))
+    for statement in ast.parse(text).body:
+        exec(compile(ast.Module([statement], []), "<cell>", "exec"), names)
+    assert compiled_priority(names["edited"], tmp_path / "cell.so") == 7
+
+
+def test_a_lambda_is_told_from_the_others_on_its_line(tmp_path):
+    makers = [lambda n: lambda message: n + 1, lambda n: lambda message: n + 2]
+
+    @program(priority=makers[1](10), combiner=min)
+    def chosen(vertex: Vertex[int, int], messages):
+        vertex.vote_to_halt()
+
+    assert compiled_priority(chosen, tmp_path / "chosen.so") == 12
+
+
+def test_a_value_with_a_field_named_id_is_refused():
+    class Best(NamedTuple):
+        id: int
+        score: float
+
+    with pytest.raises(CompileError, match="rename that field"):
+
+        @program()
+        def best(vertex: Vertex[Best, int], messages): ...
+
+
+def test_a_combiner_that_merges_in_its_own_way_is_refused(tmp_path):
+    class Capped(Sum):
+        def merge(self, earlier, later):
+            return min(earlier + later, 10)
+
+    @program(combiner=Capped(int))
+    def capped(vertex: Vertex[int, int], messages):
+        vertex.vote_to_halt()
+
+    with pytest.raises(CompileError, match="its own merge"):
+        capped.compile(tmp_path / "capped.so")
+
+
+def test_no_file_of_the_working_folder_is_run(temporary):
+    for name in "argparse", "numpy", "numba", "lockstep":
+        Path(f"{name}.py").write_text("open('ran', 'w').close()")
+    assert lockstep.run(EXAMPLES / "wcc.py", [(1, 2)], workers=1).to_dict() == {1: 1, 2: 1}
+    assert not Path("ran").exists()

@@ -4,14 +4,19 @@ Each function here is compiled as an `along_edge` and called through ctypes, whi
 """
 
 import ctypes
+import enum
+import functools
 import itertools
 import math
+import random
+import runpy
 import struct
 from typing import NamedTuple
 
+import numpy
 import pytest
 
-from lockstep import Vertex, VertexId, program
+from lockstep import CompileError, Vertex, VertexId, program
 from lockstep.layout import ids_of_graph
 
 INTEGERS = [0, 1, -1, 2, -7, 3, 2**53 + 1, 2**63 - 1, -(2**63)]
@@ -187,3 +192,166 @@ def test_a_failure_has_its_message_and_its_line(fail):
 def test_an_integer_that_would_lose_bits_fails_rather_than_differ_from_python(fail):
     assert fail(2).startswith("OverflowError: compiled integers have 127 bits")
     assert fail(3).startswith("OverflowError: an integer beyond 2**53 would be rounded")
+
+
+class Phase(enum.IntEnum):
+    FIRST = 1
+
+
+class Shown(NamedTuple):
+    """Its methods change nothing that a compiled program does."""
+
+    n: int
+
+    def __repr__(self):
+        return "shown"
+
+    def __add__(self, other):
+        return Shown(self.n + other.n)
+
+    def doubled(self):
+        return 2 * self.n
+
+
+HALF = numpy.float64(0.5)
+
+
+def scaled(n, by=2):
+    return n * by
+
+
+@functools.wraps(scaled)
+def scaled_more(n, by=3):
+    return scaled(n, by)
+
+
+def corners(case, _weight):
+    which, n = case.which, case.n
+    maybe, flag = Pair(0.5, n) if n > 2 else None, n > 4 if n % 2 else None
+    if which == 0:
+        return Case(0, n=(maybe or Pair(1.5, -1)).second, id=(flag or False) + 2 * ((flag and 7) is None))
+    if which == 1:
+        return Case(1, any([1 // (n - i) for i in (n - 1, 3)]) + 2 * all([0 // (n - i) for i in (-9, 5)]))
+    if which == 2:
+        return Case(2, x=(n * 3 + 0.5) % 2, n=(n * 2**100 * 2**100 + n) % 64)
+    if which == 3:
+        return Case(3, scaled_more(abs(n)), Shown(n).n + Phase.FIRST, n * HALF)
+    if which == 4:
+        # These are also the names of variables that the compiler makes, or once made.
+        total = _total_ = item = temporary1_ = n
+        return Case(4, n=sum(total + _total_ + item + temporary1_ + i for i in range(3)))
+    if which == 5:
+        if n > 2:
+            rare = n
+        nested = sum(sum(j for j in range(i)) + rare for i in range(n - 2))
+        for j in range(2):
+            nested += j
+        return Case(5, n=nested)
+    if which == 6:
+        return Case(6, ((n, flag) < (3, True)) + 2 * ((flag, 1) == (None, 1)))
+    return Case(7, min(it for it in (flag, True)))
+
+
+def test_the_corners_of_the_language_mean_what_they_do_in_python(tmp_path):
+    assert_agrees(corners, tmp_path, (Case(which, n=n) for which in range(8) for n in range(-2, 8)))
+
+
+@pytest.mark.parametrize(
+    "function, error",
+    [
+        (lambda case, _: Case(0, x=(case.id * 2**100 * 2.0**-170) % 1), "OverflowError"),
+        (lambda case, _: Case(0, n=(case.n << 200) >> 199), "OverflowError"),
+        (lambda case, _: Case(0, n=sum(1 for _ in range(0, 2**127 - 1, -case.n * 2**126))), "OverflowError"),
+        (lambda case, _: Case(0, Pair(case.x) == Pair(case.x)), "ValueError: two NaNs"),
+        (lambda case, _: Case(0, case.x in (1, case.x)), "ValueError: two NaNs"),
+    ],
+)
+def test_what_would_differ_from_python_fails(function, error, tmp_path):
+    call, _ = compiled(function, tmp_path)
+    assert str(call(Case(0, 2**64 - 1, -1, math.nan))).startswith(error)
+
+
+def never(*_):
+    raise AssertionError
+
+
+METHODS = "lt le gt ge eq ne bool len iter getitem contains new init getattribute"
+
+
+@pytest.mark.parametrize("name", [*(f"__{it}__" for it in METHODS.split()), "_replace", "_make", "first"])
+def test_a_record_that_behaves_in_its_own_way_is_refused(name, tmp_path):
+    Own = type("Own", (Pair,), {name: never})
+    with pytest.raises(CompileError, match=f"Own defines its own {name}"):
+        compiled(lambda case, _: Case(Own(0.5, case.n).second), tmp_path)
+
+
+class Modular(int):
+    def __radd__(self, other):
+        return (other + int(self)) % 7
+
+
+class Reversed(tuple):
+    def __iter__(self):
+        return reversed(self[:])
+
+
+THREE, BACKWARDS = Modular(3), Reversed((1, 2))
+
+
+@pytest.mark.parametrize(
+    "function, reason",
+    [
+        (lambda case, _: Case(1 if range(case.n) else 0), "neither true nor false"),
+        (lambda case, _: Case(range(case.n) == (0, case.n, 1)), "found range"),
+        (lambda case, _: Case(case.n + THREE), "its own __radd__"),
+        (lambda case, _: Case(sum(BACKWARDS)), "its own __iter__"),
+        (lambda case, _: Case((case.x > HALF) + (case.y > HALF)), "make HALF a plain float"),
+        (lambda case, _: Case(1 if ~(case.x > HALF) else 0), "make HALF a plain float"),
+    ],
+)
+def test_what_would_differ_from_python_is_refused(function, reason, tmp_path):
+    with pytest.raises(CompileError, match=reason):
+        compiled(function, tmp_path)
+
+
+def random_expression(draw, depth, names):
+    """It gives an int or a bool, well within 127 bits."""
+    if depth == 0:
+        return draw.choice([*names, *names, "0", "1", "3", "-2", "True"])
+    forms = [
+        *(f"(@ {symbol} @)" for symbol in ["+", "-", "*", "//", "%", "&", "|", "^", "<", "==", "and", "or"]),
+        *["(not @)", "(-@)", "(@ if @ else @)", "(@ <= a < @)", "(@ in (@, @))", "((@, @) < (@, @))"],
+        *["((@ * @ + @) % 8)", "abs(@)", "min(@, @)", "divmod(@, @)[1]", "(@, @, @)[@ % 4]"],
+        *["((@ if @ else None) or @)", "((Pair(@, @) if @ else None) or Pair(@, @)).second"],
+        *(f"{name}(# for i in range(@ % 4) if #)" for name in ("sum", "any", "all", "max")),
+        *(f"{name}([# for i in (@, @)])" for name in ("sum", "any", "all", "min")),
+        "min((# for i in range(@ % 3)), default=@)",
+    ]
+    inner = {"@": names, "#": [*names, "i"]}
+    return "".join(
+        random_expression(draw, draw.randrange(depth), inner[it]) if it in inner else it
+        for it in draw.choice(forms)
+    )
+
+
+def assert_random_function_agrees(seed, folder):
+    draw = random.Random(seed)
+    lines = ["from test_language import Case, Pair", "def function(case, _):", "    a, b = case.n, case.id"]
+    for which in range(4):
+        first, second, third = (random_expression(draw, 3, ["a", "b"]) for _ in range(3))
+        lines += [
+            f"    if case.which == {which}:",
+            f"        for i in range({first} % 3):",
+            f"            a, b = b, {second} % 100",
+            f"        return Case({which}, n={third})",
+        ]
+    (file := folder / f"random_{seed}.py").write_text("\n".join([*lines, "    return case\n"]))
+    call, call_plain = compiled(runpy.run_path(str(file))["function"], folder)
+    for case in itertools.starmap(Case, itertools.product(range(4), range(4), range(-3, 5))):
+        mine, theirs = (str(it).split(":")[0] for it in (call(case), call_plain(case)))
+        assert mine == theirs, f"{case} in\n{file.read_text()}"
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_random_function_means_what_it_does_in_python(seed, tmp_path):
+    assert_random_function_agrees(seed, tmp_path)

@@ -167,3 +167,69 @@ def test_parameters_are_checked_before_the_job_both_ways(store):
         example("pagerank").run_uncompiled([(1, 2)], damping=2)
     with pytest.raises(lockstep.UsageError, match="must satisfy `0 <= damping <= 1"):
         lockstep.connect(store).run(example("pagerank"), [(1, 2)], damping=2)
+
+
+def offer(vertex, edge):
+    vertex.send(edge.target, 1)
+    return True
+
+
+def test_a_list_is_built_whole_and_a_set_is_looped_over_in_one_order(both):
+    @program(combiner=sum)
+    def offers(vertex: Vertex[int, int], messages, source: set[VertexId]):
+        vertex.value = sum(messages)
+        if vertex.superstep == 0 and any([offer(vertex, edge) for edge in vertex.edges]):
+            for id in source:
+                vertex.value = 100 * vertex.value + id
+        vertex.vote_to_halt()
+
+    assert both(offers, [(1, 2), (1, 3), (1, 8)], source={8, 3}) == {1: 308, 2: 1, 3: 1, 8: 1}
+
+
+def test_an_exception_while_a_vertex_sends_fails_the_job_with_its_message(store):
+    @program(combiner=sum, along_edge=lambda message, weight: message // int(weight))
+    def sends(vertex: Vertex[int, int], messages, by_id=False):
+        while True:
+            vertex.send(2, 2**62) if by_id else vertex.send_to_neighbours(1)
+
+    with lockstep.connect(store) as cluster:
+        for by_id, error in (False, "ZeroDivisionError"), (True, "OverflowError"):
+            with pytest.raises(lockstep.JobError, match=error):
+                cluster.run(sends, [(1, 2, 0.0)], by_id=by_id)
+
+
+def test_with_string_ids_no_parameter_is_taken_for_a_number_that_a_source_has(store):
+    @program()
+    def marks(vertex: Vertex[bool, int], messages, source: VertexId, target: VertexId = 0):
+        vertex.value = vertex.id == target
+        vertex.vote_to_halt()
+
+    with lockstep.connect(store) as cluster:
+        for given in {}, {"target": "0"}:
+            with pytest.raises(lockstep.JobError, match="only parameters named source or personalise"):
+                cluster.run(marks, [("-", "0")], source="-", **given)
+
+
+def test_an_argument_that_may_be_meant_for_a_program_in_a_file_is_not_kept_from_it(tmp_path):
+    (file := tmp_path / "echo.py").write_text(
+        "import lockstep\n@lockstep.program()\n"
+        "def echo(vertex: lockstep.Vertex[bool, int], messages, strict=True):\n"
+        "    vertex.value = strict\n    vertex.vote_to_halt()\n"
+    )
+    with pytest.raises(lockstep.UsageError, match="strict is an option of both"):
+        lockstep.run(file, [(1, 2)], strict=False, workers=1)
+
+
+def test_a_request_that_is_replaced_need_not_be_for_a_vertex(both):
+    @program()
+    def asks(vertex: Vertex[int, int], messages, last=2):
+        if vertex.superstep == 0:
+            vertex.value = vertex.id
+            vertex.request(7)
+            return vertex.request(last)
+        vertex.value = vertex.response
+        vertex.vote_to_halt()
+
+    assert both(asks, [(1, 2)]) == {1: 2, 2: 2}
+    with pytest.raises(LookupError):
+        asks.run_uncompiled([(1, 2)], last=9)

@@ -8,4 +8,5 @@ operation on data is first replaced by one of ours. From the top down:
 - `translate`, `syntax`: rewrite a function into operations, and refuse what has none.
 - `functions`, `containers`, `host`, `arithmetic`: the operations. `host` knows the executor's C interface.
 - `emitter`: the types, and the bridge between an operation and numba.
+- `plain`: which classes are no more than numbers or tuples.
 """

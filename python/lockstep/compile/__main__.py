@@ -1,6 +1,7 @@
 """`python -m lockstep.compile FILE.py OUT.so` compiles the one program in a file, or exits with 2."""
 
 import argparse
+import importlib
 import runpy
 import sys
 import traceback
@@ -40,6 +41,8 @@ def main() -> None:
     parser.add_argument("file", type=Path)
     parser.add_argument("library", type=Path)
     arguments = parser.parse_args()
+    # This comes before the program's folder is on the path, so that no file there stands in for a part of it.
+    importlib.import_module(".library", __package__)
     try:
         load(arguments.file).compile(arguments.library)
     except Error as error:

@@ -8,9 +8,8 @@ from typing import Any
 
 from llvmlite import ir
 from numba.core import cgutils, types
-from numba.extending import lower_builtin, type_callable
 
-from .emitter import BOOL, F64, FLOAT, I1, I128, INT, NONE, Emitter, Integer, Refusal, Value, describe
+from .emitter import BOOL, F64, FLOAT, I1, I128, INT, NONE, Emitter, Refusal, Value, describe
 
 TOO_LARGE = "OverflowError: compiled integers have 127 bits; take `% 2**64` of a product that may wrap"
 INFINITY = F64(float("inf"))
@@ -74,18 +73,6 @@ def truth(emitter: Emitter, value: Value) -> Value:
     raise Refusal(f"{describe(value.type)} is neither true nor false; loop over it, or count it")
 
 
-@type_callable(bool)
-def type_truth(_context: Any) -> Any:
-    """In `a or b`, numba asks for the truth of `a` by itself."""
-    return lambda operand: BOOL if isinstance(operand, Integer | types.Optional) else None
-
-
-@lower_builtin(bool, Integer)
-@lower_builtin(bool, types.Optional)
-def lower_truth(context: Any, builder: ir.IRBuilder, signature: Any, operands: Any) -> Any:
-    return truth(Emitter(context, builder, "in `and` or `or`"), Value(signature.args[0], operands[0])).ir
-
-
 def unary(symbol: str, emitter: Emitter, operand: Value) -> Value:
     if symbol == "not":
         return Value(BOOL, emitter.builder.not_(truth(emitter, operand).ir))
@@ -120,6 +107,8 @@ def of_integers(symbol: str, emitter: Emitter, left: Any, right: Any, may_wrap: 
             emitter.fail_if(overflowed, TOO_LARGE)
         return result
     emitter.fail_if(builder.icmp_signed("==", right, I128(0)), "ZeroDivisionError: division by zero")
+    is_least = builder.icmp_signed("==", left, I128(-(2**127)))
+    emitter.fail_if(builder.and_(is_least, builder.icmp_signed("==", right, I128(-1))), TOO_LARGE)
     remainder = builder.srem(left, right)
     signs_differ = builder.icmp_signed("<", builder.xor(remainder, right), I128(0))
     rounded_up = builder.and_(signs_differ, builder.icmp_signed("!=", remainder, I128(0)))
@@ -151,6 +140,8 @@ def shift(symbol: str, emitter: Emitter, number: Any, count: Any, may_wrap: bool
     shifted = builder.shl(number, count)
     if not may_wrap:
         emitter.fail_if(builder.icmp_signed("!=", builder.ashr(shifted, count), number), TOO_LARGE)
+        # Only this result could hide that the count was capped.
+        emitter.fail_if(builder.icmp_signed("==", shifted, I128(-(2**127))), TOO_LARGE)
     return shifted
 
 
@@ -194,11 +185,16 @@ def compare(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
     left, right = emitter.present(left), emitter.present(right)
     if isinstance(left.type, types.BaseTuple):
         lefts, rights = emitter.unpack(left), emitter.unpack(right)
-        result = builder.icmp_signed(symbol, I128(len(lefts)), I128(len(rights)))
-        for fields in reversed(list(zip(lefts, rights, strict=False))):
-            tied = compare("==", emitter, *fields).ir
-            result = builder.select(tied, result, compare(symbol, emitter, *fields).ir)
-        return Value(BOOL, result)
+        by_length = builder.icmp_signed(symbol, I128(len(lefts)), I128(len(rights)))
+        answer, is_tied = (cgutils.alloca_once_value(builder, it) for it in (by_length, I1(True)))
+        for fields in zip(lefts, rights, strict=False):
+            with builder.if_then(builder.load(is_tied)):
+                builder.store(is_same := same_item(emitter, *fields), is_tied)
+                with builder.if_then(builder.not_(is_same)):
+                    builder.store(
+                        I1(False) if symbol == "==" else compare(symbol, emitter, *fields).ir, answer
+                    )
+        return Value(BOOL, builder.load(answer))
     if {left.type, right.type} <= {INT, BOOL}:
         return Value(BOOL, builder.icmp_signed(symbol, as_int(emitter, left), as_int(emitter, right)))
     floats = as_float(emitter, left), as_float(emitter, right)
@@ -210,6 +206,21 @@ def compare(symbol: str, emitter: Emitter, left: Value, right: Value) -> Value:
             builder.fcmp_ordered("==", *floats), builder.icmp_signed(symbol, *whole), result
         )
     return Value(BOOL, result)
+
+
+def same_item(emitter: Emitter, left: Value, right: Value) -> Any:
+    """In a tuple, Python takes two NaNs for equal only if they are one object, which we cannot tell."""
+    builder, both = emitter.builder, I1(True)
+    for side in left, right:
+        if side.type == types.Optional(FLOAT):
+            both = builder.select(emitter.is_none(side), I1(False), both)
+            side = Value(FLOAT, emitter.context.make_helper(builder, side.type, side.ir).data)
+        is_nan = builder.fcmp_unordered("uno", side.ir, side.ir) if side.type == FLOAT else I1(False)
+        both = builder.select(both, is_nan, I1(False))
+    emitter.fail_if(
+        both, "ValueError: two NaNs meet in tuples, which Python compares by identity; use math.isnan"
+    )
+    return compare("==", emitter, left, right).ir
 
 
 def saturate(emitter: Emitter, number: Value) -> Any:

@@ -12,7 +12,7 @@ from ..definition import Program
 from ..source import CompileError, Place
 from . import syntax
 from .containers import bind
-from .emitter import Emitter, Operation, Refusal, Value
+from .emitter import Emitter, Operation, Refusal, Value, check_plain
 from .functions import FUNCTIONS
 from .host import Host
 from .translate import Translation
@@ -28,6 +28,8 @@ class Compiler:
         self.library = self.context.codegen().create_library("program")
         self.host = Host(program, self.operation_for)
         self.aggregator = self.host.aggregator
+        self.numpy_floats: list[str] = []
+        """The constants that are, as the source names them."""
         self.operations: dict[Any, Operation | None] = {}
         """For the user's functions. None while one is being translated."""
 
@@ -36,6 +38,7 @@ class Compiler:
         if function is print or function is breakpoint:
             raise Refusal(f"{name} works only in run_uncompiled; take it out to compile the program")
         if isinstance(function, type) and hasattr(function, "_fields"):
+            check_plain(function)
             return lambda emitter, *arguments, **keywords: emitter.pack(
                 bind(name, function, emitter, arguments, keywords), function
             )
@@ -86,7 +89,7 @@ class Compiler:
 
 def is_standard(function: Any) -> bool:
     """Whether it is of the standard library or NumPy, into whose source a refusal should not point."""
-    return function.__module__.partition(".")[0] in {*sys.stdlib_module_names, "numpy"}
+    return (function.__module__ or "").partition(".")[0] in {*sys.stdlib_module_names, "numpy"}
 
 
 def with_checked_arguments(name: str, operation: Operation) -> Operation:

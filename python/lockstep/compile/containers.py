@@ -1,23 +1,18 @@
 """Operations on what holds other data: vertices, records, tuples, ranges, messages, edges and sets."""
 
 import inspect
-from typing import Any, NamedTuple
+from types import FunctionType
+from typing import Any
 
 from numba.core import cgutils
 
 from .. import layout
 from ..vertex import Master, Vertex
-from .arithmetic import as_int, compare
-from .emitter import BOOL, I1, I64, I128, INT, Emitter, Handle, Record, Refusal, Value, describe
+from .arithmetic import as_int, same_item
+from .emitter import BOOL, I1, I64, I128, INT, RANGE, Emitter, Handle, Record, Refusal, Value, describe
 from .host import decode, pointer, read
 
 PROTOCOLS = {"vertex": Vertex, "master": Master}
-
-
-class Range(NamedTuple):
-    start: int
-    stop: int
-    step: int
 
 
 def is_a(value: Value, handle: str) -> bool:
@@ -30,12 +25,8 @@ def member_of(owner: Value, name: str) -> Any:
     return vars(protocol).get(name) if protocol and not name.startswith("_") else None
 
 
-def is_range(value: Value) -> bool:
-    return getattr(value.type, "instance_class", None) is Range
-
-
 def items_of(emitter: Emitter, value: Value) -> list[Value]:
-    if is_range(value):
+    if value.type == RANGE:
         raise Refusal("a range can only be looped over")
     return emitter.unpack(emitter.present(value))
 
@@ -73,13 +64,22 @@ def call_method(name: str, emitter: Emitter, owner: Value, *arguments: Value, **
 def bind(name: str, function: Any, emitter: Emitter, arguments: Any, keywords: Any) -> list[Value]:
     """A call's arguments in the order of the function's parameters, with defaults for those left out."""
     try:
-        bound = inspect.signature(function).bind(*arguments, **keywords)
+        bound = signature_of(function).bind(*arguments, **keywords)
     except TypeError as error:
         raise Refusal(f"{name}: {error}") from None
     bound.apply_defaults()
     return [
         given if isinstance(given, Value) else emitter.constant(given) for given in bound.arguments.values()
     ]
+
+
+def signature_of(function: Any) -> inspect.Signature:
+    """That of the code which runs. `inspect` would give what a decorator claims, or what it has wrapped."""
+    if not inspect.isfunction(function):
+        return inspect.signature(function)
+    bare = FunctionType(function.__code__, {}, None, function.__defaults__, function.__closure__)
+    bare.__kwdefaults__ = function.__kwdefaults__
+    return inspect.signature(bare)
 
 
 def expect_length(count: int, emitter: Emitter, value: Value) -> Value:
@@ -109,7 +109,7 @@ def get_fixed_item(index: int, emitter: Emitter, sequence: Value) -> Value:
 
 
 def get_item(emitter: Emitter, sequence: Value, index: Value) -> Value:
-    if is_a(sequence, "set") or is_a(sequence, "messages") or is_range(sequence):
+    if is_a(sequence, "set") or is_a(sequence, "messages") or sequence.type == RANGE:
         raise Refusal(f"{describe(sequence.type)} cannot be indexed")
     builder, nth = emitter.builder, as_int(emitter, index)
     nth = builder.select(
@@ -126,8 +126,8 @@ def nth_item(emitter: Emitter, iterable: Value, nth: Any) -> tuple[Any, Value]:
     if is_a(iterable, "messages"):
         message: tuple[Any, Value] = iterable.type.meaning.next_message(emitter, iterable.ir, nth)
         return message
-    if is_range(iterable):
-        start, stop, step = (field.ir for field in emitter.unpack(iterable))
+    if iterable.type == RANGE:
+        start, stop, step = cgutils.unpack_tuple(builder, iterable.ir)
         number = builder.add(start, builder.mul(nth, step))
         below, above = builder.icmp_signed("<", number, stop), builder.icmp_signed(">", number, stop)
         return builder.select(builder.icmp_signed(">", step, I128(0)), below, above), Value(INT, number)
@@ -157,10 +157,11 @@ def member(emitter: Emitter, ids: Value, nth: Any) -> Value:
 def contains(emitter: Emitter, wanted: Value, container: Value) -> Value:
     builder = emitter.builder
     if not is_a(container, "set"):
-        found = I1(False)
+        is_found = cgutils.alloca_once_value(builder, I1(False))
         for item in items_of(emitter, container):
-            found = builder.or_(found, compare("==", emitter, wanted, item).ir)
-        return Value(BOOL, found)
+            with builder.if_then(builder.not_(builder.load(is_found))):
+                builder.store(same_item(emitter, wanted, item), is_found)
+        return Value(BOOL, builder.load(is_found))
     # A binary search for the last id that is not above the one wanted, a bit of its position at a time.
     number, count = as_int(emitter, wanted), length(emitter, container).ir
     bits = builder.sub(I128(128), builder.ctlz(count, I1(False)))

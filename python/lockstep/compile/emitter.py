@@ -13,6 +13,7 @@ from numba.core.typeconv import Conversion
 from numba.extending import intrinsic, lower_cast, models, register_model
 
 from ..source import CompileError, Place
+from .plain import redefined_by
 
 I1, I32, I64, I128, F64 = ir.IntType(1), ir.IntType(32), ir.IntType(64), ir.IntType(128), ir.DoubleType()
 TEXT, WORDS = ir.IntType(8).as_pointer(), I64.as_pointer()
@@ -46,6 +47,10 @@ class Record(types.NamedTuple):
         return Conversion.safe if self.unify(context, other) == other else None
 
 
+class Range(types.Type):
+    """A start, a stop and a step. It is no tuple, so nothing that takes one can mistake it for one."""
+
+
 class Handle(types.Type):
     """A pointer to words of the executor's. `meaning` is whatever else is known when compiling."""
 
@@ -59,6 +64,8 @@ class Handle(types.Type):
 
 
 INT, FLOAT, BOOL, NONE = Integer("int"), types.float64, types.boolean, types.none
+RANGE, BOUNDS = Range("range"), ir.ArrayType(I128, 3)
+register_model(Range)(lambda manager, of: models.PrimitiveModel(manager, of, BOUNDS))
 register_model(Integer)(lambda manager, of: models.PrimitiveModel(manager, of, I128))
 register_model(Record)(models.TupleModel)
 register_model(Handle)(lambda manager, of: models.PrimitiveModel(manager, of, WORDS))
@@ -74,6 +81,14 @@ Operation = Callable[..., Value]
 
 class Refusal(Exception):
     """An operation cannot take values of these types."""
+
+
+def check_plain(of: type) -> None:
+    if name := redefined_by(of):
+        raise Refusal(
+            f"{of.__name__} defines its own {name}, which a compiled program would not use; "
+            "keep to plain numbers and records, and write that as a function"
+        )
 
 
 def describe(of: types.Type) -> str:
@@ -93,6 +108,8 @@ class Emitter:
     def constant(self, datum: Any) -> Value:
         if datum is None:
             return Value(NONE, self.context.get_dummy_value())
+        if isinstance(datum, int | float | tuple):
+            check_plain(type(datum))
         if isinstance(datum, tuple):
             return self.pack(map(self.constant, datum), type(datum) if hasattr(datum, "_fields") else None)
         if isinstance(datum, bool):
@@ -104,6 +121,8 @@ class Emitter:
         raise Refusal(f"a compiled program has numbers, tuples and records, but not {datum!r:.40}")
 
     def pack(self, fields: Iterable[Value], record: type | None = None) -> Value:
+        if record:
+            check_plain(record)
         fields = list(fields)
         kinds = [field.type for field in fields]
         of = Record(kinds, record) if record else types.BaseTuple.from_types(kinds)

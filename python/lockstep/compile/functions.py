@@ -21,8 +21,8 @@ from .arithmetic import (
     truth,
     unary,
 )
-from .containers import Range, length
-from .emitter import BOOL, F64, FLOAT, I32, I64, I128, INT, TEXT, Emitter, Operation, Value
+from .containers import length
+from .emitter import BOOL, F64, FLOAT, I32, I64, I128, INT, RANGE, TEXT, Emitter, Operation, Value
 
 
 def extreme(symbol: str, emitter: Emitter, best: Value, second: Value, /, *others: Value) -> Value:
@@ -50,7 +50,13 @@ def make_range(
     bounds = (first, stop) if stop else (emitter.constant(0), first)
     fields = [Value(INT, as_int(emitter, field)) for field in (*bounds, step or emitter.constant(1))]
     emitter.fail_if(unary("not", emitter, fields[2]).ir, "ValueError: a range's step must not be zero")
-    return emitter.pack(fields, Range)
+    for field in fields:
+        # Counting must not overflow on its way past the stop.
+        is_vast = emitter.builder.icmp_unsigned(
+            ">", emitter.builder.add(field.ir, I128(2**124)), I128(2**125)
+        )
+        emitter.fail_if(is_vast, "OverflowError: the numbers of a compiled range have 124 bits")
+    return Value(RANGE, cgutils.pack_array(emitter.builder, [field.ir for field in fields]))
 
 
 def math_of_one(name: str, emitter: Emitter, number: Value, /) -> Value:

@@ -123,6 +123,8 @@ class Host:
         return Value(Handle("aggregator", fold), WORDS(None))
 
     def merge(self, emitter: Emitter, fold: Fold[Any], into: Any, item: Any) -> None:
+        if getattr(fold.merge, "__func__", None) is not Fold.merge:
+            raise Refusal(f"{type(fold).__name__} defines its own merge; give that to Fold as its function")
         earlier, later = load(emitter, fold.layout, into), load(emitter, fold.layout, item)
         store(emitter, fold.layout, self.operation_for(fold.function)(emitter, earlier, later), into)
 

@@ -1,40 +1,95 @@
 """Finds a function's syntax and the objects that it names, and spells out `sum` and the like as loops."""
 
+import __future__
+
 import ast
-import builtins
 import contextlib
 import linecache
+import sys
+import warnings
 from collections import ChainMap
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from types import CodeType
 from typing import Any
 
 from ..source import CompileError, Place
 
+Comprehension = ast.GeneratorExp | ast.ListComp
+
 
 def definition_of(function: Any) -> ast.FunctionDef:
-    """A lambda is given as the `def` that it stands for."""
+    """The syntax that Python compiles to the function's very code. A lambda is given as a `def`."""
     code, place = function.__code__, Place.of(function)
-    starts = [(line or 0, column or 0) for line, _, column, end in code.co_positions() if end]
-    for node in ast.walk(ast.parse("".join(linecache.getlines(place.file, function.__globals__)))):
-        if isinstance(node, ast.FunctionDef) and node.name == code.co_name:
-            if min([node.lineno, *(decorator.lineno for decorator in node.decorator_list)]) == place.line:
-                return node
-        elif isinstance(node, ast.Lambda) and code.co_name == "<lambda>" and node.lineno == place.line:
-            # A line may have several, and the function's instructions say from which columns they come.
-            first, last = (node.lineno, node.col_offset), (node.end_lineno or 0, node.end_col_offset or 0)
-            if all(first <= start < last for start in starts):
-                return define(node.args, [ast.Return(node.body)], node)
+    # The cache may have the text from before an edit, which is right until the module is reloaded.
+    texts = ["".join(linecache.getlines(place.file, function.__globals__))]
+    if not gives_code_of(function, texts[0]):
+        linecache.checkcache(place.file)
+        texts.append("".join(linecache.getlines(place.file, function.__globals__)))
+        if any(texts) and not gives_code_of(function, texts[1]):
+            raise CompileError(
+                place,
+                f"{code.co_name} is not what this file now says; if the file was edited, reload its module",
+            )
+    found = [node for node in ast.walk(ast.parse(texts[-1])) if defines(node, code)]
+    # Of lambdas within each other, the last is the innermost.
+    if found and all(found[-1] in ast.walk(outer) for outer in found):
+        node: Any = found[-1]
+        return define(node.args, [ast.Return(node.body)], node) if isinstance(node, ast.Lambda) else node
     reason = f"the source of {code.co_name} cannot be found; define it with `def`, in a file or a notebook"
     raise CompileError(place, reason)
+
+
+def gives_code_of(function: Any, text: str) -> bool:
+    code = function.__code__
+    flags = code.co_flags & __future__.annotations.compiler_flag | ast.PyCF_ALLOW_TOP_LEVEL_AWAIT
+    with contextlib.suppress(SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
+        module = ast.parse(text)
+        if "@pytest_ar" in function.__globals__:
+            # pytest has rewritten the module's assertions, without changing what they mean.
+            config = getattr(function.__globals__.get("__loader__"), "config", None)
+            sys.modules["_pytest.assertion.rewrite"].rewrite_asserts(
+                module, text.encode(), code.co_filename, config
+            )
+        # A notebook compiles each statement by itself, which changes the instructions that use an import.
+        alone = [it for it in module.body if code.co_firstlineno <= (it.end_lineno or 0)]
+        for statements in module.body, *([it] for it in alone):
+            compiled = compile(ast.Module(statements, []), code.co_filename, "exec", flags, dont_inherit=True)
+            if code in codes_within(compiled):
+                return True
+    return False
+
+
+def codes_within(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from codes_within(constant)
+
+
+def defines(node: ast.AST, code: CodeType) -> bool:
+    if isinstance(node, ast.FunctionDef) and node.name == code.co_name:
+        return min([node.lineno, *(it.lineno for it in node.decorator_list)]) == code.co_firstlineno
+    if not isinstance(node, ast.Lambda) or (code.co_name, code.co_firstlineno) != ("<lambda>", node.lineno):
+        return False
+    # A line may have several, and the instructions say from which columns they come, unless Python omits it.
+    starts = [(line or 0, column or 0) for line, _, column, end in code.co_positions() if end]
+
+    def holds(part: ast.expr) -> list[bool]:
+        first, last = (part.lineno, part.col_offset), (part.end_lineno or 0, part.end_col_offset or 0)
+        return [first <= start < last for start in starts]
+
+    return not starts or all(holds(node)) and any(holds(node.body))
 
 
 def surroundings_of(function: Any) -> Mapping[str, Any]:
     """What the names that are not the function's own variables mean at this moment."""
     enclosed = {}
     for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-        with contextlib.suppress(ValueError):  # It has not been assigned yet.
+        try:
             enclosed[name] = cell.cell_contents
-    return ChainMap(enclosed, function.__globals__, vars(builtins))
+        except ValueError:
+            raise CompileError(Place.of(function), f"{name} has no value yet") from None
+    return ChainMap(enclosed, function.__globals__, function.__builtins__)
 
 
 def define(parameters: ast.arguments, body: list[ast.stmt], at: ast.AST, name: str = "function") -> Any:
@@ -51,46 +106,70 @@ def variables_of(node: ast.AST) -> list[str]:
     """Those that are assigned in it, but not within a generator expression, which has its own."""
     if isinstance(node, ast.Name):
         return [node.id] if isinstance(node.ctx, ast.Store) else []
-    children = [] if isinstance(node, ast.GeneratorExp | ast.ListComp) else ast.iter_child_nodes(node)
+    children = [] if isinstance(node, Comprehension) else ast.iter_child_nodes(node)
     return list(dict.fromkeys(name for child in children for name in variables_of(child)))
 
 
+def names_read_by(node: ast.AST) -> list[str]:
+    """Without those that a comprehension within it assigns, which only its first iterable cannot see."""
+    if isinstance(node, ast.Name):
+        return [node.id]
+    names = [name for child in ast.iter_child_nodes(node) for name in names_read_by(child)]
+    if isinstance(node, Comprehension):
+        own = [name for clause in node.generators for name in variables_of(clause)]
+        names = [name for name in names if name not in own] + names_read_by(node.generators[0].iter)
+    return list(dict.fromkeys(names))
+
+
 def extreme(symbol: str, if_empty: str) -> tuple[str, str, str]:
-    turn = f"_best_ = _item_ if _best_ is None or _item_ {symbol} _best_ else _best_"
-    return "_best_ = None", turn, f"if _best_ is None: {if_empty}\nreturn _best_"
+    turn = f"best = item if is_empty or item {symbol} best else best\nis_empty = False"
+    return "best = None\nis_empty = True", turn, f"if is_empty: {if_empty}\nreturn best"
 
 
 EMPTY = "raise ValueError('there is nothing to choose from; give a default')"
 REDUCTIONS: dict[tuple[Any, ...], tuple[str, str, str]] = {
-    (sum,): ("_total_ = 0", "_total_ += _item_", "return _total_"),
-    (sum, "start"): ("_total_ = _given_", "_total_ += _item_", "return _total_"),
+    (sum,): ("total = 0", "total += item", "return total"),
+    (sum, "start"): ("total = given", "total += item", "return total"),
     (min,): extreme("<", EMPTY),
     (max,): extreme(">", EMPTY),
-    (min, "default"): extreme("<", "return _given_"),
-    (max, "default"): extreme(">", "return _given_"),
-    (any,): ("pass", "if _item_: return True", "return False"),
-    (all,): ("pass", "if not _item_: return False", "return True"),
+    (min, "default"): extreme("<", "return given"),
+    (max, "default"): extreme(">", "return given"),
+    (any,): ("pass", "if item: return True", "return False"),
+    (all,): ("pass", "if not item: return False", "return True"),
 }
-"""By function and keyword: what to do first, for each `_item_`, and last. The keyword is `_given_`."""
+"""By function and keyword: what to do first, for each `item`, and last. The keyword is `given`."""
+
+OF_A_LIST = REDUCTIONS | {
+    (any,): ("result = False", "if item: result = True", "return result"),
+    (all,): ("result = True", "if not item: result = False", "return result"),
+}
+"""Python builds the whole list first, so nothing stops early."""
+
+
+def hidden(name: str) -> str:
+    """A name that no variable of the user's can have, as Python's parser turns this letter into an `a`."""
+    return name + "\N{FEMININE ORDINAL INDICATOR}"
 
 
 def spell_out(steps: tuple[str, str, str], over: ast.expr, at: ast.Call) -> list[ast.stmt]:
-    """The body of a function that does a reduction. Its outermost loop is over `_items_`."""
+    """The body of a function that does a reduction. Its outermost loop is over the hidden `items`."""
 
     def parse(text: str) -> list[Any]:
         module = ast.parse(text)
         for node in ast.walk(module):
             ast.copy_location(node, at)
+            if isinstance(node, ast.Name) and node.id != "ValueError":
+                node.id = hidden(node.id)
         return module.body
 
     first, turn, last = map(parse, steps)
-    if not isinstance(over, ast.GeneratorExp | ast.ListComp):
-        over = parse("(_each_ for _each_ in _items_)")[0].value
-    assert isinstance(over, ast.GeneratorExp | ast.ListComp)
-    turn.insert(0, ast.Assign([ast.Name("_item_", ast.Store())], over.elt))
+    if not isinstance(over, Comprehension):
+        over = parse("(each for each in items)")[0].value
+    assert isinstance(over, Comprehension)
+    turn.insert(0, ast.Assign([ast.Name(hidden("item"), ast.Store())], over.elt))
     for clause in reversed(over.generators):
         for condition in reversed(clause.ifs):
             turn = [ast.If(condition, turn, [])]
-        items = ast.Name("_items_", ast.Load()) if clause is over.generators[0] else clause.iter
+        items = ast.Name(hidden("items"), ast.Load()) if clause is over.generators[0] else clause.iter
         turn = [ast.For(clause.target, items, turn, [])]
     return [*first, *turn, *last]

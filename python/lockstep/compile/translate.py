@@ -9,11 +9,13 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, NoReturn, Protocol
 
+import numpy
+
 from ..folds import Fold
 from ..source import CompileError, Place
 from . import arithmetic, containers, syntax
-from .emitter import BOOL, Emitter, Operation, Refusal, Site, Value
-from .functions import raise_exception
+from .emitter import BOOL, INT, Emitter, Operation, Refusal, Site, Value
+from .functions import FUNCTIONS, raise_exception
 
 SYMBOLS: dict[type, str] = {
     **{
@@ -37,6 +39,7 @@ class Compiler(Protocol):
     """What a translation needs from the rest of the program."""
 
     context: Any
+    numpy_floats: list[str]
 
     def aggregator(self, fold: Fold[Any], name: str) -> Value: ...
     def operation_for(self, function: Any) -> Operation: ...
@@ -51,8 +54,17 @@ def assign(name: str, value: ast.expr) -> ast.stmt:
     return ast.Assign([ast.Name(name, ast.Store())], value)
 
 
+def flag_of(variable: str) -> str:
+    """The variable that says whether this one has a value."""
+    return syntax.hidden(f"has_{variable}")
+
+
 def field(of: ast.expr, nth: int) -> ast.expr:
     return ast.Subscript(of, ast.Constant(nth), ast.Load())
+
+
+def has_numpy_float(datum: Any) -> bool:
+    return any(map(has_numpy_float, datum)) if isinstance(datum, tuple) else isinstance(datum, numpy.float64)
 
 
 class Translation:
@@ -69,9 +81,9 @@ class Translation:
             each.arg for each in (*source.args.posonlyargs, *source.args.args, *source.args.kwonlyargs)
         ]
         self.variables = list(dict.fromkeys(parameters + syntax.variables_of(source)))
-        self.assigned = set(parameters)
+        self.assigned = {name for name in parameters if flag_of(name) not in parameters}
         """The variables that surely have a value here. Reading any other checks a flag first."""
-        flags = [assign(f"has.{name}", ast.Constant(False)) for name in self.variables[len(parameters) :]]
+        flags = [assign(flag_of(name), ast.Constant(False)) for name in self.variables[len(parameters) :]]
         body = [*flags, *self.block(source.body)]
         definition = syntax.define(syntax.parameters_named(parameters), body, source, source.name)
         scope = {f"site.{nth}": site.function for nth, site in enumerate(self.sites)}
@@ -87,7 +99,7 @@ class Translation:
 
     def temporary(self) -> str:
         self.temporaries += 1
-        return f"temporary{self.temporaries}_"
+        return syntax.hidden(f"temporary{self.temporaries}")
 
     def method_for(self, node: Any) -> Callable[[Any], Any]:
         method: Callable[[Any], Any] | None = getattr(self, f"on_{type(node).__name__}", None)
@@ -114,10 +126,21 @@ class Translation:
                 return VARIES
         try:
             return eval(compile(ast.Expression(node), self.file, "eval"), {}, self.outside)
-        except ArithmeticError:
+        except (ArithmeticError, ValueError):
             return VARIES
         except (NameError, AttributeError, TypeError) as error:
             self.refuse(node, str(error))
+
+    def may_act(self, node: ast.expr) -> bool:
+        """Whether it calls anything that could change the vertex or send a message."""
+        harmless = [*FUNCTIONS, *(key[0] for key in syntax.REDUCTIONS)]
+        outside = syntax.names_read_by(node)
+        for call in (part for part in ast.walk(node) if isinstance(part, ast.Call)):
+            is_outside = all(name in outside for name in syntax.names_read_by(call.func))
+            function = self.known(call.func) if is_outside else VARIES
+            if not isinstance(function, type) and function not in harmless:
+                return True
+        return False
 
     # Statements. Each gives a list of statements.
 
@@ -131,7 +154,7 @@ class Translation:
         match target:
             case ast.Name(name):
                 self.assigned.add(name)
-                return [assign(name, value), assign(f"has.{name}", ast.Constant(True))]
+                return [assign(name, value), assign(flag_of(name), ast.Constant(True))]
             case ast.Attribute(owner, name):
                 setter = partial(containers.set_attribute, name)
                 return [ast.Expr(self.apply(target, setter, self.value(owner), value))]
@@ -153,9 +176,11 @@ class Translation:
         ]
 
     def on_AnnAssign(self, node: ast.AnnAssign) -> list[ast.stmt]:
-        return self.bind(node.target, self.value(node.value)) if node.value else [ast.Pass()]
+        return self.on_Assign(ast.Assign([node.target], node.value)) if node.value else [ast.Pass()]
 
     def on_AugAssign(self, node: ast.AugAssign) -> list[ast.stmt]:
+        if self.may_act(node.target):
+            self.refuse(node, "a call cannot be a part of what is updated; assign its result first")
         return self.bind(
             node.target, self.value(ast.copy_location(ast.BinOp(node.target, node.op, node.value), node))
         )
@@ -197,6 +222,8 @@ class Translation:
     on_Break = on_Continue = on_Pass
 
     def on_Assert(self, node: ast.Assert) -> list[ast.stmt]:
+        if not __debug__:
+            return [ast.Pass()]
         message = node.msg or ast.Constant(ast.unparse(node.test))
         return [ast.If(self.condition(node.test), [ast.Pass()], self.fail(node, AssertionError, [message]))]
 
@@ -229,6 +256,8 @@ class Translation:
         if isinstance(known, Fold):
             aggregator = self.compiler.aggregator(known, ast.unparse(node))
             return self.apply(node, lambda _: aggregator)
+        if has_numpy_float(known):
+            self.compiler.numpy_floats.append(ast.unparse(node))
         return self.apply(node, lambda emitter: emitter.constant(known))
 
     def condition(self, node: ast.expr) -> ast.expr:
@@ -246,7 +275,7 @@ class Translation:
             )
             return value
 
-        return self.apply(node, check, load(f"has.{node.id}"), load(node.id))
+        return self.apply(node, check, load(flag_of(node.id)), load(node.id))
 
     def on_Attribute(self, node: ast.Attribute) -> ast.expr:
         return self.apply(node, partial(containers.get_attribute, node.attr), self.value(node.value))
@@ -263,27 +292,67 @@ class Translation:
         return ast.IfExp(self.condition(node.test), self.value(node.body), self.value(node.orelse))
 
     def on_BoolOp(self, node: ast.BoolOp) -> ast.expr:
-        return ast.BoolOp(node.op, [self.value(operand) for operand in node.values])
+        """numba would judge the truth of the operands in its own way, so this becomes statements."""
+        result, (first, *others) = syntax.hidden("result"), node.values
+        goes_on = load(result) if isinstance(node.op, ast.And) else ast.UnaryOp(ast.Not(), load(result))
+        later: list[ast.stmt] = []
+        for operand in reversed(others):
+            later = [ast.If(goes_on, [assign(result, operand), *later], [])]
+        body = [assign(result, first), *later, ast.Return(load(result))]
+        return self.call_inner(node, body, {}, syntax.names_read_by(node))
 
     def on_UnaryOp(self, node: ast.UnaryOp) -> ast.expr:
-        return self.apply(node, partial(arithmetic.unary, SYMBOLS[type(node.op)]), self.value(node.operand))
+        symbol = SYMBOLS[type(node.op)]
 
-    def on_BinOp(self, node: ast.BinOp, only_low_bits: bool = False) -> ast.expr:
-        """A hash multiplies and keeps the low bits, which are right even if the product has too many."""
+        def operate(emitter: Emitter, operand: Value) -> Value:
+            self.check_for_numpy(symbol, operand)
+            return arithmetic.unary(symbol, emitter, operand)
+
+        return self.apply(node, operate, self.value(node.operand))
+
+    def on_BinOp(self, node: ast.BinOp) -> ast.expr:
+        """A hash multiplies and keeps the low bits, which are right even if the product has too many.
+
+        That holds only if no float takes part, so such an expression is one operation on all its operands.
+        """
         symbol = SYMBOLS.get(type(node.op)) or self.refuse(node, "a compiled program has no matrices")
-        may_wrap = only_low_bits and symbol in ("+", "-", "*", "<<", "^", "|")
         bound = self.known(node.right)
         masks = isinstance(bound, int) and (
             symbol == "&" and bound >= 0 or symbol == "%" and bound > 0 and bound.bit_count() == 1
         )
+        leaves: list[ast.expr] = []
 
-        def operand(side: ast.expr, only_low_bits: bool) -> ast.expr:
-            if only_low_bits and isinstance(side, ast.BinOp) and self.known(side) is VARIES:
-                return self.on_BinOp(side, only_low_bits)
-            return self.value(side)
+        def tree_of(part: ast.expr, only_low_bits: bool) -> Any:
+            """The position of a leaf, or else a symbol and two trees."""
+            if only_low_bits and isinstance(part, ast.BinOp) and self.known(part) is VARIES:
+                inner = SYMBOLS.get(type(part.op))
+                if inner in ("+", "-", "*", "<<", "^", "|"):
+                    return inner, tree_of(part.left, True), tree_of(part.right, inner != "<<")
+            leaves.append(self.value(part))
+            return len(leaves) - 1
 
-        operands = operand(node.left, may_wrap or masks), operand(node.right, may_wrap and symbol != "<<")
-        return self.apply(node, partial(arithmetic.binary, symbol, may_wrap=may_wrap), *operands)
+        whole = symbol, tree_of(node.left, masks), tree_of(node.right, False)
+
+        def operate(emitter: Emitter, *values: Value) -> Value:
+            operands = [emitter.present(value) for value in values]
+            may_wrap = masks and all(operand.type in (INT, BOOL) for operand in operands)
+
+            def value_of(tree: Any) -> Value:
+                if isinstance(tree, int):
+                    return operands[tree]
+                sides = value_of(tree[1]), value_of(tree[2])
+                self.check_for_numpy(tree[0], *sides)
+                return arithmetic.binary(tree[0], emitter, *sides, may_wrap=may_wrap)
+
+            return value_of(whole)
+
+        return self.apply(node, operate, *leaves)
+
+    def check_for_numpy(self, symbol: str, *operands: Value) -> None:
+        """Comparing with a NumPy float gives NumPy's bool, for which `+` means `or`, and `~` means `not`."""
+        if self.compiler.numpy_floats and symbol in ("+", "~") and all(it.type == BOOL for it in operands):
+            name = self.compiler.numpy_floats[0]
+            raise Refusal(f"NumPy has its own `{symbol}` for bools, so make {name} a plain float")
 
     def on_Compare(self, node: ast.Compare) -> ast.expr:
         if any(isinstance(part, ast.Call) for middle in node.comparators[:-1] for part in ast.walk(middle)):
@@ -314,7 +383,7 @@ class Translation:
             keyword.arg or self.refuse(node, "**keywords cannot be compiled") for keyword in node.keywords
         ]
         if len(arguments) == 1 and inspect.isbuiltin(function) and (function, *names) in syntax.REDUCTIONS:
-            return self.reduce(node, syntax.REDUCTIONS[function, *names])
+            return self.reduce(node, (function, *names))
         if function is not VARIES:
             try:
                 operation = self.compiler.operation_for(function)
@@ -332,17 +401,39 @@ class Translation:
 
         return self.apply(node, call, *map(self.value, [*arguments, *(each.value for each in node.keywords)]))
 
-    def reduce(self, node: ast.Call, steps: tuple[str, str, str]) -> ast.expr:
-        """The loop becomes a function of its own, which is handed the variables that it reads."""
-        over, captured = node.args[0], []
-        body = syntax.spell_out(steps, over, node)
-        if isinstance(over, ast.GeneratorExp | ast.ListComp):
+    def reduce(self, node: ast.Call, kind: tuple[Any, ...]) -> ast.expr:
+        """The loop becomes a function of its own."""
+        over, given = node.args[0], [keyword.value for keyword in node.keywords]
+        is_list = isinstance(over, ast.ListComp)
+        if is_list and given and self.clash(over, given[0]):
+            self.refuse(
+                node, f"assign `{ast.unparse(given[0])}` to a variable first, before or after the list"
+            )
+        body = syntax.spell_out((syntax.OF_A_LIST if is_list else syntax.REDUCTIONS)[kind], over, node)
+        read = []
+        if isinstance(over, syntax.Comprehension):
             own = [name for clause in over.generators for name in syntax.variables_of(clause)]
-            read = dict.fromkeys(part.id for part in ast.walk(over) if isinstance(part, ast.Name))
-            captured = [name for name in read if name in self.variables and name not in own]
+            read = [name for name in syntax.names_read_by(over) if name not in own]
             over = over.generators[0].iter
-        operands = {"_items_": over} | ({"_given_": node.keywords[0].value} if node.keywords else {})
-        operands |= {name: ast.copy_location(load(name), node) for name in captured}
+        names = map(syntax.hidden, ("items", "given"))
+        operands = {name: self.value(operand) for name, operand in zip(names, (over, *given), strict=False)}
+        return self.call_inner(node, body, operands, read)
+
+    def call_inner(
+        self, node: ast.expr, body: list[ast.stmt], operands: dict[str, ast.expr], read: list[str]
+    ) -> ast.expr:
+        """Runs statements within an expression, as a function that is also handed the variables it reads."""
+        for name in (name for name in read if name in self.variables):
+            # One that may have no value fails only when it is read.
+            operands |= {it: load(it) for it in ([name] if name in self.assigned else [name, flag_of(name)])}
         source = syntax.define(syntax.parameters_named(list(operands)), body, node)
-        loop = self.compiler.operation_from(Translation(self.compiler, source, self.file, self.outside))
-        return self.apply(node, loop, *map(self.value, operands.values()))
+        inner = self.compiler.operation_from(Translation(self.compiler, source, self.file, self.outside))
+        return self.apply(node, inner, *operands.values())
+
+    def clash(self, one: ast.expr, other: ast.expr) -> bool:
+        """Whether it could matter which of the two is evaluated first."""
+
+        def may_notice(node: ast.expr) -> bool:
+            return self.may_act(node) or any(getattr(it, "attr", None) == "value" for it in ast.walk(node))
+
+        return self.may_act(one) and may_notice(other) or self.may_act(other) and may_notice(one)
