@@ -1,8 +1,10 @@
 """NetworkX graphs and SciPy sparse matrices, which bring their own vertices and direction."""
 
 import math
+import re
 import sys
-from numbers import Integral, Real
+from datetime import timedelta
+from numbers import Integral, Number
 from typing import Any, NamedTuple
 
 import numpy
@@ -10,6 +12,9 @@ import pyarrow as pa
 
 from .errors import UsageError
 from .inputs import Columns, column, is_a, is_networkx_view
+
+WEIGHT_NAMES = "weight", "weights", "edgeweight", "cost", "distance", "dist", "length"
+"""Those that the engine knows. An attribute with such a name is never left out, whatever it holds."""
 
 
 class Graph(NamedTuple):
@@ -39,12 +44,9 @@ def unpack(given: Graph, columns: Columns) -> Graph:
     return graph
 
 
-def with_loops_once(edges: Any, undirected: bool | None) -> Any:
-    """NetworkX's PageRank follows an undirected self-loop once, where `undirected` would count it twice."""
+def has_undirected_loops(edges: Any) -> bool:
     is_undirected = is_a(edges, "networkx", "Graph") and not edges.is_directed()
-    if is_undirected and undirected is None and sys.modules["networkx"].number_of_selfloops(edges):
-        return edges.to_directed(as_view=True)
-    return edges
+    return is_undirected and sys.modules["networkx"].number_of_selfloops(edges) > 0
 
 
 def _check_view(view: Any, undirected: bool | None) -> None:
@@ -84,18 +86,33 @@ def _from_networkx(graph: Any, undirected: bool | None, columns: Columns) -> Gra
 
 
 def _weight_attributes(edges: list[dict[Any, Any]], columns: Columns) -> list[Any]:
-    """Gives `weight`, or else every numeric attribute, among which the engine chooses as among columns."""
+    """Gives `weight`, or else every attribute that could be one, among which the engine chooses."""
     if columns:
         return [name for name in columns[2:] if any(name in edge for edge in edges)]
     if any("weight" in edge for edge in edges):
         return ["weight"]
-    numeric = {name: None for edge in edges for name, value in edge.items() if isinstance(value, Real)}
-    return [name for name in numeric if name not in ("source", "target")]
+    names = dict.fromkeys(name for edge in edges for name in edge)
+    return [
+        name
+        for name in names
+        if name not in ("source", "target", "id")
+        and (
+            re.sub(r"[\W_]", "", str(name).lower()) in WEIGHT_NAMES
+            or any(_is_a_quantity(edge[name]) for edge in edges if name in edge)
+        )
+    ]
+
+
+def _is_a_quantity(value: Any) -> bool:
+    return isinstance(value, Number | timedelta) or not math.isnan(_as_weight(value))
 
 
 def _as_weight(weight: Any) -> float:
-    """What is no number becomes NaN, which fails a job that reads the weights and no other."""
-    return float(weight) if hasattr(weight, "__float__") and not isinstance(weight, str) else math.nan
+    """Text is read as in a file. What is no number becomes NaN, which fails only a job that reads weights."""
+    try:
+        return float(weight)
+    except (TypeError, ValueError):
+        return math.nan
 
 
 def _from_sparse(matrix: Any, undirected: bool | None) -> Graph:

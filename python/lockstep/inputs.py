@@ -6,7 +6,7 @@ with what to pass instead.
 """
 
 import sys
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -110,6 +110,13 @@ def column(values: Any) -> pa.Array | pa.ChunkedArray:
         raise ValueError("it has masked entries; drop those rows, or give them values with `filled`")
     if isinstance(values, Mapping | Set | str):
         raise ValueError(f"a column is a list or an array, and not a {type(values).__name__}")
+    if isinstance(values, numpy.ndarray) and values.dtype.kind == "m":
+        return _with_nan_for_null(pa.array(values))
+    if isinstance(values, numpy.ndarray) and values.dtype.kind in "US" and values.size:
+        # Arrow would cut each of NumPy's strings at its first NUL.
+        values = values.tolist()
+    if isinstance(values, Iterator):
+        values = list(values)
     try:
         return pa.array(values)
     except OverflowError:
@@ -123,11 +130,18 @@ def _pandas_column(values: Any) -> pa.Array | pa.ChunkedArray:
     array = (
         column(list(values)) if is_object and not values.isna().any() else pa.array(values, from_pandas=True)
     )
+    return array if values.dtype.kind in "iu" else _with_nan_for_null(array)
+
+
+def _with_nan_for_null(array: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    """For a column whose nulls may have been NaN or NaT. Text keeps them, as it is no weight."""
     kind = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
-    holds_numbers = pa.types.is_floating(kind) or pa.types.is_integer(kind) or pa.types.is_null(kind)
-    if array.null_count and holds_numbers and values.dtype.kind not in "iu":
-        return array.cast(pa.float64(), safe=False).fill_null(numpy.nan)
-    return array
+    numeric = pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal, pa.types.is_boolean
+    if array.null_count and pa.types.is_duration(kind):
+        array = array.cast(kind).cast(pa.int64())
+    elif not (array.null_count and any(is_kind(kind) for is_kind in (*numeric, pa.types.is_null))):
+        return array
+    return array.cast(pa.float64(), safe=False).fill_null(numpy.nan)
 
 
 def _named(named: Iterable[tuple[Any, Any]], role: Role, columns: Columns) -> pa.Table:
@@ -197,13 +211,15 @@ def _from_rows(rows: list[Any], role: Role, columns: Columns) -> pa.Table:
             ((name, pa.array([], pa.int64())) for name in columns or role.names[: role.required]), role, None
         )
     kinds = set(map(type, rows))
-    if all(issubclass(kind, Mapping) or hasattr(kind, "_fields") for kind in kinds):
-        records = [row if isinstance(row, Mapping) else row._asdict() for row in rows]
-        names = dict.fromkeys(name for record in records for name in record)
-        return _named(((name, [record.get(name) for record in records]) for name in names), role, columns)
-    if all(issubclass(kind, str) or not issubclass(kind, Iterable) for kind in kinds):
+    if all(issubclass(kind, str | bytes) or not hasattr(kind, "__len__") for kind in kinds):
         return _unnamed([rows], role, columns)
-    if any(issubclass(kind, Mapping | Set | str | bytes) or hasattr(kind, "_fields") for kind in kinds):
+    records = [] if kinds <= {tuple, list} else [_fields_by_name(row) for row in rows]
+    named = [record for record in records if record is not None]
+    if len(named) == len(rows):
+        names = dict.fromkeys(name for record in named for name in record)
+        return _named(((name, [record.get(name) for record in named]) for name in names), role, columns)
+    is_plain = (issubclass(kind, Sequence) or hasattr(kind, "__array__") for kind in kinds)
+    if named or not all(is_plain) or any(issubclass(kind, str | bytes | numpy.generic) for kind in kinds):
         found = " and ".join(sorted(kind.__name__ for kind in kinds))
         raise ValueError(
             f"its rows are of type {found}; make every row a plain tuple, or give every row names"
@@ -216,6 +232,26 @@ def _from_rows(rows: list[Any], role: Role, columns: Columns) -> pa.Table:
     elif len(widths) > 1:
         raise ValueError(f"some of its rows have {min(widths)} fields and some have {max(widths)}")
     return _unnamed(list(zip(*rows, strict=True)), role, columns)
+
+
+def _fields_by_name(row: Any) -> Mapping[Any, Any] | None:
+    """Such as a named tuple, a row of a database's or of Spark's, a pandas Series or a NumPy record."""
+    if isinstance(row, Mapping):
+        return row
+    names = (
+        getattr(row, "_fields", None)
+        or getattr(row, "__fields__", None)
+        or getattr(getattr(row, "dtype", None), "names", None)
+    )
+    if is_a(row, "pandas", "Series"):
+        names = list(row.index)
+    elif names is None and hasattr(row, "keys"):
+        names = list(row.keys())
+    if names is None:
+        return None
+    if len(set(names)) < len(names):
+        raise ValueError(f"its rows have the same name twice, in {list(names)}")
+    return dict(zip(names, row, strict=True))
 
 
 def _from_mapping(data: Mapping[Any, Any], role: Role, columns: Columns) -> pa.Table:
@@ -254,8 +290,16 @@ def _from_frame(frame: Any, role: Role, columns: Columns) -> pa.Table:
     for level, name in enumerate(index.names):
         if name is None and (index.nlevels > 1 or role is not EDGES and not has_default_index(frame)):
             name = ROW_LABELS if index.nlevels == 1 else f"{ROW_LABELS} {level}"
-        if name is not None and name not in frame.columns:
-            named.append((name, index.get_level_values(level)))
+        if name is None or columns and str(name) not in columns:
+            continue
+        labels = index.get_level_values(level)
+        namesakes = [it for other, it in named if str(other) == str(name)]
+        if not all(labels.equals(sys.modules["pandas"].Index(it)) for it in namesakes):
+            raise ValueError(
+                f"a level of its index and a column are both named {name!r}, and they differ; rename one"
+            )
+        if not namesakes:
+            named.append((name, labels))
     return _named(named, role, columns)
 
 

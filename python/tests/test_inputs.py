@@ -2,7 +2,9 @@
 
 import math
 import random
+import sqlite3
 from collections import namedtuple
+from decimal import Decimal
 
 import networkx
 import numpy
@@ -52,6 +54,10 @@ WITH_A_NAN = {
     "nullable": frame_with(WITH_NAN, "Float64"),
     "objects": frame_with([math.nan, 5, 5], object),
     "category": frame_with(WITH_NAN, "category"),
+    "decimals": frame_with([Decimal("NaN"), Decimal(5), Decimal(5)], object),
+    "durations": frame_with([None, 5, 5], "timedelta64[s]"),
+    "numpy durations": ENDS | {"weight": numpy.array(["NaT", 5, 5], "timedelta64[s]")},
+    "prose in networkx": networkx.DiGraph([(1, 2, {"Length": "5 km"})]),
     "series": ENDS | {"weight": pandas.Series(WITH_NAN)},
     "polars": polars.DataFrame(ENDS | {"weight": WITH_NAN}),
     "tuples": list(zip(*ENDS.values(), WITH_NAN, strict=True)),
@@ -81,7 +87,25 @@ def test_a_weight_that_is_really_missing_is_1(edges, cluster):
     assert cluster.sssp(edges, 1).to_dict() == {1: 0, 2: 1, 3: 5}
 
 
+def database_rows():
+    database = sqlite3.connect(":memory:")
+    database.row_factory = sqlite3.Row
+    FRAME.to_sql("edges", database)
+    return database.execute("select dst, src, weight from edges").fetchall()
+
+
+class SparkRow(tuple):
+    __fields__ = ["dst", "src", "weight"]
+
+
 NAMED = {
+    "database rows": database_rows(),
+    "spark rows": [SparkRow((dst, src, weight)) for src, dst, weight in ROWS],
+    "iterrows": [row for _, row in FRAME[["dst", "src", "weight"]].astype(int).iterrows()],
+    "numpy records": list(FRAME[["dst", "src", "weight"]].to_records(index=False)),
+    "index that is also a column": FRAME.set_index("src", drop=False),
+    "decimal lengths": networkx.DiGraph((*row[:2], {"length": Decimal(row[2])}) for row in ROWS),
+    "text lengths": networkx.DiGraph((*row[:2], {"length": str(row[2]), "name": "A1"}) for row in ROWS),
     "named tuples": [Backwards(*reversed(row)) for row in ROWS],
     "records": [{"dst": 2, "src": 3, "weight": 3}, {"src": 1, "weight": 2, "dst": 3}],
     "structured": FRAME[["dst", "src", "weight"]].to_records(index=False),
@@ -98,6 +122,33 @@ def test_names_decide_wherever_an_object_keeps_them(kind, cluster):
 
 def test_a_key_that_the_first_record_lacks_is_still_read(cluster):
     assert cluster.sssp([{"src": 1, "dst": 2}, {"src": 2, "dst": 3, "weight": 7}], 1).to_dict()[3] == 8
+
+
+@pytest.mark.parametrize("kind", [str, numpy.dtypes.StringDType()])
+def test_the_strings_of_an_array_are_kept_whole(kind, cluster):
+    edges = numpy.array([("a\0x", "b"), ("a\0y", "c"), ("d", "e")], kind)
+    assert len(set(cluster.wcc(edges).to_dict().values())) == 3
+
+
+def test_a_column_that_is_an_iterator_is_read_once(cluster):
+    ids = [2**63 + 1, 2**63 + 2]
+    components = cluster.wcc({"source": iter(ids), "target": reversed(ids)}, vertices=ids)
+    assert components.to_dict() == dict.fromkeys(ids, ids[0])
+
+
+def test_pagerank_follows_an_undirected_self_loop_once_however_the_graph_is_given(cluster, tmp_path):
+    graph = networkx.Graph([(1, 1), (1, 2), (2, 3)])
+    expected = pytest.approx(networkx.pagerank(graph, alpha=0.5, tol=1e-14), rel=1e-9)
+    with pytest.raises(lockstep.UsageError, match="self-loop.*to_directed"):
+        cluster.prepare(graph, tmp_path / "graph")
+    prepared = cluster.prepare(graph.to_directed(), tmp_path / "graph")
+    for edges, options in (graph, {"undirected": True}), (prepared, {}):
+        assert cluster.pagerank(edges, damping=0.5, iterations=40, **options).to_dict() == expected
+
+
+def test_more_sources_than_a_command_line_holds_are_refused(cluster):
+    with pytest.raises(lockstep.UsageError, match="do not fit on a command line"):
+        cluster.bfs(ROWS, [f"{id:01000}" for id in range(10_000)])
 
 
 ADJACENCY = networkx.to_numpy_array(networkx.path_graph(3), dtype=int)
@@ -117,6 +168,9 @@ UNCLEAR = {
     "labelled rows": (pandas.DataFrame([[0, 1, 2], [1, 2, 0]], ["src", "dst"]), "2 x 3"),
     "dense polars": (polars.DataFrame(ADJACENCY), "csr_array"),
     "2 x E polars": (polars.DataFrame(numpy.array([[0, 1, 2], [1, 2, 0]])).lazy(), "2 x 3"),
+    "level and column": (FRAME.groupby(["src", "dst"]).agg({"dst": "count"}), "both named 'dst'"),
+    "level and column 0": (pandas.DataFrame(ROWS).groupby([0, 1]).size().to_frame(), "both named 0"),
+    "some rows with names": ([(1, 2), *database_rows()], "give every row names"),
     "masked": (numpy.ma.masked_equal([[1, 2, 0]] * 4, 0), "masked"),
     "neighbours": ({1: [2, 3], 2: [3, 1]}, "networkx.DiGraph"),
     "nested": (FRAME.to_dict(), "networkx.DiGraph"),

@@ -1,0 +1,14 @@
+# PageRank of an undirected NetworkX graph with a self-loop changed when the graph was prepared
+
+**Harm:** wrong answer. **Status:** fixed.
+
+**How it showed.** The loop was followed once by `pagerank(graph)`, and twice after `prepare` or with `undirected=True`.
+
+**Cause.** Only `pagerank` without that option gave the engine the loop once.
+
+**Fix.** `undirected=True` changes nothing for a graph that is undirected. Other programs count such a loop at both ends, so no prepared
+graph suits all, and `prepare` refuses it and names both ways to choose.
+
+**Test.** `test_pagerank_follows_an_undirected_self_loop_once_however_the_graph_is_given`.
+
+**Cost.** Preparing such a graph needs `graph.to_directed()`, or its edges with `undirected=True`.
