@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from typing import Any, Self, Unpack, cast
 
 from . import graphs, job
-from .arguments import distinct_ids, flag_words, option_words, parameter_words
+from .arguments import distinct_ids, flag, flag_words, option_words, parameter_words
 from .cluster import Cluster, LocalCluster, RunningCluster
 from .definition import Program
 from .errors import UsageError
@@ -47,7 +47,10 @@ class Client:
         lands on one of those vertices, each with the same chance.
         """
         personalise = distinct_ids("personalise", personalise)
-        edges = graphs.with_loops_once(edges, options.get("undirected"))
+        if graphs.has_undirected_loops(edges) and flag("undirected", options.get("undirected")) is not False:
+            # NetworkX's PageRank follows a self-loop once, where `undirected` would count it twice.
+            edges = cast(Any, edges).to_directed(as_view=True)
+            options.pop("undirected", None)
         parameters = option_words(
             {"iterations": iterations, "damping": damping, "tolerance": tolerance, "personalise": personalise}
         )
@@ -97,12 +100,15 @@ class Client:
         options = cast(Options, {name: parameters.pop(name) for name in names})
         if isinstance(program, Program):
             parameters = {name: it for name, it in program.take(parameters).items() if name in parameters}
+        words = parameter_words(parameters)
         with tempfile.TemporaryDirectory(prefix="lockstep-") as folder:
             if isinstance(program, Program):
                 program.compile(file := os.path.join(folder, "program.so"))
             else:
+                # Only the command learns a file's parameters. It refuses one that is named like these.
                 file = os.fspath(program)
-            return self._run([file, *parameter_words(parameters)], edges, options)
+                words += [f"--taken-by-caller={name.replace('_', '-')}" for name in sorted(names)]
+            return self._run([file, *words], edges, options)
 
     def prepare(
         self, edges: Data, output: Location, *, program: str = "sssp", **options: Unpack[LoadOptions]
@@ -111,6 +117,12 @@ class Client:
 
         It is laid out for `program`. The default suits PageRank too, and any program gets the right answer.
         """
+        if graphs.has_undirected_loops(edges):
+            raise UsageError(
+                "the graph has a self-loop, which PageRank follows once and other programs count at both "
+                "ends; prepare `graph.to_directed()` for once, or `graph.edges(data='weight')` with "
+                "`undirected=True` for twice"
+            )
         url = output_url(output)
         words = ["prepare", f"--for={program}"]
         return PreparedGraph(url, job.run(self._cluster, words, edges, {**options, "output": url}))
@@ -122,7 +134,7 @@ class Client:
             options = {**options, "output": f"{scratch.url}/result"}
         url = output_url(options["output"])
         try:
-            report = job.run(cluster, ["run", *program_words], edges, {**options, "output": url})
+            report = job.run(cluster, ["run", *program_words], edges, {**options, "output": url}, scratch)
         except BaseException:
             # The traceback may keep `scratch` alive for long.
             if scratch:

@@ -1,10 +1,10 @@
-"""The two places where a job can run. In both, an exception such as Ctrl-C's cancels the job."""
+"""The two places where a job can run. In both, Ctrl-C cancels the job."""
 
 import json
 import secrets
 import tempfile
 import time
-from contextlib import ExitStack
+from contextlib import suppress
 from typing import Any, Protocol
 
 from .arguments import option_words
@@ -13,15 +13,21 @@ from .errors import Error, JobError, UnavailableError
 from .progress import Progress
 from .storage import Scratch
 
-CANCEL_RETRY_SECONDS = 0.05
+POLL_SECONDS = 0.05
+ENDED = "done", "failed", "cancelled"
 
 
 class Cluster(Protocol):
     def scratch(self) -> Scratch:
         """Names a new folder that this process and every worker can reach."""
 
-    def run(self, words: list[str], job: str | None, progress: Progress) -> dict[str, Any]:
-        """Takes the words of `lockstep run` or `prepare`, and gives the report of a job that is done."""
+    def run(
+        self, words: list[str], job: str | None, progress: Progress, folders: list[Scratch]
+    ) -> dict[str, Any]:
+        """Takes the words of `lockstep run` or `prepare`, and gives the report of a job that is done.
+
+        The job needs `folders`, which are kept from being removed for as long as it may be running.
+        """
 
 
 class LocalCluster:
@@ -33,7 +39,9 @@ class LocalCluster:
     def scratch(self) -> Scratch:
         return Scratch(tempfile.mkdtemp(prefix="lockstep-"))
 
-    def run(self, words: list[str], job: str | None, progress: Progress) -> dict[str, Any]:
+    def run(
+        self, words: list[str], job: str | None, progress: Progress, folders: list[Scratch]
+    ) -> dict[str, Any]:
         with Command(*words, *option_words({"job_id": job}), *self._resources, report=True) as command:
             command.finish(progress)
             return command.report()
@@ -48,50 +56,74 @@ class RunningCluster:
 
     def scratch(self) -> Scratch:
         # By this form of name, the cluster's retention knows what a killed client has left.
-        return Scratch(f"{self._store_url}/clients/{secrets.token_hex(8)}")
+        return Scratch(f"{self._store_url}/clients/{secrets.token_hex(8)}", expires=True)
 
     def status(self) -> dict[str, Any]:
         try:
             return dict(json.loads(call("status", self._store, "--json")))
-        except JobError as error:
+        except (JobError, json.JSONDecodeError) as error:
             raise UnavailableError(str(error)) from None
 
     def close(self) -> None:
         """Stops the processes that this object started. One that only found its cluster has none."""
 
-    def run(self, words: list[str], job: str | None, progress: Progress) -> dict[str, Any]:
-        # Named here, the job can be cancelled even while it is being submitted.
-        job = job or f"job-{secrets.token_hex(6)}"
+    def run(
+        self, words: list[str], job: str | None, progress: Progress, folders: list[Scratch]
+    ) -> dict[str, Any]:
+        # A random name is this call's alone. One that the caller chose is so only once it has been accepted.
+        is_own_name, job = not job, job or f"job-{secrets.token_hex(6)}"
         verb, words = words[0], [*words[1:], self._store, f"--job-id={job}"]
-        with ExitStack() as commands:
-            command = commands.enter_context(
-                Command("submit", *words) if verb == "run" else Command(verb, *words, report=True)
-            )
+        # Either command prints the job's id when it is accepted. `prepare` then follows the job by itself.
+        submit = Command("submit", *words) if verb == "run" else Command(verb, *words, report=True)
+        with submit, Command("wait", job, self._store, report=True) as wait:
+            is_over = False
             try:
+                for folder in folders:
+                    folder.keep()
+                submit.start()
                 progress.show(f"submitting job {job}", None)
-                command.finish(progress)
+                if not submit.finish(progress):
+                    raise JobError(f"the lockstep command ended early, as it submitted job {job}")
                 if verb == "run":
-                    command = commands.enter_context(Command("wait", job, self._store, report=True))
-                    command.finish(progress)
-            except Error:
-                raise
-            except BaseException as interruption:
+                    wait.finish(progress)
+                is_over = True
+                return (wait if verb == "run" else submit).report()
+            except KeyboardInterrupt as interruption:
                 progress.note(f"cancelling job {job}; Ctrl-C again leaves it running")
-                try:
-                    self._cancel(job, command)
-                except UnavailableError as error:
-                    interruption.add_note(f"Job {job} may still be running: {error}")
+                is_over = self._cancel(job, submit, is_own_name)
+                if not is_over:
+                    interruption.add_note(f"Job {job} may still be running.")
                 raise
-            return command.report()
+            except BaseException as error:
+                # This may be SIGTERM, which Ray turns into SystemExit. The job must keep its checkpoints.
+                report = error.report if isinstance(error, JobError) else None
+                is_over = report["state"] in ENDED if report else _is_refused(submit)
+                if not (is_over or submit.complaint):
+                    error.add_note(f"Job {job} may still be running.")
+                raise
+            finally:
+                for folder in folders if is_over else ():
+                    folder.release()
 
-    def _cancel(self, job: str, command: Command) -> None:
-        """A refusal is final only if `command` had ended: until then, the submission may be on its way."""
-        while True:
-            is_last_try = command.has_ended()
-            try:
-                call("cancel", job, self._store)
-                return
-            except JobError:
-                if is_last_try:
-                    return
-            time.sleep(CANCEL_RETRY_SECONDS)
+    def _cancel(self, job: str, submit: Command, is_own_name: bool) -> bool:
+        """Cancels the job if it is this call's, and tells whether that is now sure not to be running."""
+        while not (submit.has_printed() or submit.has_ended()):
+            time.sleep(POLL_SECONDS)
+        if not submit.has_printed():
+            with suppress(Error):
+                if submit.has_started() and not submit.complaint:
+                    submit.finish()
+            if _is_refused(submit) or not is_own_name:
+                return _is_refused(submit)
+        try:
+            call("cancel", job, self._store)
+        except Error as error:
+            return "too late to cancel" in str(error)
+        return True
+
+
+def _is_refused(submit: Command) -> bool:
+    """Whether the command has surely started no job. When it cannot tell, it advises to submit again."""
+    if not submit.has_started():
+        return True
+    return bool(submit.complaint) and not submit.has_printed() and "submit again with" not in submit.complaint

@@ -4,13 +4,18 @@ The command has a session of its own, so Ctrl-C reaches only Python, which decid
 the end of its standard input for Ctrl-C (crates/lockstep/src/driven.rs), so it stops if Python is killed.
 """
 
+import errno
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import sysconfig
 import tempfile
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, Any, Self, cast
 
@@ -21,71 +26,119 @@ WRONG_USAGE = 2
 
 
 class Command:
+    """It starts in `start` or `finish`, so that no Ctrl-C can come between its start and its `with` block."""
+
     def __init__(self, *words: str, report: bool = False) -> None:
         self._folder = tempfile.TemporaryDirectory(prefix="lockstep-")
         self._stdout, self._report = Path(self._folder.name, "stdout"), Path(self._folder.name, "report")
-        with self._stdout.open("wb") as stdout:
-            self._process = subprocess.Popen(
-                [executable(), *words, *([f"--report={self._report}"] if report else [])],
-                stdin=subprocess.PIPE,
-                stdout=stdout,
-                stderr=subprocess.PIPE,
-                encoding="utf-8",
-                errors="replace",
-                env={"LOCKSTEP_PYTHON": sys.executable, **os.environ, "LOCKSTEP_DRIVEN": "1"},
-                start_new_session=True,
-            )
+        self._words = [*words, *([f"--report={self._report}"] if report else [])]
+        self._has_report = report
+        self._process: subprocess.Popen[str] | None = None
+        self.complaint = ""
+        """The error that the command itself has ended with, once that has been read."""
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        with self._folder, self._process:
-            try:
-                # This closes standard input, and waits until the last process has let go of standard error.
-                self._process.communicate()
-            finally:
-                # After a second Ctrl-C. The kernel then kills the command's children.
-                self._process.kill()
-                self._process.wait()
+        with self._folder:
+            if self._process is None:
+                return
+            with self._process:
+                try:
+                    # This closes standard input, and waits until every process has let go of standard error.
+                    self._process.communicate()
+                finally:
+                    # After a second Ctrl-C. The kernel then kills the command's children.
+                    self._process.kill()
+                    self._process.wait()
+
+    def has_started(self) -> bool:
+        return self._process is not None
 
     def has_ended(self) -> bool:
-        return self._process.poll() is not None
+        return self._process is None or self._process.poll() is not None
+
+    def has_printed(self) -> bool:
+        return self._process is not None and self._stdout.stat().st_size > 0
 
     def finish(self, progress: Progress | None = None) -> str:
         """Gives the command's standard output, or raises its error."""
-        complaint = self._follow(progress or Progress(False))
-        code = self._process.wait()
-        if code == 0:
+        process = self._process or self.start()
+        self.complaint = complaint = _follow(process, progress or Progress(False))
+        code = process.wait()
+        report = self.report() if self._report.exists() and self._report.stat().st_size else None
+        # In a process that ignores SIGCHLD every status is 0, so success needs other evidence.
+        is_done = report is not None and report["state"] == "done" and report["reason"] is None
+        if code == 0 and (is_done if self._has_report else not complaint):
             return self._stdout.read_text()
         if code == WRONG_USAGE:
             raise UsageError(complaint)
         if complaint.startswith("no coordinator answers"):
             raise UnavailableError(complaint)
-        raise JobError(
-            complaint or f"the lockstep command ended with status {code}",
-            self.report() if self._report.exists() else None,
-        )
+        raise JobError(complaint or f"the lockstep command ended early, with status {code}", report)
 
     def report(self) -> dict[str, Any]:
         return dict(json.loads(self._report.read_text()))
 
-    def _follow(self, progress: Progress) -> str:
-        """Reads standard error to its end, and gives the error that it ends with, if any."""
-        complaint = ""
+    def start(self) -> "subprocess.Popen[str]":
+        if any("\0" in word for word in self._words):
+            raise UsageError("an option cannot hold the character NUL")
         try:
-            for line in cast(IO[str], self._process.stderr):
-                if line.startswith('{"progress":'):
-                    progress.show(**json.loads(line)["progress"])
-                elif complaint or line.startswith("error: "):
-                    complaint += line
-                else:
-                    progress.note(line.rstrip("\n"))
-        finally:
-            progress.erase()
-        for advice_for_a_shell in "\nUsage:", "\nFor more information":
-            complaint = complaint.partition(advice_for_a_shell)[0]
-        return complaint.removeprefix("error: ").strip()
+            with self._stdout.open("wb") as stdout, _ctrl_c_held_back():
+                self._process = subprocess.Popen(
+                    [executable(), *self._words],
+                    stdin=subprocess.PIPE,
+                    stdout=stdout,
+                    stderr=subprocess.PIPE,
+                    encoding="utf-8",
+                    errors="replace",
+                    env={"LOCKSTEP_PYTHON": sys.executable, **os.environ, "LOCKSTEP_DRIVEN": "1"},
+                    start_new_session=True,
+                )
+        except OSError as error:
+            if error.errno != errno.E2BIG:
+                raise Error(f"the lockstep command cannot be started: {error}") from error
+            raise UsageError(
+                f"the job's {len(self._words):,} options and ids do not fit on a command line; name fewer "
+                "vertices, or give a program of your own its sources as `initial`"
+            ) from None
+        return self._process
+
+
+@contextmanager
+def _ctrl_c_held_back() -> Iterator[None]:
+    """Blocking the signal would not do, since another thread could take it and a child would inherit that."""
+    handler = signal.getsignal(signal.SIGINT)
+    if threading.current_thread() is not threading.main_thread() or not callable(handler):
+        yield
+        return
+    frames = []
+    signal.signal(signal.SIGINT, lambda _, frame: frames.append(frame))
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGINT, handler)
+        if frames:
+            handler(signal.SIGINT, frames[0])
+
+
+def _follow(process: "subprocess.Popen[str]", progress: Progress) -> str:
+    """Reads standard error to its end, and gives the error that it ends with, if any."""
+    complaint = ""
+    try:
+        for line in cast(IO[str], process.stderr):
+            if line.startswith('{"progress":'):
+                progress.show(**json.loads(line)["progress"])
+            elif complaint or line.startswith("error: "):
+                complaint += line
+            else:
+                progress.note(line.rstrip("\n"))
+    finally:
+        progress.erase()
+    for advice_for_a_shell in "\nUsage:", "\nFor more information":
+        complaint = complaint.partition(advice_for_a_shell)[0]
+    return complaint.removeprefix("error: ").strip()
 
 
 def call(*words: str) -> str:

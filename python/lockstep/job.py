@@ -11,7 +11,7 @@ from .arguments import check_columns_of_file, column_names, flag, flag_words, op
 from .cluster import Cluster
 from .errors import JobError, UsageError
 from .progress import Progress
-from .storage import Location, absolute_url
+from .storage import Location, Scratch, absolute_url
 
 Data = Location | inputs.Table
 
@@ -62,8 +62,13 @@ class Options(LoadOptions, total=False):
     """Round no values, so that the same workers give the same bits in every run."""
 
 
-def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> dict[str, Any]:
-    """Adds the input and the options to `words`, and gives the report of a job that is done."""
+def run(
+    cluster: Cluster, words: list[str], edges: Data, options: Options, result: Scratch | None = None
+) -> dict[str, Any]:
+    """Adds the input and the options to `words`, and gives the report of a job that is done.
+
+    `result` is the folder that holds the output, if that is temporary.
+    """
     if unknown := options.keys() - Options.__annotations__.keys():
         raise UsageError(
             f"there is no option {min(unknown)!r}; there are {', '.join(Options.__annotations__)}"
@@ -74,7 +79,7 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
     ids = options.get("ids")
     columns = {role: column_names(role.option, options.get(role.option)) for role in inputs.ROLES}
     graph = graphs.unpack(graphs.Graph(edges, options.get("vertices"), undirected), columns[inputs.EDGES])
-    urls, table_names = {}, {}
+    urls, table_names, folders = {}, {}, [result] if result else []
 
     with ExitStack() as cleanup:
         for role, data in zip(
@@ -87,6 +92,7 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
             elif data is not None:
                 scratch = cluster.scratch()
                 cleanup.callback(scratch.remove)
+                folders.append(scratch)
                 urls[name] = f"{scratch.url}/{name}.parquet"
                 table_names[urls[name]] = f"the table `{name}`"
                 schema = tables.write(data, role, columns[role], urls[name])
@@ -114,12 +120,14 @@ def run(cluster: Cluster, words: list[str], edges: Data, options: Options) -> di
         )
         progress = Progress(options.get("progress"))
         try:
-            return cluster.run([*words, *option_words(values), *flags], options.get("job_id"), progress)
+            words = [*words, *option_words(values), *flags]
+            return cluster.run(words, options.get("job_id"), progress, folders)
         except JobError as error:
             message = str(error)
             for url, name in table_names.items():
                 message = message.replace(url, name)
-            raise JobError(_in_python(message), error.report) from None
+            error.args = (_in_python(message),)
+            raise
 
 
 def _in_python(message: str) -> str:

@@ -2,20 +2,26 @@
 
 from __future__ import annotations
 
+import tempfile
 from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 from pyarrow import fs
 
-from .errors import UsageError
+from .errors import Error, UnavailableError, UsageError
 from .storage import Scratch, locate
 
 if TYPE_CHECKING:
     import pandas
     import polars
+
+Stamp = tuple[int, int]
+"""A file's size, and when it was written."""
 
 
 class Result:
@@ -23,7 +29,8 @@ class Result:
 
     The rows stay in Parquet files at `url` until they are asked for, so they need not fit in memory.
     Whatever takes an Arrow stream takes a result. Unless the job was given `output=`, the files are removed
-    by `close`, when nothing refers to the result any more, or when Python exits.
+    by `close`, when nothing refers to the result any more, or when Python exits. A copy of such a
+    result, as a process pool makes, has files of its own. Reading raises if a file is gone or has changed.
 
     `report` is the job's last status, as `lockstep status --json` gives it.
     """
@@ -32,22 +39,34 @@ class Result:
         self.url = url
         self.report = report
         self._scratch = scratch
+        self._stamps: dict[str, Stamp] = {}
+        """Of the job's files, by name, from the first time that this process saw them."""
+        # An output may lie where only the workers can reach it.
+        with suppress(Error, OSError, pa.ArrowException):
+            self._check_folder(*locate(url))
 
     @property
     def schema(self) -> pa.Schema:
-        files, parts = self._parts()
-        return pq.read_schema(parts[0], filesystem=files)
+        with self._reading() as (files, parts):
+            return pq.read_schema(parts[0], filesystem=files)
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         """Reads the rows a batch at a time."""
-        files, parts = self._parts()
-        for part in parts:
-            with pq.ParquetFile(part, filesystem=files) as file:
-                yield from file.iter_batches()
+        rows = 0
+        with self._reading() as (files, parts):
+            for part in parts:
+                with pq.ParquetFile(part, filesystem=files) as file:
+                    # The caller may take long over a batch, and need not ask for the last.
+                    self._check(info := files.get_file_info(part), info.base_name)
+                    rows += file.metadata.num_rows
+                    yield from file.iter_batches()
+        self._check_count(rows)
 
     def to_arrow(self) -> pa.Table:
-        files, parts = self._parts()
-        return pq.read_table(parts, filesystem=files, partitioning=None)
+        with self._reading() as (files, parts):
+            table = pq.read_table(parts, filesystem=files, partitioning=None)
+        self._check_count(table.num_rows)
+        return table
 
     def to_pandas(self) -> pandas.DataFrame:
         return self.to_arrow().to_pandas()
@@ -73,6 +92,17 @@ class Result:
         reader = pa.RecordBatchReader.from_batches(self.schema, self.batches())
         return reader.__arrow_c_stream__(requested_schema)
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A temporary result goes with its files, as this process may remove them at any moment."""
+        if self._scratch is None:
+            return object.__new__, (Result,), vars(self)
+        contents = {}
+        with self._reading() as (files, parts):
+            for part in parts:
+                with files.open_input_stream(part) as file:
+                    contents[Path(part).name] = file.read()
+        return _from_contents, (self.report, contents)
+
     def __enter__(self) -> Self:
         return self
 
@@ -85,12 +115,58 @@ class Result:
     def __repr__(self) -> str:
         return f"<lockstep.Result of {self.report['program']}: {len(self):,} vertices at {self.url}>"
 
-    def _parts(self) -> tuple[fs.FileSystem, list[str]]:
+    @contextmanager
+    def _reading(self) -> Iterator[tuple[fs.FileSystem, list[str]]]:
+        """Gives the parts, which must be the job's own both before and after they are read."""
         files, path = locate(self.url)
-        found = files.get_file_info(fs.FileSelector(path, allow_not_found=True))
-        if not any(file.base_name == "_SUCCESS" for file in found):
+        try:
+            self._check_folder(files, path)
+            try:
+                yield files, [f"{path}/{name}" for name in sorted(self._stamps) if name != "_SUCCESS"]
+            except (OSError, pa.ArrowException):
+                self._check_folder(files, path)
+                raise
+            self._check_folder(files, path)
+        except (OSError, pa.ArrowException) as error:
+            raise UnavailableError(f"cannot read the result at {self.url}: {error}") from error
+
+    def _check_folder(self, files: fs.FileSystem, path: str) -> None:
+        found = {it.base_name: it for it in files.get_file_info(fs.FileSelector(path, allow_not_found=True))}
+        if "_SUCCESS" not in found:
             raise UsageError(f"the result at {self.url} was closed or removed; give `output=` to keep one")
-        return files, sorted(file.path for file in found if file.extension == "parquet")
+        if not self._stamps:
+            parts = [name for name in found if name.startswith("part-") and name.endswith(".parquet")]
+            if not parts:
+                self._check_count(0)
+            self._stamps = {name: (found[name].size, found[name].mtime_ns) for name in ("_SUCCESS", *parts)}
+        for name in self._stamps:
+            self._check(found.get(name), name)
+
+    def _check(self, file: fs.FileInfo | None, name: str) -> None:
+        size, written_ns = self._stamps[name]
+        # A bucket may give the time in whole seconds for one file, and more finely in a listing.
+        is_same = (
+            file is not None
+            and file.size == size
+            and file.mtime_ns in (written_ns, written_ns - written_ns % 10**9)
+        )
+        if not is_same:
+            raise UsageError(
+                f"{name} of the result at {self.url} was removed or replaced after its job; run the job again"
+            )
+
+    def _check_count(self, rows: int) -> None:
+        if rows != len(self):
+            raise UsageError(
+                f"the result at {self.url} has {rows:,} rows, and not {len(self):,}; run the job again"
+            )
+
+
+def _from_contents(report: dict[str, Any], contents: dict[str, bytes]) -> Result:
+    scratch = Scratch(tempfile.mkdtemp(prefix="lockstep-"))
+    for name, content in (contents | {"_SUCCESS": b""}).items():
+        Path(scratch.url, name).write_bytes(content)
+    return Result(scratch.url, report, scratch)
 
 
 @dataclass(frozen=True)

@@ -23,7 +23,7 @@ ROW_GROUP_ROWS = 1 << 18
 
 def write(table: Table, role: Role, columns: Columns, url: str) -> pa.Schema:
     """Holds one row group at a time beyond what `table` does. With `columns`, it writes no others."""
-    files, path = locate(url)
+    files, path = locate(url, to_write=True)
     with _reading(table, role):
         reader = _open(table, role, columns)
         schema = pa.schema(map(_plain, map(reader.schema.field, columns) if columns else reader.schema))

@@ -1,5 +1,6 @@
 """A running cluster. The Rust tests run this file again, with its store in a bucket."""
 
+import os
 import subprocess
 import sys
 
@@ -80,6 +81,30 @@ def test_ctrl_c_cancels_the_job(store, temporary):
         interrupt(python, temporary)
         assert state_of("endless", cluster) == "cancelled"
     assert files_of_clients(store) == []
+
+
+def test_a_result_is_renewed_for_as_long_as_it_is_held(store):
+    script = (
+        "import lockstep; lockstep.storage.RENEWAL_SECONDS = 0.05\n"
+        f"with lockstep.connect({store!r}).wcc([(1, 2)]) as kept: print(kept.url); input()"
+    )
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-uc", script], text=True, **pipes) as python:
+        files, mark = locate(python.stdout.readline().replace("/result\n", "/in-use"))
+        wait_until(lambda: files.get_file_info(mark).is_file)
+        first = files.get_file_info(mark).mtime_ns
+        wait_until(lambda: files.get_file_info(mark).mtime_ns > first)
+        python.communicate("\n")
+    assert files_of_clients(store) == []
+
+
+def test_an_output_is_read_from_where_the_command_takes_its_url_to_be(store, monkeypatch):
+    # The command prefers the endpoint for S3 to the general one.
+    if endpoint := os.environ.get("AWS_ENDPOINT_URL") or os.environ.get("AWS_ENDPOINT"):
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", endpoint)
+        monkeypatch.setenv("AWS_ENDPOINT_URL", "http://127.0.0.1:1")
+    with lockstep.connect(store) as cluster:
+        assert cluster.wcc(EDGES, output=f"{store}/a//./b/../x/").to_dict() == COMPONENTS
 
 
 @lockstep.program(combiner=max)

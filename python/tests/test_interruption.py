@@ -1,4 +1,4 @@
-"""Ctrl-C and SIGKILL, and the progress that shows until then."""
+"""Ctrl-C, SIGTERM and SIGKILL, and the progress that shows until then."""
 
 import json
 import os
@@ -7,7 +7,7 @@ import subprocess
 import sys
 
 import pytest
-from support import await_progress, endless_job, interrupt, processes_using, wait_until
+from support import PRELUDE, await_progress, endless_job, interrupt, processes_using, wait_until
 
 import lockstep
 
@@ -43,6 +43,71 @@ def test_ctrl_c_cancels_a_job_that_is_not_yet_submitted(tmp_path, temporary):
                 assert json.loads(status)["state"] == "cancelled"
             finally:
                 coordinator.kill()
+
+
+@pytest.fixture
+def idle_store(tmp_path):
+    """It has a coordinator and no workers, so its jobs wait."""
+    with subprocess.Popen(["lockstep", "coordinator", "--store", store := str(tmp_path / "store")]) as leader:
+        try:
+            wait_until(lambda: subprocess.run(["lockstep", "status", "--store", store]).returncode == 0)
+            yield store
+        finally:
+            leader.kill()
+
+
+def states_in(store):
+    status = json.loads(subprocess.check_output(["lockstep", "status", "--json", "--store", store]))
+    return {job["job"]: job["state"] for job in status["jobs"]}
+
+
+@pytest.mark.parametrize("ending", ["SIGTERM", "exit beside a thread"])
+def test_a_python_that_ends_without_ctrl_c_leaves_its_job_and_its_table(ending, idle_store, tmp_path):
+    # Ray handles SIGTERM in this way.
+    script = (
+        f"{PRELUDE}; import threading; signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))\n"
+        f"job = lambda: lockstep.connect({idle_store!r}).wcc([(1, 2)], job_id='nightly')\n"
+    ) + ("job()" if ending == "SIGTERM" else "threading.Thread(target=job, daemon=True).start(); input()")
+    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE) as python:
+        wait_until(lambda: states_in(idle_store))
+        python.terminate() if ending == "SIGTERM" else python.communicate(b"\n")
+    assert states_in(idle_store) == {"nightly": "queued"}
+    assert len(list(tmp_path.glob("store/clients/*/edges.parquet"))) == 1
+
+
+def interrupt_as_it_starts(verb, monkeypatch):
+    start = subprocess.Popen.__init__
+
+    def start_and_interrupt(process, words, **options):
+        start(process, words, **options)
+        if verb in words:
+            signal.raise_signal(signal.SIGINT)
+
+    monkeypatch.setattr(subprocess.Popen, "__init__", start_and_interrupt)
+
+
+@pytest.fixture
+def ctrl_c_raises():
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, before)
+
+
+@pytest.mark.parametrize("verb", ["submit", "prepare"])
+def test_ctrl_c_as_a_submission_starts_cancels_its_own_job_and_no_other(
+    verb, idle_store, ctrl_c_raises, tmp_path, monkeypatch
+):
+    other = f"submit wcc --input generated:chain?length=5 --output {tmp_path}/other --job-id taken"
+    subprocess.run(["lockstep", *other.split(), "--store", idle_store], check=True)
+    interrupt_as_it_starts(verb, monkeypatch)
+    with lockstep.connect(idle_store) as cluster:
+        for name in "taken", "free":
+            with pytest.raises(KeyboardInterrupt):
+                (cluster.wcc if verb == "submit" else cluster.prepare)(
+                    [(1, 2)], output=tmp_path / name, job_id=name
+                )
+    assert states_in(idle_store) == {"taken": "queued", "free": "cancelled"}
+    assert not any(tmp_path.glob("store/clients/*/edges.parquet"))
 
 
 @pytest.mark.parametrize("place", ["terminal", "notebook", "pipe"])

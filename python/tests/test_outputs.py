@@ -1,9 +1,15 @@
-"""A result keeps to its own folder, whatever happens to the links around it."""
+"""A result gives all of its own job's rows or raises, whatever happens to its folder and its links."""
 
+import copy
 import os
+import pickle
+import shutil
+import signal
 from pathlib import Path
 
 import polars
+import pyarrow as pa
+import pytest
 
 import lockstep
 
@@ -26,3 +32,58 @@ def test_removing_a_temporary_result_follows_no_link(temporary):
         Path(result.url).with_name("link").symlink_to(Path("mine").absolute())
     assert not os.path.exists(result.url)
     assert os.listdir("mine") == ["notes"]
+
+
+PATH = [(n, n + 1) for n in range(400)]
+
+
+def assert_unreadable(result, reason):
+    for read in result.to_dict, lambda: list(result.batches()), lambda: pa.table(result):
+        with pytest.raises((lockstep.UsageError, pa.ArrowException), match=reason):
+            read()
+
+
+def test_a_result_that_has_lost_a_part_cannot_be_read(store):
+    with lockstep.connect(store) as cluster:
+        result = cluster.wcc(PATH)
+    batches = result.batches()
+    next(batches)
+    max(Path(result.url).glob("part-*")).unlink()
+    with pytest.raises(lockstep.UsageError, match="removed or replaced"):
+        list(batches)
+    assert_unreadable(result, "removed or replaced")
+    assert_unreadable(lockstep.Result(result.url, result.report, None), "rows, and not 401")
+
+
+def test_a_result_does_not_give_the_rows_of_a_later_job(store, tmp_path):
+    with lockstep.connect(store) as cluster:
+        first = cluster.bfs(PATH[:3], 0, output=tmp_path / "hops")
+        copied = pickle.loads(pickle.dumps(first))
+        assert copied.to_dict()[3] == 3
+        shutil.rmtree(first.url)
+        assert cluster.bfs(PATH[:3], 1, output=first.url).to_dict()[3] == 2
+    for result in first, copied:
+        assert_unreadable(result, "removed or replaced")
+
+
+def test_a_copy_of_a_temporary_result_outlives_it(store, temporary):
+    with lockstep.connect(store) as cluster, cluster.wcc(PATH) as result:
+        pickled, copied = pickle.dumps(result), copy.deepcopy(result)
+    with copied, pickle.loads(pickled) as unpickled:
+        assert copied.to_dict() == unpickled.to_dict() == dict.fromkeys(range(401), 0)
+    assert not any(temporary.iterdir())
+
+
+def test_a_failed_job_raises_in_a_python_that_ignores_sigchld(store, temporary):
+    clients = lockstep.local(threads=1), lockstep.Connection(lockstep.cluster.RunningCluster(store))
+    before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        for nth, client in enumerate(clients):
+            assert client.bfs(EDGES, 1, output=f"hops{nth}", workers=1).to_dict() == {1: 0, 2: 1}
+            for options in {"source": 2, "output": f"hops{nth}"}, {"source": 7}:
+                with pytest.raises(lockstep.JobError):
+                    client.bfs(EDGES, workers=1, **options)
+        wcc = Path(__file__).parents[2] / "examples/wcc.py"
+        assert clients[1].run(wcc, EDGES).to_dict() == {1: 1, 2: 1}
+    finally:
+        signal.signal(signal.SIGCHLD, before)
