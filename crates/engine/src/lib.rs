@@ -38,6 +38,7 @@ pub use plan::shard::Shard;
 pub use plan::vertices::KnownVertices;
 pub use settle::settling_pays;
 pub use slots::bins::{span_bytes, useful_bin_bytes};
+pub use slots::stripe::STRIPE_SLOTS;
 pub use snapshot::{BlockHash, Change, ReadPieces, Snapshot, apply_difference};
 pub use spill::scratch::{Extent, Scratch};
 pub use spill::sorter::Spill;

@@ -88,8 +88,10 @@ impl Executor {
         assignment.perform_tasks(|task| match task {
             Task::Link => self.link(assignment),
             Task::Plan { partitions, resumes_at_end } => {
+                self.holdings.shed_partitions();
                 let (_, room) = planned.insert(self.plan(assignment, partitions, resumes_at_end, build)?);
                 self.holdings.allow_memory(room.replicas.copy_bytes);
+                self.holdings.shed_partitions();
                 Ok(Event::Planned { has_spare_memory: room.replicas.has_spare_snapshots })
             }
             Task::Restore(restore) => {
@@ -101,8 +103,22 @@ impl Executor {
             }
             Task::Superstep => running.as_mut().expect(IN_ORDER).superstep(),
             Task::Snapshot => running.as_mut().expect(IN_ORDER).snapshot(),
-            Task::Copy { outgoing, base } => {
-                replicas::copy(&assignment.mesh, &self.budget, &mut self.holdings, outgoing, base)
+            Task::Copy { outgoing, base, is_hand_over } => replicas::copy(
+                &assignment.mesh,
+                &self.budget,
+                &mut self.holdings,
+                outgoing,
+                base,
+                is_hand_over,
+            ),
+            Task::Spill(states) => {
+                let spilled = replicas::spill(&self.holdings, states)?;
+                running.iter_mut().for_each(Running::resume);
+                Ok(spilled)
+            }
+            Task::ReadGraph { .. } | Task::ReadPrepared { .. } => {
+                self.holdings.shed_partitions();
+                self.loader.perform(assignment, task)
             }
             Task::Conclude(outcome) => {
                 let outcome = assignment.mesh.all_reduce(outcome, Outcome::merge)?;
@@ -113,6 +129,8 @@ impl Executor {
             Task::Build(_) => {
                 // Loading plans with all the memory that there is, and counts on freed edges leaving the process.
                 self.holdings.allow_memory(0);
+                self.holdings.shed_partitions();
+                self.vertices = KnownVertices::default();
                 memory::free_eagerly();
                 self.loader.perform(assignment, task)
             }

@@ -131,6 +131,8 @@ pub struct Orders {
     pub attempt: Attempt,
     /// The newest checkpoint in the log. No snapshot is taken until the one before it shows here.
     pub complete: Option<CheckpointId>,
+    /// Whether the store has the whole graph, or the job saves none. Snapshots are uploaded only from then on.
+    pub is_graph_saved: bool,
     /// A snapshot is taken at the first barrier where this holds for every member. That is besides
     /// those at the job's own interval and after the last superstep, which need no order. For a job with
     /// its own interval it is set only while failures come faster than checkpoints, or a member is leaving

@@ -19,6 +19,7 @@ mod peer;
 mod progress;
 mod reading;
 pub mod runs;
+mod saved_files;
 mod spans;
 mod status;
 mod string_ids;

@@ -25,6 +25,7 @@ pub struct Progress {
     /// What the last permit was used to move, which is nothing if the transfer failed.
     pub last_transfer_bytes: u64,
     /// The partitions that this executor has saved, in this attempt or an earlier one.
+    #[serde(with = "crate::saved_files")]
     pub graph: Vec<SavedFile>,
     /// The job's partitions are those of its prepared input, so all are durable and none will be saved.
     pub uses_prepared_partitions: bool,
@@ -192,9 +193,12 @@ pub struct CheckpointPart {
     /// It is of an earlier attempt if this one has carried its upload on.
     pub id: CheckpointId,
     /// Between them they have all of the member's partitions.
+    #[serde(with = "crate::saved_files")]
     pub files: Vec<SavedFile>,
     /// The time that copying and encoding took from the computation.
     pub cost: Duration,
+    /// The part of that which the upload took. Members pay this in turns, and the rest all at once.
+    pub upload_cost: Duration,
 }
 
 /// Why a member gave an attempt up, sorted by what the coordinator does next.

@@ -35,6 +35,8 @@ pub struct Inventory {
     /// Whether the members have decided that the graph is worth copying to the holders.
     pub copies_graph: bool,
     pub graph_costs: GraphCosts,
+    /// Whether a rebuild has failed on this member for a reason that the next one can avoid.
+    pub has_failed_to_rebuild: bool,
     /// The splits of the input that it has in spools. The driver fills this in.
     pub spooled: Vec<usize>,
 }
@@ -49,12 +51,20 @@ pub fn is_complete(all: &[Inventory]) -> bool {
 pub(crate) fn is_worth_reading(all: &[Inventory], partitions: usize) -> bool {
     let costs =
         all.iter().map(|inventory| inventory.graph_costs).fold(GraphCosts::default(), GraphCosts::merge);
-    let missing: usize = all.iter().map(|inventory| inventory.missing.len()).sum();
-    let saved: usize = all.iter().map(|inventory| inventory.missing_but_saved).sum();
+    let (missing, saved) = count_missing_and_saved(all);
     let has_built_before = !costs.rebuilding.is_zero();
     saved > 0
         && (saved == missing || !has_built_before)
-        && !costs.favours_rebuilding(missing as f64 / partitions as f64)
+        && (has_failed_to_rebuild(all) || !costs.favours_rebuilding(missing as f64 / partitions as f64))
+}
+
+/// Returns how many partitions their owners lack, and how many of those are in the saved graph.
+pub(crate) fn count_missing_and_saved(all: &[Inventory]) -> (usize, usize) {
+    all.iter().fold((0, 0), |(missing, saved), it| (missing + it.missing.len(), saved + it.missing_but_saved))
+}
+
+pub(crate) fn has_failed_to_rebuild(all: &[Inventory]) -> bool {
+    all.iter().any(|inventory| inventory.has_failed_to_rebuild)
 }
 
 /// The rank of a member with the survey that most have.

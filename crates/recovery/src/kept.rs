@@ -19,6 +19,8 @@ pub struct Kept<D: Data> {
     pub schedule: Schedule,
     /// The checkpoint of the finished computation, if this member has taken or restored one.
     pub final_checkpoint: Option<CheckpointId>,
+    /// See [`Inventory::has_failed_to_rebuild`].
+    pub has_failed_to_rebuild: bool,
     pub progress: Progress,
     /// Whether the progress has changed in a way that should not wait for the next regular report.
     pub is_urgent: bool,
@@ -32,6 +34,7 @@ impl<D: Data> Kept<D> {
             replicas: Replicas::new(),
             schedule: Schedule::default(),
             final_checkpoint: None,
+            has_failed_to_rebuild: false,
             progress: Progress::default(),
             is_urgent: false,
         }
@@ -95,6 +98,7 @@ impl<D: Data> Kept<D> {
             misfit: self.replicas.misfit,
             copies_graph: self.replicas.copies_graph,
             graph_costs: self.partitions.costs(),
+            has_failed_to_rebuild: self.has_failed_to_rebuild,
             ..Inventory::default()
         }
     }
@@ -104,6 +108,26 @@ impl<D: Data> Kept<D> {
         let snapshot = self.snapshots.get(id).filter(|it| D::partitions_in(it).contains(&partition));
         let adopted = || self.replicas.adopted.get(&Item::State(id, partition)).cloned().map(State::Copy);
         snapshot.cloned().map(State::Snapshot).or_else(adopted)
+    }
+
+    /// Returns this member's own states in some checkpoints, with those of partitions that it has given up since.
+    pub fn states(&self, is_wanted: impl Fn(CheckpointId) -> bool) -> Vec<(Item, State<D>)> {
+        let mut states = BTreeMap::new();
+        for (&item, copy) in &self.replicas.adopted {
+            states.insert(item, State::Copy(copy.clone()));
+        }
+        for (id, snapshot) in self.snapshots.all() {
+            let state = |partition| (Item::State(id, partition), State::Snapshot(snapshot.clone()));
+            states.extend(D::partitions_in(snapshot).into_iter().map(state));
+        }
+        states.into_iter().filter(|(item, _)| item.checkpoint().is_some_and(&is_wanted)).collect()
+    }
+
+    /// The states that have been spilled take the place of those in memory.
+    pub fn replace_states(&mut self, spilled: Vec<(Item, D::Copy)>) {
+        let ids = BTreeSet::from_iter(spilled.iter().filter_map(|(item, _)| item.checkpoint()));
+        self.release_states(|id| ids.contains(&id));
+        self.replicas.adopted.extend(spilled);
     }
 
     /// `item` must be in this member's inventory.

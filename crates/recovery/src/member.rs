@@ -79,6 +79,11 @@ impl<D: Data> Member<D> {
         &self.kept.progress
     }
 
+    /// Returns how many partitions this member owns in the current attempt.
+    pub fn owned_partitions(&self) -> usize {
+        self.course.as_ref().map_or(0, |course| course.own.len())
+    }
+
     /// Returns the progress for the driver to add its measurements to, unless `attempt` has been replaced.
     pub fn progress_of(&mut self, attempt: Attempt) -> Option<&mut Progress> {
         self.is_current(attempt).then_some(&mut self.kept.progress)
@@ -120,15 +125,15 @@ impl<D: Data> Member<D> {
 
     /// The uploader calls this whenever it has ended an upload.
     pub fn poll_upload(&mut self, now: Duration, attempt: Attempt) -> Next<Upload<D>> {
-        let is_live = self.is_live(attempt);
+        let (orders, is_live) = (self.orders_for(attempt), self.is_live(attempt));
         self.course
             .as_mut()
             .filter(|_| is_live)
-            .map_or(Next::Over, |course| course.poll_upload(now, &mut self.kept))
+            .map_or(Next::Over, |course| course.poll_upload(now, &orders, &mut self.kept))
     }
 
     /// Whether a newer snapshot waits behind the one that is being uploaded, which should then be dropped.
-    /// Only a job's last snapshot can overtake another. The store is then left to it, or to the output.
+    /// That is a job's last snapshot, or one that a leaving member could not hand over to its peers.
     pub fn is_overtaken(&self, attempt: Attempt) -> bool {
         self.course_of(attempt).is_some_and(Course::is_overtaken)
     }

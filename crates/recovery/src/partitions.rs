@@ -117,11 +117,17 @@ impl<D: Data> Partitions<D> {
     }
 
     /// Returns the partitions of the next file of the saved graph, or none if all are saved.
-    pub fn next_to_save(&self) -> Vec<(PartitionId, D::Partition)> {
+    ///
+    /// The end of an attempt wastes the file that is being written. So each attempt that finds the graph unsaved writes files
+    /// half as large as the one before, until a file takes less time than an attempt lasts.
+    pub fn next_to_save(&self, attempt: Attempt) -> Vec<(PartitionId, D::Partition)> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        for (&id, held) in self.held.iter().filter(|(_, held)| held.unsaved_since.is_some()) {
+        let most = self.held.len().checked_shr(attempt.0 - 1).unwrap_or(0);
+        let most_bytes = D::GRAPH_FILE_BYTES.checked_shr(attempt.0 - 1).unwrap_or(0);
+        for (&id, held) in self.held.iter().filter(|(_, held)| held.unsaved_since.is_some()).take(most.max(1))
+        {
             bytes += D::bytes_of(&held.partition);
-            if bytes > D::GRAPH_FILE_BYTES && !batch.is_empty() {
+            if bytes > most_bytes && !batch.is_empty() {
                 break;
             }
             batch.push((id, held.partition.clone()));

@@ -19,7 +19,8 @@ use crate::stop::Stopping;
 
 pub struct Replicas<C> {
     pub copies: BTreeMap<Item, C>,
-    /// States that were another member's when they were taken, are now this member's, and have been verified.
+    /// This member's own states that are in no snapshot, because they were another member's or have been spilled. They
+    /// have been verified.
     pub adopted: BTreeMap<Item, C>,
     pub lineage: Option<Lineage>,
     /// The last checkpoint on the peers that this member could not restore. Its copies are sound, so they are no better.

@@ -3,10 +3,10 @@
 //! Members vote at each barrier, and all take a snapshot if all say yes, so a checkpoint's parts are
 //! always of one superstep although the coordinator's orders reach members at different times.
 //! A member wants none for the store while its last is incomplete there: a slow store makes those checkpoints rarer,
-//! and never the computation slower.
+//! and never the computation slower. But one that still waits for the graph gives way to the next at the job's own interval.
 //!
 //! A new attempt usually drops the upload that it interrupts. If that keeps happening, uploads become *resumable*, so that
-//! the store still gets checkpoints: they have a file for each partition, and later attempts carry them on.
+//! the store still gets checkpoints: later attempts carry them on, and each further interruption halves their files.
 //!
 //! Invariant: a checkpoint's upload is resumable on all members or on none. The coordinator tells which by the names of
 //! its files, and deletes those of any other once its attempt is over.
@@ -17,6 +17,10 @@ use lockstep_protocol::{CheckpointId, Orders, SavedFile};
 
 /// After so many uploads in a row have been interrupted, the next is resumable.
 pub const INTERRUPTIONS_BEFORE_RESUMING: u32 = 2;
+
+/// A resumable upload has at least this many files at first, or one for each partition. On a large cluster, a file for each
+/// partition would flood the store with requests.
+const RESUMABLE_FILES: usize = 128;
 
 pub struct Snapshots<S> {
     /// As in the job's spec.
@@ -64,10 +68,21 @@ impl<S> Snapshots<S> {
         self.interruptions >= INTERRUPTIONS_BEFORE_RESUMING
     }
 
+    /// How many partitions go in one file of a resumable upload, if this member has `own` of `all` of them.
+    pub fn partitions_a_file(&self, own: usize, all: usize) -> usize {
+        let at_first = (all / RESUMABLE_FILES).min(own);
+        at_first.checked_shr(self.interruptions - INTERRUPTIONS_BEFORE_RESUMING).unwrap_or(0).max(1)
+    }
+
     /// Whether this member would send the store a snapshot of the start of `superstep`.
     pub fn vote(&self, superstep: u64, orders: &Orders) -> bool {
         let due = orders.checkpoint_due || self.every.is_some_and(|every| superstep.is_multiple_of(every));
         self.saves_anything() && due && !self.is_saving(orders)
+    }
+
+    /// Returns the last checkpoint for the store, while it is incomplete there.
+    pub fn unfinished(&self, orders: &Orders) -> Option<CheckpointId> {
+        self.last.filter(|_| self.is_saving(orders))
     }
 
     /// Whether the last snapshot for the store is incomplete there.
@@ -113,6 +128,15 @@ mod tests {
 
     fn complete(id: CheckpointId) -> Orders {
         Orders { complete: Some(id), ..Orders::default() }
+    }
+
+    #[test]
+    fn a_resumable_upload_of_a_large_job_has_few_files_until_it_is_interrupted_again() {
+        let partitions_a_file = |interruptions, members: usize| {
+            Snapshots::<()> { interruptions, ..Snapshots::new(None) }.partitions_a_file(16, 16 * members)
+        };
+        assert_eq!([2, 3, 4, 6, 99].map(|it| partitions_a_file(it, 800)), [16, 8, 4, 1, 1]);
+        assert_eq!(partitions_a_file(2, 4), 1);
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! it: that attempt finds the checkpoint and the partitions as it would after a loss.
 //!
 //! Invariant: when the members have stopped, those that stay hold every partition and its state between them, unless one
-//! of them lacked the room.
+//! of them lacked the room. Then the store has the state, in a job that saves anything.
 
 use lockstep_protocol::{PartitionId, Rank, Stop};
 use serde::{Deserialize, Serialize};

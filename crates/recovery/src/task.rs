@@ -56,7 +56,12 @@ pub enum Task<D: Data> {
         /// All members have this, or none. With it they send only what has changed since their previous snapshot, and a
         /// holder does not keep a copy whose base turns out to be missing or damaged.
         base: Option<Base<D>>,
+        /// Whether members that are leaving hand these over. The computation then stands still, so they may take its
+        /// working memory.
+        is_hand_over: bool,
     },
+    /// Move this member's own states to scratch, to make room. Ends with [`Event::Spilled`].
+    Spill(Vec<(Item, State<D>)>),
     /// Merge this outcome with those of all members. Collective; ends with [`Event::Concluded`].
     Conclude(Outcome),
     /// Read those of the `missing` partitions that are sound in `files`, which are ordered newest first.
@@ -158,6 +163,8 @@ pub enum Event<D: Data> {
         damaged: Vec<Item>,
         sent_bytes: u64,
     },
+    /// These are the states on scratch, in the order in which they were given, unless they did not all fit there.
+    Spilled(Option<Vec<(Item, D::Copy)>>),
     Concluded(Outcome),
     GraphRead {
         /// That of the member's survey, if it has one by now.

@@ -36,7 +36,7 @@ sightings! {
     RestoredFromMemory, RestoredFromStore, DamagedGraphRead, FellBackOneCheckpoint, FellBackToStart,
     StaleFrameInItsRound, SleeperLeftFile,
     // Copies on peers.
-    CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, DamagedCopyFound, PartitionAdopted,
+    CopyBegun, GraphCopyBegun, TransferBegun, CopyInterrupted, NoRoomForCopy, StateSpilled, DamagedCopyFound, PartitionAdopted,
     DifferenceApplied, DamagedBaseFound,
     PeerCheckpointComplete, PeerCheckpointShown, ResumedFromPeers, ResumedFromPeersWithoutAMachine,
     PeerCheckpointLost, ResumedFromStoreWithNoSurvivor, WorkerReturned,

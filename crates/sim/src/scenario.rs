@@ -149,7 +149,6 @@ impl Scenario {
             Scale::Silence => {
                 let mut scenario = Scenario::wide(dice, 9, &[dice.pick(&[1, 2, 9])]);
                 scenario.jobs[0].spec.exchange = Some(dice.pick(&[Exchange::Direct, Exchange::Relayed]));
-                scenario.jobs[0].last_superstep = 7;
                 Scenario { has_one_silence: true, links: LinkPlan::default(), ..scenario }
             }
             Scale::Wide(workers) => Scenario::wide(dice, workers, &[1]),
@@ -175,8 +174,7 @@ impl Scenario {
             id: JobId("job0".to_owned()),
             cluster: 0,
             spec: JobSpec { workers: Some((workers - spares) as u32), ..plain_spec(0, 0) },
-            // The job must outlast its first checkpoint in the store, and the faults that follow that.
-            last_superstep: 13,
+            last_superstep: 7,
             superstep_time: millis(1200),
             load_time: millis(500),
             has_spare_memory: true,

@@ -294,7 +294,8 @@ impl Job {
         self.sweeper.step(&self.io, &context.config.store_url, record);
         let health = self.monitor.examine(record, attempt, context, &self.pace, &mut self.meter);
         let is_due = self.pacer.is_due(&self.io, context.store_transfers, record, attempt, self.meter.age());
-        attempt.order(record.newest_checkpoint(), is_due || self.monitor.wants_checkpoint());
+        let is_graph_saved = checkpoints::is_graph_saved(record, attempt);
+        attempt.order(record.newest_checkpoint(), is_graph_saved, is_due || self.monitor.wants_checkpoint());
         if let Health::Hopeless(reason) = health {
             return vec![failure(reason)];
         }

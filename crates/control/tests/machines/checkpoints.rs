@@ -112,12 +112,26 @@ fn damage_falls_back_to_the_checkpoint_before_and_then_to_the_start() {
 }
 
 #[test]
-fn the_first_checkpoint_is_due_at_once_and_the_next_when_it_is_affordable() {
+fn the_first_checkpoint_is_due_once_the_graph_is_saved_and_the_next_when_it_is_affordable() {
     let mut world = World::running(1, spec("out", 1));
-    assert!(world.executor(0).orders.checkpoint_due);
+    assert!(!world.executor(0).orders.checkpoint_due && !world.executor(0).orders.is_graph_saved);
+    world.save_graph(0);
+    world.run(MOMENT);
+    assert!(world.executor(0).orders.checkpoint_due && world.executor(0).orders.is_graph_saved);
     world.checkpoint(1);
     // 90 ms are 3% of 3 s.
     world.run(2 * SECOND);
+    assert!(!world.executor(0).orders.checkpoint_due);
+    world.run(SECOND);
+    assert!(world.executor(0).orders.checkpoint_due);
+}
+
+#[test]
+fn a_checkpoint_that_took_longer_than_the_interval_is_soon_followed_by_the_next() {
+    let mut world = World::running(1, spec("out", 1));
+    world.save_graph(0);
+    world.run(20 * SECOND);
+    world.checkpoint(1);
     assert!(!world.executor(0).orders.checkpoint_due);
     world.run(SECOND);
     assert!(world.executor(0).orders.checkpoint_due);

@@ -21,7 +21,7 @@ use crate::{Error, Plan, Result};
 
 /// With 8-byte messages this many slots take 512 KiB, which is a small second-level cache. A stripe has more only if
 /// one partition does. Fewer would mean smaller frames, and shorter runs of bins.
-const STRIPE_SLOTS: u64 = 1 << 16;
+pub const STRIPE_SLOTS: u64 = 1 << 16;
 /// At least, so that threads end at about the same time.
 const STRIPES_A_THREAD: u64 = 4;
 

@@ -47,6 +47,7 @@ pub type Partitions = Vec<(PartitionId, Arc<Partition>)>;
 pub struct Loader {
     job: Arc<JobSetup>,
     store: Store,
+    scratch: PathBuf,
     budget: Budget,
     layout: Layout,
     /// How many the graph is known to be needed for.
@@ -68,8 +69,9 @@ impl Loader {
         budget: Budget,
     ) -> Loader {
         let layout = Layout { both_ways: layout.both_ways || job.is_undirected(), ..layout };
-        let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways, budget);
-        Loader { job, store, budget, layout, supersteps, uses_prepared: false, spools, survey: None }
+        let spools =
+            Spools::new(job.clone(), store.clone(), scratch.clone(), weights, layout.both_ways, budget);
+        Loader { job, store, scratch, budget, layout, supersteps, uses_prepared: false, spools, survey: None }
     }
 
     /// Returns the event that ends [`Task::Link`].
@@ -85,7 +87,8 @@ impl Loader {
         let read = match task {
             Task::Adopt(copies) => return Ok(self.adopt(copies)),
             Task::Transfer(outgoing) => {
-                return replicas::transfer(&assignment.mesh, &self.budget, self.survey.as_deref(), outgoing);
+                let survey = self.survey.as_deref();
+                return replicas::transfer(&assignment.mesh, &self.budget, &self.scratch, survey, outgoing);
             }
             Task::ReadGraph { missing, files } => {
                 save::read_graph(assignment, &self.store, &self.budget, &missing, &files, &mut self.survey)?
@@ -109,8 +112,9 @@ impl Loader {
     /// The survey sorts first among the `copies`, and the partitions need it.
     fn adopt(&mut self, copies: Vec<(Item, Arc<Replica>)>) -> Event {
         let (mut partitions, mut states) = (Vec::new(), Vec::new());
+        let mut room = replicas::Room::for_owner(&self.scratch);
         for (item, copy) in copies {
-            let adopted = copy.verified().and_then(|copy| match item {
+            let adopted = Some(copy).filter(|copy| copy.is_sound()).and_then(|copy| match item {
                 Item::Survey => {
                     copy.decode(Survey::from_bytes).map(|it| _ = self.survey.get_or_insert(Arc::new(it)))
                 }
@@ -121,10 +125,7 @@ impl Loader {
                         .filter(|it| it.renumbering() == renumbering)
                         .map(|it| partitions.push((id, Arc::new(it))))
                 }
-                Item::State(..) => {
-                    states.push((item, Arc::new(copy)));
-                    Some(())
-                }
+                Item::State(..) => copy.adopt(&mut room).map(|it| states.push((item, Arc::new(it)))),
             });
             if adopted.is_none() {
                 replicas::warn_of_damage(item);

@@ -95,7 +95,7 @@ impl Line {
         Ok((line, job, resources))
     }
 
-    fn new(job: Arc<JobSetup>) -> Line {
+    pub(crate) fn new(job: Arc<JobSetup>) -> Line {
         let state = State {
             member: Member::new(job),
             activity: None,

@@ -5,7 +5,8 @@
 //! supersteps, and then to addressed messages, which can go to disk.
 
 use lockstep_engine::{
-    Compression, Error, InitialValues, Plan, Result, Traits, history_bytes, span_bytes, useful_bin_bytes,
+    Compression, Error, InitialValues, Plan, Result, STRIPE_SLOTS, Traits, history_bytes, span_bytes,
+    useful_bin_bytes,
 };
 use lockstep_graph::{Cuts, Partition, Router};
 use lockstep_program::{Edges, Weights};
@@ -33,6 +34,10 @@ const BUILDER_BYTES: u64 = 76;
 
 /// For each vertex of a job that settles: up to two entries in the queue.
 const QUEUE_BYTES: u64 = 24;
+
+/// A thread holds a message for each slot of a stripe this many times: in the totals, in a tray, and in entries and a frame that
+/// grow by doubling. [`THREAD_BYTES`] has room for that only with messages of eight bytes.
+const STRIPE_COPIES: u64 = 6;
 
 /// A thread's working memory for each request of the shard that it computes, at worst.
 const REQUEST_MERGING_BYTES: u64 = 72;
@@ -179,6 +184,12 @@ impl Budget {
     /// How many threads may each encode a partition of so many bytes at once, in half of the memory that is free just now.
     pub fn partition_encoders(&self, partition_bytes: usize) -> usize {
         (self.free_bytes() as usize / 2 / partition_bytes.max(1)).max(1)
+    }
+
+    /// What is free while the computation stands still, short of what its threads need to go on.
+    pub fn reserve_bytes(&self) -> u64 {
+        free_eagerly();
+        self.limit_bytes.saturating_sub(BASE_BYTES + self.threads * THREAD_BYTES + private_resident_bytes())
     }
 
     fn free_bytes(&self) -> u64 {
@@ -410,9 +421,12 @@ impl Budget {
             + combining_bytes
             + index_bytes * u64::from(indexed);
         let upload_bytes = bytes.min(BUCKET_WRITER_BYTES) * u64::from(self.uploads);
+        let stripe_slots = (sizes.vertices / sizes.partitions).max(sizes.rows.min(STRIPE_SLOTS));
+        let stripe_bytes =
+            stripe_slots * STRIPE_COPIES * inbox_bytes.saturating_sub(8) * u64::from(!self.settles);
         Footprint {
             fixed_bytes: BASE_BYTES
-                + self.threads * THREAD_BYTES
+                + self.threads * (THREAD_BYTES + stripe_bytes)
                 + LEAST_MESSAGE_BYTES
                 + upload_bytes
                 + sizes.hubs * HUB_BYTES,

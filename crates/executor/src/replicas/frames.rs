@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use lockstep_engine::{BlockHash, Change, Result, apply_difference};
+use lockstep_engine::{BlockHash, Change, Error, Result, apply_difference};
 use lockstep_recovery::Item;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -98,9 +98,11 @@ pub fn is_sound(frame: &[u8]) -> bool {
 }
 
 /// Hands `take` the pieces of an item whose `frames` are sound.
-pub fn decode<'a>(frames: impl Iterator<Item = &'a [u8]>, take: TakePiece) -> Result<()> {
+pub fn decode(frames: impl Iterator<Item = Result<Arc<Vec<u8>>>>, take: TakePiece) -> Result<()> {
     let mut piece = Vec::new();
-    for (bytes, Label { ends, .. }) in frames.filter_map(split) {
+    for frame in frames {
+        let frame = frame?;
+        let (bytes, Label { ends, .. }) = split(&frame).ok_or_else(Error::malformed_frame)?;
         match ends {
             Ends::Block => take(bytes)?,
             Ends::UnchangedBlock | Ends::ChangedBlock => unreachable!("it was resolved when it arrived"),

@@ -7,9 +7,10 @@
 mod frames;
 mod holdings;
 
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use lockstep_engine::{Change, Error, Result, parallel_map_on};
+use lockstep_engine::{Change, Error, Result, Snapshot, parallel_map_on};
 use lockstep_net::Mesh;
 use lockstep_protocol::PartitionId;
 use lockstep_recovery::{Item, Source};
@@ -17,7 +18,7 @@ use parking_lot::Mutex;
 
 use self::frames::{TakeChange, TakePiece};
 use self::holdings::Arrivals;
-pub use self::holdings::{Holdings, Replica};
+pub use self::holdings::{Holdings, Replica, Room};
 use crate::load::Survey;
 use crate::member::{Base, Event, Outgoing, State};
 use crate::memory::Budget;
@@ -29,23 +30,63 @@ pub fn copy(
     holdings: &mut Holdings,
     outgoing: Vec<Outgoing>,
     base: Option<Base>,
+    is_hand_over: bool,
 ) -> Result<Event> {
-    let received = exchange(mesh, budget, None, outgoing, base, holdings.arrivals())?;
+    let arrivals = holdings.arrivals(if is_hand_over { budget.reserve_bytes() } else { 0 });
+    let received = exchange(mesh, budget, None, outgoing, base, arrivals)?;
     if let Event::Received { copies, sent_bytes, .. } = &received {
         tracing::debug!(sent_bytes, "this worker has sent its copies");
-        copies.iter().for_each(|(_, copy)| holdings.count(copy));
+        copies.iter().for_each(|(item, copy)| holdings.count(*item, copy));
     }
     Ok(received)
 }
 
-/// Performs [`lockstep_recovery::Task::Transfer`]. An owner's budget has room for its partitions and their state.
+/// Performs [`lockstep_recovery::Task::Transfer`].
 pub fn transfer(
     mesh: &Mesh,
     budget: &Budget,
+    scratch: &Path,
     survey: Option<&Survey>,
     outgoing: Vec<Outgoing>,
 ) -> Result<Event> {
-    exchange(mesh, budget, survey, outgoing, None, Arrivals::in_memory())
+    exchange(mesh, budget, survey, outgoing, None, Arrivals::for_owner(scratch))
+}
+
+/// Performs [`lockstep_recovery::Task::Spill`].
+pub fn spill(holdings: &Holdings, states: Vec<(Item, State)>) -> Result<Event> {
+    let mut arrivals = holdings.spillway();
+    let keep = &mut |frame: Vec<u8>| {
+        let (_, label) = frames::split(&frame).ok_or_else(Error::malformed_frame)?;
+        arrivals.receive(label, Some(frame));
+        Ok(())
+    };
+    for (item, state) in states {
+        match state {
+            State::Snapshot(snapshot) => encode_state(item, &snapshot, false, keep)?,
+            State::Copy(copy) => copy.pass_on(keep)?,
+        }
+    }
+    let (states, have_fitted) = arrivals.finish();
+    if !have_fitted {
+        tracing::warn!(
+            "scratch has no room for a checkpoint, so it stays in memory, and the next one may have to wait"
+        );
+    }
+    Ok(Event::Spilled(have_fitted.then_some(states)))
+}
+
+fn encode_state(
+    item: Item,
+    snapshot: &Snapshot,
+    has_base: bool,
+    send: &mut dyn FnMut(Vec<u8>) -> Result<()>,
+) -> Result<()> {
+    let partition = item.partition().expect("a state is of a partition");
+    let pieces = |take: TakeChange| {
+        take(Change::Piece(&snapshot.header))?;
+        snapshot.read_changes(partition, has_base, take)
+    };
+    frames::encode(item, pieces, send)
 }
 
 fn exchange(
@@ -89,18 +130,9 @@ fn exchange(
                     partition.put(buffer);
                     frames::encode(item, |take| take(Change::Piece(buffer)), send)?;
                 }
-                Source::Snapshot(snapshot) => {
-                    let partition = item.partition().expect("a state is of a partition");
-                    let pieces = |take: TakeChange| {
-                        take(Change::Piece(&snapshot.header))?;
-                        snapshot.read_changes(partition, base.is_some(), take)
-                    };
-                    frames::encode(item, pieces, send)?;
-                }
-                Source::Copy(copy) => match copy.verified() {
-                    Some(copy) => copy.pass_on(send)?,
-                    None => return Ok(Some(item)),
-                },
+                Source::Snapshot(snapshot) => encode_state(item, &snapshot, base.is_some(), send)?,
+                Source::Copy(copy) if copy.is_sound() => copy.pass_on(send)?,
+                Source::Copy(_) => return Ok(Some(item)),
             }
             Ok(None)
         })?;

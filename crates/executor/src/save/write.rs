@@ -41,18 +41,20 @@ impl Uploads {
     fn run(&self) -> Result<()> {
         while let Some(upload) = self.assignment.next_upload() {
             match upload {
-                Upload::Graph { path, partitions } => self.save_graph(path, &partitions)?,
+                Upload::Graph { path, partitions } => self.save_graph(path, partitions)?,
                 Upload::Snapshot { path, states, .. } => self.save_snapshot(path, &states)?,
             }
         }
         Ok(())
     }
 
-    fn save_graph(&self, path: String, partitions: &[(PartitionId, Arc<Partition>)]) -> Result<()> {
+    /// An upload may outlast its attempt while it waits for the store, and must not keep partitions in memory meanwhile.
+    fn save_graph(&self, path: String, partitions: Vec<(PartitionId, Arc<Partition>)>) -> Result<()> {
         let (ids, mut bytes) = (partitions.iter().map(|&(id, _)| id).collect(), Vec::new());
+        let partitions = Vec::from_iter(partitions.into_iter().map(|(_, it)| Arc::downgrade(&it)));
         let file = self.upload(path, &self.survey.to_bytes(), ids, |nth, append| {
             bytes.clear();
-            partitions[nth].1.put(&mut bytes);
+            partitions[nth].upgrade().ok_or(Error::Interrupted)?.put(&mut bytes);
             append(&bytes)
         })?;
         self.assignment.tell(Event::GraphSaved(file));

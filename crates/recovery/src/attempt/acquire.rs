@@ -13,6 +13,36 @@ use crate::task::{Data, Restore};
 /// Each transfer after the first is for a copy that turned out damaged, so this many have some other cause.
 const MOST_TRANSFERS: u32 = 4;
 
+/// A build of the partitions that the members lack, and what they can do instead if it fails.
+pub(super) struct Rebuild {
+    pub inventories: Arc<[Inventory]>,
+    /// The store has these of this member's partitions, and building them again does not change them.
+    pub saved: Vec<PartitionId>,
+    /// Whether the members build only because they expect that to be quicker than reading the saved graph.
+    is_optional: bool,
+    /// Whether this member builds beside partitions or states, which it did not have in the first load.
+    is_crowded: bool,
+}
+
+impl Rebuild {
+    /// Returns the trouble to report. If the next attempt can avoid it, then it says nothing of the job or of its needs.
+    pub fn review<D: Data>(&self, trouble: Trouble, kept: &mut Kept<D>) -> Trouble {
+        // A footprint that the member has not reported as its own is that of all that happened to be resident.
+        let is_overflow = |footprint| self.is_crowded && kept.progress.own.footprint != Some(footprint);
+        let why = match trouble {
+            Trouble::OutOfMemory(footprint) if self.is_optional || is_overflow(footprint) => {
+                "it ran out of memory".to_owned()
+            }
+            Trouble::Fatal(why) if self.is_optional => why,
+            trouble => return trouble,
+        };
+        kept.has_failed_to_rebuild = true;
+        Trouble::Broken(format!(
+            "it could not rebuild the lost partitions, and will get them another way: {why}"
+        ))
+    }
+}
+
 impl<D: Data> Course<D> {
     pub(super) fn is_saved(&self, id: PartitionId) -> bool {
         self.plan.graph.iter().any(|file| file.partitions.contains(&id))
@@ -33,15 +63,52 @@ impl<D: Data> Course<D> {
             }
             self.follow(agreement, kept);
         }
-        if inventory::is_complete(&all) {
-            self.repair(kept)
-        } else if !has_read && kept.progress.uses_prepared_partitions {
+        match self.state_to_repair(kept) {
+            _ if inventory::is_complete(&all) => self.repair(kept),
+            state @ Some(_) if !has_read => self.copy(Purpose::RepairBeforeLoading(all), state, false, kept),
+            _ => self.load(all, has_read, kept),
+        }
+    }
+
+    pub(super) fn load(&self, all: Arc<[Inventory]>, has_read: bool, kept: &mut Kept<D>) -> Stage {
+        if !has_read && kept.progress.uses_prepared_partitions {
             Stage::ReadPrepared
         } else if !has_read && inventory::is_worth_reading(&all, self.plan.owners.len()) {
             Stage::ReadGraph
         } else {
-            Stage::Build(all)
+            self.build(all, has_read, kept)
         }
+    }
+
+    fn build(&self, all: Arc<[Inventory]>, has_read: bool, kept: &mut Kept<D>) -> Stage {
+        // The vertices keep their ids for the sake of a checkpoint. What reading has not brought is damaged in the store.
+        let is_sound = |id: &PartitionId| !has_read || kept.partitions.get(*id).is_some();
+        let is_saved = |id: &PartitionId| self.resumed_from().is_some() && self.is_saved(*id) && is_sound(id);
+        let saved = self.own.iter().copied().filter(is_saved).collect();
+        if inventory::has_failed_to_rebuild(&all) {
+            let inventories = self.drop_graph(&all, kept);
+            return Stage::SpillForBuild(Rebuild {
+                inventories,
+                saved,
+                is_optional: false,
+                is_crowded: false,
+            });
+        }
+        let (missing, missing_but_saved) = inventory::count_missing_and_saved(&all);
+        let is_optional = !has_read && missing > 0 && missing_but_saved == missing;
+        let is_crowded = kept.partitions.ids().next().is_some() || self.resumed_from().is_some();
+        Stage::Build(Rebuild { inventories: all, saved, is_optional, is_crowded })
+    }
+
+    /// All members do this together, to build all partitions in the memory that the first load had. Returns what they lack then.
+    fn drop_graph(&self, all: &[Inventory], kept: &mut Kept<D>) -> Arc<[Inventory]> {
+        kept.partitions.keep_only(&[]);
+        kept.replicas.forget_graph();
+        let mut all = Vec::from_iter(all.iter().map(|it| Inventory { missing: Vec::new(), ..it.clone() }));
+        for (partition, owner) in (0..).map(PartitionId).zip(&*self.plan.owners) {
+            all[owner.index()].missing.push(partition);
+        }
+        all.into()
     }
 
     /// The members exchange inventories again afterwards, which show what has arrived sound.
@@ -72,9 +139,12 @@ impl<D: Data> Course<D> {
         replicas.complete = self.checkpoint_on_peers();
     }
 
+    fn state_to_repair(&self, kept: &Kept<D>) -> Option<CheckpointId> {
+        self.checkpoint_on_peers().filter(|_| kept.snapshots.saves_anything())
+    }
+
     pub(super) fn repair(&self, kept: &Kept<D>) -> Stage {
-        let state = self.checkpoint_on_peers().filter(|_| kept.snapshots.saves_anything());
-        match (state, kept.replicas.copies_graph) {
+        match (self.state_to_repair(kept), kept.replicas.copies_graph) {
             (None, false) => Stage::Plan,
             (state, graph) => self.copy(Purpose::Repair, state, graph, kept),
         }

@@ -17,14 +17,27 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 const LAST_UPLOAD_DELAY: u32 = 20;
 
 impl<D: Data> Course<D> {
-    /// Without spare memory a member has two snapshots at most, with the one that is to come. An upload holds on to
-    /// its snapshot, and the holders have the state of any other.
+    /// Without spare memory a member has two snapshots in memory at most, with the one that is to come. An upload holds on
+    /// to its snapshot, and the complete checkpoint on the peers must be kept too. Returns the latter, if these are two.
+    pub(super) fn in_the_way(&self, orders: &Orders, kept: &Kept<D>) -> Option<CheckpointId> {
+        let uploading = kept.snapshots.unfinished(orders).filter(|_| !self.has_spare_memory)?;
+        kept.replicas.complete.filter(|&complete| complete != uploading)
+    }
+
+    /// What is [in the way](Self::in_the_way) has been spilled by now, if scratch had room for it.
     pub(super) fn make_room_for_snapshot(&self, orders: &Orders, kept: &mut Kept<D>) {
         if !self.has_spare_memory {
-            let uploading = kept.snapshots.last_for_store().filter(|_| kept.snapshots.is_saving(orders));
-            let wanted = uploading.or(kept.replicas.complete).or(orders.complete);
-            kept.release_states(|id| Some(id) != wanted);
+            let (uploading, complete) = (kept.snapshots.unfinished(orders), kept.replicas.complete);
+            let wanted = [complete, uploading.or(complete).or(orders.complete)];
+            kept.release_states(|id| !wanted.contains(&Some(id)));
         }
+    }
+
+    /// A checkpoint that still waits for the graph gives way to the next, so that the store gets the newest.
+    pub(super) fn vote_for_store(&self, superstep: u64, orders: &Orders, kept: &Kept<D>) -> bool {
+        let awaits_graph = self.queued.is_some() && !orders.is_graph_saved;
+        kept.snapshots.vote(superstep, orders)
+            || (awaits_graph && kept.snapshots.is_due_by_interval(superstep) == Some(true))
     }
 
     pub(super) fn copy(
@@ -35,7 +48,7 @@ impl<D: Data> Course<D> {
         kept: &Kept<D>,
     ) -> Stage {
         let mut items = kept.replicas.unreplicated(&self.own, state, graph);
-        if matches!(purpose, Purpose::Repair) {
+        if matches!(purpose, Purpose::Repair | Purpose::RepairBeforeLoading(_)) {
             let carried_on = kept.snapshots.last_for_store().filter(|&id| Some(id) != state);
             items.extend(kept.replicas.unreplicated(&self.own, carried_on, false));
         }
@@ -45,7 +58,7 @@ impl<D: Data> Course<D> {
     pub(super) fn own_outcome(
         &self,
         now: Duration,
-        purpose: Purpose,
+        purpose: &Purpose,
         sent_bytes: u64,
         orders: &Orders,
         kept: &Kept<D>,
@@ -65,6 +78,14 @@ impl<D: Data> Course<D> {
     pub(super) fn send_to_store(&mut self, now: Duration, taken: Taken, delay: Duration, kept: &mut Kept<D>) {
         kept.snapshots.send_to_store(taken.id);
         (self.queued, self.snapshot_times) = (Some((taken, now + delay)), [self.snapshot_times[1], now]);
+        self.upload_cost = Duration::ZERO;
+    }
+
+    /// Sends a checkpoint to the store in place of any that is on its way.
+    pub(super) fn overtake(&mut self, now: Duration, taken: Taken, delay: Duration, kept: &mut Kept<D>) {
+        // No vote has made sure that the members count alike.
+        kept.snapshots.interruptions = 0;
+        self.send_to_store(now, taken, delay, kept);
     }
 
     /// Takes the outcome of a round of copies on all members, and returns the next stage.
@@ -76,7 +97,9 @@ impl<D: Data> Course<D> {
         orders: &Orders,
         kept: &mut Kept<D>,
     ) -> Stage {
-        if outcome.is_copied && !matches!(copying.purpose, Purpose::HandOver) {
+        if outcome.is_copied
+            && !matches!(copying.purpose, Purpose::HandOverState(..) | Purpose::HandOverGraph)
+        {
             if let Purpose::Checkpoint(taken) = copying.purpose {
                 kept.replicas.complete = Some(taken.id);
                 kept.replicas.replicated.retain(|item| item.checkpoint().is_none());
@@ -87,9 +110,13 @@ impl<D: Data> Course<D> {
             }
         }
         match copying.purpose {
+            Purpose::RepairBeforeLoading(all) => self.load(all, false, kept),
             Purpose::Repair => Stage::Plan,
             Purpose::Graph => Stage::Superstep,
-            Purpose::HandOver => self.await_move(now, kept),
+            Purpose::HandOverState(id, stopping) => {
+                self.conclude_hand_over(now, id, &stopping, outcome.is_copied, kept)
+            }
+            Purpose::HandOverGraph => self.await_move(now, kept),
             Purpose::Checkpoint(taken) => self.conclude_checkpoint(now, taken, outcome, orders, kept),
         }
     }
@@ -105,10 +132,8 @@ impl<D: Data> Course<D> {
         let (is_last, [earlier_at, last_at]) = (self.position().finished, self.snapshot_times);
         let saved_at = if kept.snapshots.is_saving(orders) { earlier_at } else { last_at };
         if is_last {
-            // No vote has made sure that the members count alike.
-            kept.snapshots.interruptions = 0;
             let delay = (outcome.cost * LAST_UPLOAD_DELAY).max(LEAST_PATIENCE);
-            self.send_to_store(now, taken, if outcome.is_copied { delay } else { Duration::ZERO }, kept);
+            self.overtake(now, taken, if outcome.is_copied { delay } else { Duration::ZERO }, kept);
         } else if let Some((queued, _)) = self.queued.as_mut().filter(|(queued, _)| queued.id == taken.id) {
             // The coordinator paces the store's checkpoints by their cost, and each of them is copied too.
             queued.cost += outcome.cost.saturating_sub(taken.cost);
@@ -140,7 +165,7 @@ impl<D: Data> Course<D> {
     }
 
     /// The graph goes first, since no checkpoint in the store is complete without it.
-    pub fn poll_upload(&mut self, now: Duration, kept: &mut Kept<D>) -> Next<Upload<D>> {
+    pub fn poll_upload(&mut self, now: Duration, orders: &Orders, kept: &mut Kept<D>) -> Next<Upload<D>> {
         if !kept.snapshots.saves_anything() {
             return Next::Over;
         }
@@ -148,14 +173,15 @@ impl<D: Data> Course<D> {
             return Next::Wait(None);
         }
         let is_prepared = kept.progress.uses_prepared_partitions;
-        let partitions = if is_prepared { Vec::new() } else { kept.partitions.next_to_save() };
+        let partitions =
+            if is_prepared { Vec::new() } else { kept.partitions.next_to_save(self.plan.attempt) };
         kept.partitions.time_saving(now, !partitions.is_empty());
         let folder = &self.job.folder;
         if let Some((first, _)) = partitions.first() {
             let path = format!("{folder}/graph/{}-{first}", self.plan.attempt);
             return Next::Run(Upload::Graph { path, partitions });
         }
-        match self.queued {
+        match self.queued.filter(|_| is_prepared || orders.is_graph_saved) {
             Some((taken, upload_at)) if upload_at <= now => self.upload_states(taken, kept),
             queued => Next::Wait(queued.map(|(_, upload_at)| upload_at)),
         }
@@ -168,12 +194,14 @@ impl<D: Data> Course<D> {
         let mut unsaved = Vec::from_iter(self.own.iter().copied().filter(is_unsaved));
         let Some(&first) = unsaved.first() else {
             let files = files_with(files, &self.own);
-            (kept.announce().checkpoint, self.queued) = (Some(CheckpointPart { id, files, cost }), None);
+            let part =
+                CheckpointPart { id, files, cost: cost + self.upload_cost, upload_cost: self.upload_cost };
+            (kept.announce().checkpoint, self.queued) = (Some(part), None);
             return Next::Wait(None);
         };
         let mut name = self.rank.to_string();
         if kept.snapshots.is_resumable() {
-            unsaved.truncate(1);
+            unsaved.truncate(kept.snapshots.partitions_a_file(self.own.len(), self.plan.owners.len()));
             name = format!("{}-{first}", self.plan.attempt);
         }
         let state = |it| (it, kept.state(id, it).expect("a checkpoint is kept while it is uploaded"));

@@ -1,10 +1,10 @@
 //! The course of one attempt: which task follows which.
 //!
 //! ```text
-//! link ─▶ adopt ─▶ exchange ─▶ (read ─▶ exchange) ─▶ (build) ─▶ (copy) ─▶ plan ─▶ restore ─▶ superstep ─▶ write
-//!           ▲         │                                                                       ▲     │
-//!           └─ transfer                                                                    copy ◀─ snapshot
-//!                                                                                             └─▶ (hand over) ─▶ stop
+//! link ─▶ adopt ─▶ exchange ─▶ (copy) ─▶ (read ─▶ exchange) ─▶ (build) ─▶ (copy) ─▶ plan ─▶ restore ─▶ superstep ─▶ write
+//!           ▲         │                                                                                 ▲     │
+//!           └─ transfer                                                                              copy ◀─ snapshot
+//!                                                                                                       └─▶ (hand over) ─▶ stop
 //! ```
 //!
 //! Invariant: whether a collective task comes next depends only on what all members know alike, which is the
@@ -23,10 +23,12 @@ use lockstep_protocol::{
     AttemptPlan, CheckpointId, JobSetup, Orders, PartitionId, Phase, Position, Rank, SavedFile, Trouble,
 };
 
+use self::acquire::Rebuild;
 use crate::agreement::{Agreement, Item};
 use crate::inventory::Inventory;
 use crate::kept::Kept;
 use crate::replicas::Outcome;
+use crate::stop::Stopping;
 use crate::task::{Data, Event, Next, Outgoing, Task};
 
 pub struct Course<D: Data> {
@@ -34,7 +36,7 @@ pub struct Course<D: Data> {
     pub plan: Arc<AttemptPlan>,
     rank: Rank,
     /// This member's partitions, ascending.
-    own: Vec<PartitionId>,
+    pub own: Vec<PartitionId>,
     /// The holder of each of those, unless this is the only member.
     holders: Vec<Rank>,
     stage: Stage,
@@ -48,6 +50,8 @@ pub struct Course<D: Data> {
     /// The checkpoint of this attempt's previous snapshot, if all holders have kept it.
     base: Option<CheckpointId>,
     has_spare_memory: bool,
+    /// The last checkpoint whose states this member has tried to spill, and whether they fitted.
+    spilled: Option<(CheckpointId, bool)>,
     has_dropped_spools: bool,
     /// The id of the last order to stop that the members have carried out.
     last_stop: Option<u64>,
@@ -56,6 +60,8 @@ pub struct Course<D: Data> {
     /// The newest checkpoint for the store, and the time from which it may be uploaded, until this member's part is there.
     queued: Option<(Taken, Duration)>,
     uploading: Option<CheckpointId>,
+    /// The processor time that the upload of the queued checkpoint has taken so far.
+    upload_cost: Duration,
     data: PhantomData<D>,
 }
 
@@ -67,15 +73,22 @@ enum Stage {
     Transfer(Vec<(Item, Rank)>),
     ReadGraph,
     ReadPrepared,
-    Build(Arc<[Inventory]>),
+    SpillForBuild(Rebuild),
+    Build(Rebuild),
     Plan,
     Restore,
     Superstep,
+    SpillForSnapshot(CheckpointId),
     Snapshot,
     /// The members settle whether the store gets the snapshot before they copy it, so that the upload never waits for the copy.
     OfferToStore(Taken),
     Copy(Copying),
     Conclude(Copying, Outcome),
+    /// The peers had no room for what a leaving member handed over, so the store must have it first.
+    AwaitStore {
+        id: CheckpointId,
+        deadline: Duration,
+    },
     AwaitMove {
         deadline: Duration,
     },
@@ -95,14 +108,17 @@ struct Copying {
     recipients: Vec<Rank>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Purpose {
+    /// The state needs no graph, so it gets its copies back before the partitions that these inventories lack are loaded.
+    RepairBeforeLoading(Arc<[Inventory]>),
     /// What has lost its copy gets another before anything is computed, so that a second loss costs no more than the first.
     Repair,
     Checkpoint(Taken),
     Graph,
-    /// Members that are leaving copy whatever would leave with them.
-    HandOver,
+    /// Members that are leaving copy whatever would leave with them. The state goes first, since only it cannot be had again.
+    HandOverState(CheckpointId, Stopping),
+    HandOverGraph,
 }
 
 #[derive(Clone, Copy)]
@@ -128,11 +144,13 @@ impl<D: Data> Course<D> {
             position: None,
             base: None,
             has_spare_memory: false,
+            spilled: None,
             has_dropped_spools: false,
             last_stop: None,
             snapshot_times: [Duration::ZERO; 2],
             queued: None,
             uploading: None,
+            upload_cost: Duration::ZERO,
             data: PhantomData,
         }
     }
@@ -141,6 +159,16 @@ impl<D: Data> Course<D> {
         self.task_began = now;
         if self.has_no_use_for_spools(orders, kept) {
             return Next::Run(Task::DropSpools);
+        }
+        if let (Stage::Superstep, Some(id)) = (&self.stage, self.in_the_way(orders, kept))
+            && self.spilled.is_none_or(|(tried, _)| tried != id)
+        {
+            self.stage = Stage::SpillForSnapshot(id);
+        }
+        if let Stage::AwaitStore { id, .. } = self.stage
+            && orders.complete >= Some(id)
+        {
+            self.stage = self.await_move(now, kept);
         }
         Next::Run(match &self.stage {
             Stage::Link => {
@@ -166,20 +194,22 @@ impl<D: Data> Course<D> {
                 Task::ReadGraph { files: files_with(self.plan.graph.iter().rev(), &missing), missing }
             }
             Stage::ReadPrepared => Task::ReadPrepared { missing: kept.partitions.missing(&self.own) },
-            Stage::Build(inventories) => Task::Build(inventories.clone()),
+            Stage::SpillForBuild(_) => Task::Spill(kept.states(|_| true)),
+            Stage::Build(rebuild) => Task::Build(rebuild.inventories.clone()),
             Stage::Plan => Task::Plan {
                 partitions: kept.partitions.all(),
                 resumes_at_end: self.resumed_from().is_some_and(|id| Some(id) == kept.final_checkpoint),
             },
             Stage::Restore => Task::Restore(self.choose_restore(kept)),
             Stage::Superstep => Task::Superstep,
-            &Stage::AwaitMove { deadline }
+            &Stage::SpillForSnapshot(id) => Task::Spill(kept.states(|it| it == id)),
+            &Stage::AwaitStore { deadline, .. } | &Stage::AwaitMove { deadline }
                 if orders.stop.map(|it| it.id) == self.last_stop && now < deadline =>
             {
                 return Next::Wait(Some(deadline));
             }
             // Each member decides this alone, since the next barrier waits for those that are still stopped.
-            Stage::AwaitMove { .. } => {
+            Stage::AwaitStore { .. } | Stage::AwaitMove { .. } => {
                 (self.stage, kept.announce().stopped) = (Stage::Superstep, None);
                 Task::Superstep
             }
@@ -195,13 +225,14 @@ impl<D: Data> Course<D> {
                 Task::Copy {
                     outgoing: items.iter().filter_map(outgoing).collect(),
                     base: base.map(|id| kept.replicas.copies_of(id)),
+                    is_hand_over: matches!(purpose, Purpose::HandOverState(..)),
                 }
             }
             Stage::OfferToStore(taken) => {
                 // Members that vote for an upload have then all counted the last one as completed.
                 kept.prune(orders.complete);
                 Task::Conclude(Outcome {
-                    for_store: kept.snapshots.vote(taken.id.superstep, orders),
+                    for_store: self.vote_for_store(taken.id.superstep, orders, kept),
                     ..Outcome::default()
                 })
             }
@@ -240,7 +271,10 @@ impl<D: Data> Course<D> {
         let is_due = kept.snapshots.is_due_by_interval(superstep);
         let for_peers =
             !self.holders.is_empty() && is_due.unwrap_or_else(|| kept.schedule.is_due(now, remaining));
-        for_peers || kept.snapshots.vote(superstep, orders) || self.pending_stop(orders, kept).is_some()
+        let is_wanted = for_peers || self.vote_for_store(superstep, orders, kept);
+        // Without room for another snapshot, the next checkpoint waits until the upload is over.
+        let has_room = self.in_the_way(orders, kept).is_none_or(|id| self.spilled == Some((id, true)));
+        (is_wanted && has_room) || self.pending_stop(orders, kept).is_some()
     }
 
     /// Takes an event of this attempt, after the member has taken in what outlives the attempt.
@@ -274,11 +308,22 @@ impl<D: Data> Course<D> {
                     }
                     Stage::Copy(copying) => {
                         let is_copied = has_kept_all && !self.holders.is_empty();
-                        let outcome = self.own_outcome(now, copying.purpose, sent_bytes, orders, kept);
+                        let outcome = self.own_outcome(now, &copying.purpose, sent_bytes, orders, kept);
                         Stage::Conclude(copying, Outcome { is_copied, ..outcome })
                     }
                     _ => Stage::Adopt,
                 };
+            }
+            Event::Spilled(states) => {
+                self.stage = match std::mem::replace(&mut self.stage, Stage::Finished) {
+                    Stage::SpillForBuild(rebuild) => Stage::Build(rebuild),
+                    Stage::SpillForSnapshot(id) => {
+                        self.spilled = Some((id, states.is_some()));
+                        Stage::Superstep
+                    }
+                    _ => unreachable!("an event ends the task that was given"),
+                };
+                kept.replace_states(states.unwrap_or_default());
             }
             Event::Concluded(outcome) => {
                 self.stage = match std::mem::replace(&mut self.stage, Stage::Finished) {
@@ -294,6 +339,9 @@ impl<D: Data> Course<D> {
             }
             Event::Built { rebuilding, shuffling } => {
                 kept.partitions.time_building(rebuilding, shuffling);
+                if let Stage::Build(rebuild) = &self.stage {
+                    kept.partitions.mark_saved(&rebuild.saved, self.plan.attempt);
+                }
                 self.stage = self.repair(kept);
             }
             Event::Planned { has_spare_memory } => {
@@ -345,8 +393,8 @@ impl<D: Data> Course<D> {
             }
             Event::SnapshotSaved { file, cost } => {
                 let id = self.uploading.take();
-                if let Some((taken, _)) = self.queued.as_mut().filter(|(taken, _)| Some(taken.id) == id) {
-                    taken.cost += cost;
+                if self.queued.is_some_and(|(taken, _)| Some(taken.id) == id) {
+                    self.upload_cost += cost;
                     kept.snapshots.files.push(file);
                 }
             }
@@ -356,6 +404,10 @@ impl<D: Data> Course<D> {
     }
 
     fn give_up(&self, trouble: Trouble, kept: &mut Kept<D>) {
+        let trouble = match &self.stage {
+            Stage::Build(rebuild) => rebuild.review(trouble, kept),
+            _ => trouble,
+        };
         kept.announce().trouble = Some(match (trouble, self.checkpoint_on_peers()) {
             // The coordinator would take this for news of the store's checkpoint.
             (Trouble::CheckpointDamaged(why), Some(misfit)) => {

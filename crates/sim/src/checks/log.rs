@@ -116,9 +116,14 @@ fn apply_event(world: &World, job: &mut JobFacts, event: JobEvent) -> Verdict {
         JobEvent::GraphSaved(files) => {
             ensure!(!uses_prepared(world, job), "a prepared graph is saved again");
             job.graph.extend(files);
+            let saved = BTreeSet::from_iter(job.graph.iter().flat_map(|file| &file.partitions));
+            if let Some(attempt) = job.attempts.last().filter(|it| it.roster.owners.len() == saved.len()) {
+                job.graph_saved_at.get_or_insert((job.attempts.len(), attempt.furthest));
+            }
         }
         JobEvent::CheckpointComplete(checkpoint) => {
             check_checkpoint(world, job, &checkpoint)?;
+            check_recency(world, job, &checkpoint)?;
             world.see(Seen::CheckpointLogged);
             job.stored_supersteps.insert(checkpoint.id.superstep);
             job.checkpoints.push(checkpoint);
@@ -244,6 +249,25 @@ fn check_checkpoint(world: &World, job: &JobFacts, checkpoint: &Checkpoint) -> V
             ensure!(world.storage.list(&old.folder(&job.folder)).is_empty(), "old checkpoint {old:?} stays");
         }
     }
+    Ok(())
+}
+
+/// However long the graph has taken, the checkpoint that follows it is the newest that the job's interval allows.
+fn check_recency(world: &World, job: &JobFacts, Checkpoint { id, .. }: &Checkpoint) -> Verdict {
+    let Some((_, reached)) = job.graph_saved_at.filter(|(attempt, _)| *attempt == id.attempt.0 as usize)
+    else {
+        return Ok(());
+    };
+    let plan = &world.scenario.jobs[job.index];
+    let newest = match plan.spec.checkpoint_every {
+        // A member that has no room for another snapshot goes without it.
+        Some(_) if !plan.has_spare_memory && world.times_seen(Seen::ScratchFull) > 0 => 0,
+        Some(every) => reached.saturating_sub(1) / every * every,
+        // A member that is leaving cannot wait for the graph.
+        None if world.times_seen(Seen::WorkerGivenNotice) > 0 => 0,
+        None => reached,
+    };
+    ensure!(id.superstep >= newest, "the store gets {id:?}, but had the graph only at superstep {reached}");
     Ok(())
 }
 

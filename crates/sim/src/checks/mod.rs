@@ -92,6 +92,8 @@ struct JobFacts {
     reference: Vec<Vec<Vertex>>,
     attempts: Vec<AttemptFacts>,
     graph: Vec<SavedFile>,
+    /// The attempt in which the log first had the whole graph, and how many supersteps were behind it then.
+    graph_saved_at: Option<(usize, u64)>,
     /// The last two.
     checkpoints: Vec<Checkpoint>,
     /// Each with the time at which it stopped being one of those.

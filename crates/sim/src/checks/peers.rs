@@ -60,7 +60,7 @@ impl AttemptFacts {
     }
 }
 
-/// This is called after each event that a member handles.
+/// This is called after each event that a member handles, and whenever it waits.
 pub fn progress_shown(executor: &Process, key: JobKey, rank: Rank, progress: &Progress) {
     let mut jobs = executor.world.checks.jobs.borrow_mut();
     let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
@@ -171,11 +171,9 @@ fn check_resumption(
     let lost = copied_in.participants.iter().filter(|(_, member)| !is_present(member));
     let lost = BTreeSet::from_iter(lost.map(|(rank, _)| rank.index()));
     if superstep(checkpoint) < copied.superstep {
-        // A member that is short of memory drops its own snapshot to take the next.
         // A job that saves nothing keeps a checkpoint only for the length of a move.
         let plan = &world.scenario.jobs[job.index];
-        let is_excused =
-            job.has_damaged_state || !plan.has_spare_memory || plan.spec.checkpoint_every == Some(0);
+        let is_excused = job.has_damaged_state || plan.spec.checkpoint_every == Some(0);
         ensure!(
             is_excused || !copied_in.can_fail_together(&lost),
             "{copied:?} was complete, and only {lost:?} are lost"

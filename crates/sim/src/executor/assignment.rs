@@ -87,12 +87,16 @@ impl Assignment {
         if !matches!(event, Event::Stepped { .. }) {
             self.line.process.wake();
         }
-        let Line { process, member, job, .. } = &*self.line;
         self.line.drive(|member, now| member.handle(now, self.plan.attempt, event));
+        self.check_progress();
+        self.report(|_| {});
+    }
+
+    fn check_progress(&self) {
+        let Line { process, member, job, .. } = &*self.line;
         if let Some(progress) = member.borrow_mut().progress_of(self.plan.attempt) {
             checks::progress_shown(process, job.key, self.rank, progress);
         }
-        self.report(|_| {});
     }
 
     /// Waits until the state machine has work for the calling thread. Returns `None` if it will have no more.
@@ -103,6 +107,8 @@ impl Assignment {
         until(|| match self.line.drive(|member, now| poll(member, now, self.plan.attempt)) {
             Next::Run(work) => Some(Some(work)),
             Next::Wait(deadline) => {
+                // A member that has waited for the store reports its stop without an event.
+                self.check_progress();
                 deadline.map(|deadline| self.line.process.has_reached(deadline));
                 None
             }

@@ -75,7 +75,8 @@ impl Executor {
             }
             Task::Adopt(copies) => self.adopt(assignment, copies),
             Task::Transfer(outgoing) => replicas::transfer(assignment, outgoing).await?,
-            Task::Copy { outgoing, base } => replicas::copy(assignment, outgoing, base).await?,
+            Task::Copy { outgoing, base, .. } => replicas::copy(assignment, outgoing, base).await?,
+            Task::Spill(states) => replicas::spill(assignment, states),
             Task::Conclude(outcome) => {
                 Event::Concluded(assignment.all_reduce(outcome, Outcome::merge).await?)
             }

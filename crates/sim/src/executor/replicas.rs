@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use lockstep_protocol::Rank;
-use lockstep_recovery::{Base, Item, Outgoing, Source};
+use lockstep_recovery::{Base, Item, Outgoing, Source, State};
 
 use super::holdings::{Content, Data, Replica};
 use super::{Assignment, Event, Result};
@@ -25,6 +25,20 @@ pub async fn copy(
 pub async fn transfer(assignment: &Assignment, outgoing: Vec<Outgoing<Data>>) -> Result<Event> {
     assignment.line.process.world.see(Seen::TransferBegun);
     exchange(assignment, outgoing, None, || true).await
+}
+
+pub fn spill(assignment: &Assignment, states: Vec<(Item, State<Data>)>) -> Event {
+    let spill = |(item, state): (Item, State<Data>)| {
+        let copy = match state {
+            State::Snapshot(snapshot) => {
+                assignment.line.holdings.new_copy(snapshot.content(item.partition()?))
+            }
+            State::Copy(copy) => copy,
+        };
+        (assignment.line.node.scratch_faults.get() == 0).then_some((item, copy))
+    };
+    assignment.line.process.world.see(Seen::StateSpilled);
+    Event::Spilled(states.into_iter().map(spill).collect())
 }
 
 async fn exchange(

@@ -31,7 +31,7 @@ impl Saboteur {
         self.await_running().await;
         world.await_seeing(&self.process, dice.pick(&MOMENTS), dice.up_to(seconds(6))).await;
         self.process.sleep(dice.at_any_scale(millis(60))).await;
-        match dice.among(1..=18) {
+        match dice.among(1..=20) {
             1..=3 => self.kill(vec![self.worker()]).await,
             4..=5 => {
                 world.see(Seen::MachineLost);
@@ -50,6 +50,7 @@ impl Saboteur {
             12 => self.bring_back_sleepers().await,
             13 => self.interrupt_uploads().await,
             14 => self.replace_leaders().await,
+            15..=16 => self.kill_in_turn().await,
             _ => self.any_passing_fault().await,
         }
     }
@@ -74,6 +75,17 @@ impl Saboteur {
 
     pub(super) fn workers_on(&self, hosts: &[Host]) -> Vec<Rc<Node>> {
         self.workers().iter().filter(|worker| hosts.contains(&worker.host)).cloned().collect()
+    }
+
+    /// The second worker dies while the job recovers from the loss of the first.
+    async fn kill_in_turn(&self) {
+        let (world, dice, first) = (self.world(), self.dice(), self.worker());
+        world.see(Seen::WorkerKilled);
+        first.kill();
+        let moment = dice.pick(&[Seen::TransferBegun, Seen::CopyBegun, Seen::InputRead]);
+        world.await_seeing(&self.process, moment, seconds(6)).await;
+        self.kill(vec![self.worker()]).await;
+        first.start();
     }
 
     /// A worker is killed too, so that the copies are needed.

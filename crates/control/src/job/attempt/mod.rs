@@ -199,8 +199,14 @@ impl LiveAttempt {
         Transfer { worker, job: self.setup.key, attempt: self.plan.attempt, number }
     }
 
-    pub(super) fn order(&mut self, complete: Option<CheckpointId>, checkpoint_due: bool) {
-        self.orders = Orders { complete, checkpoint_due, rollbacks: self.shown.0 - 1, ..self.orders };
+    pub(super) fn order(
+        &mut self,
+        complete: Option<CheckpointId>,
+        is_graph_saved: bool,
+        checkpoint_due: bool,
+    ) {
+        let rollbacks = self.shown.0 - 1;
+        self.orders = Orders { complete, is_graph_saved, checkpoint_due, rollbacks, ..self.orders };
     }
 
     pub(super) fn order_stop(&mut self, stop: Option<StopOrder>) {

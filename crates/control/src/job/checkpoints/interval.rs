@@ -3,11 +3,15 @@
 //! By default the interval is Young's (1974): `sqrt(2 * cost * MTBF)`. The length of the run is unknown,
 //! so the mean time between failures is the job's age so far, over three or over the failures that it has
 //! had, whichever is more. Any job whose attempts keep dying before their first checkpoint is hurried.
+//!
+//! The first is due once the graph is saved, since a snapshot that waited behind the graph would be old when it arrived.
+//! For the same reason an interval counts from the last order, and not from that checkpoint's completion.
 
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointId, Phase};
+use lockstep_protocol::{CheckpointId, CheckpointPart, Phase};
 
+use super::is_graph_saved;
 use crate::Tick;
 use crate::io::Io;
 use crate::job::LiveAttempt;
@@ -30,8 +34,6 @@ pub(crate) struct Pacer {
     newest: Option<CheckpointId>,
     /// The time that the last checkpoint took from the computation.
     cost: Duration,
-    /// From ordering the last checkpoint to its being in the log.
-    latency: Duration,
     /// `None` until all members of this attempt compute. It lasts through moves.
     run: Option<Run>,
     fruitless_attempts: u32,
@@ -42,8 +44,9 @@ struct Run {
     began: Tick,
     /// The furthest superstep, and when it was first seen.
     reached: (u64, Tick),
+    /// When the last checkpoint was ordered, and when it was complete.
     unsaved_since: Tick,
-    /// Only counts from when the graph is saved, since that is done once and is no part of the rhythm.
+    completed_at: Tick,
     due_since: Option<Tick>,
     has_checkpointed: bool,
 }
@@ -82,18 +85,19 @@ impl Pacer {
         let interval = match record.spec.checkpoint_every {
             Some(0) => None,
             Some(_) => hurried,
-            None if self.newest.is_none() => Some(Duration::ZERO),
+            None if self.newest.is_none() => is_graph_saved(record, attempt).then_some(Duration::ZERO),
             None => {
                 // The store's checkpoints are only for the rare losses that the members' own do not survive.
                 let failures = if attempt.peer_checkpoint().is_some() { 0 } else { attempt.shown().0 - 1 };
-                let usual = default_interval(self.cost, self.latency, job_age, failures);
+                let usual = default_interval(self.cost, job_age, failures);
                 Some(hurried.map_or(usual, |hurried| hurried.min(usual)))
             }
         };
         let Some(interval) = interval else { return false };
         let Some(run) = &mut self.run else { return interval.is_zero() };
-        let is_due = run.due_since.is_some() || io.has_reached(run.unsaved_since + interval);
-        if is_due && (!record.graph.is_empty() || attempt.uses_prepared_partitions()) {
+        let due_at = (run.unsaved_since + interval).max(run.completed_at + interval.min(SHORTEST_INTERVAL));
+        let is_due = run.due_since.is_some() || io.has_reached(due_at);
+        if is_due {
             run.due_since.get_or_insert(io.now());
         }
         is_due
@@ -109,6 +113,7 @@ impl Pacer {
             began: now,
             reached: (furthest.superstep, now),
             unsaved_since: now,
+            completed_at: now,
             due_since: None,
             has_checkpointed: false,
         });
@@ -117,10 +122,9 @@ impl Pacer {
         }
         if is_news && newest.is_some_and(|id| id.attempt == attempt.plan().attempt) {
             let parts = attempt.reports().filter_map(|(_, work)| work.progress.checkpoint.as_ref());
-            let costs: Vec<Duration> = parts.map(|part| part.cost).collect();
-            self.cost = cost_in_turns(&costs, permits).unwrap_or(self.cost);
-            self.latency = run.due_since.take().map_or(self.latency, |since| now - since);
-            (run.unsaved_since, run.has_checkpointed) = (now, true);
+            self.cost = cost_in_turns(&Vec::from_iter(parts), permits).unwrap_or(self.cost);
+            run.unsaved_since = run.due_since.take().unwrap_or(now);
+            (run.completed_at, run.has_checkpointed) = (now, true);
             self.fruitless_attempts = 0;
             self.hurry.take_if(|hurry| now - run.began > SHORTEST_INTERVAL.max(4 * hurry.life));
         }
@@ -128,29 +132,43 @@ impl Pacer {
 }
 
 /// Members upload in turns of `permits`, and the barrier waits for each turn, not only for the slowest member.
-fn cost_in_turns(costs: &[Duration], permits: u32) -> Option<Duration> {
-    let (slowest, members) = (*costs.iter().max()?, costs.len() as u32);
+fn cost_in_turns(parts: &[&CheckpointPart], permits: u32) -> Option<Duration> {
+    let (slowest, members) = (parts.iter().map(|part| part.cost).max()?, parts.len() as u32);
     let later_turns = members.div_ceil(permits.max(1)) - 1;
-    Some(slowest + costs.iter().sum::<Duration>() / members * later_turns)
+    Some(slowest + parts.iter().map(|part| part.upload_cost).sum::<Duration>() / members * later_turns)
 }
 
-/// From one checkpoint's completion to the order for the next.
-fn default_interval(cost: Duration, latency: Duration, job_age: Duration, failures: u32) -> Duration {
+/// From the order for one checkpoint to the order for the next.
+fn default_interval(cost: Duration, job_age: Duration, failures: u32) -> Duration {
     let between_failures = job_age / failures.max(ASSUMED_FAILURES);
     let young = Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
     let affordable = if failures == 0 { cost.div_f64(BUDGET) } else { Duration::ZERO };
-    young.max(affordable).max(latency).max(SHORTEST_INTERVAL)
+    young.max(affordable).max(SHORTEST_INTERVAL)
 }
 
 #[cfg(test)]
 mod tests {
+    use lockstep_protocol::Attempt;
+
     use super::*;
+
+    fn part(cost_millis: u64, upload_millis: u64) -> CheckpointPart {
+        let [cost, upload_cost] = [cost_millis, upload_millis].map(Duration::from_millis);
+        let id = CheckpointId { attempt: Attempt(1), superstep: 1 };
+        CheckpointPart { id, files: Vec::new(), cost, upload_cost }
+    }
 
     #[test]
     fn a_checkpoint_costs_each_of_its_turns() {
-        let mut costs = [Duration::from_millis(3); 1000];
-        costs[0] = Duration::from_millis(1003);
-        assert_eq!(cost_in_turns(&costs[..32], 32), Some(costs[0]));
-        assert_eq!(cost_in_turns(&costs, 32), Some(costs[0] + 31 * Duration::from_millis(4)));
+        let (usual, slow) = (part(3, 3), part(1003, 1003));
+        let mut parts = [&usual; 1000];
+        parts[0] = &slow;
+        assert_eq!(cost_in_turns(&parts[..32], 32), Some(slow.cost));
+        assert_eq!(cost_in_turns(&parts, 32), Some(slow.cost + 31 * Duration::from_millis(4)));
+    }
+
+    #[test]
+    fn the_copy_to_the_peers_counts_once_however_many_turns_the_upload_takes() {
+        assert_eq!(cost_in_turns(&[&part(1010, 10); 800], 32), Some(Duration::from_millis(1010 + 24 * 10)));
     }
 }

@@ -22,10 +22,7 @@ pub(super) fn news(record: &JobRecord, attempt: &LiveAttempt, is_over: bool) -> 
     let logged: FxHashSet<&str> = record.graph.iter().map(|file| file.path.as_str()).collect();
     let reported = attempt.reports().flat_map(|(_, work)| &work.progress.graph);
     let unlogged: Vec<&SavedFile> = reported.filter(|file| !logged.contains(file.path.as_str())).collect();
-    let graph_is_saved = || {
-        attempt.uses_prepared_partitions()
-            || hold_all(partitions, record.graph.iter().chain(unlogged.iter().copied()))
-    };
+    let graph_is_saved = || complete_the_graph(attempt, record.graph.iter().chain(unlogged.iter().copied()));
 
     let mut events = Vec::new();
     if !unlogged.is_empty() && (is_over || graph_is_saved()) {
@@ -44,6 +41,15 @@ pub(super) fn news(record: &JobRecord, attempt: &LiveAttempt, is_over: bool) -> 
         events.push(JobEvent::CheckpointDamaged(restored.id));
     }
     events
+}
+
+/// Whether the log has all of the graph that a checkpoint needs.
+pub(super) fn is_graph_saved(record: &JobRecord, attempt: &LiveAttempt) -> bool {
+    record.newest_checkpoint().is_some() || complete_the_graph(attempt, &record.graph)
+}
+
+fn complete_the_graph<'a>(attempt: &LiveAttempt, files: impl IntoIterator<Item = &'a SavedFile>) -> bool {
+    attempt.uses_prepared_partitions() || hold_all(attempt.plan().owners.len(), files)
 }
 
 fn unlogged_checkpoint(record: &JobRecord, attempt: &LiveAttempt) -> Option<Checkpoint> {

@@ -131,7 +131,8 @@ impl World {
             CheckpointId { attempt: executor.progress.attempt, superstep }.folder(folder) + "/"
         });
         let id = CheckpointId { attempt: self.executor(worker).progress.attempt, superstep };
-        let part = CheckpointPart { id, files: vec![file], cost: Duration::from_millis(90) };
+        let cost = Duration::from_millis(90);
+        let part = CheckpointPart { id, files: vec![file], cost, upload_cost: cost };
         self.executor(worker).progress.checkpoint = Some(part);
     }
 

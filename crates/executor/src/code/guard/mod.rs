@@ -2,6 +2,8 @@
 //!
 //! Another attempt would end the same way, so each is fatal. A thread looks at the others forty times a second,
 //! and when it finds one of these it says where, as the executor's last words.
+//!
+//! A library allocates nothing. So memory that none of its calls has taken is the engine's, and only ends the attempt.
 
 mod crash;
 mod stay;
@@ -12,10 +14,10 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use lockstep_engine::Caller;
-use lockstep_protocol::{JobSetup, Phase, Progress, Resources, Share, Trouble};
+use lockstep_protocol::{CodeKind, Footprint, JobSetup, Phase, Progress, Resources, Share, Trouble};
 
 use self::stay::Stay;
-use crate::member::Line;
+use crate::member::{Event, Line};
 use crate::memory;
 
 const TICK: Duration = Duration::from_millis(25);
@@ -32,6 +34,7 @@ struct Guard {
     line: Arc<Line>,
     vertex_timeout: Duration,
     limit_bytes: u64,
+    is_library: bool,
     /// By thread.
     stays: BTreeMap<i32, Stay>,
 }
@@ -40,8 +43,14 @@ pub fn start(line: Arc<Line>, job: &JobSetup, resources: &Resources) -> io::Resu
     // If the machine runs out of memory all the same, let it be this process that goes.
     let _not_allowed = fs::write("/proc/self/oom_score_adj", "1000");
     let vertex_timeout = job.spec.vertex_timeout.unwrap_or(DEFAULT_VERTEX_TIMEOUT);
-    let mut guard =
-        Guard { line, vertex_timeout, limit_bytes: resources.memory_bytes, stays: BTreeMap::new() };
+    let is_library = job.spec.program.code.is_some_and(|code| code.kind != CodeKind::Executable);
+    let mut guard = Guard {
+        line,
+        vertex_timeout,
+        limit_bytes: resources.memory_bytes,
+        is_library,
+        stays: BTreeMap::new(),
+    };
     thread::Builder::new().name("guard".into()).spawn(move || {
         loop {
             thread::sleep(TICK);
@@ -103,10 +112,37 @@ impl Guard {
         // Loading is the engine's own work, which keeps to a budget.
         let is_excess =
             resident_bytes > allowed_bytes && self.line.state.lock().member.progress().phase > Phase::Loading;
-        is_excess.then(|| {
-            let deed = format!("ran out of its worker's {} MiB of memory", self.limit_bytes >> 20);
-            self.tell(culprit, &deed) + "; if it needs more, raise --memory or --workers"
-        })
+        if !is_excess {
+            return None;
+        }
+        if culprit.is_none() {
+            // The allocator may only be keeping what the engine has freed.
+            memory::free_eagerly();
+            let resident_bytes = memory::private_resident_bytes();
+            if resident_bytes <= allowed_bytes {
+                return None;
+            }
+            if self.is_library {
+                self.ask_for(resident_bytes + margin_bytes);
+                return None;
+            }
+        }
+        let deed = format!("ran out of its worker's {} MiB of memory", self.limit_bytes >> 20);
+        Some(self.tell(culprit, &deed) + "; if it needs more, raise --memory or --workers")
+    }
+
+    /// Gives the attempt up, so that the coordinator deals the partitions anew or pauses the job. The checkpoints stay here.
+    fn ask_for(&self, bytes: u64) {
+        self.line.drive(|member, now| {
+            let Progress { attempt, phase, own, trouble, .. } = member.progress();
+            let (Some(footprint), None, true) = (own.footprint, trouble, *phase > Phase::Loading) else {
+                return;
+            };
+            let partition_bytes =
+                bytes.saturating_sub(footprint.fixed_bytes).div_ceil(member.owned_partitions().max(1) as u64);
+            let trouble = Trouble::OutOfMemory(Footprint { partition_bytes, ..footprint });
+            member.handle(now, *attempt, Event::GaveUp(trouble));
+        });
     }
 
     fn tell(&self, thread: Option<i32>, deed: &str) -> String {
@@ -114,5 +150,60 @@ impl Guard {
         caller
             .and_then(|it| it.tell(deed))
             .unwrap_or_else(|| format!("the program {deed} {}", self.line.place()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_protocol::{Attempt, AttemptPlan, InputSpec, JobId, JobKey, JobSpec, ProgramSpec, Rank};
+
+    use super::*;
+
+    /// Looks at a member of two partitions that computes in a process which is far over its limit. Returns the reason for
+    /// which the job fails, and the trouble that the member reports.
+    fn look(is_library: bool) -> (Option<String>, Option<Trouble>) {
+        let line = Arc::new(Line::new(Arc::new(JobSetup {
+            id: JobId("job".into()),
+            key: JobKey(1),
+            spec: JobSpec::new(ProgramSpec::named("wcc"), InputSpec::default(), "out".into()),
+            folder: String::new(),
+            listing: String::new(),
+            prepared: None,
+            staging_url: String::new(),
+            partitions: 2,
+            failure_timeout: Duration::from_secs(1),
+        })));
+        let plan = AttemptPlan {
+            attempt: Attempt(1),
+            members: 1,
+            machines: [0].into(),
+            rows: 1,
+            addresses: BTreeMap::new(),
+            owners: [Rank(0); 2].into(),
+            graph: Vec::new(),
+            restore: None,
+        };
+        line.drive(|member, _| {
+            member.handle_begin(Arc::new(plan), Rank(0));
+            let progress = member.progress_of(Attempt(1)).unwrap();
+            (progress.phase, progress.own.footprint) = (Phase::Running, Some(Footprint::default()));
+        });
+        let guard = Guard {
+            line,
+            vertex_timeout: Duration::MAX,
+            limit_bytes: 1000,
+            is_library,
+            stays: BTreeMap::new(),
+        };
+        let reason = guard.excess_memory(memory::private_resident_bytes());
+        (reason, guard.line.drive(|member, _| member.progress().trouble.clone()))
+    }
+
+    #[test]
+    fn the_engines_excess_memory_ends_only_the_attempt_of_a_library_and_asks_for_more() {
+        let (reason, trouble) = look(true);
+        assert!(matches!(trouble, Some(Trouble::OutOfMemory(need)) if 2 * need.partition_bytes > 1000));
+        assert_eq!(reason, None);
+        assert!(look(false).0.is_some_and(|reason| reason.contains("ran out of its worker's")));
     }
 }

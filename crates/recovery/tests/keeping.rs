@@ -1,0 +1,383 @@
+//! What members keep, copy and upload when memory, scratch or the store is short.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lockstep_protocol::{
+    Attempt, AttemptPlan, CheckpointId, Footprint, InputSpec, JobId, JobKey, JobSetup, JobSpec, Orders,
+    PartitionId, Position, ProgramSpec, Rank, SavedFile, Stop, Trouble,
+};
+use lockstep_recovery::inventory::{self, Numbering};
+use lockstep_recovery::{Changes, Data, Event, Item, Member, Next, Outcome, Task, Upload};
+
+const NUMBERING: Numbering = Numbering(None);
+const PARTITIONS_A_MEMBER: u32 = 4;
+
+/// Two members that hold each other's copies. Their tasks succeed at once, unless a field says otherwise.
+struct Team {
+    job: Arc<JobSetup>,
+    members: [Member<Team>; 2],
+    plan: Arc<AttemptPlan>,
+    orders: Orders,
+    now: Duration,
+    superstep: u64,
+    has_spare_memory: bool,
+    has_scratch: bool,
+    has_room_for_copies: bool,
+}
+
+impl Data for Team {
+    type Partition = ();
+    type Snapshot = Vec<PartitionId>;
+    type Copy = ();
+
+    const GRAPH_FILE_BYTES: usize = 1000;
+
+    fn bytes_of((): &()) -> usize {
+        1
+    }
+
+    fn partitions_in(snapshot: &Vec<PartitionId>) -> Vec<PartitionId> {
+        snapshot.clone()
+    }
+
+    fn changes_in(_: &Vec<PartitionId>) -> Changes {
+        Changes::ALL
+    }
+}
+
+fn own(rank: usize) -> Vec<PartitionId> {
+    (0..PARTITIONS_A_MEMBER).map(|nth| PartitionId(rank as u32 * PARTITIONS_A_MEMBER + nth)).collect()
+}
+
+fn is_superstep(task: &Task<Team>) -> bool {
+    matches!(task, Task::Superstep)
+}
+
+fn is_loading(task: &Task<Team>) -> bool {
+    matches!(task, Task::Build(_) | Task::ReadGraph { .. })
+}
+
+impl Team {
+    /// The job takes a checkpoint after every superstep, and is about to run its first.
+    fn start(has_spare_memory: bool) -> Team {
+        let spec = JobSpec::new(ProgramSpec::named("wcc"), InputSpec::default(), "out".into());
+        let job = Arc::new(JobSetup {
+            id: JobId("job".into()),
+            key: JobKey(1),
+            spec: JobSpec { checkpoint_every: Some(1), ..spec },
+            folder: String::new(),
+            listing: String::new(),
+            prepared: None,
+            staging_url: String::new(),
+            partitions: 2 * PARTITIONS_A_MEMBER,
+            failure_timeout: Duration::from_secs(1),
+        });
+        let plan = Arc::new(AttemptPlan {
+            attempt: Attempt(0),
+            members: 2,
+            machines: [0, 1].into(),
+            rows: 1,
+            addresses: BTreeMap::new(),
+            owners: (0..job.partitions).map(|id| Rank(id / PARTITIONS_A_MEMBER)).collect(),
+            graph: Vec::new(),
+            restore: None,
+        });
+        let mut team = Team {
+            members: [Member::new(job.clone()), Member::new(job.clone())],
+            job,
+            plan,
+            orders: Orders::default(),
+            now: Duration::ZERO,
+            superstep: 0,
+            has_spare_memory,
+            has_scratch: true,
+            has_room_for_copies: true,
+        };
+        team.begin();
+        team.run_until(is_superstep);
+        team
+    }
+
+    fn begin(&mut self) {
+        let attempt = Attempt(self.plan.attempt.0 + 1);
+        Arc::make_mut(&mut self.plan).attempt = attempt;
+        for (rank, member) in (0..).map(Rank).zip(&mut self.members) {
+            member.handle_begin(self.plan.clone(), rank);
+        }
+        self.order(|orders| orders.attempt = attempt);
+    }
+
+    /// A spare takes this member's place in a new attempt.
+    fn lose(&mut self, rank: usize) {
+        self.members[rank] = Member::new(self.job.clone());
+        self.begin();
+    }
+
+    /// If they are to stop, the second member leaves.
+    fn order(&mut self, change: impl FnOnce(&mut Orders)) {
+        change(&mut self.orders);
+        for (rank, member) in self.members.iter_mut().enumerate() {
+            let stop = self.orders.stop.map(|stop| Stop { is_leaving: rank == 1, ..stop });
+            member.handle_orders(Orders { stop, ..self.orders });
+        }
+    }
+
+    fn tell(&mut self, rank: usize, event: Event<Team>) {
+        self.members[rank].handle(self.now, self.plan.attempt, event);
+    }
+
+    /// Returns the first member's next task, if it has one.
+    fn run_until(&mut self, is_awaited: impl Fn(&Task<Team>) -> bool) -> Option<Task<Team>> {
+        loop {
+            let next = self.members.each_mut().map(|member| member.poll_task(self.now, self.plan.attempt));
+            let [Next::Run(first), Next::Run(second)] = next else { return None };
+            if is_awaited(&first) {
+                return Some(first);
+            }
+            let tasks = [first, second];
+            self.now += Duration::from_secs(1);
+            for rank in 0..2 {
+                let event = self.perform(rank, &tasks);
+                self.tell(rank, event);
+            }
+        }
+    }
+
+    fn perform(&mut self, rank: usize, tasks: &[Task<Team>; 2]) -> Event<Team> {
+        match (&tasks[rank], &tasks[1 - rank]) {
+            (Task::Link, _) => {
+                let holders = vec![Rank(1 - rank as u32); PARTITIONS_A_MEMBER as usize];
+                Event::Linked { uses_prepared: false, holders, capacity: usize::MAX }
+            }
+            (Task::Adopt(copies), _) => {
+                let states = copies.iter().copied().filter(|(item, ())| matches!(item, Item::State(..)));
+                Event::Adopted {
+                    numbering: Some(NUMBERING),
+                    partitions: Vec::new(),
+                    states: states.collect(),
+                }
+            }
+            (Task::Exchange(own), Task::Exchange(other)) => {
+                let mut all = [own.clone(), other.clone()];
+                all.rotate_left(rank);
+                Event::Inventories(all.into())
+            }
+            (_, Task::Transfer(outgoing) | Task::Copy { outgoing, .. }) => Event::Received {
+                copies: outgoing
+                    .iter()
+                    .map(|it| (it.item, ()))
+                    .filter(|_| self.has_room_for_copies)
+                    .collect(),
+                has_kept_all: self.has_room_for_copies || outgoing.is_empty(),
+                damaged: Vec::new(),
+                sent_bytes: 1,
+            },
+            (Task::Conclude(own), Task::Conclude(other)) => {
+                Event::Concluded(Outcome::merge(own.clone(), other.clone()))
+            }
+            (Task::Build(all), _) => {
+                let wanted = inventory::wanted(all, &self.plan.owners, NUMBERING);
+                for id in own(rank).into_iter().filter(|id| wanted[id.index()]) {
+                    self.tell(rank, Event::PartitionBuilt(id, ()));
+                }
+                // With these times the graph is never worth copying.
+                Event::Built { rebuilding: Duration::from_secs(1), shuffling: Duration::from_secs(1) }
+            }
+            (Task::Spill(states), _) => {
+                Event::Spilled(self.has_scratch.then(|| states.iter().map(|(item, _)| (*item, ())).collect()))
+            }
+            (Task::Plan { .. }, _) => Event::Planned { has_spare_memory: self.has_spare_memory },
+            (Task::Restore(restore), _) => {
+                self.superstep = restore.as_ref().map_or(0, |restore| restore.id.superstep);
+                Event::Restored(Position { superstep: self.superstep, ..Position::default() })
+            }
+            (Task::Snapshot, _) => Event::SnapshotTaken(own(rank)),
+            (Task::DropSpools, _) => Event::SpoolsDropped,
+            _ => panic!("the members have an unexpected task"),
+        }
+    }
+
+    /// Ends the superstep that the members are running.
+    fn step(&mut self) {
+        let is_unanimous = self.members.iter().all(|member| member.vote(self.now, self.plan.attempt));
+        self.superstep += 1;
+        let position = Position { superstep: self.superstep, ..Position::default() };
+        (0..2).for_each(|rank| self.tell(rank, Event::Stepped { position, is_unanimous }));
+    }
+
+    fn run(&mut self, supersteps: u32) {
+        for _ in 0..supersteps {
+            self.step();
+            self.run_until(is_superstep);
+        }
+    }
+
+    fn next_upload(&mut self, rank: usize) -> Option<Upload<Team>> {
+        match self.members[rank].poll_upload(self.now, self.plan.attempt) {
+            Next::Run(upload) => Some(upload),
+            _ => None,
+        }
+    }
+
+    fn uploaded_checkpoint(&mut self, rank: usize) -> Option<CheckpointId> {
+        match self.next_upload(rank)? {
+            Upload::Snapshot { id, .. } => Some(id),
+            Upload::Graph { .. } => None,
+        }
+    }
+
+    /// The store takes far longer than a rebuild would. The members are not told yet that the whole graph is there.
+    fn save_graph(&mut self) {
+        for rank in 0..2 {
+            while let Some(Upload::Graph { path, partitions }) = self.next_upload(rank) {
+                let partitions = partitions.into_iter().map(|(id, ())| id).collect();
+                let file = SavedFile { path, partitions, bytes: 1 };
+                Arc::make_mut(&mut self.plan).graph.push(file.clone());
+                self.now += Duration::from_secs(1000);
+                self.tell(rank, Event::GraphSaved(file));
+            }
+        }
+    }
+
+    /// Returns a team whose upload of the checkpoint of superstep 1 never ends.
+    fn with_a_stuck_upload(has_spare_memory: bool) -> Team {
+        let mut team = Team::start(has_spare_memory);
+        team.save_graph();
+        team.order(|orders| orders.is_graph_saved = true);
+        team.run(1);
+        assert_eq!(team.uploaded_checkpoint(0).map(|id| id.superstep), Some(1));
+        team
+    }
+
+    /// The first member gives up the rebuild that follows the loss of the second. Returns what it reports.
+    fn fail_rebuild(&mut self, trouble: Trouble) -> Option<Trouble> {
+        assert!(matches!(self.run_until(is_loading), Some(Task::Build(_))));
+        self.tell(0, Event::GaveUp(trouble));
+        let reported = self.members[0].progress().trouble.clone();
+        self.begin();
+        reported
+    }
+}
+
+const OUT_OF_MEMORY: Trouble = Trouble::OutOfMemory(Footprint { fixed_bytes: 1, partition_bytes: 1 });
+
+#[test]
+fn a_checkpoint_that_waits_for_the_graph_gives_way_to_the_newest() {
+    let mut team = Team::start(true);
+    team.run(3);
+    team.save_graph();
+    team.run(2);
+    assert_eq!(team.uploaded_checkpoint(0), None);
+    team.order(|orders| orders.is_graph_saved = true);
+    team.run(2);
+    assert_eq!([0, 1].map(|rank| team.uploaded_checkpoint(rank).map(|id| id.superstep)), [Some(5); 2]);
+}
+
+#[test]
+fn each_attempt_that_finds_the_graph_unsaved_writes_smaller_files_even_on_a_spare() {
+    let mut team = Team::start(true);
+    for expected in [4, 2, 1, 1] {
+        for rank in 0..2 {
+            let upload = team.next_upload(rank);
+            assert!(matches!(upload, Some(Upload::Graph { partitions, .. }) if partitions.len() == expected));
+        }
+        team.lose(1);
+        team.run_until(is_superstep);
+    }
+}
+
+#[test]
+fn partitions_that_the_store_has_are_not_saved_again_ahead_of_a_checkpoint_after_a_rebuild() {
+    let mut team = Team::with_a_stuck_upload(true);
+    team.lose(1);
+    assert!(matches!(team.run_until(is_loading), Some(Task::Build(_))));
+    team.run_until(is_superstep);
+    team.run(1);
+    assert_eq!(team.uploaded_checkpoint(1).map(|id| id.superstep), Some(2));
+}
+
+#[test]
+fn without_spare_memory_a_loss_during_a_checkpoint_goes_back_to_the_one_before() {
+    let mut team = Team::with_a_stuck_upload(false);
+    team.run(2);
+    team.step();
+    team.run_until(|task| matches!(task, Task::Copy { .. }));
+    team.lose(1);
+    team.run_until(is_superstep);
+    assert_eq!(team.superstep, 3);
+}
+
+#[test]
+fn without_spare_memory_or_scratch_the_next_checkpoint_waits_for_the_upload() {
+    let mut team = Team::with_a_stuck_upload(false);
+    team.has_scratch = false;
+    team.run(4);
+    assert_eq!(team.members[0].progress().peer_checkpoint, Some(2));
+    team.order(|orders| orders.complete = Some(CheckpointId { attempt: Attempt(1), superstep: 1 }));
+    team.run(1);
+    assert_eq!(team.members[0].progress().peer_checkpoint, Some(6));
+}
+
+#[test]
+fn a_second_loss_during_a_rebuild_resumes_from_the_same_checkpoint() {
+    let mut team = Team::start(true);
+    team.run(3);
+    team.lose(1);
+    team.run_until(is_loading);
+    team.lose(0);
+    team.run_until(is_superstep);
+    assert_eq!(team.superstep, 3);
+}
+
+#[test]
+fn after_a_rebuild_that_was_chosen_for_its_speed_has_failed_the_saved_graph_is_read() {
+    for trouble in [Trouble::Fatal("the input is gone".into()), OUT_OF_MEMORY] {
+        let mut team = Team::with_a_stuck_upload(true);
+        team.lose(1);
+        assert!(matches!(team.fail_rebuild(trouble), Some(Trouble::Broken(_))));
+        assert!(matches!(team.run_until(is_loading), Some(Task::ReadGraph { .. })));
+    }
+}
+
+#[test]
+fn a_rebuild_that_does_not_fit_beside_the_graph_is_tried_once_more_as_the_first_load_was() {
+    let mut team = Team::start(true);
+    team.run(3);
+    team.lose(1);
+    assert!(matches!(team.fail_rebuild(OUT_OF_MEMORY), Some(Trouble::Broken(_))));
+    assert!(matches!(
+        team.run_until(|task| is_loading(task) || matches!(task, Task::Spill(_))),
+        Some(Task::Spill(_))
+    ));
+    let Some(Task::Build(all)) = team.run_until(is_loading) else { panic!("the members build") };
+    assert_eq!([&all[0].missing, &all[1].missing], [&own(0), &own(1)]);
+    assert_eq!(team.fail_rebuild(OUT_OF_MEMORY), Some(OUT_OF_MEMORY));
+    team.run_until(is_superstep);
+    assert_eq!(team.superstep, 3);
+}
+
+#[test]
+fn an_input_that_the_rebuild_cannot_do_without_is_fatal_at_once() {
+    let (mut team, gone) = (Team::start(true), Trouble::Fatal("the input is gone".into()));
+    team.run(1);
+    team.lose(1);
+    assert_eq!(team.fail_rebuild(gone.clone()), Some(gone));
+}
+
+#[test]
+fn members_that_have_no_room_for_a_leavers_state_stop_only_once_the_store_has_it() {
+    let mut team = Team::with_a_stuck_upload(true);
+    team.has_room_for_copies = false;
+    team.order(|orders| orders.stop = Some(Stop { id: 7, is_leaving: false }));
+    team.run(1);
+    let stopped_at =
+        |team: &Team| team.members.each_ref().map(|it| it.progress().stopped.map(|it| it.superstep));
+    assert_eq!(stopped_at(&team), [None; 2]);
+    let uploaded = team.uploaded_checkpoint(1);
+    assert_eq!(uploaded.map(|id| id.superstep), Some(2));
+    team.order(|orders| orders.complete = uploaded);
+    team.run_until(is_superstep);
+    assert_eq!(stopped_at(&team), [Some(2); 2]);
+}

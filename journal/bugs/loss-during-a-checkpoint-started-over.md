@@ -1,0 +1,13 @@
+# With ordinary memory limits, one loss during a checkpoint lost the checkpoint before it
+
+**Harm:** starting over. **Status:** fixed.
+
+**How it showed.** On workers with less than about twice the memory that they need, a worker was killed during a checkpoint while an older one was being uploaded. The job went back to the store's checkpoint, or to superstep 0.
+
+**Cause.** Such a member has memory for two snapshots. It kept the one that was being uploaded, and dropped its part of the complete checkpoint on the peers to take the next.
+
+**Fix.** The member spills that part to scratch instead. If scratch has no room, it keeps the part, and votes against further checkpoints until the upload is over.
+
+**Test.** `without_spare_memory_a_loss_during_a_checkpoint_goes_back_to_the_one_before` and `without_spare_memory_or_scratch_the_next_checkpoint_waits_for_the_upload`. The simulator no longer excuses such members.
+
+**Cost.** While an upload lasts, such a member writes its own state to scratch at each checkpoint, which is as many bytes again as the copies that it writes there. If scratch has no room, a move or the last checkpoint makes it hold a third snapshot for a moment.

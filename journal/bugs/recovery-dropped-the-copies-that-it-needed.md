@@ -1,0 +1,13 @@
+# Without scratch space, a survivor threw away the copies that it was about to resume from
+
+**Harm:** starting over. **Status:** fixed.
+
+**How it showed.** One of two workers was killed or got SIGTERM. The survivor had a complete checkpoint in memory and no room on scratch, and the job went back to superstep 0.
+
+**Cause.** A new attempt lowered the allowance of memory for copies, and emptied every copy that then fitted nowhere. A build did the same with an allowance of nothing, while the members still counted those copies.
+
+**Fix.** A state that has been kept is never dropped for lack of room: it stays in memory if scratch refuses it. Only copies of partitions are dropped, and only after the transfers. Those can be read or built again.
+
+**Test.** `a_state_that_has_been_kept_stays_although_memory_is_taken_away_and_scratch_has_no_room`.
+
+**Cost.** A worker without scratch space can exceed its allowance by the states that it holds, until the next checkpoint.

@@ -1,0 +1,13 @@
+# The store's first checkpoint was of superstep 1, however late it arrived
+
+**Harm:** starting over. **Status:** fixed.
+
+**How it showed.** With a slow store, two workers that were killed together just after the store's first checkpoint cost nearly all supersteps. In all three runs on 800 workers, that checkpoint was the only one.
+
+**Cause.** The first checkpoint was ordered at once, and waited behind the graph. The next interval counted from its completion, and was at least as long as its upload. The cost that sets the interval also counted the copy to the peers once for every turn of uploads, which is 25 times on 800 workers.
+
+**Fix.** The coordinator orders the first checkpoint once the log has the whole graph, and tells the members when that is. With `--checkpoint-every`, no upload begins before then, and each checkpoint replaces the one that waits. An interval counts from the last order, and the copy counts once.
+
+**Test.** `a_checkpoint_that_waits_for_the_graph_gives_way_to_the_newest`, `the_first_checkpoint_is_due_once_the_graph_is_saved_and_the_next_when_it_is_affordable`, `a_checkpoint_that_took_longer_than_the_interval_is_soon_followed_by_the_next` and `the_copy_to_the_peers_counts_once_however_many_turns_the_upload_takes`. The simulator checks every checkpoint against the superstep at which the graph was saved.
+
+**Cost.** A slow store may now be kept busy nearly all the time, within its permits and `--store-bandwidth`. Uploads are still paced to 3% of the job's time. The first checkpoint comes up to a superstep later. Orders and reports each have a new field.
