@@ -78,5 +78,6 @@ fn log_body(entries: Vec<Entry>) -> Vec<u8> {
 
 fn decode_sealed(body: &[u8]) -> Option<Vec<Entry>> {
     let object = [&xxh3_64_with_seed(body, POSITION).to_le_bytes(), body].concat();
+    lockstep_control::log::foreign::skim(POSITION, &object);
     lockstep_control::log::decode(POSITION, &object)
 }

@@ -17,17 +17,6 @@ use crate::output::Output;
 /// A client waits only so long for a reply.
 const INPUT_PATIENCE: Duration = Duration::from_secs(10);
 
-/// The number of files is that of the commit, so a part that is removed even before this listing is missed later.
-pub(crate) async fn of_published(io: &Io, output: &Output, parts: u64) -> Fingerprint {
-    let mut retries = io.retries();
-    loop {
-        match output_files(io, output).await {
-            Ok(files) => return Fingerprint { files: parts + 1, ..of(&files) },
-            Err(error) => retries.after(&error).await,
-        }
-    }
-}
-
 pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
     let (published, url) = (record.published, record.spec.output.clone());
     Task::start(io, |io| async move {

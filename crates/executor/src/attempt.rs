@@ -12,7 +12,7 @@ use lockstep_protocol::{
     Activity, Engine, ID_PARAMETERS, Ids, JobSetup, ProgramSpec, Rank, Resources, with_numbers,
 };
 use lockstep_recovery::Outcome;
-use lockstep_store::Store;
+use lockstep_store::{Store, outputs};
 
 use crate::compute::Running;
 use crate::id_writer::{self, IdWriter};
@@ -55,7 +55,7 @@ impl Executor {
         let options = job.spec.program.with(job.spec.input.ids.with_stand_ins(&job.spec.program.parameters));
         let program = build(&options)?;
         let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
-        let staging = Store::open(&job.staging_url).map_err(failure::of_store)?;
+        let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
         let traits = program.traits();
         let combine = job.spec.combine && traits.has_combiner;
         let uploads = !store.is_local() || !staging.is_local();
@@ -306,8 +306,8 @@ impl Executor {
             }
             false => IdWriter::agree_on_integers(&assignment.mesh, plan, computation, ids, id_columns)?,
         };
-        let parts = output::write(assignment, &self.staging, &self.job.spec, plan, computation, &ids, room)?;
+        let staged = output::write(assignment, &self.staging, &self.job.spec, plan, computation, &ids, room)?;
         assignment.turn_to(None);
-        Ok(Event::Staged(parts))
+        Ok(Event::Staged(staged))
     }
 }

@@ -6,8 +6,8 @@ use std::ops::Range;
 use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
 use lockstep_formats::PartWriter;
 use lockstep_program::Column;
-use lockstep_protocol::{JobSpec, OutputFormat};
-use lockstep_store::{Store, Writer};
+use lockstep_protocol::{JobSpec, OutputFormat, Part, Staged};
+use lockstep_store::{Store, Writer, outputs};
 
 use crate::id_writer::IdWriter;
 use crate::member::{Assignment, Need};
@@ -20,7 +20,7 @@ const PART_VERTICES: u64 = 1 << 23;
 const QUICKLY_COPIED_VERTICES: u64 = 1 << 18;
 const BATCH_VERTICES: usize = 1 << 14;
 
-/// Gives the names of the parts in the staging folder, once all are durable.
+/// Returns once all parts are durable.
 pub fn write(
     assignment: &Assignment,
     staging: &Store,
@@ -29,7 +29,7 @@ pub fn write(
     computation: &dyn Computation,
     id_writer: &IdWriter,
     room: &Room,
-) -> Result<Vec<String>> {
+) -> Result<Staged> {
     let mut threads = rayon::current_num_threads();
     if !staging.is_local() {
         memory::free_eagerly();
@@ -39,33 +39,51 @@ pub fn write(
     let leading_shard = plan.shards.iter().position(|shard| Some(shard.id) == plan.first_occupied);
     let groups = group_shards(&vertices, threads, leading_shard.filter(|_| !staging.is_local()));
     let (output, format) = (spec.output.trim_end_matches('/'), spec.output_format);
-    parallel_map_on(threads, groups, |(), group| {
+    let written = parallel_map_on(threads, groups, |(), group| {
         // The job's first part decides between two jobs that publish into one folder. So it has the same name in
         // every job, and is staged as a plain object, for which publishing has only one winner.
         let is_first = Some(group.start) == leading_shard;
         let number = if is_first { 0 } else { plan.shards[group.start].id.0 };
         let file = format!("part-{number:05}.{}", format.extension());
-        let mut tries = 0;
-        assignment.retry(Need::Essential, || {
-            // A write that failed may still land, even after the staging is deleted. Under the committed
-            // name, it would give a sleeping coordinator something to publish into a later job's output.
-            tries += 1;
-            let folder = format!("{}-{tries}", assignment.plan.attempt);
+        stage(assignment, staging, |folder| {
             let (name, writer) = if is_first {
                 let name = format!("{folder}/{file}");
                 staging.writer(&name).map(|writer| (name, writer))
             } else {
-                staging.stage(&folder, &format!("{output}/{file}"))
+                staging.stage(folder, &format!("{output}/{file}"))
             }
             .map_err(failure::of_store)?;
             let mut sink = Sink { writer, assignment, failure: None };
             let encoded = encode(format, plan, computation, id_writer, group.clone(), &mut sink);
-            encoded.map_err(|error| {
+            let rows = encoded.map_err(|error| {
                 sink.failure.take().unwrap_or_else(|| Error::fatal(format!("cannot encode {name}: {error}")))
             })?;
-            sink.writer.finish().map_err(failure::of_store)?;
-            Ok(name)
+            let bytes = sink.writer.finish().map_err(failure::of_store)?;
+            Ok((Part { path: name, bytes }, rows))
         })
+    })?;
+    Ok(Staged {
+        partitions: plan.shards.iter().map(|shard| shard.id).collect(),
+        rows: written.iter().map(|(_, rows)| rows).sum(),
+        parts: written.into_iter().map(|(part, _)| part).collect(),
+    })
+}
+
+/// Tries `write` until it succeeds, each time in a folder of its own.
+///
+/// A write that failed may still land, even after the staging is deleted. Under the committed name, it would give a
+/// sleeping coordinator something to publish into a later job's output.
+pub fn stage<T>(
+    assignment: &Assignment,
+    staging: &Store,
+    mut write: impl FnMut(&str) -> Result<T>,
+) -> Result<T> {
+    let mut tries = 0;
+    assignment.retry(Need::Essential, || {
+        assignment.check()?;
+        tries += 1;
+        let folder = format!("{}-{tries}", assignment.plan.attempt);
+        outputs::while_staging_lasts(staging, &folder, || write(&folder)).map_err(failure::of_store)?
     })
 }
 
@@ -84,6 +102,7 @@ fn group_shards(vertices: &[u64], threads: usize, copied: Option<usize>) -> Vec<
     bounds.windows(2).filter_map(occupied).collect()
 }
 
+/// Gives the number of rows that it has written.
 fn encode(
     format: OutputFormat,
     plan: &Plan,
@@ -91,7 +110,7 @@ fn encode(
     id_writer: &IdWriter,
     shards: Range<usize>,
     sink: &mut Sink,
-) -> io::Result<()> {
+) -> io::Result<u64> {
     let rows = |shard: usize, vertices: Range<usize>| {
         let mut ids = ("id", Column::U64(plan.shards[shard].names().slice(vertices.clone()).collect()));
         let mut results = computation.results(shard, vertices);
@@ -101,15 +120,18 @@ fn encode(
     let (no_ids, no_rows) = rows(shards.start, 0..0);
     let heads: Vec<_> = no_rows.iter().map(|column| (column.0, id_writer.view(column).kind())).collect();
     let mut writer = PartWriter::new(format, id_writer.view(&no_ids).kind(), &heads, sink)?;
+    let mut written = 0;
     for shard in shards {
         let vertices = plan.shards[shard].ids.len();
         for first in (0..vertices).step_by(BATCH_VERTICES) {
-            let (ids, results) = rows(shard, first..vertices.min(first + BATCH_VERTICES));
+            let batch = first..vertices.min(first + BATCH_VERTICES);
+            written += batch.len() as u64;
+            let (ids, results) = rows(shard, batch);
             writer
                 .write(id_writer.view(&ids), &Vec::from_iter(results.iter().map(|it| id_writer.view(it))))?;
         }
     }
-    writer.finish().map(drop)
+    writer.finish().map(|_| written)
 }
 
 /// Keeps the real error, which would lose its kind on its way through the encoder.

@@ -10,13 +10,15 @@ use lockstep_formats::prepared::{Draft, File};
 use lockstep_graph::Partition;
 use lockstep_program::Weights;
 use lockstep_protocol::{
-    Activity, InputWeights, JobSetup, Layout, PartitionId, PreparedGraph, Rank, Resources, Totals,
+    Activity, InputWeights, JobSetup, Layout, Part, PartitionId, PreparedGraph, Rank, Resources, Staged,
+    Totals,
 };
-use lockstep_store::Store;
+use lockstep_store::{Store, outputs};
 
 use crate::load::{self, Loader, Partitions, Survey};
-use crate::member::{Assignment, Event, Need, Task};
+use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget, Room};
+use crate::output;
 use crate::storage::failure;
 
 /// About the most that goes in one file, and so is written again after an outage.
@@ -29,13 +31,13 @@ pub struct Preparer {
     loader: Loader,
 }
 
-/// A durable file, and its path in the staging folder.
-type Staged = (String, File);
+/// A durable file, as the commit and as the manifest name it.
+type Written = (Part, File);
 
 impl Preparer {
     pub fn new(job: Arc<JobSetup>, resources: Resources, layout: Layout) -> Result<Preparer> {
         let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
-        let staging = Store::open(&job.staging_url).map_err(failure::of_store)?;
+        let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
         let budget = Budget::for_preparing(&resources, !staging.is_local());
         // The graph is for any number of jobs, so whatever makes their supersteps faster will pay.
         let loader =
@@ -96,28 +98,29 @@ impl Preparer {
         let writers = if self.staging.is_local() { threads } else { threads.min(room.uploads) };
         let mut staged = self.stage_partitions(assignment, plan, writers)?;
         staged.extend(self.stage_edges(assignment, splits, writers)?);
-        let (mut paths, files): (Vec<String>, Vec<File>) = staged.into_iter().unzip();
+        let (mut parts, files): (Vec<Part>, Vec<File>) = staged.into_iter().unzip();
         let all_files = assignment.mesh.all_gather(files)?.concat();
         if assignment.mesh.rank() == Rank(0) {
-            paths.extend(self.stage_manifest(assignment, plan, self.loader.survey(), weights, all_files)?);
+            parts.extend(self.stage_manifest(assignment, plan, self.loader.survey(), weights, all_files)?);
         }
         assignment.turn_to(None);
-        Ok(Event::Staged(paths))
+        let partitions = plan.shards.iter().map(|shard| shard.id).collect();
+        Ok(Event::Staged(Staged { parts, partitions, rows: plan.own_vertices() }))
     }
 
-    fn stage_partitions(&self, assignment: &Assignment, plan: &Plan, writers: usize) -> Result<Vec<Staged>> {
+    fn stage_partitions(&self, assignment: &Assignment, plan: &Plan, writers: usize) -> Result<Vec<Written>> {
         let own: Vec<(PartitionId, &Partition)> =
             plan.shards.iter().map(|it| (it.id, &*it.partition)).collect();
         let bytes = own.iter().map(|(_, partition)| partition.heap_bytes() as u64).sum();
         parallel_map_on(writers, runs(&own, bytes, writers), |(), run| {
             self.stage(assignment, |draft| {
                 let file = draft.write_partitions(run).map_err(failure::of_store)?;
-                Ok((draft.path_of(&file.name), file))
+                Ok((draft.part_of(&file), file))
             })
         })
     }
 
-    fn stage_edges(&self, assignment: &Assignment, splits: &[usize], writers: usize) -> Result<Vec<Staged>> {
+    fn stage_edges(&self, assignment: &Assignment, splits: &[usize], writers: usize) -> Result<Vec<Written>> {
         let spools = self.loader.spools();
         let by_run =
             parallel_map_on(writers, runs(splits, spools.counts(splits).chunk_bytes, writers), |(), run| {
@@ -130,13 +133,13 @@ impl Preparer {
                         })?;
                     }
                     let files = copier.finish().map_err(failure::of_store)?;
-                    Ok(Vec::from_iter(files.into_iter().map(|file| (draft.path_of(&file.name), file))))
+                    Ok(Vec::from_iter(files.into_iter().map(|file| (draft.part_of(&file), file))))
                 })
             })?;
         Ok(by_run.concat())
     }
 
-    /// Gives the paths of the survey and the manifest.
+    /// Gives the survey and the manifest.
     fn stage_manifest(
         &self,
         assignment: &Assignment,
@@ -144,7 +147,7 @@ impl Preparer {
         survey: &Survey,
         weights: InputWeights,
         files: Vec<File>,
-    ) -> Result<[String; 2]> {
+    ) -> Result<[Part; 2]> {
         let graph = PreparedGraph {
             partitions: self.job.partitions,
             layout: self.loader.layout(),
@@ -156,20 +159,16 @@ impl Preparer {
         let ids = survey.ids;
         self.stage(assignment, |draft| {
             let survey = draft.write_survey(&survey.to_prepared_bytes()).map_err(failure::of_store)?;
-            let survey_path = draft.path_of(&survey.name);
+            let survey_part = draft.part_of(&survey);
             let files = files.iter().cloned().chain([survey]).collect();
-            Ok([survey_path, draft.write_manifest(graph, ids, files).map_err(failure::of_store)?])
+            Ok([survey_part, draft.write_manifest(graph, ids, files).map_err(failure::of_store)?])
         })
     }
 
-    /// Each try has a folder of its own, for the same reason as a part of any output.
     fn stage<T>(&self, assignment: &Assignment, mut write: impl FnMut(Draft) -> Result<T>) -> Result<T> {
-        let (attempt, mut tries) = (assignment.plan.attempt, 0);
-        let graph_id = &format!("{:016x}-{attempt}", self.job.key.0);
-        assignment.retry(Need::Essential, || {
-            assignment.check()?;
-            tries += 1;
-            write(Draft { store: &self.staging, folder: &format!("{attempt}-{tries}"), graph_id })
+        let graph_id = &format!("{:016x}-{}", self.job.key.0, assignment.plan.attempt);
+        output::stage(assignment, &self.staging, |folder| {
+            write(Draft { store: &self.staging, folder, graph_id })
         })
     }
 }

@@ -48,8 +48,7 @@ pub(crate) fn random() -> u64 {
     RandomState::new().hash_one(std::process::id())
 }
 
-pub(crate) fn own_process() -> Option<ProcessName> {
-    let pid = std::process::id();
+pub(crate) fn process_name(pid: u32) -> Option<ProcessName> {
     Some(ProcessName { host: pid_namespace()?, pid, started: start_time(pid).ok()?? })
 }
 
@@ -85,7 +84,7 @@ mod tests {
 
     #[test]
     fn a_process_has_ended_only_if_it_was_on_this_host_and_its_id_is_free_or_reused() {
-        let own = own_process().unwrap();
+        let own = process_name(std::process::id()).unwrap();
         assert!(!has_ended(&own));
         let predecessor = ProcessName { started: "0".to_owned(), ..own };
         assert!(has_ended(&predecessor));

@@ -2,18 +2,14 @@
 //! The machines bound how many they have in flight.
 
 use std::collections::HashMap;
-use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_formats::Listing;
-use lockstep_store::{Error, Store};
+use lockstep_store::{Error, Store, outputs};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
 use crate::{connection, host};
 
@@ -51,7 +47,7 @@ impl Operations {
         if let Some(store) = self.stores.lock().get(url) {
             return Ok(store.clone());
         }
-        let store = Store::open(url)?;
+        let store = outputs::open(url)?;
         let mut stores = self.stores.lock();
         if stores.len() >= MOST_OPEN_STORES {
             stores.clear();
@@ -91,12 +87,12 @@ impl Operations {
                 let listing = Listing::from_bytes(&bytes).map_err(input_error)?;
                 listing.check_unchanged().map(|()| Answer::Done).map_err(input_error)
             }
-            Operation::CheckOutputFolder(url) => match self.store(&url)? {
-                store if store.is_local() => {
-                    check_output_folder(Path::new(store.url())).map(|()| Answer::Done)
-                }
-                _ => Ok(Answer::Done),
-            },
+            Operation::CheckOutputFolder(url) => {
+                outputs::check_folder(&self.store(&url)?).map(|()| Answer::Done)
+            }
+            Operation::MakeStaging { url, output_url } => {
+                outputs::make_staging(&self.store(&url)?, &output_url).map(|()| Answer::Done)
+            }
             Operation::ProbeAddress(address) => Ok(Answer::Gone(connection::is_gone(&address))),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(host::has_ended(&process))),
         }
@@ -106,6 +102,8 @@ impl Operations {
 fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
     match call {
         StoreCall::Get => return store.get(path).map(Answer::Bytes),
+        StoreCall::Peek { most_bytes } => return store.peek(path, most_bytes).map(Answer::Bytes),
+        StoreCall::SampleNames { most } => return store.sample_names(path, most).map(Answer::Names),
         StoreCall::List => return store.list(path).map(Answer::Objects),
         StoreCall::Put(content) => store.put(path, content)?,
         StoreCall::Create(content) => store.create(path, content)?,
@@ -124,50 +122,5 @@ fn input_error(error: lockstep_formats::Error) -> Error {
     match error {
         lockstep_formats::Error::BadInput(reason) => Error::Refused(reason),
         lockstep_formats::Error::Unavailable(reason) => Error::Unavailable(reason),
-    }
-}
-
-/// Finds what a listing of objects cannot show. A folder that does not exist yet is fine.
-fn check_output_folder(folder: &Path) -> Result<(), Error> {
-    let refuse = |why: &str| Err(Error::Refused(format!("the output {} {why}", folder.display())));
-    let metadata = match fs::symlink_metadata(folder) {
-        Ok(metadata) => metadata,
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        Err(error) => return refuse(&format!("cannot be used: {error}")),
-    };
-    let parent = folder.parent().and_then(|parent| fs::metadata(parent).ok());
-    // A bind mount has its parent's device, but no hard link can cross it either.
-    let is_mount_root = statx(CWD, folder, AtFlags::empty(), StatxFlags::empty())
-        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
-    if metadata.is_symlink() {
-        refuse("is a link on the coordinator's machine, so it cannot be claimed; name the link's target")
-    } else if !metadata.is_dir() {
-        refuse("is a file; name a folder that is empty or does not exist")
-    } else if is_mount_root || parent.is_some_and(|parent| parent.dev() != metadata.dev()) {
-        refuse("is a mount point, but parts are staged beside the output; name a folder in it")
-    } else if fs::read_dir(folder).into_iter().flatten().flatten().any(|entry| entry.path().is_dir()) {
-        refuse("is not empty; empty it, or choose another folder")
-    } else {
-        Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_output_that_is_a_file_a_link_a_mount_point_or_holds_a_folder_is_refused() {
-        let root = tempfile::tempdir().unwrap();
-        let refusal = |path: &Path| check_output_folder(path).unwrap_err().to_string();
-        assert_eq!(check_output_folder(root.path()), Ok(()));
-        assert_eq!(check_output_folder(&root.path().join("new/deeper")), Ok(()));
-        fs::write(root.path().join("file"), "").unwrap();
-        fs::create_dir(root.path().join("folder")).unwrap();
-        assert!(refusal(&root.path().join("file")).contains("is a file"));
-        std::os::unix::fs::symlink("folder", root.path().join("link")).unwrap();
-        assert!(refusal(&root.path().join("link")).contains("is a link"));
-        assert!(refusal(root.path()).contains("is not empty"));
-        assert!(refusal(Path::new("/proc")).contains("is a mount point"));
     }
 }

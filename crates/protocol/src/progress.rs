@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, CheckpointId, Findings, Rank, SavedFile, Series, Timing};
+use crate::{Attempt, CheckpointId, Findings, PartitionId, Rank, SavedFile, Series, Timing};
 
 /// All that an executor knows of its current attempt. It is sent at once when anything changes that
 /// the coordinator acts on, and otherwise ten times a second, as the executor's sign of life.
@@ -37,8 +37,8 @@ pub struct Progress {
     pub peer_checkpoint: Option<u64>,
     /// Set while this member waits at a barrier for a move.
     pub stopped: Option<Stopped>,
-    /// The names in the staging folder of this member's durable parts; set with [`Phase::Finished`].
-    pub parts: Vec<String>,
+    /// This member's share of the output; set with [`Phase::Finished`].
+    pub staged: Staged,
     /// Set while work that the job cannot do without is retried: the store is down, a disk is full.
     pub waiting_for: Option<String>,
     /// Set while saving the graph or a snapshot is retried. The member computes on.
@@ -58,6 +58,25 @@ pub struct Progress {
     /// The neighbours that this member has no link to yet, or that have let a ping fall overdue. It is `None` if this
     /// member cannot tell, because it misses most of its neighbours or does not attend to its links.
     pub silent_peers: Option<Vec<Rank>>,
+}
+
+/// What one member has durably written to the staging folder.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Staged {
+    pub parts: Vec<Part>,
+    /// The partitions whose vertices the parts hold. One without vertices needs no part.
+    pub partitions: Vec<PartitionId>,
+    /// How many vertices the parts hold.
+    pub rows: u64,
+}
+
+/// One file of an output.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    /// In the staging folder.
+    pub path: String,
+    /// Its size once it is published.
+    pub bytes: u64,
 }
 
 /// A member has carried out the [`crate::Stop`] with this id, and its peers hold the start of this superstep.

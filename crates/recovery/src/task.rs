@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointId, PartitionId, Position, Rank, SavedFile, Trouble};
+use lockstep_protocol::{CheckpointId, PartitionId, Position, Rank, SavedFile, Staged, Trouble};
 
 use crate::agreement::Item;
 use crate::inventory::{Inventory, Numbering};
@@ -195,7 +195,7 @@ pub enum Event<D: Data> {
     SnapshotTaken(D::Snapshot),
     SpoolsDropped,
     /// The names of the staged parts.
-    Staged(Vec<String>),
+    Staged(Staged),
     GraphSaved(SavedFile),
     SnapshotSaved {
         file: SavedFile,

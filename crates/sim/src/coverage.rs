@@ -21,7 +21,7 @@ sightings! {
     CutOff, PartlyCutOff, ConnectionsReset, FrameGarbled,
     WorkerCutOffForGood, WorkerCutFromStoresForGood, LinksCutForGood, LeaderCutOffForGood,
     StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, WriteSucceededWithError, WriteLandedLate,
-    SavedFileDamaged, ScratchFull, InputChanged, FaultsPassed,
+    SavedFileDamaged, StagedPartSpoilt, ScratchFull, InputChanged, FaultsPassed,
     // Faults that aim at copies and moves.
     MachineLost, OwnerAndHoldersKilled, AllWorkersKilled, CopyDamaged, WorkerSlowed, MachineGivenNotice, WorkerStartedLate,
     // Links.

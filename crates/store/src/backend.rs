@@ -7,11 +7,19 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::url::{Location, join};
-use crate::{IncompleteUpload, Object, Owned, Result};
+use crate::{Error, IncompleteUpload, Object, Owned, Result};
 
 pub(crate) trait Backend: Send + Sync {
     fn get(&self, path: &str) -> Result<Bytes>;
     fn head(&self, path: &str) -> Result<Object>;
+    fn peek(&self, path: &str, most_bytes: u64) -> Result<Bytes> {
+        let (object, mut start) = (self.head(path)?, Vec::new());
+        let range = 0..object.bytes.min(most_bytes);
+        match if range.is_empty() { Ok(()) } else { self.read_range(&object, range, &mut start) } {
+            Err(Error::Changed(why)) => Err(Error::Unavailable(why)),
+            outcome => outcome.map(|()| start.into()),
+        }
+    }
     /// The range is not empty and lies within the object. A failure may leave some bytes appended.
     fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()>;
     /// In any order.

@@ -3,14 +3,25 @@
 //! A finished output holds [`SUCCESS`]. One that a job has claimed has a claim in its [`claims_folder`].
 
 use std::iter::successors;
+use std::path::Path;
 
-use crate::{Error, Result, Store, real_url, split_url};
+use crate::folder::output;
+use crate::{Bytes, Error, Result, Store, real_url, split_url};
 
 /// The empty file that is published last.
 pub const SUCCESS: &str = "_SUCCESS";
 
 /// The start of a claim's name. The job's key follows it.
 pub const CLAIM_PREFIX: &str = "claim-";
+
+/// The start of a staging folder's name. The job's key follows it.
+pub const STAGING_PREFIX: &str = "staging-";
+
+/// A bucket has no directories, so this empty object stands for a staging folder.
+const SENTINEL: &str = "open";
+
+/// How many names to read from a [`claims_folder`]. In a bucket the claims come first.
+pub const MOST_NAMES: usize = 100_000;
 
 /// The folder beside the output `name` that holds its claims and its staged files.
 pub fn claims_folder(name: &str) -> String {
@@ -20,6 +31,58 @@ pub fn claims_folder(name: &str) -> String {
 /// Whether [`claims_folder`] gives this name for some output.
 pub fn is_claims_folder(name: &str) -> bool {
     name.strip_prefix('.').is_some_and(|name| name.ends_with(".lockstep"))
+}
+
+/// Opens a store as [`Store::open`] does. If it is a job's staging folder, then no write makes that folder, and while
+/// it is missing every call is an outage. That fences a job's sleepers, and a machine that lacks the output's mount.
+pub fn open(url: &str) -> Result<Store> {
+    let names = Vec::from_iter(lineage(url).take(2).map(|(_, name)| name));
+    let is_staging =
+        matches!(&names[..], [name, outer] if name.starts_with(STAGING_PREFIX) && is_claims_folder(outer));
+    Store::open(url).map(|store| if is_staging { store.anchored(&[]) } else { store })
+}
+
+/// Refuses an output on a disk that is a file, a link or a mount point, holds a directory, cannot be written, or
+/// that a stranger has prepared.
+pub fn check_folder(output: &Store) -> Result<()> {
+    if output.is_local() { output::check(Path::new(output.url())) } else { Ok(()) }
+}
+
+/// Makes a job's staging folder beside its claim, unless it is there. On a disk it is no more open than the output.
+pub fn make_staging(staging: &Store, output_url: &str) -> Result<()> {
+    if staging.is_local() {
+        return output::make_staging(Path::new(staging.url()), Path::new(output_url));
+    }
+    if has_sentinel(staging)? { Ok(()) } else { staging.put(SENTINEL, Bytes::new()) }
+}
+
+/// Runs `write`, which stages files under `folder`, unless the staging folder has been deleted. A bucket takes any
+/// write, so there it looks before and after, and takes back what has come too late.
+pub fn while_staging_lasts<T>(staging: &Store, folder: &str, write: impl FnOnce() -> T) -> Result<T> {
+    if staging.is_local() {
+        return Ok(write());
+    }
+    if has_sentinel(staging)? {
+        let outcome = write();
+        if has_sentinel(staging)? {
+            return Ok(outcome);
+        }
+        staging.delete_folder(folder)?;
+    }
+    let url = staging.url_of(SENTINEL);
+    Err(Error::Unavailable(format!("{url} is gone; unless its job has ended, put an empty object there")))
+}
+
+fn has_sentinel(staging: &Store) -> Result<bool> {
+    match staging.head(SENTINEL) {
+        Err(Error::NotFound(_)) => Ok(false),
+        found => found.map(|_| true),
+    }
+}
+
+/// Whether what lies at a path that [`Store::stage`] gave is only the record of an upload, with a size of its own.
+pub fn is_upload_record(path: &str) -> bool {
+    crate::bucket::is_record(path)
 }
 
 /// Gives `url` and each folder above it, except the root, as a parent's URL and a name.
@@ -43,8 +106,8 @@ pub fn check_outside(what: &str, url: &str) -> Result<()> {
         let parent = Store::open(&parent_url)?;
         let (outer, claims) = (parent.url_of(&name), claims_folder(&name));
         // A claim is released only after the marker is published, so this order cannot miss both.
-        let claim = format!("{claims}/{CLAIM_PREFIX}");
-        if if_readable(parent.list(&claims))?.iter().flatten().any(|it| it.path.starts_with(&claim)) {
+        let names = if_readable(parent.sample_names(&claims, MOST_NAMES))?;
+        if names.iter().flatten().any(|name| name.starts_with(CLAIM_PREFIX)) {
             return Err(Error::Refused(format!(
                 "{what} lies in {outer}, which a job has claimed as its output; choose a place outside it. \
                  If that job is gone for good, remove {}",

@@ -133,6 +133,12 @@ impl Store {
         self.backend.get(self.checked(path)?)
     }
 
+    /// Reads no more than the start of an object. It suits names that a stranger may have made: a pipe or a
+    /// device is [`Error::NotFound`], and is never waited for.
+    pub fn peek(&self, path: &str, most_bytes: u64) -> Result<Bytes> {
+        self.backend.peek(self.checked(path)?, most_bytes)
+    }
+
     /// Gives an object's size and version. A folder is not an object.
     pub fn head(&self, path: &str) -> Result<Object> {
         self.backend.head(self.checked(path)?)
@@ -220,7 +226,7 @@ impl Store {
     /// the caller slept within this call. Only a copy that a server has already begun may still complete.
     ///
     /// An upload can be completed only once. If it was aborted, or `to` has been deleted since, the answer is
-    /// [`Error::Corrupt`].
+    /// [`Error::Corrupt`]. So it is while a server takes long over an earlier completion, and if a copy has failed.
     pub fn publish(&self, from: &str, to: &str) -> Result<()> {
         self.backend.publish(self.checked(from)?, self.checked(to)?)
     }

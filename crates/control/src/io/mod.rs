@@ -44,7 +44,7 @@ struct Shared {
     operations_started: u64,
     unsent: VecDeque<(OperationId, Operation)>,
     awaited: BTreeMap<OperationId, Option<Outcome>>,
-    /// The store and the path of each unanswered put, even of one that nobody awaits any more.
+    /// The store and the path of each unanswered put or copy, even of one that nobody awaits any more.
     puts_in_flight: BTreeMap<OperationId, (String, String)>,
 }
 
@@ -149,9 +149,13 @@ impl Io {
         let mut shared = self.shared.borrow_mut();
         shared.operations_started += 1;
         let id = OperationId(shared.operations_started);
-        if let Operation::Store { url, path, call: StoreCall::Put(_) } = &operation {
-            shared.puts_in_flight.insert(id, (url.clone(), path.clone()));
-        }
+        let written = match &operation {
+            Operation::Store { url, path, call: StoreCall::Put(_) } => Some((url.clone(), path.clone())),
+            Operation::Store { url, call: StoreCall::Publish { to }, .. } => Some((url.clone(), to.clone())),
+            Operation::MakeStaging { url, .. } => Some((url.clone(), String::new())),
+            _ => None,
+        };
+        shared.puts_in_flight.extend(written.map(|place| (id, place)));
         shared.unsent.push_back((id, operation));
         shared.awaited.insert(id, None);
         Pending { shared: self.shared.clone(), id }

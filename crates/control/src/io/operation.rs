@@ -23,8 +23,10 @@ pub enum Operation {
     FindInput(InputSpec),
     /// Refuses if a file in this encoded listing has changed.
     CheckInput(Bytes),
-    /// Refuses an output URL that is local, and is a file, a link, a mount point, or holds a directory.
+    /// Calls [`lockstep_store::outputs::check_folder`] for the output at this URL.
     CheckOutputFolder(String),
+    /// Calls [`lockstep_store::outputs::make_staging`].
+    MakeStaging { url: String, output_url: String },
     /// Gives [`Answer::Gone`]: whether this address refuses connections, or hangs up on them at once.
     ProbeAddress(String),
     /// Gives [`Answer::Gone`]: whether this process was on this host and has certainly ended.
@@ -35,6 +37,8 @@ pub enum Operation {
 #[derive(Clone, Debug, PartialEq)]
 pub enum StoreCall {
     Get,
+    Peek { most_bytes: u64 },
+    SampleNames { most: usize },
     List,
     Put(Bytes),
     Create(Bytes),
@@ -52,6 +56,7 @@ pub enum Answer {
     Done,
     Bytes(Bytes),
     Objects(Vec<Object>),
+    Names(Vec<String>),
     Uploads(Vec<IncompleteUpload>),
     /// The paths of `files` are whole URLs.
     Input {

@@ -15,7 +15,15 @@ impl Remote {
     }
 
     pub fn get(&self, path: &str) -> impl Future<Output = Result<Bytes, Error>> + use<> {
-        let pending = self.start(path, StoreCall::Get);
+        self.read(path, StoreCall::Get)
+    }
+
+    pub fn peek(&self, path: &str, most_bytes: u64) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+        self.read(path, StoreCall::Peek { most_bytes })
+    }
+
+    fn read(&self, path: &str, call: StoreCall) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+        let pending = self.start(path, call);
         async {
             match pending.await? {
                 Answer::Bytes(bytes) => Ok(bytes),
@@ -30,6 +38,20 @@ impl Remote {
             match pending.await? {
                 Answer::Objects(objects) => Ok(objects),
                 other => panic!("the driver answered a list with {other:?}"),
+            }
+        }
+    }
+
+    pub fn sample_names(
+        &self,
+        folder: &str,
+        most: usize,
+    ) -> impl Future<Output = Result<Vec<String>, Error>> + use<> {
+        let pending = self.start(folder, StoreCall::SampleNames { most });
+        async {
+            match pending.await? {
+                Answer::Names(names) => Ok(names),
+                other => panic!("the driver answered a request for names with {other:?}"),
             }
         }
     }

@@ -169,7 +169,12 @@ impl Job {
         self.monitor.take_silent_members()
     }
 
-    /// Has no effect once the commit is on its way to the log.
+    /// Whether the job is committed, but its storage refuses even the first part.
+    pub fn is_stuck(&self) -> bool {
+        self.ending.is_stuck()
+    }
+
+    /// Has no effect once the commit is on its way to the log, unless the job [is stuck](Job::is_stuck).
     pub fn cancel(&mut self) {
         self.is_cancelled = true;
     }
@@ -192,7 +197,16 @@ impl Job {
         self.meter.span().in_scope(|| self.follow(record, context));
         let _span = self.meter.span().entered();
         let events = if record.stage != Stage::Active {
-            Vec::from_iter(self.ending.step(&self.io, &self.output, record, context, &mut self.meter))
+            // A cancellation that has been refused must not take effect later.
+            let is_cancelled = std::mem::take(&mut self.is_cancelled);
+            Vec::from_iter(self.ending.step(
+                &self.io,
+                &self.output,
+                record,
+                is_cancelled,
+                context,
+                &mut self.meter,
+            ))
         } else if self.is_cancelled {
             vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }]
         } else if self.attempt.is_none() {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use lockstep_protocol::{
     Attempt, Build, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState,
-    JobStatus, PreparedGraph, Rank, Reading, SavedFile, SubmissionKey, Term, WorkerInfo,
+    JobStatus, Part, PreparedGraph, Rank, Reading, SavedFile, SubmissionKey, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -127,7 +127,7 @@ pub struct Fingerprint {
 /// Paths in the job's staging folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
-    pub parts: Vec<String>,
+    pub parts: Vec<Part>,
     /// The empty file that becomes `_SUCCESS`.
     pub marker: String,
 }

@@ -8,6 +8,7 @@
 //! regularly after that, and one that may have fallen behind makes sure that it is not appending into a hole.
 //! Any fault that it finds ends the process.
 
+pub mod foreign;
 mod integrity;
 mod link;
 
@@ -209,7 +210,7 @@ pub fn find_fault(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outco
     }
 }
 
-/// The ledger of any store, such as another cluster's, as far as its first empty position.
+/// The ledger of this cluster's store, as far as its first empty position.
 pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Error> {
     let mut ledger = Ledger::default();
     read(io, Cursor::after(store_url, &[])).await?.into_iter().for_each(|link| ledger.extend(link.entries));

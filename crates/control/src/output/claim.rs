@@ -6,20 +6,21 @@
 //! The same holds for a folder and one inside it. After writing its claim, the inner job looks for claims
 //! on the folders above, and the outer job finds the inner claim when it checks that its folder is empty.
 //!
-//! On S3 an earlier job's parts may still wait as uploads, if somebody deleted their records by hand. The winner
-//! aborts those before it finds the folder empty, so that no sleeper can complete one afterwards.
+//! An earlier job's parts may still wait in its staging if somebody removed its claim by hand, or on S3 as uploads if
+//! somebody deleted their records. The winner does away with those before it finds the folder empty, so that no
+//! sleeper can publish one afterwards.
 
 use std::time::Duration;
 
-use lockstep_protocol::{JobId, JobKey};
+use lockstep_protocol::{JobId, JobKey, OutputFormat};
 use lockstep_store::Error;
-use lockstep_store::outputs::{SUCCESS, if_readable, inside_finished};
+use lockstep_store::outputs::{CLAIM_PREFIX, STAGING_PREFIX, SUCCESS, if_readable, inside_finished};
 use serde::{Deserialize, Serialize};
 
-use super::Output;
+use super::{Output, keys};
+use crate::Tick;
 use crate::io::{Io, Operation, ProcessName};
-use crate::ledger::Stage;
-use crate::log::{self, read_ledger};
+use crate::log::{self, foreign, read_ledger};
 
 /// When racers see each other, the one with the lowest key waits this long for the others to give up.
 const RACE_PATIENCE: Duration = Duration::from_secs(2);
@@ -31,6 +32,9 @@ const CLAIMANT_PATIENCE: Duration = Duration::from_secs(75);
 /// An operator writes this in place of a claim whose cluster is gone, and the next job then releases it.
 const ABANDONED: &str = "abandoned";
 
+const STAGING_RECHECK: Duration = Duration::from_secs(2);
+
+const MOST_CLAIM_BYTES: u64 = 16 << 10;
 const MOST_ABORTS_AT_ONCE: usize = 64;
 
 /// Stored as JSON, for whoever finds one and wonders.
@@ -38,7 +42,7 @@ const MOST_ABORTS_AT_ONCE: usize = 64;
 pub(crate) struct Claim {
     pub job: JobId,
     pub store: String,
-    /// The only coordinator of a cluster that does not outlive it.
+    /// The process that runs a cluster which does not outlive it.
     pub lasts_as_long_as: Option<ProcessName>,
 }
 
@@ -72,6 +76,7 @@ impl Rival {
 /// Says whether the folder could be claimed now, so that a doomed submission can be refused.
 pub(crate) async fn vet(io: Io, output: Output) -> Result<(), Error> {
     check_not_nested(&io, &output).await?;
+    output.check_folder(&io).await?;
     match first_rival(&io, &output, None).await? {
         Some(rival) => Err(rival.refusal(&output, &output)),
         None => output.check_empty(&io).await,
@@ -85,12 +90,54 @@ pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -
     let content = serde_json::to_vec(&claim).expect("a claim is plain data");
     // The claim itself would be a change to a finished output that it lay in.
     check_not_nested(&io, &output).await?;
+    output.check_folder(&io).await?;
     io.persist(|| store.put(&path, content.clone())).await?;
     check_unrivalled(&io, &output, key).await?;
     check_not_nested(&io, &output).await?;
+    delete_unclaimed_staging(&io, &output, key).await?;
     abort_orphans(&io, &output, key, &claim).await?;
     // Only now is it certain that no earlier holder is still publishing.
-    output.check_empty(&io).await
+    output.check_empty(&io).await?;
+    output.make_staging(&io, key).await?;
+    rehearse(&io, &output, key).await.map_err(|error| {
+        Error::Refused(format!(
+            "the output {} cannot be published: {error}; a disk must have hard links, and a bucket must allow \
+             copies and deletions",
+            output.url
+        ))
+    })
+}
+
+/// Tries in the staging folder what the commit will need, so that no work is done for an output that cannot take it.
+async fn rehearse(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+    let staging = io.store(&output.staging_url(key));
+    let [original, copy] = [io.nonce(), io.nonce()].map(|nonce| format!("trial-{nonce:016x}"));
+    io.persist(|| staging.put(&original, Vec::new())).await?;
+    io.persist(|| staging.publish(&original, copy.clone())).await?;
+    io.persist(|| async {
+        let [first, second] = [&original, &copy].map(|name| staging.delete(name));
+        first.await.and(second.await).map(drop)
+    })
+    .await
+}
+
+/// Makes the staging folder again whenever somebody has deleted it. The claim beside it shows that its disk is there.
+pub(crate) async fn keep_staging(io: Io, output: Output, key: JobKey) {
+    loop {
+        io.sleep(STAGING_RECHECK).await;
+        let names = output.companions(&io).await.unwrap_or_default();
+        if keys(&names, CLAIM_PREFIX).contains(&key) {
+            output.make_staging(&io, key).await.ok();
+        }
+    }
+}
+
+/// Refuses if somebody has removed this job's claim, and another job has taken the folder since.
+pub(super) async fn check_still_held(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+    if keys(&io.persist(|| output.companions(io)).await?, CLAIM_PREFIX).contains(&key) {
+        return Ok(());
+    }
+    check_unrivalled(io, output, key).await
 }
 
 async fn check_unrivalled(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
@@ -104,7 +151,29 @@ async fn check_unrivalled(io: &Io, output: &Output, key: JobKey) -> Result<(), E
     Ok(())
 }
 
-/// Aborts the uploads of parts that earlier jobs have left in the folder.
+/// A job's claim comes before its staging and outlasts it. So a staging folder that is listed before the claims show no
+/// rival has lost its claim, and that stays true however late the deletion arrives.
+async fn delete_unclaimed_staging(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+    let (store, names) = (io.store(&output.parent_url), io.persist(|| output.companions(io)).await?);
+    for other in keys(&names, STAGING_PREFIX).into_iter().filter(|other| *other != key) {
+        check_unrivalled(io, output, key).await?;
+        output.check_empty(io).await?;
+        io.persist(|| store.delete_folder(&output.staging(other))).await?;
+    }
+    Ok(())
+}
+
+/// Whether a job gives a part this name.
+fn is_part(name: &str) -> bool {
+    let Some((number, extension)) = name.strip_prefix("part-").and_then(|it| it.split_once('.')) else {
+        return false;
+    };
+    let formats = [OutputFormat::Parquet, OutputFormat::Tsv, OutputFormat::Csv];
+    number.parse::<u32>().is_ok_and(|it| format!("{it:05}") == number)
+        && formats.iter().any(|it| it.extension() == extension)
+}
+
+/// Aborts the uploads of parts that earlier jobs have left in the folder. Any other upload means that it is in use.
 ///
 /// The caller may sleep at any point, so it lists first, and then proves that no job needs what it has listed. An id
 /// is never used again, so the proof holds however late an abort arrives.
@@ -113,13 +182,23 @@ async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> 
     let mut uploads = io.persist(|| store.list_uploads(&output.name)).await.map_err(|error| {
         Error::Refused(format!("{error}; an output on S3 needs s3:ListBucketMultipartUploads"))
     })?;
-    uploads.retain(|upload| upload.path.rsplit('/').next().is_some_and(|name| name.starts_with("part-")));
+    // Readers skip hidden names, such as the staging of an earlier job inside this folder.
+    uploads.retain(|upload| !upload.path[output.name.len()..].contains("/."));
     if uploads.is_empty() {
         return Ok(());
     }
     // Another job that needs them has a claim, either beside this folder or inside it.
     check_unrivalled(io, output, key).await?;
     output.check_empty(io).await?;
+    if let Some(upload) = uploads.iter().find(|upload| !is_part(&upload.path[output.name.len() + 1..])) {
+        return Err(Error::Refused(format!(
+            "the output {} is in use: {} is being uploaded; choose another folder, or abort the multipart upload \
+             {} if nothing needs it",
+            output.url,
+            output.url_of(&upload.path),
+            upload.id
+        )));
+    }
     // This job has no uploads until its start is in the log. The listing makes an NFS client forget that it
     // once found that entry absent.
     io.persist(|| io.store(&claim.store).list(log::FOLDER)).await?;
@@ -144,6 +223,7 @@ async fn abort_orphans(io: &Io, output: &Output, key: JobKey, claim: &Claim) -> 
 pub(crate) async fn release(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
     let store = io.store(&output.parent_url);
     io.await_puts(&output.parent_url, &output.claims()).await;
+    io.await_puts(&output.staging_url(key), "").await;
     io.persist(|| store.delete_folder(&output.staging(key))).await?;
     io.persist(|| store.delete(&output.claim(key))).await?;
     // An empty directory that stays behind is untidy but harmless.
@@ -155,15 +235,17 @@ pub(crate) async fn release(io: &Io, output: &Output, key: JobKey) -> Result<(),
 /// published its marker, so looking for the claims first cannot miss both.
 async fn check_not_nested(io: &Io, output: &Output) -> Result<(), Error> {
     let outers = output.outer_folders();
-    let list_claims = |outer: &Output| io.store(&outer.parent_url).list(&outer.claims());
-    for (outer, listing) in outers.iter().zip(ask_each(io, &outers, list_claims).await?) {
-        if listing.is_some_and(|objects| !objects.is_empty())
-            && let Some(rival) = first_rival(io, outer, None).await?
-        {
-            return Err(rival.refusal(output, outer));
+    for (outer, names) in outers.iter().zip(ask_each(io, &outers, |outer| outer.companions(io)).await?) {
+        // These folders may be strangers', so nothing is deleted there, and all their claims share one deadline.
+        let deadline = io.now() + CLAIMANT_PATIENCE;
+        for key in keys(&names.unwrap_or_default(), CLAIM_PREFIX) {
+            if let Standing::Live(rival) = judge(io, outer, key, deadline).await? {
+                return Err(rival.refusal(output, outer));
+            }
         }
     }
-    let get_marker = |outer: &Output| io.store(&outer.parent_url).get(&format!("{}/{SUCCESS}", outer.name));
+    let get_marker =
+        |outer: &Output| io.store(&outer.parent_url).peek(&format!("{}/{SUCCESS}", outer.name), 0);
     match outers.iter().zip(ask_each(io, &outers, get_marker).await?).find(|(_, marker)| marker.is_some()) {
         Some((outer, _)) => Err(inside_finished(&format!("the output {}", output.url), &outer.url)),
         None => Ok(()),
@@ -191,47 +273,47 @@ where
 
 /// The live claim with the lowest key, other than our own. Stale ones on the way are broken.
 async fn first_rival(io: &Io, output: &Output, own: Option<JobKey>) -> Result<Option<Rival>, Error> {
-    let store = io.store(&output.parent_url);
-    for object in io.persist(|| store.list(&output.claims())).await? {
-        let Some(key) = output.claimant(&object.path).filter(|key| Some(*key) != own) else { continue };
-        let claim = match io.persist(|| store.get(&object.path)).await {
-            Err(Error::NotFound(_)) => continue,
-            Ok(content) if content.trim_ascii() == ABANDONED.as_bytes() => {
-                tracing::info!("breaking an abandoned claim on {}", output.url);
+    let names = io.persist(|| output.companions(io)).await?;
+    for key in keys(&names, CLAIM_PREFIX).into_iter().filter(|key| Some(*key) != own) {
+        match judge(io, output, key, io.now() + CLAIMANT_PATIENCE).await? {
+            Standing::Live(rival) => return Ok(Some(rival)),
+            Standing::Stale => {
+                tracing::info!("breaking the stale claim {}", output.url_of(&output.claim(key)));
                 release(io, output, key).await?;
-                continue;
             }
-            content => serde_json::from_slice::<Claim>(&content?).ok(),
-        };
-        let holder = match claim {
-            Some(claim) if is_stale(io, key, &claim).await => {
-                tracing::info!("breaking the stale claim of job {} on {}", claim.job, output.url);
-                release(io, output, key).await?;
-                continue;
-            }
-            Some(claim) => format!("job {} of the cluster at {}", claim.job, claim.store),
-            None => "an unknown job".to_owned(),
-        };
-        return Ok(Some(Rival { key, holder }));
+            Standing::Gone => {}
+        }
     }
     Ok(None)
 }
 
-/// Both grounds are for ever, so it does no harm to act on the answer much later.
-async fn is_stale(io: &Io, key: JobKey, claim: &Claim) -> bool {
+enum Standing {
+    Live(Rival),
+    /// Every ground for this is for ever, so it does no harm to act on it much later.
+    Stale,
+    Gone,
+}
+
+async fn judge(io: &Io, output: &Output, key: JobKey, deadline: Tick) -> Result<Standing, Error> {
+    let store = io.store(&output.parent_url);
+    let claim = match io.persist(|| store.peek(&output.claim(key), MOST_CLAIM_BYTES)).await {
+        Err(Error::NotFound(_)) => return Ok(Standing::Gone),
+        Ok(content) if content.trim_ascii() == ABANDONED.as_bytes() => return Ok(Standing::Stale),
+        content => serde_json::from_slice::<Claim>(&content?).ok(),
+    };
+    let holder = match claim {
+        Some(claim) if is_stale(io, key, &claim, deadline).await => return Ok(Standing::Stale),
+        Some(claim) => format!("job {} of the cluster at {}", claim.job, claim.store),
+        None => "an unknown job".to_owned(),
+    };
+    Ok(Standing::Live(Rival { key, holder }))
+}
+
+async fn is_stale(io: &Io, key: JobKey, claim: &Claim, deadline: Tick) -> bool {
     if let Some(process) = &claim.lasts_as_long_as
         && io.is_gone(Operation::ProbeProcess(process.clone())).await
     {
         return true;
     }
-    let deadline = io.now() + CLAIMANT_PATIENCE;
-    let read = || async {
-        read_ledger(io, &claim.store).await.map_err(|error| match io.now() < deadline {
-            true => error,
-            false => Error::Refused(error.to_string()),
-        })
-    };
-    io.persist(read).await.is_ok_and(|ledger| {
-        ledger.jobs.get(&claim.job).is_some_and(|job| job.key == key && job.stage == Stage::Ended)
-    })
+    foreign::has_ended(io, &claim.store, &claim.job, key, deadline).await
 }

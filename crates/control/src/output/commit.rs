@@ -8,15 +8,19 @@
 //! part is published alone, under the name that every job of its format begins with, and only the job whose
 //! copy that is goes on. That part is always a true copy or link, since completing an upload may not decide a
 //! race. The folder is listed between the steps, which stops a job of another format, and
-//! the marker follows only if the folder holds this job's parts and no other visible file.
+//! the marker follows only if the folder holds this job's parts at their full sizes, and no other visible file.
 
-use std::collections::BTreeSet;
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
 
-use lockstep_protocol::JobKey;
-use lockstep_store::Error;
-use lockstep_store::outputs::SUCCESS;
+use lockstep_protocol::{JobKey, Part};
+use lockstep_store::outputs::{SUCCESS, is_upload_record};
+use lockstep_store::{Error, Object};
 
-use super::Output;
+use super::{Output, claim};
+use crate::Tick;
 use crate::io::{Io, Pending};
 use crate::ledger::Commit;
 
@@ -24,47 +28,144 @@ use crate::ledger::Commit;
 /// writes a second under one prefix.
 const MOST_COPIES_AT_ONCE: usize = 256;
 
+/// A mount may show another machine's file, or its whole size, only after a moment.
+const LISTING_LAG: Duration = Duration::from_secs(2);
+
+/// How long a committed job outlasts errors that should be final. Rights may be restored, and S3 denies knowing an
+/// upload for as long as it is completing it, which can take minutes.
+const PATIENCE: Duration = Duration::from_secs(15 * 60);
+
 /// Stages the file that will become `_SUCCESS`, and gives its name for the commit entry.
 ///
 /// Each try has a name of its own. A put that is still on its way, or a sleeper's, can then never bring
 /// back the committed marker after the staging is deleted.
 pub(crate) async fn stage_marker(io: Io, output: Output, key: JobKey) -> Result<String, Error> {
-    let store = io.store(&output.parent_url);
-    let put_fresh_marker = || {
+    let staging = io.store(&output.staging_url(key));
+    let put_fresh_marker = || async {
         let name = format!("success-{:016x}", io.nonce());
-        let put = store.put(&format!("{}/{name}", output.staging(key)), Vec::new());
-        async { put.await.map(|_| name) }
+        let put = staging.put(&name, Vec::new()).await;
+        // A job that has taken the folder has deleted this staging, and then the put would be tried for ever.
+        claim::check_still_held(&io, &output, key).await?;
+        // The claim keeps other jobs out, but not other programs.
+        output.check_empty(&io).await?;
+        put.map(|_| name)
     };
-    let marker = io.persist(put_fresh_marker).await?;
-    // The claim keeps other jobs out, but not other programs.
-    output.check_empty(&io).await?;
-    Ok(marker)
+    io.persist(put_fresh_marker).await
 }
 
-pub(crate) async fn publish(io: Io, output: Output, key: JobKey, commit: Commit) -> Result<(), Error> {
-    let publication = Publication::new(&io, &output, key, &commit);
+/// Why a commit cannot be logged as it is.
+#[derive(Clone)]
+pub(crate) enum Flaw {
+    /// The whole staging may be out of sight, so that says nothing of the parts.
+    NoMarker,
+    /// The path of a part, and what is wrong with it.
+    Part(String, String),
+}
+
+/// Compares the staging folder with what the members have written.
+pub(crate) async fn find_flaw(
+    io: Io,
+    output: Output,
+    key: JobKey,
+    commit: Commit,
+) -> Result<Option<Flaw>, Error> {
+    let (store, staging) = (io.store(&output.parent_url), output.staging(key));
+    let mut has_waited = false;
+    loop {
+        let staged = by_path(io.persist(|| store.list(&staging)).await?);
+        let find = |path: &str| staged.get(&format!("{staging}/{path}"));
+        let flaw_of = |part: &Part| {
+            let what = match find(&part.path) {
+                None => "is missing".to_owned(),
+                Some(found) if found.bytes == part.bytes || is_upload_record(&part.path) => return None,
+                Some(found) => format!("has {} bytes instead of {}", found.bytes, part.bytes),
+            };
+            Some(Flaw::Part(part.path.clone(), format!("{}/{} {what}", output.url_of(&staging), part.path)))
+        };
+        let flaw =
+            find(&commit.marker).map_or(Some(Flaw::NoMarker), |_| commit.parts.iter().find_map(flaw_of));
+        if flaw.is_none() || std::mem::replace(&mut has_waited, true) {
+            return Ok(flaw);
+        }
+        io.sleep(LISTING_LAG).await;
+    }
+}
+
+fn by_path(objects: Vec<Object>) -> BTreeMap<String, Object> {
+    objects.into_iter().map(|object| (object.path.clone(), object)).collect()
+}
+
+/// Lets a committed job be cancelled after all, for as long as its storage refuses the first part.
+#[derive(Clone, Default)]
+pub(crate) struct Escape(Rc<Cell<bool>>);
+
+impl Escape {
+    pub fn is_open(&self) -> bool {
+        self.0.get()
+    }
+}
+
+/// Gives the files of the output, from a listing that has shown all of them.
+pub(crate) async fn publish(
+    io: Io,
+    output: Output,
+    key: JobKey,
+    commit: Commit,
+    escape: Escape,
+) -> Result<Vec<Object>, Error> {
+    let publication = Publication::new(&io, &output, key, &commit, escape);
     let (first, others) = publication.parts.split_at(publication.parts.len().min(1));
     for parts in [first, others] {
-        publication.list_absent().await?;
+        publication.survey().await?;
         publication.copy_all(parts).await?;
     }
     // Somebody may have emptied or replaced the folder meanwhile, and a listing may lag.
-    let mut retries = io.retries();
-    while let Some(absent) = publication.list_absent().await? {
-        retries.after(&Error::Unavailable(format!("{} is missing", output.url_of(&absent.to)))).await;
+    let (mut retries, mut lacking_since, mut is_marked) = (io.retries(), None, false);
+    loop {
+        let found = publication.survey().await?;
+        let lacking =
+            publication.parts.iter().find(|part| found.get(&part.to).is_none_or(|it| it.bytes != part.bytes));
+        let Some(lacking) =
+            lacking.or(is_marked.then_some(&publication.marker).filter(|it| !found.contains_key(&it.to)))
+        else {
+            if is_marked {
+                let own = publication.parts.iter().chain([&publication.marker]);
+                let within_output = |copy: &Copy| Object {
+                    path: copy.to[output.name.len() + 1..].to_owned(),
+                    ..found[&copy.to].clone()
+                };
+                return Ok(own.map(within_output).collect());
+            }
+            publication.copy_all(std::slice::from_ref(&publication.marker)).await?;
+            is_marked = true;
+            continue;
+        };
+        let (what, patience) = match found.get(&lacking.to) {
+            Some(it) => (format!("has {} bytes instead of {}", it.bytes, lacking.bytes), 5 * LISTING_LAG),
+            None => ("is missing".to_owned(), PATIENCE),
+        };
+        let error = Error::Unavailable(format!("{} {what}", output.url_of(&lacking.to)));
+        let since: &mut (&Copy, Tick) = lacking_since.get_or_insert((lacking, io.now()));
+        if since.0.to != lacking.to {
+            *since = (lacking, io.now());
+        } else if io.now() > since.1 + patience {
+            return Err(publication.incomplete(&error));
+        }
+        retries.after(&error).await;
         publication.copy_all(first).await?;
         publication.copy_all(others).await?;
+        is_marked = false;
     }
-    publication.copy_all(std::slice::from_ref(&publication.marker)).await
 }
 
 struct Copy {
     from: String,
     to: String,
+    bytes: u64,
 }
 
-/// Its steps give up only on proof that the output can never be whole, since the log has promised that it
-/// will be.
+/// Its steps give up only on proof that the output can never be whole, or after their [`PATIENCE`], since the log has
+/// promised that it will be.
 struct Publication<'a> {
     io: &'a Io,
     output: &'a Output,
@@ -72,74 +173,111 @@ struct Publication<'a> {
     /// In the order of their names.
     parts: Vec<Copy>,
     marker: Copy,
+    escape: Escape,
 }
 
 impl<'a> Publication<'a> {
-    fn new(io: &'a Io, output: &'a Output, key: JobKey, commit: &Commit) -> Publication<'a> {
+    fn new(io: &'a Io, output: &'a Output, key: JobKey, commit: &Commit, escape: Escape) -> Publication<'a> {
         let staging = output.staging(key);
         let to = |name: &str| format!("{}/{name}", output.name);
-        let copy = |staged: &str, name: &str| Copy { from: format!("{staging}/{staged}"), to: to(name) };
-        let part = |staged: &String| copy(staged, staged.rsplit_once('/').map_or(staged, |(_, name)| name));
+        let copy = |staged: &str, name: &str, bytes| Copy {
+            from: format!("{staging}/{staged}"),
+            to: to(name),
+            bytes,
+        };
+        let part = |Part { path, bytes }: &Part| {
+            copy(path, path.rsplit_once('/').map_or(path, |(_, name)| name), *bytes)
+        };
         let mut parts: Vec<Copy> = commit.parts.iter().map(part).collect();
         parts.sort_by(|a, b| a.to.cmp(&b.to));
-        let marker = copy(&commit.marker, SUCCESS);
-        Publication { io, output, staging, parts, marker }
+        let marker = copy(&commit.marker, SUCCESS, 0);
+        Publication { io, output, staging, parts, marker, escape }
     }
 
-    /// Gives a part that is not in the folder yet. Fails if the folder holds what would spoil our answer.
-    async fn list_absent(&self) -> Result<Option<&Copy>, Error> {
-        let mut found = self.list(&self.output.name).await;
-        let has_marker = found.remove(&self.marker.to);
-        let absent = Vec::from_iter(self.parts.iter().filter(|part| !found.remove(&part.to)));
+    /// Gives this job's files that are in the folder. Fails if the folder holds what would spoil our answer.
+    async fn survey(&self) -> Result<BTreeMap<String, Object>, Error> {
+        let mut others = self.list(&self.output.name).await?;
+        let own = self.parts.iter().chain([&self.marker]).filter_map(|copy| others.remove_entry(&copy.to));
+        let own = BTreeMap::from_iter(own);
+        let has_marker = own.contains_key(&self.marker.to);
         // Such a marker is not ours, and a reader would take it to mean that our first part is everything.
-        if has_marker && !absent.is_empty() && absent.len() == self.parts.len() {
+        if has_marker && own.len() == 1 && !self.parts.is_empty() {
             return Err(self.intrusion(&self.marker.to));
         }
         // Readers skip hidden names, such as the claim of a job inside our output that is about to give up.
         // If an earlier leader has published everything, a reader may have put any file beside it since.
-        let is_whole = has_marker && absent.is_empty();
+        let is_whole = own.len() == self.parts.len() + 1;
         let is_harmless = |path: &str| {
             let inner = &path[self.output.name.len()..];
             inner.contains("/.") || (is_whole && !inner.starts_with("/part"))
         };
-        match found.iter().find(|path| !is_harmless(path)) {
-            Some(path) => Err(self.intrusion(path)),
-            None => Ok(absent.first().copied()),
+        others.keys().find(|path| !is_harmless(path)).map_or(Ok(own), |path| Err(self.intrusion(path)))
+    }
+
+    async fn list(&self, folder: &str) -> Result<BTreeMap<String, Object>, Error> {
+        let (store, mut retries) = (self.io.store(&self.output.parent_url), self.io.retries());
+        let mut refused_since = None;
+        loop {
+            match store.list(folder).await {
+                Ok(objects) => return Ok(by_path(objects)),
+                Err(error) => {
+                    self.bear(&error, &mut refused_since)?;
+                    retries.after(&error).await;
+                }
+            }
         }
     }
 
-    async fn list(&self, folder: &str) -> BTreeSet<String> {
-        let (store, mut retries) = (self.io.store(&self.output.parent_url), self.io.retries());
-        loop {
-            match store.list(folder).await {
-                Ok(objects) => return objects.into_iter().map(|object| object.path).collect(),
-                Err(error) => retries.after(&error).await,
-            }
-        }
+    /// Fails once errors that should be final have come without a break for too long.
+    fn bear(&self, error: &Error, since: &mut Option<Tick>) -> Result<(), Error> {
+        let now = self.io.now();
+        *since = since.or(Some(now)).filter(|_| is_final(error));
+        if since.is_some_and(|since| now > since + PATIENCE) { Err(self.incomplete(error)) } else { Ok(()) }
     }
 
     /// A copy that an earlier try or leader made succeeds again, so only a plain success counts.
     async fn copy_all(&self, copies: &[Copy]) -> Result<(), Error> {
-        let (mut copies, mut retries) = (Vec::from_iter(copies), self.io.retries());
+        let (mut copies, mut retries, mut refused_since) = (Vec::from_iter(copies), self.io.retries(), None);
         loop {
             let failed = self.try_each(copies).await;
-            let Some((_, error)) = failed.first() else { return Ok(()) };
+            self.escape.0.set(false);
+            let Some((_, error)) = failed.iter().find(|(_, error)| is_final(error)).or(failed.first()) else {
+                return Ok(());
+            };
             if let Some((copy, _)) = failed.iter().find(|(_, error)| matches!(error, Error::AlreadyExists(_)))
             {
                 return Err(self.intrusion(&copy.to));
             }
-            if let Some((copy, _)) = failed.iter().find(|(_, error)| matches!(error, Error::Corrupt(_))) {
-                return Err(self.loss(copy));
-            }
+            let mut error = error.clone();
             if failed.iter().any(|(_, error)| matches!(error, Error::NotFound(_))) {
-                let staged = self.list(&self.staging).await;
-                if let Some((copy, _)) = failed.iter().find(|(copy, _)| !staged.contains(&copy.from)) {
-                    return Err(self.loss(copy));
+                let staged = self.list(&self.staging).await?;
+                if let Some((copy, _)) = failed.iter().find(|(copy, _)| !staged.contains_key(&copy.from)) {
+                    error = self.explain_absence(copy, staged.is_empty()).await?;
                 }
+            } else if matches!(error, Error::Refused(_)) {
+                self.escape.0.set(self.survey().await?.is_empty());
             }
-            retries.after(error).await;
+            self.bear(&error, &mut refused_since)?;
+            retries.after(&error).await;
             copies = failed.into_iter().map(|(copy, _)| copy).collect();
         }
+    }
+
+    /// Fails, since a staged file is lost, unless its whole disk is out of sight. That gives an outage to wait out.
+    async fn explain_absence(&self, copy: &Copy, is_staging_empty: bool) -> Result<Error, Error> {
+        if is_staging_empty && self.output.url.starts_with('/') {
+            let has_trace = !self.survey().await?.is_empty()
+                || self.output.companions(self.io).await.is_ok_and(|it| !it.is_empty());
+            // The disk may have come back just now.
+            if !has_trace || !self.list(&self.staging).await?.is_empty() {
+                return Ok(Error::Unavailable(format!(
+                    "{} is missing; mount its disk again, or if it is gone for good, make that folder to end the job",
+                    self.output.url_of(&self.staging)
+                )));
+            }
+        }
+        let url = self.output.url_of(&copy.from);
+        Err(self.incomplete(&Error::NotFound(format!("{url} was removed before it was published"))))
     }
 
     /// Gives the copies that failed.
@@ -158,10 +296,9 @@ impl<'a> Publication<'a> {
         failed
     }
 
-    fn loss(&self, copy: &Copy) -> Error {
+    fn incomplete(&self, cause: &Error) -> Error {
         Error::Refused(format!(
-            "{} was removed before it was published, so the output is incomplete; empty {} and run again",
-            self.output.url_of(&copy.from),
+            "{cause}, so the output is incomplete unless it has {SUCCESS}; if not, empty {} and run again",
             self.output.url
         ))
     }
@@ -174,4 +311,8 @@ impl<'a> Publication<'a> {
             self.output.url
         ))
     }
+}
+
+fn is_final(error: &Error) -> bool {
+    matches!(error, Error::Refused(_) | Error::Corrupt(_))
 }

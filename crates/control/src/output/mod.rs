@@ -10,6 +10,8 @@
 //! job's staging, and that staging is deleted before the job ends. Whatever is deleted carries the key
 //! of a job that the log has already doomed or published, so a sleeper's delete harms no other.
 //!
+//! Only the claim's winner makes the staging folder. A write into one that is missing is an outage.
+//!
 //! A claim goes by the folder's name, so clients submit the real name and an output that is a link is
 //! refused. The commit does not rely on that: it is safe even if two jobs hold one folder.
 
@@ -19,7 +21,7 @@ pub(crate) mod commit;
 use std::iter::successors;
 
 use lockstep_protocol::JobKey;
-use lockstep_store::outputs::{CLAIM_PREFIX, claims_folder};
+use lockstep_store::outputs::{CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS, claims_folder};
 use lockstep_store::{Error, Object, split_url};
 
 use crate::io::{Io, Operation};
@@ -62,13 +64,12 @@ impl Output {
     }
 
     fn staging(&self, key: JobKey) -> String {
-        format!("{}/staging-{:016x}", self.claims(), key.0)
+        format!("{}/{STAGING_PREFIX}{:016x}", self.claims(), key.0)
     }
 
-    /// The job whose claim lies at this path, if it is a claim.
-    fn claimant(&self, path: &str) -> Option<JobKey> {
-        let digits = path.strip_prefix(&self.claims())?.strip_prefix('/')?.strip_prefix(CLAIM_PREFIX)?;
-        u64::from_str_radix(digits, 16).ok().map(JobKey)
+    /// The names of the claims and of the staging folders. It does not look into those, which may be other users'.
+    fn companions(&self, io: &Io) -> impl Future<Output = Result<Vec<String>, Error>> + use<> {
+        io.store(&self.parent_url).sample_names(&self.claims(), MOST_NAMES)
     }
 
     /// The files that the output folder holds now, by their paths within it.
@@ -78,11 +79,27 @@ impl Output {
         Ok(files)
     }
 
+    async fn make_staging(&self, io: &Io, key: JobKey) -> Result<(), Error> {
+        let make = Operation::MakeStaging { url: self.staging_url(key), output_url: self.url.clone() };
+        io.persist(|| io.start(make.clone())).await.map(drop)
+    }
+
+    async fn check_folder(&self, io: &Io) -> Result<(), Error> {
+        io.persist(|| io.start(Operation::CheckOutputFolder(self.url.clone()))).await.map(drop)
+    }
+
     async fn check_empty(&self, io: &Io) -> Result<(), Error> {
-        io.persist(|| io.start(Operation::CheckOutputFolder(self.url.clone()))).await?;
+        self.check_folder(io).await?;
         let store = io.store(&self.parent_url);
-        match io.persist(|| store.list(&self.name)).await?.first() {
+        let files = io.persist(|| store.list(&self.name)).await?;
+        let marker = format!("{}/{SUCCESS}", self.name);
+        match files.first() {
             None => Ok(()),
+            Some(_) if files.iter().any(|file| file.path == marker) => Err(Error::Refused(format!(
+                "the output {} is not empty: it holds a finished result, with {SUCCESS}; keep that and choose \
+                 another folder, unless you are sure that nobody needs it",
+                self.url
+            ))),
             Some(object) => Err(Error::Refused(format!(
                 "the output {} is not empty: it holds {}; empty it, or choose another folder",
                 self.url,
@@ -90,4 +107,10 @@ impl Output {
             ))),
         }
     }
+}
+
+/// The keys of the jobs that have a claim or a staging folder among `names`, as `prefix` says.
+fn keys(names: &[String], prefix: &str) -> Vec<JobKey> {
+    let digits = names.iter().filter_map(|name| name.strip_prefix(prefix));
+    digits.filter_map(|digits| u64::from_str_radix(digits, 16).ok().map(JobKey)).collect()
 }

@@ -1,12 +1,36 @@
 //! Claiming the output folder, and committing to it.
 
-use lockstep_control::io::ProcessName;
-use lockstep_protocol::JobState::{Done, Failed, Running};
+use lockstep_control::io::{Answer, ProcessName, StoreCall};
+use lockstep_protocol::JobState::{Cancelled, Done, Failed, Paused, Running};
 use lockstep_protocol::{Phase, Reply, Request};
+use lockstep_store::Error;
 
 use crate::world::*;
 
 const WHOLE_OUTPUT: [&str; 3] = ["out/_SUCCESS", "out/part-00000.tsv", "out/part-00001.tsv"];
+
+/// Longer than a committed job bears an error that should be final.
+const LONG_TIME: std::time::Duration = std::time::Duration::from_secs(16 * 60);
+
+/// Gives a job of two workers that is committed, and whose copies into the output fail until the meddler is removed.
+fn committed() -> World {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.meddler = Some(|url, call| {
+        is_copy_to(url, call, "/out/").then(|| Err(Error::Unavailable("the copy is held".into())))
+    });
+    world.finish();
+    world.assert_job(Paused, 1, "the copy is held");
+    world
+}
+
+fn is_copy_to(url: &str, call: &StoreCall, fragment: &str) -> bool {
+    matches!(call, StoreCall::Publish { .. }) && url.contains(fragment)
+}
+
+/// The URL of the newest object in a staging folder that has this in its name.
+fn staged(world: &World, name: &str) -> String {
+    world.storage.objects.keys().rfind(|url| url.contains("/staging-") && url.contains(name)).unwrap().clone()
+}
 
 /// Adds a cluster of two workers that shares only the output's store.
 fn add_other_cluster(world: &mut World) -> usize {
@@ -73,10 +97,10 @@ fn a_changed_input_or_a_stranger_in_the_output_fails_the_job_before_the_commit()
 
 #[test]
 fn a_staged_part_that_vanishes_leaves_no_marker() {
-    let mut world = World::running(2, spec("out", 2));
-    (0..2).for_each(|worker| world.write_part(worker));
+    let mut world = committed();
     world.storage.objects.retain(|url, _| !url.ends_with("part-00001.tsv"));
-    world.run(SECOND);
+    world.storage.meddler = None;
+    world.run(2 * SECOND);
     world.assert_job(Failed, 1, "was removed before it was published");
     assert_eq!(world.storage.under("/data"), ["out/part-00000.tsv"]);
 }
@@ -87,8 +111,8 @@ fn a_staged_part_whose_upload_is_aborted_leaves_no_marker() {
     (0..2).for_each(|worker| world.write_part(worker));
     let staged = world.storage.objects.keys().find(|url| url.ends_with("part-00001.tsv")).unwrap().clone();
     world.storage.aborted_uploads.insert(staged);
-    world.run(SECOND);
-    world.assert_job(Failed, 1, "was removed before it was published");
+    world.run(LONG_TIME);
+    world.assert_job(Failed, 1, "part-00001.tsv, so the output is incomplete");
     assert_eq!(world.storage.under("/data"), ["out/part-00000.tsv"]);
 }
 
@@ -173,11 +197,11 @@ fn a_leader_frozen_at_any_operation_aborts_no_upload_of_its_successor_or_of_a_la
 #[test]
 fn a_job_aborts_only_the_uploads_of_parts_in_its_own_folder_and_fails_if_it_may_not_list_them() {
     let mut world = World::with_workers(2);
-    for target in ["out/part-00001.csv", "out/inner/part-00001.tsv", "out/notes", "out2/part-00001.tsv"] {
+    for target in ["out/part-00001.csv", "out2/part-00001.tsv"] {
         world.storage.uploads.insert(target.into(), format!("/data/{target}"));
     }
     world.submit("job", spec("out", 1));
-    assert_eq!(Vec::from_iter(world.storage.uploads.keys()), ["out/notes", "out2/part-00001.tsv"]);
+    assert_eq!(Vec::from_iter(world.storage.uploads.keys()), ["out2/part-00001.tsv"]);
 
     world.storage.refuses_to_list_uploads = true;
     world.submit("blind", spec("out2", 1));
@@ -292,10 +316,7 @@ fn of_two_jobs_that_hold_one_folder_only_the_first_to_publish_is_done() {
         let (first, second) = (worker_of(&world, "first"), worker_of(&world, "second"));
         world.write_part(first);
         world.run(SECOND);
-        let executor = world.executor(second);
-        (executor.progress.phase, executor.progress.parts) = (Phase::Finished, vec![format!("1/{name}")]);
-        let staged = format!("{}/1/{name}", executor.setup.as_ref().unwrap().staging_url);
-        world.storage.objects.insert(staged, "other".into());
+        world.write_part_as(second, name, "other".into());
         world.run(SECOND);
 
         let (winner, loser) = (world.status_of("first"), world.status_of("second"));
@@ -353,4 +374,215 @@ fn no_part_is_published_beside_a_marker_that_something_else_wrote() {
     world.finish();
     world.assert_job(Failed, 1, "_SUCCESS was written by another job");
     assert_eq!(world.storage.under("/data"), ["out/_SUCCESS"]);
+}
+
+#[test]
+fn an_output_in_which_another_program_is_uploading_is_refused_and_nothing_is_aborted() {
+    for name in ["part-00000-3f2a-c000.snappy.parquet", "day=1/part-00007.tsv", "part-7.csv", "notes"] {
+        let mut world = World::with_workers(1);
+        for (id, name) in [("theirs", name), ("like ours", "part-00001.tsv")] {
+            world.storage.uploads.insert(id.into(), format!("/data/out/{name}"));
+        }
+        world.submit("job", spec("out", 1));
+        world.assert_job(Failed, 1, &format!("{name} is being uploaded"));
+        assert_eq!(world.storage.uploads.len(), 2);
+    }
+}
+
+#[test]
+fn a_part_that_is_missing_or_short_before_the_commit_is_written_again() {
+    for rest in [None, Some(""), Some("jo")] {
+        let mut world = World::running(2, spec("out", 2));
+        (0..2).for_each(|worker| world.write_part(worker));
+        let part = staged(&world, "part-00001");
+        world.storage.objects.remove(&part);
+        world.storage.objects.extend(rest.map(|rest| (part, rest.into())));
+        world.run(3 * SECOND);
+        assert_eq!((world.status().attempt.0, world.storage.published.len()), (2, 0), "{rest:?}");
+        world.finish();
+        world.assert_job(Done, 2, "");
+        assert_eq!(world.storage.objects["/data/out/part-00001.tsv"], "job");
+    }
+}
+
+#[test]
+fn a_worker_whose_parts_keep_getting_lost_is_left_out() {
+    let mut world = World::running(3, spec("out", 2));
+    for _ in 0..2 {
+        assert_eq!(world.member_names(), ["w0", "w1"]);
+        (0..2).for_each(|worker| world.write_part(worker));
+        world.storage.objects.remove(&staged(&world, "part-00001"));
+        world.run(3 * SECOND);
+    }
+    assert_eq!(world.member_names(), ["w0", "w2"]);
+    world.finish();
+    world.assert_job(Done, 3, "");
+}
+
+#[test]
+fn a_staged_marker_that_vanishes_before_the_commit_is_staged_again() {
+    let mut world = World::running(2, spec("out", 2));
+    world.write_part(0);
+    world.run(SECOND);
+    world.storage.objects.remove(&staged(&world, "success-"));
+    world.finish();
+    world.run(3 * SECOND);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn parts_that_do_not_hold_every_partition_once_and_a_row_for_every_vertex_are_never_committed() {
+    type Spoil = fn(&mut Executor);
+    let flaws: [(Spoil, &str); 3] = [
+        (|it| it.progress.staged.partitions.truncate(1), "partitions once"),
+        (|it| it.progress.staged.partitions[1] = it.progress.staged.partitions[0], "partitions once"),
+        (|it| it.progress.staged.rows -= 1, "9 rows for 10 vertices"),
+    ];
+    for (spoil, complaint) in flaws {
+        let mut world = World::running(2, spec("out", 2));
+        while !world.executors.is_empty() {
+            for worker in 0..2 {
+                world.executor(worker).progress.totals.vertices = 10;
+                world.write_part(worker);
+            }
+            spoil(world.executor(0));
+            world.run(MOMENT);
+        }
+        world.assert_job(Failed, 5, complaint);
+        assert!(world.storage.published.is_empty());
+    }
+}
+
+#[test]
+fn a_part_that_is_cut_short_after_the_commit_leaves_no_marker() {
+    let mut world = committed();
+    world.storage.objects.insert(staged(&world, "part-00001"), "j".into());
+    world.storage.meddler = None;
+    world.run(15 * SECOND);
+    world.assert_job(Failed, 1, "has 1 bytes instead of 3");
+    assert!(!world.storage.objects.contains_key("/data/out/_SUCCESS"));
+}
+
+#[test]
+fn a_job_is_done_only_once_its_marker_has_been_seen() {
+    let mut world = World::running(2, spec("out", 2));
+    world.storage.meddler = Some(|url, call| is_copy_to(url, call, "_SUCCESS").then_some(Ok(Answer::Done)));
+    world.finish();
+    world.assert_job(Paused, 1, "_SUCCESS is missing");
+    world.storage.meddler = None;
+    world.run(2 * SECOND);
+    world.assert_job(Done, 1, "");
+    assert_eq!(world.storage.under("/data"), WHOLE_OUTPUT);
+}
+
+#[test]
+fn a_committed_job_outlasts_an_upload_that_the_server_denies_knowing_for_minutes() {
+    let mut world = World::running(2, spec("out", 2));
+    (0..2).for_each(|worker| world.write_part(worker));
+    world.storage.aborted_uploads.insert(staged(&world, "part-00001"));
+    world.run(300 * SECOND);
+    world.storage.aborted_uploads.clear();
+    world.run(2 * SECOND);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn a_committed_job_outlasts_a_mount_that_vanishes() {
+    let mut world = committed();
+    let all = world.storage.objects.clone();
+    world.storage.delete_under("/data");
+    world.storage.meddler = None;
+    world.run(10 * SECOND);
+    world.assert_job(Paused, 1, "mount its disk again");
+    world.storage.objects.extend(all.into_iter().filter(|(url, _)| url.starts_with("/data")));
+    world.run(2 * SECOND);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn an_output_that_takes_no_links_or_no_deletions_is_refused_before_the_job_starts() {
+    let mut world = World::with_workers(1);
+    world.storage.meddler = Some(|url, call| {
+        let is_deletion = matches!(call, StoreCall::Delete | StoreCall::DeleteFolder);
+        let is_denied = is_copy_to(url, call, "/.links.") || (is_deletion && url.contains("/.deletions."));
+        is_denied.then(|| Err(Error::Refused("denied".into())))
+    });
+    for name in ["links", "deletions"] {
+        world.submit(name, spec(name, 1));
+        let status = world.status_of(name);
+        assert_eq!((status.state, world.executors.len()), (Failed, 0));
+        assert!(status.reason.unwrap().contains("cannot be published: denied"));
+    }
+}
+
+#[test]
+fn a_committed_job_whose_output_refuses_it_can_be_cancelled_and_otherwise_fails_in_the_end() {
+    for cancels in [true, false] {
+        let mut world = committed();
+        assert_refused(world.ask(Request::Cancel(id("job"))), "committed");
+        world.storage.meddler =
+            Some(|url, call| is_copy_to(url, call, "/out/").then(|| Err(Error::Refused("denied".into()))));
+        world.run(60 * SECOND);
+        world.assert_job(Paused, 1, "denied");
+        if cancels {
+            assert!(matches!(world.ask(Request::Cancel(id("job"))), Reply::Job { .. }));
+            world.assert_job(Cancelled, 1, "");
+        } else {
+            world.run(LONG_TIME);
+            world.assert_job(Failed, 1, "denied");
+        }
+        assert_eq!(world.storage.under("/data"), [""; 0]);
+    }
+}
+
+#[test]
+fn a_published_job_is_done_even_if_its_staging_may_not_be_deleted() {
+    let mut world = committed();
+    world.storage.meddler = Some(|url, call| {
+        (*call == StoreCall::DeleteFolder && url.starts_with("/data"))
+            .then(|| Err(Error::Refused("denied".into())))
+    });
+    world.run(30 * SECOND);
+    world.assert_job(Done, 1, "");
+    assert!(world.storage.objects.keys().any(|url| url.contains("/claim-")), "the claim guards the staging");
+}
+
+#[test]
+fn a_job_whose_claim_was_removed_adds_nothing_to_the_output_of_the_job_that_took_its_folder() {
+    for operations in 0.. {
+        let mut world = World::running(2, spec("out", 2));
+        world.freeze_after = Some(operations);
+        world.finish();
+        if !world.storage.published.is_empty() {
+            return assert!(operations > 5, "the first part came after {operations} operations");
+        }
+        world.storage.objects.retain(|url, _| !url.contains("/claim-"));
+        add_other_cluster(&mut world);
+        assert_eq!(world.submit("later", spec("out", 1)), Reply::Submitted);
+        world.run(SECOND);
+        let worker = *world.executors.keys().last().unwrap();
+        world.write_part_as(worker, "part-00000.csv", "later".into());
+        world.run(SECOND);
+        assert_eq!(world.status_of("later").state, Done);
+        world.wake_coordinator(0);
+        world.run(2 * TIMEOUT);
+        assert_eq!(world.storage.under("/data/out"), ["_SUCCESS", "part-00000.csv"], "after {operations}");
+    }
+}
+
+#[test]
+fn a_claim_that_names_a_forged_log_stands_and_harms_no_coordinator() {
+    let mut world = World::running(2, spec("out", 2));
+    world.finish();
+    // The entry that ends the job becomes the first of another log.
+    let log = world.storage.under("/store/log");
+    let last = &world.storage.objects[&format!("/store/log/{}", log.last().unwrap())];
+    let entries = lockstep_control::log::decode(log.len() as u64 - 1, last).unwrap();
+    world
+        .storage
+        .objects
+        .insert(format!("/forged/log/{}", log[0]), lockstep_control::log::encode(0, entries));
+    let claim = r#"{"job": "job", "store": "/forged", "lasts_as_long_as": null}"#;
+    world.storage.objects.insert("/data/.home.lockstep/claim-0000000000000001".into(), claim.into());
+    assert_refused(world.submit("inner", spec("home/out", 2)), "is claimed as an output");
 }

@@ -24,7 +24,7 @@ pub struct Storage {
     pub cached_misses: BTreeSet<String>,
     pub input_has_changed: bool,
     pub dead_pids: Vec<u32>,
-    /// The targets of all copies that took effect, in order.
+    /// The targets of all copies into outputs that took effect, in order.
     pub published: Vec<String>,
     /// Where each of those was last copied from.
     sources: BTreeMap<String, String>,
@@ -33,6 +33,8 @@ pub struct Storage {
     /// The incomplete uploads, which outlive their records: the URL that each will fill, by that of its staged part.
     pub uploads: BTreeMap<String, String>,
     pub refuses_to_list_uploads: bool,
+    /// Gives the outcome of a call in place of the store, if it likes. It is given the whole URL of the call's target.
+    pub meddler: Option<fn(&str, &StoreCall) -> Option<Outcome>>,
     /// A link and the folder that it leads to.
     pub link: Option<(&'static str, &'static str)>,
 }
@@ -75,7 +77,9 @@ impl Storage {
             Operation::CheckInput(_) if self.input_has_changed => {
                 Err(Error::Refused("the input changed".into()))
             }
-            Operation::CheckInput(_) | Operation::CheckOutputFolder(_) => Ok(Answer::Done),
+            Operation::CheckInput(_) | Operation::CheckOutputFolder(_) | Operation::MakeStaging { .. } => {
+                Ok(Answer::Done)
+            }
             Operation::ProbeProcess(process) => Ok(Answer::Gone(self.dead_pids.contains(&process.pid))),
             Operation::ProbeAddress(_) => unreachable!("the world answers that"),
         }
@@ -88,10 +92,19 @@ impl Storage {
 
     fn call(&mut self, root: &str, path: &str, call: StoreCall) -> Outcome {
         let url = self.real(format!("{}/{path}", root.trim_end_matches('/')));
+        let target = if let StoreCall::Publish { to } = &call { &format!("{root}/{to}") } else { &url };
+        if let Some(outcome) = self.meddler.and_then(|meddle| meddle(target, &call)) {
+            return outcome;
+        }
         let content = self.objects.get(&url).cloned().ok_or_else(|| Error::NotFound(url.clone()));
         match call {
             StoreCall::Get if self.cached_misses.contains(&url) => return Err(Error::NotFound(url)),
-            StoreCall::Get => return content.map(Answer::Bytes),
+            StoreCall::Get | StoreCall::Peek { .. } => return content.map(Answer::Bytes),
+            StoreCall::SampleNames { .. } => {
+                let names =
+                    self.under(&url).into_iter().filter_map(|it| it.split('/').next().map(str::to_owned));
+                return Ok(Answer::Names(BTreeSet::from_iter(names).into_iter().collect()));
+            }
             StoreCall::List => {
                 self.cached_misses.retain(|missed| !missed.starts_with(&url));
                 let object = |name: String| {
@@ -124,7 +137,7 @@ impl Storage {
                     return Ok(Answer::Done);
                 }
                 if content.is_ok() && !self.objects.contains_key(&to) {
-                    self.published.push(to.clone());
+                    self.published.extend(Some(to.clone()).filter(|to| !to.contains("/staging-")));
                     self.sources.insert(to.clone(), url);
                 }
                 return self.create(to, content?);

@@ -50,6 +50,16 @@ impl FileSet {
         }
     }
 
+    /// Gives the files as they are now, one by one, without those that are gone.
+    pub(super) fn look_again(&self) -> Result<Vec<Object>> {
+        let store = open(&self.root)?;
+        let look = |file: &Object| match store.head(&file.path) {
+            Err(lockstep_store::Error::NotFound(_)) => None,
+            found => Some(found.map_err(|error| Error::from_store(&self.url_of(file), error))),
+        };
+        self.files.iter().filter_map(look).collect()
+    }
+
     pub(crate) fn url_of(&self, file: &Object) -> String {
         self.url_at(&file.path)
     }

@@ -150,7 +150,12 @@ impl Listing {
     /// Fails if a listed file now has another version. One that is gone matters only if it is read again.
     pub fn check_unchanged(&self) -> Result<()> {
         for listed in self.all_sets() {
-            for now in FileSet::find(&listed.url)?.files {
+            let files = match FileSet::find(&listed.url) {
+                // Something that cannot be listed has turned up, such as a link whose target has been deleted.
+                Err(Error::BadInput(_)) => listed.look_again()?,
+                found => found?.files,
+            };
+            for now in files {
                 if let Ok(index) = listed.files.binary_search_by(|file| file.path.cmp(&now.path))
                     && (listed.files[index].bytes, &listed.files[index].version) != (now.bytes, &now.version)
                 {

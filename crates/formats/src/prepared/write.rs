@@ -1,7 +1,7 @@
 //! Writes the files of a prepared graph, each durably, to wherever they wait to be published.
 
 use lockstep_graph::{Chunk, Partition};
-use lockstep_protocol::{PartitionId, PreparedGraph};
+use lockstep_protocol::{Part, PartitionId, PreparedGraph};
 use lockstep_store::bundle::BundleWriter;
 use lockstep_store::{Result, Store};
 
@@ -51,17 +51,21 @@ impl<'a> Draft<'a> {
         Ok(File { name, bytes: bundle.finish()?, holds: Holds::Survey })
     }
 
-    /// `files` are all the graph's others, from all drafts. Gives its path in the store.
-    pub fn write_manifest(self, graph: PreparedGraph, ids: IdType, files: Vec<File>) -> Result<String> {
+    /// `files` are all the graph's others, from all drafts.
+    pub fn write_manifest(self, graph: PreparedGraph, ids: IdType, files: Vec<File>) -> Result<Part> {
         let manifest = Manifest { id: self.graph_id.to_owned(), graph, ids, files };
         let mut bundle = BundleWriter::create_labelled(self.store, &self.path_of(MANIFEST), MANIFEST)?;
         bundle.append(FORMAT_KEY, &postcard::to_stdvec(&FORMAT).expect("a plain number"))?;
         bundle.append(BODY_KEY, &postcard::to_stdvec(&manifest).expect("a manifest is plain data"))?;
-        bundle.finish().map(|_| self.path_of(MANIFEST))
+        bundle.finish().map(|bytes| Part { path: self.path_of(MANIFEST), bytes })
+    }
+
+    pub fn part_of(self, file: &File) -> Part {
+        Part { path: self.path_of(&file.name), bytes: file.bytes }
     }
 
     /// In the store.
-    pub fn path_of(self, name: &str) -> String {
+    fn path_of(self, name: &str) -> String {
         format!("{}/{name}", self.folder)
     }
 

@@ -67,6 +67,8 @@ enum Event {
     PageLink(PageLink),
     /// The job was refused, or can no longer be followed.
     ClientFailed(String),
+    /// The cancellation was refused, since the output is committed.
+    TooLate,
 }
 
 impl From<Alarm> for Event {
@@ -116,6 +118,12 @@ impl Runner {
         if matches!(latest.state, JobState::Done | JobState::Failed) {
             return latest;
         }
+        // Only the log can say that a job was not committed.
+        if state == JobState::Cancelled && !latest.state.has_ended() && latest.job != JobId::default() {
+            let reason = "it was stopped before it could be cancelled, so its output may hold parts; they are \
+                          whole only with _SUCCESS";
+            return JobStatus { state: JobState::Failed, reason: Some(reason.to_owned()), ..latest };
+        }
         JobStatus { state, reason, ..latest }
     }
 
@@ -132,6 +140,7 @@ impl Runner {
                     progress.show_link(link);
                     continue;
                 }
+                Event::TooLate => continue,
             }
             progress.show(latest);
             // Nobody else will ever bring this cluster a worker.
@@ -145,20 +154,30 @@ impl Runner {
     /// Cancelling frees the output folder and removes what was staged for it, which killing would not.
     fn cancel(&mut self, latest: &mut JobStatus) {
         display::note("cancelling the job; Ctrl-C stops at once");
-        let deadline = Instant::now() + CANCEL_PATIENCE;
+        let mut deadline = Some(Instant::now() + CANCEL_PATIENCE);
         let mut has_asked = false;
         while !latest.state.has_ended() {
             // A submission that is still on its way has no id to cancel yet.
             if !has_asked && latest.job != JobId::default() {
-                let job = latest.job.clone();
-                self.in_background(move |client| Ok(client.cancel(&job)?));
+                let (job, sender) = (latest.job.clone(), self.sender.clone());
+                self.in_background(move |client| {
+                    let outcome = client.cancel(&job);
+                    if let Err(lockstep_node::Error::Refused(_)) = outcome {
+                        sender.send(Event::TooLate).ok();
+                    }
+                    Ok(outcome?)
+                });
                 has_asked = true;
             }
-            match self.events.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            let patience = deadline.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
+            match self.events.recv_timeout(patience) {
+                Ok(Event::TooLate) => {
+                    display::note("the output is committed, so the job is finishing; Ctrl-C stops at once");
+                    deadline = None;
+                }
                 Ok(Event::Status(status)) => *latest = *status,
                 Ok(Event::PageLink(_)) => {}
                 Ok(Event::Alarm(Alarm::Broken(_))) if self.cluster.has_coordinator() => {}
-                // It was too late to cancel, so the job is about to be done.
                 Ok(Event::ClientFailed(_)) if has_asked => {}
                 _ => return,
             }

@@ -3,6 +3,7 @@
 mod door;
 mod driver;
 
+use std::os::unix::process::parent_id;
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -46,7 +47,7 @@ pub struct CoordinatorOptions {
     pub store_bytes_per_second: Option<u64>,
     /// How long an ended job stays listed, with its history.
     pub retention: Duration,
-    /// The cluster ends with this process, so its claims on outputs are void once the process is gone.
+    /// The cluster ends with this process's parent, so its claims on outputs are void once that is gone.
     pub ephemeral: bool,
 }
 
@@ -79,7 +80,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         max_store_transfers: options.max_store_transfers,
         store_bytes_per_second: options.store_bytes_per_second,
         retention: options.retention,
-        ephemeral: options.ephemeral.then(host::own_process).flatten(),
+        ephemeral: options.ephemeral.then(|| host::process_name(parent_id())).flatten(),
         unix_time_at_zero: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
     };
     tracing::info!("this coordinator has build {}", config.build);

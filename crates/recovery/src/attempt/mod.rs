@@ -386,9 +386,9 @@ impl<D: Data> Course<D> {
                 };
             }
             Event::SpoolsDropped => self.has_dropped_spools = true,
-            Event::Staged(parts) => {
+            Event::Staged(staged) => {
                 let progress = kept.announce();
-                (progress.phase, progress.parts) = (Phase::Finished, parts);
+                (progress.phase, progress.staged) = (Phase::Finished, staged);
                 self.stage = Stage::Finished;
             }
             Event::SnapshotSaved { file, cost } => {

@@ -46,7 +46,10 @@ pub fn job_ended(world: &World, job: &JobFacts, status: &JobStatus) -> Verdict {
 fn excuse(world: &World, job: &JobFacts, reason: &str) -> Option<Seen> {
     let scenario = &world.scenario;
     let input = &scenario.jobs[job.index].spec.input.edges;
-    let breakdowns = world.times_seen(Seen::ExecutorKilled) + world.times_seen(Seen::FrameGarbled);
+    let breakdowns = [Seen::ExecutorKilled, Seen::FrameGarbled, Seen::StagedPartSpoilt]
+        .map(|it| world.times_seen(it))
+        .iter()
+        .sum::<u64>();
     let lacks_memory = !fits(job, memories(world, job)) || lacks_absentees(world, job);
     let excuses = [
         ("has changed", world.storage.get(input).is_some(), Seen::FailedOnChangedInput),

@@ -19,7 +19,13 @@ pub fn companions(world: &World, job: &JobFacts) -> String {
 /// The paths of the files that the commit names.
 pub fn staged(world: &World, job: &JobFacts, commit: &Commit) -> Vec<String> {
     let staging = format!("{}/staging-{:016x}", companions(world, job), job.key.0);
-    commit.parts.iter().chain([&commit.marker]).map(|name| format!("{staging}/{name}")).collect()
+    commit
+        .parts
+        .iter()
+        .map(|part| &part.path)
+        .chain([&commit.marker])
+        .map(|name| format!("{staging}/{name}"))
+        .collect()
 }
 
 /// The files in the job's output, and in one above or inside it. Claims and its own staging do not count.

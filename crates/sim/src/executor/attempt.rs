@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lockstep_control::io::{Operation, StoreCall};
-use lockstep_protocol::{Activity, CheckpointId, PartitionId, Position, Trouble};
+use lockstep_protocol::{Activity, CheckpointId, Part, PartitionId, Position, Staged, Totals, Trouble};
 use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_recovery::{Item, Member, Need, Outcome, Restore, Task};
 use lockstep_store::Error as StoreError;
@@ -119,9 +119,9 @@ impl Executor {
             Task::DropSpools => Event::SpoolsDropped,
             Task::Write => {
                 self.world.see(Seen::MemberWriting);
-                let parts = self.write(assignment, state).await?;
+                let staged = self.write(assignment, state).await?;
                 self.world.see(Seen::MemberFinished);
-                Event::Staged(parts)
+                Event::Staged(staged)
             }
         })
     }
@@ -258,10 +258,11 @@ impl Executor {
     fn position(&self, assignment: &Assignment, state: &File) -> Position {
         checks::state_reached(&assignment.line.process, self.graph.job, state);
         let finished = state.superstep > self.graph.last_superstep;
-        Position { superstep: state.superstep, finished, ..Position::default() }
+        let totals = Totals { vertices: self.graph.vertices.into(), ..Totals::default() };
+        Position { superstep: state.superstep, finished, totals }
     }
 
-    async fn write(&self, assignment: &Assignment, state: &File) -> Result<Vec<String>> {
+    async fn write(&self, assignment: &Assignment, state: &File) -> Result<Staged> {
         let Line { process, job, .. } = &*assignment.line;
         let (attempt, first, tries) = (assignment.plan.attempt, state.vertices[0].id.0, Cell::new(0));
         let put = async || {
@@ -270,7 +271,11 @@ impl Executor {
             assignment.work_for(self.plan().superstep_time).await?;
             let call = StoreCall::Put(state.encode().into());
             storage::call(process, &job.staging_url, &name, call).await.map_err(of_store)?;
-            Ok(vec![name])
+            Ok(Staged {
+                parts: vec![Part { path: name, bytes: state.encode().len() as u64 }],
+                partitions: state.partitions(),
+                rows: state.vertices.len() as u64,
+            })
         };
         assignment.retry(Need::Essential, put).await
     }

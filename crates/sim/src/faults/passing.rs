@@ -18,7 +18,7 @@ impl Saboteur {
 
     pub(super) async fn any_passing_fault(&self) {
         let (world, dice) = (self.world(), self.dice());
-        match dice.among(1..=47) {
+        match dice.among(1..=48) {
             1..=7 => self.kill(vec![self.victim()]).await,
             8..=9 => self.kill(vec![self.victim(), self.worker(), self.worker()]).await,
             10 => {
@@ -35,6 +35,7 @@ impl Saboteur {
             38 => self.worker().garbles_a_frame.set(true),
             39 => self.fill_scratch().await,
             40..=46 => self.give_notice().await,
+            47 => self.spoil_parts().await,
             _ => self.change_input(),
         }
     }
@@ -129,6 +130,13 @@ impl Saboteur {
             world.checks.damaged.borrow_mut().insert(path);
         }
         self.kill(vec![self.worker()]).await;
+    }
+
+    async fn spoil_parts(&self) {
+        let storage = &self.world().storage;
+        storage.parts_to_spoil.set(self.dice().among(1..=2));
+        self.process.sleep(self.duration()).await;
+        storage.parts_to_spoil.set(0);
     }
 
     /// Once, or in each of several attempts before it gets anywhere.

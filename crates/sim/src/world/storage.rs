@@ -53,6 +53,8 @@ pub struct Storage {
     /// The staged files whose upload, if they stand for one, has been completed or aborted.
     spent_uploads: RefCell<BTreeSet<String>>,
     pub ailments: RefCell<Vec<Ailment>>,
+    /// So many of the next parts that are staged will be lost or cut short, although their writes succeed.
+    pub parts_to_spoil: Cell<usize>,
     server: RefCell<Option<Rc<Process>>>,
 }
 
@@ -163,7 +165,14 @@ impl Request {
         let world = &self.caller.world;
         if matches!(
             self.operation,
-            Operation::Store { call: StoreCall::Get | StoreCall::List | StoreCall::ListUploads, .. }
+            Operation::Store {
+                call: StoreCall::Get
+                    | StoreCall::Peek { .. }
+                    | StoreCall::SampleNames { .. }
+                    | StoreCall::List
+                    | StoreCall::ListUploads,
+                ..
+            }
         ) {
             return;
         }
@@ -185,7 +194,9 @@ impl Request {
 
     fn ailment(&self) -> Option<Ailment> {
         let url = match &self.operation {
-            Operation::Store { url, .. } | Operation::CheckOutputFolder(url) => url,
+            Operation::Store { url, .. }
+            | Operation::CheckOutputFolder(url)
+            | Operation::MakeStaging { url, .. } => url,
             Operation::ListInput(_) | Operation::FindInput(_) | Operation::CheckInput(_) => {
                 crate::scenario::INPUTS
             }
@@ -226,7 +237,7 @@ impl Request {
                 let changed = || Error::Refused(format!("{path} has changed since it was listed"));
                 (self.listing(path) == listing).then_some(Answer::Done).ok_or_else(changed)
             }
-            Operation::CheckOutputFolder(_) => Ok(Answer::Done),
+            Operation::CheckOutputFolder(_) | Operation::MakeStaging { .. } => Ok(Answer::Done),
             Operation::ProbeAddress(address) => {
                 let (coordinators, workers) = (&world.network.coordinators, &world.network.workers);
                 Ok(Answer::Gone(
@@ -246,7 +257,13 @@ impl Request {
         let storage = &self.caller.world.storage;
         let existing = || storage.get(path).ok_or_else(|| Error::NotFound(format!("{path} does not exist")));
         match call {
-            StoreCall::Get => return existing().map(Answer::Bytes),
+            StoreCall::Get | StoreCall::Peek { .. } => return existing().map(Answer::Bytes),
+            StoreCall::SampleNames { .. } => {
+                let name =
+                    |(file, _): (String, _)| Some(file[path.len() + 1..].split('/').next()?.to_owned());
+                let names = BTreeSet::from_iter(storage.list(path).into_iter().filter_map(name));
+                return Ok(Answer::Names(names.into_iter().collect()));
+            }
             StoreCall::List => {
                 let folder = real_path(path);
                 let describe = |(file, stored): (String, Stored)| Object {
@@ -260,6 +277,14 @@ impl Request {
             StoreCall::Put(bytes) => {
                 storage.begun_uploads.borrow_mut().extend(self.is_upload(path).then(|| path.to_owned()));
                 self.change(path, Some(bytes.clone()), None);
+                if path.contains("/part-") && storage.parts_to_spoil.get() > 0 {
+                    let world = &self.caller.world;
+                    storage.parts_to_spoil.update(|left| left - 1);
+                    world.see(Seen::StagedPartSpoilt);
+                    let rest = (!self.is_upload(path) && world.dice.one_in(2))
+                        .then(|| bytes.slice(..bytes.len() / 2));
+                    storage.tamper(path, rest, world.now());
+                }
             }
             StoreCall::ListUploads => {
                 let (begun, spent) = (storage.begun_uploads.borrow(), storage.spent_uploads.borrow());

@@ -10,7 +10,8 @@ use crate::{Error, mask_credentials};
 /// Replies whose status misleads: a 409 that wrote nothing, and a 403 for a wrong clock.
 const PASSING: [&str; 2] = ["ConditionalRequestConflict", "RequestTimeTooSkewed"];
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
-const DENIED: [&str; 2] = ["401 Unauthorized", "403 Forbidden"];
+/// A deletion of several keys reports a denied one inside a reply that succeeds.
+const DENIED: [&str; 4] = ["401 Unauthorized", "403 Forbidden", "AccessDenied", "(code: 403)"];
 const REJECTED: [&str; 7] = [
     "501 Not Implemented",
     "AuthorizationHeaderMalformed",

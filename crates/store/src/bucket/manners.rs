@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
-use object_store::{ClientOptions, HeaderValue};
+use object_store::{Attribute, ClientOptions, GetResult, HeaderValue};
 use parking_lot::Mutex;
 
 use super::upload_listing::PageRequest;
@@ -31,6 +31,12 @@ tokio::task_local! {
 /// header is added here, beneath it.
 pub(super) async fn completing_only_if_absent<T>(request: impl Future<Output = T>) -> T {
     COMPLETES_ONLY_IF_ABSENT.scope((), request).await
+}
+
+/// On Azure, how far the copy that makes this object has come. The library drops that header, so it is passed
+/// up as metadata.
+pub(super) fn copy_status(reply: &GetResult) -> Option<&str> {
+    reply.attributes.get(&Attribute::Metadata("lockstepcopy".into())).map(AsRef::as_ref)
 }
 
 /// Clones share what they have heard.
@@ -72,7 +78,11 @@ impl HttpService for Polite {
             request.headers_mut().insert("if-none-match", HeaderValue::from_static("*"));
         }
         let Some(page) = request.extensions_mut().remove::<PageRequest>() else {
-            return self.send(request).await;
+            let mut reply = self.send(request).await?;
+            if let Some(status) = reply.headers().get("x-ms-copy-status").cloned() {
+                reply.headers_mut().insert("x-ms-meta-lockstepcopy", status);
+            }
+            return Ok(reply);
         };
         page.rewrite(&mut request).await?;
         page.take_reply(self.send(request).await?).await

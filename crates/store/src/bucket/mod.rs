@@ -25,7 +25,9 @@ use tokio::runtime::Runtime;
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::{Location, Provider, join};
 use crate::{Error, IncompleteUpload, Object, Owned, Result};
+use manners::copy_status;
 use pending::PendingUpload;
+pub(crate) use pending::is_record;
 use remote::{Remote, Work, write_id};
 pub use upload::BUCKET_WRITER_BYTES;
 use upload::BucketUpload;
@@ -188,6 +190,7 @@ impl Backend for Bucket {
         if let Some(s3) = source.client.s3.as_ref().filter(|_| pending::is_record(from)) {
             return RUNTIME.block_on(pending::publish(s3, &source, &target));
         }
+        let unfinished = || Error::Unavailable(format!("the server has not finished copying {}", target.url));
         // This gives whether the target is now a copy of the source, or `None` if the server cannot say.
         let copy = async {
             // Looking first guards the target on a server that ignores the condition on a copy.
@@ -202,12 +205,25 @@ impl Backend for Bucket {
                         Err(error @ (Error::NotFound(_) | Error::Refused(_))) => {
                             return source.head().await.and(Err(error));
                         }
-                        outcome => return outcome.map(|()| Some(true)),
+                        Err(error) => return Err(error),
+                        // S3 may say 200 and then give up, and Azure may only have begun.
+                        Ok(()) => match target.head().await {
+                            Err(Error::NotFound(_)) => return Err(unfinished()),
+                            found => found?,
+                        },
                     }
                 }
                 found => found?,
             };
-            Ok(write_id(&original).zip(write_id(&found)).map(|(ours, theirs)| ours == theirs))
+            let is_ours = write_id(&original).zip(write_id(&found)).map(|(ours, theirs)| ours == theirs);
+            match copy_status(&found).filter(|_| is_ours != Some(false)) {
+                Some("pending") => Err(unfinished()),
+                Some("failed" | "aborted") => {
+                    Err(Error::Corrupt(format!("the server failed to copy {}", target.url)))
+                }
+                _ if is_ours == Some(true) && found.meta.size != original.meta.size => Err(unfinished()),
+                _ => Ok(is_ours),
+            }
         };
         match RUNTIME.block_on(copy)? {
             Some(true) => Ok(()),

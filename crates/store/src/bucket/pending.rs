@@ -34,8 +34,8 @@ use crate::{Error, Result};
 /// A record is known by this folder, not by metadata, because a record that was taken for data would be copied.
 const RECORDS: &str = "lockstep-uploads";
 
-/// A server also denies knowing an upload while another request is completing it. So an upload counts as lost only
-/// if that is still the answer, and the object is still absent, after each of these pauses.
+/// A server also denies knowing an upload while another request is completing it. So an upload is reported as lost
+/// only if that is still the answer, and the object is still absent, after each of these pauses.
 const PAUSES_BEFORE_LOSS: [Duration; 3] =
     [Duration::from_millis(100), Duration::from_secs(1), Duration::from_secs(3)];
 /// After these replies, S3 requires the object to be uploaded again.
@@ -72,7 +72,7 @@ impl Record {
     }
 }
 
-pub(super) fn is_record(path: &str) -> bool {
+pub(crate) fn is_record(path: &str) -> bool {
     path.rsplit('/').nth(1) == Some(RECORDS)
 }
 

@@ -83,6 +83,10 @@ impl PageRequest {
             && let [.., region, service, _] =
                 Vec::from_iter(signature.to_str().map_err(unsendable)?.split('/'))[..]
         {
+            // On S3 Express the library signs with a session's keys, which it keeps to itself. That service also takes
+            // the user's own keys, under another name.
+            let is_express = request.headers_mut().remove("x-amz-s3session-token").is_some();
+            let service = if is_express { "s3express" } else { service };
             let credential = self.credentials.get_credential().await.map_err(unsendable)?;
             AwsAuthorizer::new(&credential, service, region)
                 .try_authorize(request, None)
@@ -104,4 +108,32 @@ impl PageRequest {
 
 fn unsendable(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, cause)
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::StaticCredentialProvider;
+    use object_store::aws::AwsCredential;
+
+    use super::*;
+    use crate::bucket::RUNTIME;
+
+    #[test]
+    fn a_listing_on_s3_express_is_not_sent_with_one_keys_token_and_anothers_signature() {
+        let own = AwsCredential { key_id: "own".into(), secret_key: "secret".into(), token: None };
+        let credentials = Arc::new(StaticCredentialProvider::new(own));
+        let page = PageRequest { query: Vec::new(), credentials, reply: Arc::default() };
+        let mut request = HttpRequest::new(Bytes::new().into());
+        *request.uri_mut() = "https://bucket.example/".parse().unwrap();
+        let signature = "AWS4-HMAC-SHA256 Credential=session/20260101/north/s3/aws4_request, Signature=0";
+        request.headers_mut().insert("authorization", signature.parse().unwrap());
+        request.headers_mut().insert("x-amz-s3session-token", "token".parse().unwrap());
+        RUNTIME.block_on(page.rewrite(&mut request)).unwrap();
+        let signature = request.headers()["authorization"].to_str().unwrap();
+        assert!(
+            signature.contains("Credential=own/") && signature.contains("/north/s3express/"),
+            "{signature}"
+        );
+        assert!(!request.headers().contains_key("x-amz-s3session-token"));
+    }
 }

@@ -29,8 +29,9 @@ impl Anchor {
         let is_there = if self.marks.is_empty() { root.is_dir() } else { self.recognises(root) };
         is_there.then_some(()).ok_or_else(|| {
             Error::Unavailable(format!(
-                "{} is gone, or has been emptied or replaced; check that it is mounted on this machine",
-                root.display()
+                "{} is gone, or has been emptied or replaced; check that it is mounted on this machine{}",
+                root.display(),
+                if self.marks.is_empty() { ", or make it again if it was deleted" } else { "" }
             ))
         })
     }

@@ -7,6 +7,8 @@ use std::fs::{self, DirEntry, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use rustix::io::Errno;
+
 use super::upload::UNFINISHED_PREFIX;
 use super::{describe, io_error, is_absence};
 use crate::url::join;
@@ -73,11 +75,13 @@ fn names_in(directory: &Path) -> Result<Vec<String>> {
 fn metadata_of(path: &Path) -> Result<Option<Metadata>> {
     match fs::metadata(path) {
         Ok(metadata) => Ok(Some(metadata)),
-        Err(error) if path.is_symlink() => Err(Error::Refused(format!(
-            "cannot follow the link {}: {error}; mend it or remove it",
-            path.display()
-        ))),
-        Err(error) if is_absence(&error) => Ok(None),
+        Err(error) if is_absence(&error) && !path.is_symlink() => Ok(None),
+        Err(error) if is_absence(&error) || error.raw_os_error() == Some(Errno::LOOP.raw_os_error()) => {
+            Err(Error::Refused(format!(
+                "cannot follow the link {}: {error}; mend it or remove it",
+                path.display()
+            )))
+        }
         Err(error) => Err(io_error("list", path, error)),
     }
 }

@@ -6,19 +6,21 @@
 mod anchor;
 mod directories;
 mod listing;
+pub(crate) mod output;
 mod removal;
 mod trust;
 mod upload;
 
 use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
+use rustix::fs::OFlags;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::join;
@@ -113,6 +115,15 @@ impl Backend for Folder {
         Ok(describe(path.to_owned(), &metadata))
     }
 
+    fn peek(&self, path: &str, most_bytes: u64) -> Result<Bytes> {
+        self.head(path)?;
+        // The name may have become a pipe's since.
+        let (file, mut start) = (self.file(path), Vec::new());
+        let opened = File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&file);
+        let read = opened.and_then(|it| it.take(most_bytes).read_to_end(&mut start));
+        read.map(|_| start.into()).map_err(|error| read_error(&file, error))
+    }
+
     fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
         let path = self.file(&object.path);
         let failed = |error| self.read_error(&path, error);
@@ -168,6 +179,10 @@ impl Backend for Folder {
         let (source, file) = (self.file(from), self.file(to));
         let mut directories = self.directories_above(&file)?;
         let linked = directories.make_for(|| fs::hard_link(&source, &file));
+        // A stranger may have made the folder since it was checked, and could then swap what is in it.
+        if output::is_planted(directories.parent(), source.parent().unwrap_or(&source))? {
+            return Err(Error::AlreadyExists(format!("{} lies in another user's folder", file.display())));
+        }
         if linked.as_ref().is_err_and(|error| error.kind() != ErrorKind::AlreadyExists) {
             // The source may have gone since the check, and then not even a folder may stay.
             directories.remove_made();

@@ -14,8 +14,10 @@ macro_rules! on_every_backend {
 
 mod bundles;
 mod contract;
+mod copies;
 mod faults;
 mod fixtures;
 mod folders;
+mod outputs;
 mod staging;
 mod urls;

@@ -175,11 +175,17 @@ impl Caller {
         };
         let Some(record) = ledger.jobs.get(id) else { return Ruling::TellIfStillLeading(Reply::NoSuchJob) };
         let is_open = record.stage != Stage::Ended;
+        let is_stuck = || view.jobs.iter().any(|job| job.id() == id && job.is_stuck());
+        let is_too_late = || match record.stage {
+            Stage::Committed => !is_stuck(),
+            Stage::Published => true,
+            _ => record.tally.status.state == JobState::Done,
+        };
         match self.request {
             Request::History(_) => self.rule_history(io, view, record),
             Request::CheckOutput(_) => self.rule_check(|| fingerprint::check_output(io, record)),
             Request::CheckInput(_) => self.rule_check(|| fingerprint::check_input(io, record)),
-            Request::Cancel(_) if record.commit.is_some() || record.tally.status.state == JobState::Done => {
+            Request::Cancel(_) if is_too_late() => {
                 Ruling::Tell(Reply::Refused(format!("job {id} cannot be cancelled: its output is committed")))
             }
             Request::Cancel(_) if is_open => Ruling::Wait,

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use lockstep_net::Routes;
 use lockstep_protocol::{
-    Assignment, Attempt, CheckpointId, Duty, Incarnation, JobSetup, Orders, Permit, Phase, Progress, Rank,
-    Stop, Trouble, Wait, Work, WorkerInfo,
+    Assignment, Attempt, CheckpointId, Duty, Incarnation, JobSetup, Orders, Part, Permit, Phase, Progress,
+    Rank, Stop, Trouble, Wait, Work, WorkerInfo,
 };
 use rustc_hash::FxHashMap;
 
@@ -39,6 +39,8 @@ pub(crate) struct LiveAttempt {
     heard: Vec<Option<Heard>>,
     orders: Orders,
     stop: Option<StopOrder>,
+    /// The member that wrote a part which is not in the staging folder as it was written, and what is wrong.
+    rejected: Option<(Rank, String)>,
     known_since: Tick,
     is_inherited: bool,
 }
@@ -110,6 +112,7 @@ impl LiveAttempt {
                 ..Orders::default()
             },
             stop: None,
+            rejected: None,
             known_since: io.now(),
             is_inherited,
         }
@@ -216,6 +219,13 @@ impl LiveAttempt {
     /// This is called when the move that began the attempt has turned into a rollback.
     pub(super) fn count_as_rollback(&mut self) {
         self.shown = Attempt(self.shown.0 + 1);
+    }
+
+    pub(super) fn reject_part(&mut self, path: &str, why: String) {
+        let writer =
+            self.reports().find(|(_, work)| work.progress.staged.parts.iter().any(|part| part.path == path));
+        self.rejected = writer.map(|(rank, _)| (rank, why));
+        self.io.step_soon();
     }
 
     pub(super) fn halt(&mut self) {
@@ -428,10 +438,34 @@ impl LiveAttempt {
         })
     }
 
-    /// All parts of the output, if every member has written its own and no message went astray.
-    pub(super) fn finished_parts(&self) -> Option<Vec<String>> {
+    pub(super) fn rejected(&self) -> Option<&(Rank, String)> {
+        self.rejected.as_ref()
+    }
+
+    /// Why the parts are not the whole answer by their writers' own account, once all have finished.
+    pub(super) fn shortfall(&self) -> Option<String> {
+        if self.common_phase() < Phase::Finished || self.setup.spec.checkup.is_some() {
+            return None;
+        }
+        let all = || self.reports().map(|(_, work)| &work.progress);
+        let mut partitions = Vec::from_iter(all().flat_map(|it| &it.staged.partitions).map(|it| it.0));
+        partitions.sort_unstable();
+        if !partitions.into_iter().eq(0..self.setup.partitions) {
+            return Some(format!(
+                "the parts do not hold each of the {} partitions once",
+                self.setup.partitions
+            ));
+        }
+        let rows: u64 = all().map(|it| it.staged.rows).sum();
+        let vertices = all().map(|it| it.totals.vertices).find(|vertices| *vertices != rows)?;
+        Some(format!("the parts have {rows} rows for {vertices} vertices"))
+    }
+
+    /// All parts of the output, if every member has written its own, they add up, and no message went astray.
+    pub(super) fn finished_parts(&self) -> Option<Vec<Part>> {
         let is_finished = self.common_phase() == Phase::Finished && self.unreconciled().is_none();
-        is_finished
-            .then(|| self.reports().flat_map(|(_, work)| work.progress.parts.iter().cloned()).collect())
+        (is_finished && self.rejected.is_none() && self.shortfall().is_none()).then(|| {
+            self.reports().flat_map(|(_, work)| work.progress.staged.parts.iter().cloned()).collect()
+        })
     }
 }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::Trouble;
+use lockstep_protocol::{Incarnation, Trouble};
 
 use super::backoff::Backoff;
 use super::evidence::Evidence;
@@ -49,6 +49,8 @@ pub(super) struct Diagnosis {
     breakdowns: u32,
     links: BrokenLinks,
     store_silence: StoreSilence,
+    /// The workers that have had a part rejected. One that has another is taken to have a bad mount.
+    spoilers: Vec<Incarnation>,
 }
 
 impl Diagnosis {
@@ -91,6 +93,13 @@ impl Diagnosis {
             return Health::Failing(reason);
         }
         let mut verdicts = vec![Verdict { evictions: evidence.unfit.clone(), ..Verdict::default() }];
+        if let Some((rank, why)) = attempt.rejected() {
+            let worker = attempt.worker(*rank).incarnation;
+            if self.spoilers.contains(&worker) {
+                verdicts[0].evictions.push((*rank, format!("keeps losing the parts that it writes: {why}")));
+            }
+            self.spoilers.push(worker);
+        }
         if links_persist {
             let slow_machines = slow_links.recent_suspects(io.now(), timeout * SUSPICION_TIMEOUTS);
             verdicts.extend(self.links.blame(&evidence.links, &slow_machines, attempt, bars));

@@ -46,6 +46,12 @@ impl Evidence {
             let mismatch = format!("{sent} messages were sent, but {received} received");
             evidence.add_trouble(attempt, rank, &Trouble::Broken(mismatch));
         }
+        let rejection =
+            |(rank, why): &(Rank, String)| format!("worker {} wrote a part, but {why}", attempt.name(*rank));
+        if let Some(flaw) = attempt.rejected().map(rejection).or_else(|| attempt.shortfall()) {
+            evidence.has_breakdown = true;
+            evidence.own_trouble.get_or_insert(flaw);
+        }
         for (rank, seat) in attempt.ranks().zip(attempt.seats()) {
             let has_finished =
                 attempt.progress(rank).is_some_and(|progress| progress.phase == Phase::Finished);

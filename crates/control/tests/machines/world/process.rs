@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lockstep_control::worker::ExecutorId;
 use lockstep_control::{Machine, Tick};
 use lockstep_protocol::{
-    AttemptPlan, CheckpointId, JobSetup, Orders, Phase, Progress, Rank, Stopped, ToExecutor,
+    AttemptPlan, CheckpointId, JobSetup, Orders, PartitionId, Phase, Progress, Rank, Stopped, ToExecutor,
 };
 
 pub struct Process<M: Machine> {
@@ -44,6 +44,11 @@ impl Executor {
     pub fn new(id: ExecutorId) -> Executor {
         let (orders, progress) = Default::default();
         Executor { id, setup: None, plan: None, rank: Rank(0), orders, progress, is_frozen: false }
+    }
+
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        let owners = (0..).map(PartitionId).zip(self.plan.iter().flat_map(|plan| plan.owners.iter()));
+        owners.filter(|(_, owner)| **owner == self.rank).map(|(partition, _)| partition).collect()
     }
 
     /// Stops where it stands if it has that order, or goes on if it has not. Gives where it has stopped.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     AttemptPlan, CheckpointId, CheckpointPart, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat,
-    PartitionId, Phase, ProgramSpec, Reply, Request, SavedFile, SubmissionKey, Trouble,
+    Part, Phase, ProgramSpec, Reply, Request, SavedFile, Staged, SubmissionKey, Trouble,
 };
 
 use super::{Executor, SECOND, World};
@@ -146,11 +146,20 @@ impl World {
 
     /// Each part holds the name of its job.
     pub fn write_part(&mut self, worker: usize) {
+        let name = format!("part-{:05}.tsv", self.executor(worker).rank.0);
+        let content = self.executor(worker).setup.as_ref().expect("it has been set up").id.0.clone();
+        self.write_part_as(worker, &name, content);
+    }
+
+    pub fn write_part_as(&mut self, worker: usize, name: &str, content: String) {
         let executor = self.executor(worker);
-        let name = format!("{}/part-{:05}.tsv", executor.progress.attempt, executor.rank.0);
-        let setup = executor.setup.clone().expect("it has been set up");
-        (executor.progress.phase, executor.progress.parts) = (Phase::Finished, vec![name.clone()]);
-        self.storage.objects.insert(format!("{}/{name}", setup.staging_url), setup.id.0.clone().into());
+        let path = format!("{}/{name}", executor.progress.attempt);
+        let url = format!("{}/{path}", executor.setup.as_ref().expect("it has been set up").staging_url);
+        let parts = vec![Part { path, bytes: content.len() as u64 }];
+        let rows = if executor.rank.0 == 0 { executor.progress.totals.vertices } else { 0 };
+        executor.progress.staged = Staged { parts, partitions: executor.partitions(), rows };
+        executor.progress.phase = Phase::Finished;
+        self.storage.objects.insert(url, content.into());
     }
 
     pub fn finish(&mut self) {
@@ -166,10 +175,8 @@ impl World {
     /// The file's path is a prefix followed by the worker's rank.
     fn save(&mut self, worker: usize, prefix: impl FnOnce(&str, &Executor) -> String) -> SavedFile {
         let executor = self.executor(worker);
-        let (setup, plan) = (executor.setup.as_ref().unwrap(), executor.plan.as_ref().unwrap());
+        let (setup, partitions) = (executor.setup.as_ref().unwrap(), executor.partitions());
         let path = format!("{}{}", prefix(&setup.folder, executor), executor.rank);
-        let all = (0..setup.partitions).map(PartitionId);
-        let partitions = all.filter(|partition| plan.owners[partition.index()] == executor.rank).collect();
         self.storage.objects.insert(format!("/store/{path}"), "saved".into());
         SavedFile { path, partitions, bytes: 5 }
     }

@@ -67,7 +67,7 @@ fn a_frozen_executor_does_not_hang_the_job() {
 }
 
 /// Both members of the first attempt sleep, and stay out of the coordinator's reach. So when they wake,
-/// nothing tells them to stop: they compute to the end, save checkpoints, and write their parts.
+/// nothing tells them to stop: they compute to the end, save checkpoints, and try to write their parts.
 #[test]
 fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_later_one() {
     side_by_side(
@@ -83,14 +83,16 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
             assert!(job.finish().attempt > Attempt(1));
             let beside_output = rig.place.store(".out.lockstep");
             assert_eq!(beside_output.list("").unwrap(), []);
-            let staged_parts =
-                || beside_output.list("").unwrap().iter().filter(|it| it.path.contains("/part-")).count();
             let await_their_parts = |meanwhile: &dyn Fn()| {
                 sleepers.iter().for_each(|sleeper| wake(&rig, &sleeper.name));
                 eventually(|| {
                     meanwhile();
-                    (staged_parts() == 2).then_some(()).ok_or("the sleepers have not written".into())
-                })
+                    let has_tried = |name: &str| rig.logs()[name].contains("/.out.lockstep/staging-");
+                    let all_have = sleepers.iter().all(|sleeper| has_tried(&sleeper.name));
+                    all_have.then_some(()).ok_or("the sleepers have not tried to write".into())
+                });
+                let staged = beside_output.list("").unwrap();
+                assert!(!staged.iter().any(|it| it.path.contains("/part-")), "{staged:?}");
             };
             if !is_reused {
                 await_their_parts(&|| ());

@@ -7,6 +7,7 @@ mod cancelling;
 mod changed_input;
 mod checkpoints;
 mod clocks;
+mod commit;
 mod damage;
 mod full_disks;
 mod log_faults;

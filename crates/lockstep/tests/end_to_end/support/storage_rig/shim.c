@@ -85,6 +85,15 @@ int open64(const char *path, int flags, ...) {
 
 DIR *opendir(const char *path) { return fails(path, false) ? NULL : REAL(opendir)(path); }
 
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+    // A link itself can still be seen when the mount that it leads to is down.
+    char target[1];
+    const char *volatile name = path;  // Rust asks with NULL whether the call exists.
+    bool is_stale = name && strstr(path, "/volume/") && applies("stale", path) &&
+                    !((flags & AT_SYMLINK_NOFOLLOW) && readlink(path, target, 1) > 0);
+    return is_stale && strike(path, ESTALE) ? -1 : REAL(statx)(folder, path, flags, mask, found);
+}
+
 int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
     return fails(to, true) ? -1 : REAL(linkat)(from_folder, from, to_folder, to, flags);
 }

@@ -123,6 +123,11 @@ impl Tap {
         self.add_rule(&format!("fail {fragment}"));
     }
 
+    /// Makes looking at a file or folder fail, as when a mount has gone stale.
+    pub fn make_stale(&self, fragment: &str) {
+        self.add_rule(&format!("stale {fragment}"));
+    }
+
     /// Makes creating a file fail for want of space.
     pub fn refuse_space(&self, fragment: &str) {
         self.add_rule(&format!("full {fragment}"));

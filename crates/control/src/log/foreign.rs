@@ -1,0 +1,111 @@
+//! Asks the log of another cluster whether a job has ended.
+//!
+//! Anybody who can plant a claim chooses which log that is. So its entries are read with a bound, only the few
+//! fields that matter are decoded, and none is applied to a ledger.
+
+use std::time::Duration;
+
+use lockstep_protocol::{JobId, JobKey};
+use lockstep_store::Error;
+use serde::Deserialize;
+
+use super::path;
+use crate::Tick;
+use crate::io::Io;
+use crate::sealed::unseal;
+
+/// A larger entry is passed over, like any other that cannot be read.
+const MOST_ENTRY_BYTES: u64 = 2 << 20;
+const MOST_READS_AT_ONCE: u64 = 32;
+const DECODING_PAUSE: Duration = Duration::from_millis(5);
+
+#[derive(Deserialize)]
+struct Body {
+    entries: Vec<Entry>,
+}
+
+/// A variant of [`crate::ledger::Entry`] is encoded like a field.
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Entry {
+    submitted: Option<Box<Submitted>>,
+    job: Option<Box<Job>>,
+}
+
+#[derive(Deserialize)]
+struct Submitted {
+    id: JobId,
+    key: JobKey,
+}
+
+#[derive(Deserialize)]
+struct Job {
+    id: JobId,
+    tally: Tally,
+}
+
+#[derive(Deserialize)]
+struct Tally {
+    status: Status,
+}
+
+#[derive(Deserialize)]
+struct Status {
+    ended_unix_seconds: Option<f64>,
+}
+
+/// The beginning or the end of a job.
+pub enum Milestone {
+    Submitted(JobId, JobKey),
+    Ended(JobId),
+}
+
+/// Gives the milestones in the object at a position of any log, and none if it cannot be read.
+pub fn skim(position: u64, object: &[u8]) -> Vec<Milestone> {
+    let milestone = |entry: Entry| match (entry.submitted, entry.job) {
+        (Some(job), _) => Some(Milestone::Submitted(job.id, job.key)),
+        (_, job) => {
+            job.filter(|it| it.tally.status.ended_unix_seconds.is_some()).map(|it| Milestone::Ended(it.id))
+        }
+    };
+    unseal::<Body>(position, object)
+        .into_iter()
+        .flat_map(|(_, body)| body.entries)
+        .filter_map(milestone)
+        .collect()
+}
+
+/// It is false in any doubt, and if the answer is not found by the deadline.
+pub(crate) async fn has_ended(io: &Io, store_url: &str, job: &JobId, key: JobKey, deadline: Tick) -> bool {
+    let (store, mut retries) = (io.store(store_url), io.retries());
+    let (mut position, mut is_submitted, mut batch) = (0, false, 1);
+    while io.now() < deadline {
+        let peek = |position| store.peek(&path(position), MOST_ENTRY_BYTES);
+        let reads = Vec::from_iter((position..position + batch).map(peek));
+        batch = MOST_READS_AT_ONCE.min(2 * batch);
+        for read in reads {
+            let bytes = match read.await {
+                Ok(bytes) => bytes,
+                Err(outage @ Error::Unavailable(_)) => {
+                    batch = 1;
+                    retries.after(&outage).await;
+                    break;
+                }
+                Err(_) => return false,
+            };
+            // Decoding holds up the whole coordinator, so large entries are taken one in each step.
+            if bytes.len() as u64 > MOST_ENTRY_BYTES / MOST_READS_AT_ONCE {
+                io.sleep(DECODING_PAUSE).await;
+            }
+            for milestone in skim(position, &bytes) {
+                match milestone {
+                    Milestone::Submitted(id, its_key) => is_submitted |= id == *job && its_key == key,
+                    Milestone::Ended(id) if is_submitted && id == *job => return true,
+                    Milestone::Ended(_) => {}
+                }
+            }
+            position += 1;
+        }
+    }
+    false
+}

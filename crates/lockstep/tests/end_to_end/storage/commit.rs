@@ -1,0 +1,155 @@
+//! What happens to staged parts, to the output's surroundings and to `run` on the way to `_SUCCESS`.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, chown, symlink};
+use std::time::{Duration, Instant};
+
+use lockstep_protocol::JobState;
+use rustix::fs::{CWD, Mode, mkfifoat};
+
+use crate::support::storage_rig::*;
+use crate::support::{ENDLESS, Process, Signal, Site, eventually, signal};
+
+const COMPANIONS: &str = "results/.out.lockstep";
+
+#[test]
+fn a_staged_part_that_is_cut_short_or_deleted_with_its_folder_is_written_again() {
+    in_each_case(on_each_storage([true, false]), |rig, is_cut| {
+        rig.start("", 2);
+        let job = rig.submit("--workers 2");
+        job.until_state(JobState::Running);
+        // The commit needs the marker, which the coordinator stages.
+        rig.coordinator_tap.hold_writes(STAGING);
+        rig.release_brake();
+        let parts = eventually(|| {
+            let mut paths = rig.paths_in(COMPANIONS);
+            paths.retain(|path| path.contains("/part-"));
+            (paths.len() == 2).then_some(paths).ok_or("the parts are not staged".to_owned())
+        });
+        let first = format!("{COMPANIONS}/{}", parts.iter().find(|it| it.contains("part-00000")).unwrap());
+        match is_cut {
+            true => rig.volume.put(&first, rig.volume.get(&first).unwrap().slice(..20)).unwrap(),
+            false => rig.volume.delete_folder(first.rsplitn(3, '/').last().unwrap()).unwrap(),
+        }
+        rig.coordinator_tap.heal();
+        rig.finish(&job);
+    });
+}
+
+#[test]
+fn a_file_of_a_prepared_graph_that_is_cut_short_is_written_again() {
+    in_each([FOLDER], |rig| {
+        rig.start("", 1);
+        rig.worker_tap.hold_reads(INPUT);
+        let url = rig.volume.url();
+        let prepare = rig.cluster.spawn(&format!("prepare --input {url}/{INPUT} --output {url}/results/out"));
+        rig.worker_tap.await_struck(INPUT);
+        rig.coordinator_tap.hold_writes(STAGING);
+        rig.worker_tap.heal();
+        let manifest = eventually(|| {
+            let found = rig.paths_in(COMPANIONS).into_iter().find(|path| path.ends_with("manifest.prepared"));
+            found.ok_or("the graph is not staged".to_owned())
+        });
+        rig.volume.put(&format!("{COMPANIONS}/{manifest}"), "short".into()).unwrap();
+        rig.coordinator_tap.heal();
+        prepare.finish().succeeded();
+        rig.cluster
+            .await_done(&rig.cluster.submit(&format!("wcc --input {url}/results/out --output {url}/wcc")));
+    });
+}
+
+#[test]
+fn a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job() {
+    in_each_case(
+        ["results/out", "link.tsv", "elsewhere.tsv"].map(|victim| (FOLDER, victim)),
+        |rig, victim| {
+            let (url, site) = (rig.volume.url().to_owned(), rig.cluster.site);
+            rig.volume.put("elsewhere.tsv", "1\t2\n".into()).unwrap();
+            symlink("../elsewhere.tsv", site.path("volume/input/link.tsv")).unwrap();
+            rig.start("", 2);
+            let job = rig
+                .cluster
+                .submit(&format!("{} --input {url}/input --output {url}/results/out", rig.program));
+            rig.cluster.await_status(&job, |status| status.superstep > 0);
+            let is_deleted = victim == "elsewhere.tsv";
+            match is_deleted {
+                true => rig.volume.delete(victim).unwrap(),
+                false => rig.coordinator_tap.make_stale(victim),
+            }
+            rig.release_brake();
+            if !is_deleted {
+                rig.coordinator_tap.await_struck(victim);
+                rig.coordinator_tap.heal();
+            }
+            rig.cluster.await_done(&job);
+        },
+    );
+}
+
+#[test]
+fn a_run_that_is_interrupted_after_its_commit_finishes_the_job() {
+    in_each([FOLDER], |rig| {
+        let site = rig.cluster.site;
+        let mut command =
+            site.command(&format!("run {} --workers 2 --report report.json", rig.question("out")));
+        rig.coordinator_tap.attach(&mut command);
+        rig.coordinator_tap.hold_writes(OUTPUT);
+        let mut run = Process::spawn(command);
+        rig.coordinator_tap.await_struck(OUTPUT);
+        signal(run.pid(), Signal::TERM);
+        run.await_log("the job is finishing");
+        // That is longer than `run` waits for a cancellation.
+        let deadline = Instant::now() + Duration::from_secs(11);
+        eventually(|| (Instant::now() > deadline || run.has_exited()).then_some(()).ok_or(String::new()));
+        rig.coordinator_tap.heal();
+        run.finish().succeeded();
+        assert_eq!(site.report("report.json").state, JobState::Done);
+    });
+}
+
+#[test]
+fn a_run_keeps_its_claim_when_its_coordinator_is_replaced() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n2\t1\n");
+    let _run = site.spawn(&format!("run {ENDLESS} --input edges.tsv --output out --workers 1"));
+    eventually(|| site.processes_running("execute").pop().ok_or("the job has not started".to_owned()));
+    let first = site.processes_running("coordinator")[0].pid;
+    signal(first, Signal::KILL);
+    eventually(|| {
+        let next = site.processes_running("coordinator").into_iter().find(|it| it.pid != first);
+        next.ok_or("the coordinator is not replaced".to_owned())
+    });
+    site.lockstep("run wcc --input edges.tsv --output out --workers 1").exited_with(1, &["is in use"]);
+}
+
+#[test]
+fn pipes_that_a_stranger_has_left_above_an_output_hold_up_no_job() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n");
+    fs::create_dir_all(site.path("shared/.home.lockstep")).unwrap();
+    for name in ["shared/_SUCCESS", "shared/.home.lockstep/claim-0000000000000001"] {
+        mkfifoat(CWD, site.path(name), Mode::RWXU).unwrap();
+    }
+    site.lockstep("run wcc --input edges.tsv --output shared/home/out --workers 1").succeeded();
+}
+
+#[test]
+fn folders_that_a_stranger_has_made_for_an_output_in_a_public_place_are_refused() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n");
+    for planted in [".out.lockstep", "out"] {
+        let path = site.path("public").join(planted);
+        fs::create_dir_all(&path).unwrap();
+        fs::set_permissions(site.path("public"), Permissions::from_mode(0o1777)).unwrap();
+        // Only root can give a folder away. Any other user can still plant a link.
+        let mut phrase = "belongs to another user";
+        if chown(&path, Some(61_002), None).is_err() {
+            fs::remove_dir(&path).unwrap();
+            fs::remove_file(site.path("public/.out.lockstep")).ok();
+            symlink("..", site.path("public/.out.lockstep")).unwrap();
+            phrase = "is a link";
+        }
+        site.lockstep("run wcc --input edges.tsv --output public/out --workers 1").exited_with(1, &[phrase]);
+        fs::remove_dir_all(site.path("public")).unwrap();
+    }
+}
