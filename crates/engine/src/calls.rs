@@ -1,14 +1,16 @@
 //! Which call of the program each thread is in, for the report of a panic, and for a watchdog on another thread.
 //!
 //! A loop over vertices pays one plain store for each call. All else is done once for the whole loop, a *stint*.
-//! The engine also calls the program to combine messages and send them along edges. Those calls are too many to
-//! note, so they are known only by their *chore*: one thread's share of such work.
+//! The engine also calls the program to build it, to combine, fold and encode its data, and to write its values. Those
+//! calls are too many to note, so they are known only by their [`Chore`]: one thread's share of such work.
+//!
+//! Invariant: a thread in a stint or a chore waits for a peer, a disk or the store only within [`Caller::waiting`].
 
 use std::cell::OnceCell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use parking_lot::Mutex;
 
@@ -30,10 +32,72 @@ pub struct Caller {
     pub thread: i32,
     vertex: AtomicUsize,
     is_waiting: AtomicBool,
-    /// How many it is in. They nest.
-    chores: AtomicU32,
-    /// How many stints and chores it has begun, and the stint that it is in.
-    stint: Mutex<(u64, Option<Stint>)>,
+    work: Mutex<Work>,
+}
+
+#[derive(Default)]
+struct Work {
+    /// Counts the stints and the outermost chores that have begun.
+    serial: u64,
+    stint: Option<Stint>,
+    /// Chores nest, and this is the outermost.
+    chore: Option<Chore>,
+}
+
+/// Work that calls the program, other than for a vertex or for the master step.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Chore {
+    Building,
+    /// Sending, receiving, saving or restoring values and messages.
+    Data,
+    Aggregating,
+    Writing,
+}
+
+impl Chore {
+    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
+        let caller = Caller::own();
+        let mut current = caller.work.lock();
+        let is_outermost = current.stint.is_none() && current.chore.is_none();
+        if is_outermost {
+            (current.serial, current.chore) = (current.serial + 1, Some(self));
+        }
+        drop(current);
+        let _region = Region::enter(caller, false, is_outermost);
+        work()
+    }
+
+    /// Names the parts of a program that it calls.
+    pub fn callees(self) -> &'static str {
+        match self {
+            Chore::Building => "setting itself up",
+            Chore::Data => "encoding, decoding, a combiner or along_edge",
+            Chore::Aggregating => "an aggregator",
+            Chore::Writing => "writing its values",
+        }
+    }
+}
+
+/// A chore or a wait, which ends when this is dropped, even by a panic.
+struct Region {
+    caller: &'static Caller,
+    was_waiting: bool,
+    ends_chore: bool,
+}
+
+impl Region {
+    fn enter(caller: &'static Caller, is_waiting: bool, ends_chore: bool) -> Region {
+        Region { caller, was_waiting: caller.is_waiting.swap(is_waiting, Relaxed), ends_chore }
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        self.caller.is_waiting.store(self.was_waiting, Relaxed);
+        if self.ends_chore {
+            self.caller.work.lock().chore = None;
+        }
+    }
 }
 
 /// Stays the same for as long as one call lasts, or one chore.
@@ -41,7 +105,8 @@ pub struct Caller {
 pub struct CallId {
     serial: u64,
     vertex: usize,
-    pub is_chore: bool,
+    /// It is `None` within a stint.
+    pub chore: Option<Chore>,
 }
 
 pub(crate) enum Stint {
@@ -66,7 +131,7 @@ impl Stint {
             let (stopped, why) = how_stopped(&*panic);
             Error::fatal(format!("{}: {why}", caller.tell(stopped).expect("the stint has begun")))
         });
-        caller.stint.lock().1 = None;
+        caller.work.lock().stint = None;
         outcome
     }
 }
@@ -83,8 +148,7 @@ impl Caller {
                 thread: rustix::thread::gettid().as_raw_pid(),
                 vertex: AtomicUsize::new(NO_VERTEX),
                 is_waiting: AtomicBool::new(false),
-                chores: AtomicU32::new(0),
-                stint: Mutex::default(),
+                work: Mutex::default(),
             }));
             CALLERS.lock().push(caller);
             caller
@@ -93,9 +157,9 @@ impl Caller {
     }
 
     fn begin(&self, stint: Stint) {
-        let mut current = self.stint.lock();
+        let mut current = self.work.lock();
         self.vertex.store(NO_VERTEX, Relaxed);
-        *current = (current.0 + 1, Some(stint));
+        (current.serial, current.stint) = (current.serial + 1, Some(stint));
     }
 
     #[inline(always)]
@@ -103,22 +167,10 @@ impl Caller {
         self.vertex.store(vertex, Relaxed);
     }
 
-    pub(crate) fn chore<T>(work: impl FnOnce() -> T) -> T {
-        let caller = Caller::own();
-        caller.stint.lock().0 += 1;
-        caller.chores.fetch_add(1, Relaxed);
-        let outcome = work();
-        caller.chores.fetch_sub(1, Relaxed);
-        outcome
-    }
-
-    /// For what the engine does within a call that may have to wait for a peer.
+    /// For what the engine does within a call or a chore that may have to wait for a peer or a disk.
     pub(crate) fn waiting<T>(wait: impl FnOnce() -> T) -> T {
-        let caller = Caller::own();
-        caller.is_waiting.store(true, Relaxed);
-        let outcome = wait();
-        caller.is_waiting.store(false, Relaxed);
-        outcome
+        let _region = Region::enter(Caller::own(), true, false);
+        wait()
     }
 
     /// If so, it is not the program's doing that the thread sleeps.
@@ -127,18 +179,18 @@ impl Caller {
     }
 
     pub fn call(&self) -> Option<CallId> {
-        let current = self.stint.lock();
-        let (serial, is_chore) = (current.0, current.1.is_none());
-        (!is_chore || self.chores.load(Relaxed) > 0).then(|| CallId {
+        let Work { serial, ref stint, chore } = *self.work.lock();
+        let chore = chore.filter(|_| stint.is_none());
+        (stint.is_some() || chore.is_some()).then(|| CallId {
             serial,
             vertex: self.vertex.load(Relaxed),
-            is_chore,
+            chore,
         })
     }
 
     /// Says where the program did a `deed`: "the program aborted at vertex 7 in superstep 2".
     pub fn tell(&self, deed: &str) -> Option<String> {
-        Some(match self.stint.lock().1.as_ref()? {
+        Some(match self.work.lock().stint.as_ref()? {
             Stint::Master { superstep } => {
                 format!("the program's master step {deed} after superstep {superstep}")
             }

@@ -10,7 +10,7 @@ use lockstep_protocol::{Footprint, JobSpec, Layout, Position, Span};
 use crate::settle::Settling;
 use crate::strict::Strict;
 use crate::supersteps::{Engine, Supersteps};
-use crate::{Compression, InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
+use crate::{Chore, Compression, InitialValues, Plan, ReadPieces, Result, Snapshot, Spent, Spill};
 
 pub trait AnyProgram: Send + Sync {
     fn traits(&self) -> Traits;
@@ -146,12 +146,12 @@ pub fn erase<P: Program>(program: P) -> Arc<dyn AnyProgram> {
 
 impl<P: Program> AnyProgram for P {
     fn traits(&self) -> Traits {
-        Traits {
+        Chore::Building.run(|| Traits {
             required_vertices: self.required_vertices(),
             id_columns: self.id_columns(),
             supersteps: self.supersteps(),
             ..Traits::declared::<P>(self.declarations())
-        }
+        })
     }
 
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Box<dyn Computation> {

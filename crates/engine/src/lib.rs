@@ -26,12 +26,13 @@ mod strict;
 mod supersteps;
 
 pub use barrier::Spent;
-pub use calls::{CallId, Caller};
+pub use calls::{CallId, Caller, Chore};
 pub use coding::{Compression, history_bytes};
 pub use computation::{AnyProgram, Computation, Settings, Step, Traits, erase};
 pub use error::{Error, Result};
 pub use initial::InitialValues;
 pub use lockstep_protocol::Position;
+pub(crate) use parallel::parallel_chores;
 pub use parallel::{parallel_map, parallel_map_on};
 pub use plan::Plan;
 pub use plan::shard::Shard;

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::{Caller, Error, Result};
+use crate::{Chore, Error, Result};
 
 /// Maps `items` on all threads, taking them in order, with one working memory for each thread.
 /// After an error no more items are begun.
@@ -14,6 +14,14 @@ pub fn parallel_map<T: Send, U: Send, W: Default>(
     map: impl Fn(&mut W, T) -> Result<U> + Sync,
 ) -> Result<Vec<U>> {
     parallel_map_on(usize::MAX, items, map)
+}
+
+/// As [`parallel_map`], for work that calls the program.
+pub(crate) fn parallel_chores<T: Send, U: Send, W: Default>(
+    items: impl IntoIterator<Item = T, IntoIter: Send>,
+    map: impl Fn(&mut W, T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
+    parallel_map(items, |memory, item| Chore::Data.run(|| map(memory, item)))
 }
 
 /// As [`parallel_map`], on no more than so many threads.
@@ -28,7 +36,7 @@ pub fn parallel_map_on<T: Send, U: Send, W: Default>(
         let (mut memory, mut done) = (W::default(), Vec::new());
         let next = || queue.lock().next();
         while let Some((index, item)) = next() {
-            match Caller::chore(|| map(&mut memory, item)) {
+            match map(&mut memory, item) {
                 Ok(result) => done.push((index, result)),
                 Err(error) => {
                     let _only_the_first_counts = failure.set(error);

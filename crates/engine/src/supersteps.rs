@@ -14,7 +14,9 @@ use lockstep_protocol::Span;
 
 use crate::barrier::Tally;
 use crate::snapshot::Snapshotter;
-use crate::{Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, parallel_map, snapshot};
+use crate::{
+    Chore, Computation, Error, Plan, Position, ReadPieces, Result, Snapshot, Step, parallel_map, snapshot,
+};
 
 /// One way to call a program and to deliver its messages. It holds this member's vertices and their mail.
 pub(crate) trait Engine<P: Program>: Send + Sync {
@@ -142,6 +144,6 @@ impl<P: Program> Computation for Supersteps<P> {
     }
 
     fn results(&self, shard: usize, vertices: Range<usize>) -> Vec<NamedColumn> {
-        P::Value::columns(&self.engine.values(shard)[vertices])
+        Chore::Writing.run(|| P::Value::columns(&self.engine.values(shard)[vertices]))
     }
 }

@@ -30,7 +30,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use lockstep_engine::{AnyProgram, Traits};
-use lockstep_engine::{Error, erase};
+use lockstep_engine::{Chore, Error, erase};
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
 use lockstep_store::Store;
@@ -97,7 +97,8 @@ fn run_program(
         let build = &|spec: &ProgramSpec| {
             let fetch = |code| CodeFile::fetch(assignment, resources, &job.folder, code);
             let library = spec.code.filter(|code| code.kind == CodeKind::Library).map(fetch).transpose()?;
-            find_program(spec, library.as_ref().map(CodeFile::path).as_deref()).map_err(Error::fatal)
+            let path = library.as_ref().map(CodeFile::path);
+            Chore::Building.run(|| find_program(spec, path.as_deref())).map_err(Error::fatal)
         };
         let executor = match &mut executor {
             Some(executor) => executor,

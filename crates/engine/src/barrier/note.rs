@@ -7,7 +7,7 @@ use lockstep_program::{Aggregate, Datum, Fold, Program};
 use serde::{Deserialize, Serialize};
 
 use super::account::Account;
-use crate::{Error, Result};
+use crate::{Chore, Error, Result};
 
 /// Of one member, one row, or all.
 #[derive(Default, Serialize, Deserialize)]
@@ -54,6 +54,10 @@ impl Late {
 impl Note {
     /// Gives the aggregate both in the note and decoded.
     pub fn merge<P: Program>(notes: Vec<Note>) -> Result<(Note, Aggregate<P>)> {
+        Chore::Aggregating.run(|| Note::fold::<P>(notes))
+    }
+
+    fn fold<P: Program>(notes: Vec<Note>) -> Result<(Note, Aggregate<P>)> {
         let (mut all, mut aggregate) = (Note::default(), P::Aggregator::identity());
         for note in notes {
             all.any_awake |= note.any_awake;

@@ -15,7 +15,7 @@ use lockstep_protocol::{Span, Totals};
 use super::account::Account;
 use super::note::{Late, Note};
 use crate::calls::Stint;
-use crate::{Error, Plan, Position, Result, Spent, Step};
+use crate::{Chore, Error, Plan, Position, Result, Spent, Step};
 
 pub(crate) struct Tally<P: Program> {
     pub position: Position,
@@ -32,7 +32,7 @@ impl<P: Program> Tally<P> {
     pub fn new(plan: &Plan) -> Self {
         let totals = Totals { vertices: plan.vertices, edges: plan.edges, ..Totals::default() };
         let position = Position { totals, ..Position::default() };
-        let (aggregated, untold) = (P::Aggregator::identity(), Late::default());
+        let (aggregated, untold) = (Chore::Aggregating.run(P::Aggregator::identity), Late::default());
         Tally {
             position,
             input_digest: plan.input_digest,
@@ -50,13 +50,17 @@ impl<P: Program> Tally<P> {
     }
 
     pub fn aggregators(&self, program: &P) -> Vec<(String, String)> {
-        describe_aggregators(program, &self.aggregated)
+        Chore::Aggregating.run(|| describe_aggregators(program, &self.aggregated))
     }
 
     /// The next one, as vertices see it.
     pub fn superstep(&self) -> Superstep<P> {
         let Position { superstep: number, totals, .. } = self.position;
-        Superstep { number, vertex_count: totals.vertices, aggregated: self.aggregated.clone() }
+        Superstep {
+            number,
+            vertex_count: totals.vertices,
+            aggregated: Chore::Aggregating.run(|| self.aggregated.clone()),
+        }
     }
 
     /// The start of this member's note. `vote` is for a snapshot.
@@ -144,7 +148,7 @@ impl<P: Program> Tally<P> {
     /// Of a snapshot.
     pub fn header(&self) -> Vec<u8> {
         let mut header = postcard::to_stdvec(&self.position).expect("a position is plain data");
-        self.aggregated.encode(&mut header);
+        Chore::Aggregating.run(|| self.aggregated.encode(&mut header));
         self.input_digest.encode(&mut header);
         header
     }
@@ -158,7 +162,12 @@ impl<P: Program> Tally<P> {
                 _ => totals.messages_received <= totals.messages_sent,
             })
             .and_then(|(position, mut rest)| {
-                Some((position, Datum::decode(&mut rest)?, u64::decode(&mut rest)?, rest))
+                Some((
+                    position,
+                    Chore::Aggregating.run(|| Datum::decode(&mut rest))?,
+                    u64::decode(&mut rest)?,
+                    rest,
+                ))
             });
         let (position, aggregated, input_digest, rest) =
             decoded.ok_or_else(|| Error::misfit("a checkpoint's header"))?;

@@ -9,7 +9,7 @@ use super::adjacency::Adjacency;
 use super::queue::{Key, Queue};
 use crate::cache::{prefetch_past, scattered};
 use crate::slots::totals::along;
-use crate::{Error, Plan, Result, bits, frames};
+use crate::{Caller, Error, Plan, Result, bits, frames};
 
 pub struct Mail<P: Program> {
     /// For each vertex, combined. The identity for one that has none.
@@ -158,11 +158,8 @@ impl<P: Program> Mail<P> {
                 messages.push(message);
                 total += count;
             }
-            round.send(
-                plan.owners[partition.index()],
-                total,
-                frames::addressed(partition, &ids, &messages),
-            )?;
+            let frame = frames::addressed(partition, &ids, &messages);
+            Caller::waiting(|| round.send(plan.owners[partition.index()], total, frame))?;
             ids.clear();
             messages.clear();
         }

@@ -30,7 +30,10 @@ use crate::barrier::{Note, Tally};
 use crate::slots::rows::Piece;
 use crate::snapshot::Snapshotter;
 use crate::supersteps::Engine;
-use crate::{Error, InitialValues, Plan, ReadPieces, Result, Snapshot, Step, frames, parallel_map, snapshot};
+use crate::{
+    Chore, Error, InitialValues, Plan, ReadPieces, Result, Snapshot, Step, frames, parallel_chores,
+    parallel_map, snapshot,
+};
 
 /// What a call or an edge costs here, in edges of a busy superstep.
 const WORK: u64 = 16;
@@ -69,11 +72,12 @@ impl<P: Program> Engine<P> for Settling<P> {
             limit: self.limit.key,
             round: &round,
         };
-        let outcomes = parallel_map(&mut self.districts, |(), district| district.settle(&scene))?;
+        let outcomes = parallel_chores(&mut self.districts, |(), district| district.settle(&scene))?;
 
         let settled: u64 = outcomes.iter().map(|outcome| outcome.awake_work + outcome.front.work).sum();
         let work = (opened + settled) * WORK;
-        let (note, front) = Self::note(outcomes, received, tally.note(vote()));
+        let start = tally.note(vote());
+        let (note, front) = Chore::Aggregating.run(|| Self::note(outcomes, received, start));
         let (crossing, row) = round.turn((note, front))?;
         let (row, front) = split(row);
         let (rows, cost) = crossing.finish((Note::merge::<P>(row)?.0, front))?;
@@ -81,11 +85,7 @@ impl<P: Program> Engine<P> for Settling<P> {
         let (all, step) = tally.advance(&self.program, rows, cost, work)?;
         self.limit.advance(front);
         self.unopened = arrivals.into_inner();
-        let mut input = &all.from_hubs[..];
-        while !input.is_empty() {
-            let is_hub = |(hub, _): &(u32, _)| (*hub as usize) < self.plan.cuts.hubs().ids().len();
-            self.from_hubs.push(Datum::decode(&mut input).filter(is_hub).ok_or_else(Error::malformed_frame)?);
-        }
+        Chore::Data.run(|| self.take_from_hubs(&all.from_hubs)).ok_or_else(Error::malformed_frame)?;
         Ok(step)
     }
 
@@ -131,8 +131,10 @@ impl<P: Program> Engine<P> for Settling<P> {
 
 impl<P: Program> Settling<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, initial: InitialValues) -> Self {
-        let districts =
-            parallel_map(group(&plan), |(), shards| Ok(District::new(Adjacency::new(&plan, shards))));
+        let districts = parallel_map(group(&plan), |(), shards| {
+            let adjacency = Adjacency::new(&plan, shards);
+            Ok(Chore::Data.run(|| District::new(adjacency)))
+        });
         Settling {
             program,
             plan,
@@ -148,13 +150,21 @@ impl<P: Program> Settling<P> {
         &self.districts[self.districts.partition_point(|district| district.adjacency.shards.end <= shard)]
     }
 
+    fn take_from_hubs(&mut self, mut input: &[u8]) -> Option<()> {
+        while !input.is_empty() {
+            let is_hub = |(hub, _): &(u32, _)| (*hub as usize) < self.plan.cuts.hubs().ids().len();
+            self.from_hubs.push(Datum::decode(&mut input).filter(is_hub)?);
+        }
+        Some(())
+    }
+
     /// Takes in what crossed the last barrier. Counts all the last superstep's messages to this member,
     /// and those of them that were taken in just now.
     fn open(&mut self) -> Result<(u64, u64)> {
         let (program, plan, from_hubs) = (&*self.program, &*self.plan, std::mem::take(&mut self.from_hubs));
         let districts = self.districts.iter_mut().zip(std::mem::take(&mut self.unopened));
         let received =
-            parallel_map(districts, |(), (District { adjacency, mail, values, .. }, mut frames)| {
+            parallel_chores(districts, |(), (District { adjacency, mail, values, .. }, mut frames)| {
                 let before = mail.received;
                 // So that a run repeats, whatever the order of arrival.
                 frames.sort_unstable();

@@ -18,7 +18,7 @@ use super::rows::{self, Piece, RowMap, Span};
 use super::stripe::{Sending, Stripe};
 use super::totals::Pass;
 use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
-use crate::{Plan, Result, Shard, parallel_map};
+use crate::{Plan, Result, Shard, parallel_chores};
 
 /// A wave has up to this many bins for each of the member's senders. Each wave reads all messages once more, which at
 /// this size costs little beside writing and reading the bins.
@@ -113,7 +113,7 @@ impl Wave {
     ) -> Result<()> {
         self.fill::<P, K>(sending, bins)?;
         let stripes = sending.plan.stripes[self.stripes.clone()].iter().zip(&self.first_bins);
-        parallel_map(stripes, |totals: &mut Vec<K::Total>, (stripe, first_bins)| {
+        parallel_chores(stripes, |totals: &mut Vec<K::Total>, (stripe, first_bins)| {
             totals.clear();
             totals.resize(stripe.slots, K::Combiner::empty());
             fold::<P, K>(sending, &stripe.rows, first_bins, bins, totals);
@@ -126,7 +126,7 @@ impl Wave {
         let blocks = self.runs.chunk_by(Piece::has_block_of);
         let blocks =
             blocks.map(|runs| (runs, bins.split_off_mut(..rows_in(runs)).expect("a bin for each row")));
-        parallel_map(blocks.filter(|(runs, _)| sending.includes::<K>(&runs[0])), |(), (runs, mut bins)| {
+        parallel_chores(blocks.filter(|(runs, _)| sending.includes::<K>(&runs[0])), |(), (runs, mut bins)| {
             let source = sending.source(&runs[0]);
             source.load_for(runs.iter().map(|run| run.rows));
             for rows in runs.iter().flat_map(|run| run.rows.chunks(CHUNK_BINS)) {

@@ -21,7 +21,7 @@ use super::inflow::{Inflows, Parcels, SlotLists};
 use crate::bits::Set;
 use crate::coding::{Encoder, Filled, SenderState};
 use crate::frames::{self, BY_SLOT, Parcel, put_parcel};
-use crate::{Caller, Error, Result, parallel_map, parallel_map_on};
+use crate::{Caller, Error, Result, parallel_chores, parallel_map_on};
 
 /// A frame leaves once it has this much, so that the network works while the rest is folded.
 const FRAME_BYTES: usize = 256 << 10;
@@ -121,10 +121,8 @@ impl<'a, M: Default + Send> Relay<'a, M> {
             forward(owner, messages, frame);
             Ok(())
         };
-        Caller::chore(|| {
-            by_owner(&mut complete)
-                .try_for_each(|junctions| fold_and_send::<P>(junctions, &self.encoder, &mut tray, &send))
-        })?;
+        by_owner(&mut complete)
+            .try_for_each(|junctions| fold_and_send::<P>(junctions, &self.encoder, &mut tray, &send))?;
         self.trays.lock().push(tray);
         Ok(())
     }
@@ -136,9 +134,9 @@ impl<'a, M: Default + Send> Relay<'a, M> {
             self.junctions.iter().zip(waiting).filter(|(_, parcels)| !parcels.is_empty()).collect();
         let below = rest.partition_point(|(junction, _)| junction.key.0 < own);
         rest.rotate_left(below);
-        parallel_map(by_owner(&mut rest), |tray, junctions| {
+        parallel_chores(by_owner(&mut rest), |tray, junctions| {
             fold_and_send::<P>(junctions, &self.encoder, tray, &|owner, messages, frame| {
-                crossing.send(owner, messages, frame)
+                Caller::waiting(|| crossing.send(owner, messages, frame))
             })
         })
         .map(drop)

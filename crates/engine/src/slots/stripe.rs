@@ -17,7 +17,7 @@ use super::rows::{Broadcast, Piece, RowMap};
 use super::totals::{Pass, Source};
 use crate::coding::{Encoder, Filled, SenderState};
 use crate::frames::{BY_SLOT, put_parcel};
-use crate::{Error, Plan, Result};
+use crate::{Caller, Error, Plan, Result};
 
 /// With 8-byte messages this many slots take 512 KiB, which is a small second-level cache. A stripe has more only if
 /// one partition does. Fewer would mean smaller frames, and shorter runs of bins.
@@ -261,7 +261,8 @@ impl Stripe {
                     &mut frame,
                 )?;
             }
-            sending.round.send(relay, outflows.iter().map(|outflow| outflow.edges).sum(), frame)?;
+            let messages = outflows.iter().map(|outflow| outflow.edges).sum();
+            Caller::waiting(|| sending.round.send(relay, messages, frame))?;
         }
         Ok(())
     }
@@ -293,7 +294,7 @@ impl Stripe {
                 entries.clear();
             }
             if frame_messages > 0 {
-                sending.round.send(relay, frame_messages, frame)?;
+                Caller::waiting(|| sending.round.send(relay, frame_messages, frame))?;
             }
         }
         Ok(())

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::block::{BLOCK_BYTES, Block};
 pub use self::block::{BlockHash, apply_difference};
 use crate::spill::sorter::Run;
-use crate::{Error, Plan, Result, Shard, parallel_map};
+use crate::{Chore, Error, Plan, Result, Shard, parallel_chores};
 
 /// Hands each piece of a partition, in order, to the function given.
 pub type ReadPieces<'a> = dyn Fn(PartitionId, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> + Sync + 'a;
@@ -126,7 +126,7 @@ impl Snapshotter {
         header: Vec<u8>,
         put: impl Fn(usize, &mut Writer) -> Vec<Arc<Run>> + Sync,
     ) -> Result<Snapshot> {
-        let parts = parallel_map(self.plan.shards.iter().enumerate(), |buffers, (index, shard)| {
+        let parts = parallel_chores(self.plan.shards.iter().enumerate(), |buffers, (index, shard)| {
             let mut blocks = self.previous[index].lock();
             let previous = blocks.iter().map(|block| (block.hash, Arc::downgrade(block))).collect();
             let mut writer = Writer { blocks: &mut blocks, count: 0, buffers };
@@ -203,7 +203,7 @@ pub(crate) fn read_shard(
     let misfit = || Error::misfit(format!("the saved state of partition {}", shard.id));
     let (mut head, mut hashes, mut has_vertices) = (None, Vec::new(), false);
     let (mut vertices, mut scratch) = (Vec::new(), Vec::new());
-    read(shard.id, &mut |mut piece| {
+    let mut take_piece = |mut piece: &[u8]| {
         if has_vertices {
             return take_page(piece)?.ok_or_else(misfit);
         }
@@ -218,7 +218,8 @@ pub(crate) fn read_shard(
             is_whole.then(|| take_vertices(&std::mem::take(&mut vertices))).flatten().ok_or_else(misfit)?;
         }
         Ok(())
-    })?;
+    };
+    read(shard.id, &mut |piece| Chore::Data.run(|| take_piece(piece)))?;
     has_vertices.then_some(()).ok_or_else(misfit)
 }
 

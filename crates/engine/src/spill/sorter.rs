@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use lockstep_program::Datum;
 use lockstep_protocol::Trouble;
 
-use crate::{Error, Extent, Result, Scratch};
+use crate::{Caller, Error, Extent, Result, Scratch};
 
 /// A run is read and written a page at a time: vertex, message, vertex, message, ...
 const PAGE_BYTES: usize = 32 << 10;
@@ -70,7 +70,9 @@ impl Run {
     pub fn read_page(&self, page: usize, into: &mut Vec<u8>) -> Result<bool> {
         match self.pages.get(page) {
             Some(Page::Held(bytes)) => bytes.clone_into(into),
-            Some(Page::Spilled(extent)) => extent.read(into).map_err(|error| self.spill.unfit(error))?,
+            Some(Page::Spilled(extent)) => {
+                Caller::waiting(|| extent.read(into)).map_err(|error| self.spill.unfit(error))?
+            }
             None => return Ok(false),
         }
         Ok(true)
@@ -153,7 +155,8 @@ impl<M: Datum> Sorter<M> {
         while let Some(entry) = messages.next() {
             entry.encode(&mut page);
             if page.len() >= PAGE_BYTES || messages.peek().is_none() {
-                run.pages.push(self.keep(&page).map_err(|error| self.spill.unfit(error))?);
+                run.pages
+                    .push(Caller::waiting(|| self.keep(&page)).map_err(|error| self.spill.unfit(error))?);
                 page.clear();
             }
         }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use lockstep_net::Forward;
 use lockstep_program::{Combiner, Datum, Program, combine_all, host};
 use lockstep_protocol::Rank;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::UnknownIds;
 use super::hubs::FromHubs;
@@ -23,7 +23,7 @@ use crate::plan::shard::Shard;
 use crate::slots::inflow::Parcels;
 use crate::slots::relay::{Key, Relay};
 use crate::spill::sorter::{Merge, Run, Sorter};
-use crate::{Error, Plan, Result, Spill, bits, parallel_map};
+use crate::{Caller, Error, Plan, Result, Spill, bits, parallel_chores};
 
 pub(super) struct Inbox<M> {
     /// What is still to be folded into the rest.
@@ -175,7 +175,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         let (partition, ids, mut input) =
             frames::open_addressed(&frame).ok_or_else(Error::malformed_frame)?;
         let index = self.plan.shard_index(partition).ok_or_else(Error::malformed_frame)?;
-        let (shard, mut arrived) = (&self.plan.shards[index], self.by_shard[index].lock());
+        let (shard, mut arrived) = (&self.plan.shards[index], self.lock(index));
         arrived.addressed += messages;
         let mut vertex = 0;
         for id in ids {
@@ -195,12 +195,17 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         Ok(())
     }
 
+    /// Another thread may hold the lock while it waits for the scratch disk.
+    fn lock(&self, shard: usize) -> MutexGuard<'_, Arrived<M>> {
+        Caller::waiting(|| self.by_shard[shard].lock())
+    }
+
     /// Gives the parcels that are for other members' partitions.
     fn keep_own_parcels(&self, from: Rank, frame: &Arc<Vec<u8>>) -> Option<Vec<(Key, Parcel)>> {
         let mut for_others = Vec::new();
         for parcel in frames::parcels(frame)? {
             match self.plan.shard_index(parcel.partition) {
-                Some(shard) => self.by_shard[shard].lock().parcels.push(from, parcel, frame.clone()),
+                Some(shard) => self.lock(shard).parcels.push(from, parcel, frame.clone()),
                 None => for_others
                     .push(((*self.plan.owners.get(parcel.partition.index())?, parcel.partition), parcel)),
             }
@@ -225,7 +230,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         if shards.iter().all(|arrived| arrived.addressed == 0) {
             return Ok(shards);
         }
-        parallel_map(shards, |(), mut arrived| arrived.sorter.rest().map(|()| arrived))
+        parallel_chores(shards, |(), mut arrived| arrived.sorter.rest().map(|()| arrived))
     }
 }
 

@@ -46,7 +46,9 @@ use crate::slots::stripe::Sending;
 use crate::slots::totals::{All, Masked};
 use crate::snapshot::{Snapshotter, Writer};
 use crate::supersteps::Engine;
-use crate::{Error, InitialValues, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_map};
+use crate::{
+    Chore, Error, InitialValues, Plan, ReadPieces, Result, Settings, Shard, Snapshot, Step, parallel_chores,
+};
 
 /// What a call of the program, a request and an addressed message cost in edges.
 const CALL_WORK: u64 = 4;
@@ -107,14 +109,15 @@ impl<P: Program> Engine<P> for Strict<P> {
         let (rows, cost, work) = self.exchange(mesh, superstep.number, &compute, &|| tally.note(vote()))?;
         let (all, step) = tally.advance(&self.program, rows, cost, work)?;
         tally.latest_costs.iter().for_each(|superstep| self.coding.observe(superstep, mesh.members()));
-        self.from_hubs.replace(&all.from_hubs)?;
+        Chore::Data.run(|| self.from_hubs.replace(&all.from_hubs))?;
         Ok(step)
     }
 
     fn take_in(&mut self) -> Result<u64> {
-        let received = parallel_map(self.plan.shards.iter().zip(&mut self.states), |(), (shard, state)| {
-            state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays)
-        })?;
+        let received =
+            parallel_chores(self.plan.shards.iter().zip(&mut self.states), |(), (shard, state)| {
+                state.inbox.open(&*self.program, shard, &self.from_hubs, &self.trays)
+            })?;
         Ok(received.iter().map(|received| received.messages).sum())
     }
 
@@ -129,7 +132,7 @@ impl<P: Program> Engine<P> for Strict<P> {
         tally: &mut Tally<P>,
     ) -> Result<Option<Snapshot>> {
         let shards = self.plan.shards.iter().zip(&self.states).zip(&self.broadcasts);
-        let rules = parallel_map(shards, |(), ((shard, state), broadcast)| {
+        let rules = parallel_chores(shards, |(), ((shard, state), broadcast)| {
             Ok(self.only_broadcast.then(|| Rule::find(shard, &state.values, broadcast)).flatten())
         })?;
         let rules: Option<Vec<Rule>> = rules.into_iter().collect();
@@ -149,11 +152,12 @@ impl<P: Program> Engine<P> for Strict<P> {
 
     fn resend(&mut self, mesh: &Mesh, superstep: u64) -> Result<u64> {
         let regenerated = |engine: &mut Self, _: &Round<Error>| {
-            Ok(engine.plan.shards.iter().zip(&engine.broadcasts).map(Outcome::of_regenerated).collect())
+            let shards = engine.plan.shards.iter().zip(&engine.broadcasts);
+            Ok(Chore::Aggregating.run(|| shards.map(Outcome::of_regenerated).collect()))
         };
         let (rows, ..) = self.exchange(mesh, superstep, &regenerated, &Note::default)?;
         let (all, _) = Note::merge::<P>(rows)?;
-        self.from_hubs.replace(&all.from_hubs)?;
+        Chore::Data.run(|| self.from_hubs.replace(&all.from_hubs))?;
         Ok(all.sent)
     }
 
@@ -168,13 +172,13 @@ impl<P: Program> Engine<P> for Strict<P> {
 
 impl<P: Program> Strict<P> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, settings: Settings) -> Self {
-        let fresh = parallel_map(&plan.shards, |(), shard| {
+        let fresh = parallel_chores(&plan.shards, |(), shard| {
             Ok((State::new(shard, settings.combine), Broadcast::new(shard.ids.len(), shard.outlet_places())))
         });
         let (states, broadcasts) = fresh.expect("nothing here fails").into_iter().unzip();
         let waves = Wave::all::<P::Message>(&plan, settings.bin_bytes);
         Strict {
-            coding: Policy::new(&*program, settings.compression),
+            coding: Chore::Building.run(|| Policy::new(&*program, settings.compression)),
             bins: Bins::new(&waves),
             waves,
             program,
@@ -198,12 +202,13 @@ impl<P: Program> Strict<P> {
         note: &dyn Fn() -> Note,
     ) -> Result<(Vec<Note>, Cost, u64)> {
         let plan = self.plan.clone();
-        let unknown_ids =
-            if self.program.drops_unknown_ids() { UnknownIds::Drop } else { UnknownIds::Fail { superstep } };
+        let drops_unknown_ids = Chore::Building.run(|| self.program.drops_unknown_ids());
+        let unknown_ids = if drops_unknown_ids { UnknownIds::Drop } else { UnknownIds::Fail { superstep } };
         let encoder = self.coding.encoder(mesh.routes(), mesh.rank(), superstep);
         let arrivals = Arrivals::new(&plan, &self.settings.spill, unknown_ids, encoder);
-        let receive =
-            |from, messages, frame, forward: Forward| arrivals.receive::<P>(from, messages, frame, forward);
+        let receive = |from, messages, frame, forward: Forward| {
+            Chore::Data.run(|| arrivals.receive::<P>(from, messages, frame, forward))
+        };
         let round = mesh.relaying_round(&receive);
 
         let mut shards = compute(self, &round)?;
@@ -212,7 +217,8 @@ impl<P: Program> Strict<P> {
         self.send_to_neighbours(&mut shards, &round)?;
         self.send_by_slot(&shards, &round, encoder)?;
         let work = self.work(&shards);
-        let (crossing, row) = round.turn(self.note(shards, note()))?;
+        let start = note();
+        let (crossing, row) = round.turn(Chore::Aggregating.run(|| self.note(shards, start)))?;
         arrivals.relay.finish::<P>(mesh.rank(), &crossing)?;
         let (rows, mut cost) = crossing.finish(Note::merge::<P>(row)?.0)?;
         if rows.iter().any(|row| row.any_requests) {
@@ -234,7 +240,7 @@ impl<P: Program> Strict<P> {
     ) -> Result<Vec<Outcome<P>>> {
         let (program, plan) = (&*self.program, &*self.plan);
         let shards = plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
-        parallel_map(shards.enumerate(), |(), (first_shard, ((shard, state), broadcast))| {
+        parallel_chores(shards.enumerate(), |(), (first_shard, ((shard, state), broadcast))| {
             mesh.interrupt().check()?;
             let received = state.inbox.open(program, shard, &self.from_hubs, &self.trays)?;
             let responses = std::mem::take(&mut state.responses);
@@ -256,7 +262,7 @@ impl<P: Program> Strict<P> {
         let by_slot = neighbours::by_slot(plan, &self.settings, &messages);
         let shards = plan.shards.iter().zip(&self.broadcasts).zip(shards.iter_mut().zip(by_slot));
         let sending = shards.filter(|((_, broadcast), _)| !broadcast.senders.is_empty());
-        parallel_map(sending, |(), ((shard, broadcast), (outcome, by_slot))| {
+        parallel_chores(sending, |(), ((shard, broadcast), (outcome, by_slot))| {
             let sent = std::mem::take(&mut outcome.sent);
             let mut outbox = Outbox::new(program, plan, shard, round, &self.settings).after(sent);
             neighbours::send_rest(shard, broadcast, by_slot > 0, &mut outbox);
@@ -275,7 +281,7 @@ impl<P: Program> Strict<P> {
         let all_sent = by_slot == plan.shards.iter().map(|shard| shard.block_edges).sum::<u64>();
         if !all_sent {
             let shards = self.broadcasts.iter_mut().zip(shards).zip(&plan.shards);
-            parallel_map(shards, |(), ((broadcast, outcome), shard)| {
+            parallel_chores(shards, |(), ((broadcast, outcome), shard)| {
                 broadcast.mask =
                     if outcome.by_slot > 0 { neighbours::mask(shard, broadcast) } else { Vec::new() };
                 Ok(())

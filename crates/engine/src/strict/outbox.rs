@@ -105,7 +105,7 @@ impl<'a, P: Program> Outbox<'a, P> {
 
     fn flush(&mut self) {
         if self.failure.is_none() {
-            self.failure = Caller::waiting(|| self.send_batch()).err();
+            self.failure = self.send_batch().err();
         }
         self.batch.clear();
         self.batch_bytes = 0;
@@ -130,7 +130,7 @@ impl<'a, P: Program> Outbox<'a, P> {
                 });
             }
             let frame = frames::addressed(partition, &ids, &messages);
-            self.round.send(self.plan.owners[partition.index()], count as u64, frame)?;
+            Caller::waiting(|| self.round.send(self.plan.owners[partition.index()], count as u64, frame))?;
             ids.clear();
             messages.clear();
         }

@@ -18,7 +18,7 @@ use super::UnknownIds;
 use super::state::State;
 use crate::frames::{self, ReturnAddress};
 use crate::snapshot::Writer;
-use crate::{Error, Plan, Result, parallel_map};
+use crate::{Caller, Chore, Error, Plan, Result, parallel_chores};
 
 /// Those that one shard's vertices make in a superstep.
 #[derive(Default)]
@@ -78,7 +78,7 @@ impl Requests {
             let count = distinct[first..].partition_point(|&id| plan.cuts.partition_of(id) == to);
             let frame =
                 frames::requests(to, ReturnAddress { partition: from, first }, &distinct[first..][..count]);
-            round.send(plan.owners[to.index()], count as u64, frame)?;
+            Caller::waiting(|| round.send(plan.owners[to.index()], count as u64, frame))?;
             first += count;
         }
         // The askers are copied, as their list may have grown to twice their number.
@@ -173,10 +173,12 @@ pub(super) fn respond<P: Program>(
         }
         Some(())
     };
-    let receive = |_, count, frame: Vec<u8>| fill(&frame, count as usize).ok_or_else(Error::malformed_frame);
+    let receive = |_, count, frame: Vec<u8>| {
+        Chore::Data.run(|| fill(&frame, count as usize)).ok_or_else(Error::malformed_frame)
+    };
     let round = mesh.round(&receive);
     // A shard at a time, so that its ids and values stay in cache.
-    parallel_map(plan.shards.iter().zip(values).zip(requests), |(), ((shard, values), requests)| {
+    parallel_chores(plan.shards.iter().zip(values).zip(requests), |(), ((shard, values), requests)| {
         for (from, ids) in requests {
             let (mut frame, mut vertex) = (frames::responses(from, ids.len() * size_of::<P::Value>()), 0);
             for id in ids.iter() {
@@ -192,7 +194,7 @@ pub(super) fn respond<P: Program>(
                 }
             }
             let asker = plan.owners.get(from.partition.index()).ok_or_else(Error::malformed_frame)?;
-            round.send(*asker, ids.len() as u64, frame)?;
+            Caller::waiting(|| round.send(*asker, ids.len() as u64, frame))?;
         }
         Ok(())
     })?;

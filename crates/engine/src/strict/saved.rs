@@ -14,7 +14,7 @@ use crate::bits::{self, Set};
 use crate::slots::rows::Broadcast;
 use crate::snapshot::{Writer, read_shard, take_values};
 use crate::spill::sorter::{Run, Sorter};
-use crate::{Plan, ReadPieces, Result, Shard, Spill, parallel_map};
+use crate::{Chore, Plan, ReadPieces, Result, Shard, Spill, parallel_map};
 
 /// The byte after the responses says which of the two follows.
 const INBOX: u8 = 0;
@@ -91,7 +91,7 @@ pub(super) fn restore<P: Program>(
         };
         read_shard(read, shard, |input| restore_vertices(input, shard, state, broadcast), take_page)?;
         if let Waiting::Singly(runs) = &mut state.inbox.messages {
-            *runs = sorter.finish()?;
+            *runs = Chore::Data.run(|| sorter.finish())?;
         }
         Ok(())
     })

@@ -1,12 +1,91 @@
 //! A user's program that goes wrong as `--fault` says, at vertex `--at` in the first superstep after 0.
-//! It settles, unless the job is `--strict`.
+//! It also sleeps for ever in the function that `--stuck-in` names. It settles, unless the job is `--strict`.
 
+use std::cmp::Ordering;
 use std::hint::black_box;
 use std::process::{self, ExitCode};
+use std::sync::OnceLock;
 use std::time::Duration;
-use std::{fs, thread};
+use std::{env, fs, thread};
 
-use lockstep::{Delivery, Messages, Min, Parameters, Program, Vertex, VertexId};
+use lockstep::{
+    Column, Datum, Delivery, Fold, Messages, NamedColumn, Output, Parameters, Program, Vertex, VertexId,
+};
+
+static STUCK_IN: OnceLock<Option<String>> = OnceLock::new();
+
+fn enter(function: &str) {
+    // The client builds the program too.
+    if STUCK_IN.get().is_some_and(|it| it.as_deref() == Some(function))
+        && env::args().any(|it| it == "execute")
+    {
+        thread::sleep(Duration::MAX);
+    }
+}
+
+#[derive(Clone, Default)]
+struct Value;
+
+impl Datum for Value {
+    fn encode(&self, out: &mut Vec<u8>) {
+        enter("encode");
+        out.push(0);
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Value> {
+        enter("decode");
+        u8::decode(input).map(|_| Value)
+    }
+
+    fn order(&self, _: &Value) -> Ordering {
+        Ordering::Equal
+    }
+}
+
+impl Output for Value {
+    fn columns(values: &[Value]) -> Vec<NamedColumn> {
+        enter("columns");
+        vec![("value", Column::U64(vec![0; values.len()]))]
+    }
+}
+
+struct Least;
+
+impl Fold for Least {
+    type Item = u64;
+
+    fn identity() -> u64 {
+        u64::MAX
+    }
+
+    fn fold(into: &mut u64, item: u64) {
+        enter("combiner");
+        *into = item.min(*into);
+    }
+}
+
+/// Counts the vertices.
+struct Count;
+
+impl Fold for Count {
+    type Item = u64;
+
+    fn identity() -> u64 {
+        0
+    }
+
+    fn fold(into: &mut u64, item: u64) {
+        *into += item;
+        // No worker has so many alone.
+        if *into >= 3000 {
+            enter("aggregator");
+        }
+    }
+
+    fn describe(_: &u64, _: &mut Vec<String>) {
+        enter("describe");
+    }
+}
 
 struct Faulty {
     fault: String,
@@ -16,23 +95,30 @@ struct Faulty {
 }
 
 impl Program for Faulty {
-    type Value = u64;
+    type Value = Value;
     type Message = u64;
-    type Combiner = Min<u64>;
-    type Aggregator = ();
+    type Combiner = Least;
+    type Aggregator = Count;
 
     const DELIVERY: Delivery = Delivery::AnyOrder;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
+        let stuck_in = parameters.optional("stuck-in")?;
+        STUCK_IN.get_or_init(|| stuck_in);
+        enter("new");
         let then_send = parameters.optional("then-send")?.unwrap_or(0);
         Ok(Faulty { then_send, fault: parameters.required("fault")?, at: parameters.required("at")? })
     }
 
     fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
         if vertex.superstep() == 0 {
+            vertex.aggregate(1);
             return vertex.send_to_neighbours(0);
         }
         if vertex.id() == self.at {
+            if self.fault == "stay-awake" {
+                return thread::sleep(Duration::from_millis(10));
+            }
             self.go_wrong();
             (0..self.then_send).for_each(|nth| vertex.send_to_neighbours(nth));
         }
@@ -50,6 +136,7 @@ impl Program for Faulty {
 impl Faulty {
     fn go_wrong(&self) {
         match &*self.fault {
+            "none" => {}
             "panic" => panic!("as asked"),
             // SAFETY: there is none. Nothing is mapped there, and the crash is what is wanted.
             "segfault" => unsafe { (black_box(8_usize) as *mut u64).write_volatile(1) },

@@ -23,7 +23,7 @@ use crate::memory;
 const TICK: Duration = Duration::from_millis(25);
 const DEFAULT_VERTEX_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// What a chore may take beyond the timeout for each of the worker's edges: many times what the engine needs.
+/// What a chore may take beyond the timeout for each of the worker's edges and vertices: many times what the engine needs.
 const CHORE_MICROS_AN_EDGE: u64 = 1;
 
 /// The limit is often all that the machine has, and then the kernel would strike first. So a call that has
@@ -85,16 +85,13 @@ impl Guard {
     }
 
     fn overdue_call(&self) -> Option<String> {
-        let Progress { phase, own: Share { edges, .. }, .. } = *self.line.state.lock().member.progress();
-        let chore_timeout = match phase {
-            Phase::Running => {
-                self.vertex_timeout.saturating_add(Duration::from_micros(edges * CHORE_MICROS_AN_EDGE))
-            }
-            _ => Duration::MAX,
-        };
-        let timeout = |stay: &Stay| if stay.call.is_chore { chore_timeout } else { self.vertex_timeout };
+        let Share { edges, vertices, .. } = self.line.state.lock().member.progress().own;
+        let chore_time = Duration::from_micros((edges + vertices) * CHORE_MICROS_AN_EDGE);
+        let chore_timeout = self.vertex_timeout.saturating_add(chore_time);
+        let timeout =
+            |stay: &Stay| if stay.call.chore.is_some() { chore_timeout } else { self.vertex_timeout };
         let (&thread, stay) = self.stays.iter().find(|(_, stay)| stay.length() > timeout(stay))?;
-        let whence = if stay.call.is_chore { " from a combiner or along_edge" } else { "" };
+        let whence = stay.call.chore.map_or(String::new(), |chore| format!(" from {}", chore.callees()));
         let deed = format!("did not return{whence} within {:?}", self.vertex_timeout);
         Some(self.tell(Some(thread), &deed) + "; if it needs longer, raise --vertex-timeout")
     }
@@ -102,7 +99,7 @@ impl Guard {
     fn excess_memory(&self, resident_bytes: u64) -> Option<String> {
         let margin_bytes = self.limit_bytes / MARGINS_IN_LIMIT;
         let is_suspect = |stay: &Stay| {
-            !stay.call.is_chore
+            stay.call.chore.is_none()
                 && stay.has_computed()
                 && stay.first_resident_bytes + margin_bytes < resident_bytes
         };

@@ -34,7 +34,7 @@ impl Stay {
     pub fn extend(&mut self, caller: &Caller, tick: Duration) {
         let Some((is_asleep, cpu_time)) = state_of(caller.thread) else { return };
         self.computed = cpu_time.saturating_sub(*self.first_cpu_time.get_or_insert(cpu_time));
-        if is_asleep && !self.call.is_chore && !caller.is_waiting() {
+        if is_asleep && !caller.is_waiting() {
             self.slept += tick;
         }
     }

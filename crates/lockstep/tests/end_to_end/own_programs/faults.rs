@@ -69,6 +69,38 @@ fn a_program_that_goes_wrong_fails_its_own_job_with_the_vertex_and_the_superstep
 }
 
 #[test]
+fn a_program_that_hangs_outside_the_calls_of_its_vertices_fails_its_job_too() {
+    let places = [
+        ("new", "setting itself up within 300ms while the job was loading"),
+        ("combiner --strict", "encoding, decoding, a combiner or along_edge within 300ms"),
+        ("aggregator", "an aggregator within 300ms in superstep 0"),
+        ("aggregator --strict", "an aggregator within 300ms in superstep 0"),
+        ("describe", "an aggregator within 300ms"),
+        ("encode --checkpoint-every 1", "encoding, decoding, a combiner or along_edge within 300ms"),
+        ("columns", "writing its values within 300ms"),
+    ];
+    let site = site();
+    let cluster = Cluster::start(&site, 2);
+    for (place, phrase) in places {
+        let job = submit(&cluster, &format!("--fault none --vertex-timeout 300ms --stuck-in {place}"));
+        let status = cluster.await_status(&job, |status| status.state == JobState::Failed);
+        assert!(status.reason.as_ref().unwrap().contains(phrase), "{place}: {status:?}");
+    }
+}
+
+#[test]
+fn a_program_that_hangs_in_a_restore_fails_its_job() {
+    let site = site();
+    let cluster = Cluster::new(&site, "store").with_processes(1, "--threads 1");
+    let job =
+        submit(&cluster, "--fault stay-awake --stuck-in decode --checkpoint-every 1 --vertex-timeout 1s");
+    cluster.await_status(&job, |status| status.checkpoint_superstep > Some(0));
+    signal(site.processes_running("execute")[0].pid, Signal::KILL);
+    let status = cluster.await_status(&job, |status| status.state == JobState::Failed);
+    assert!(status.reason.as_ref().unwrap().contains("did not return from encoding, decoding"), "{status:?}");
+}
+
+#[test]
 fn a_users_binary_that_is_killed_within_a_call_is_recovered() {
     side_by_side([Signal::KILL, Signal::SEGV, Signal::ABORT], |kill| {
         let site = site();
