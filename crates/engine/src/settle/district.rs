@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use lockstep_net::Round;
 use lockstep_program::host::{Call, Host, Superstep};
 use lockstep_program::{Aggregate, Combiner, Datum, Fold, Number, Program, VertexId};
 
@@ -14,7 +13,7 @@ use crate::bits::Set;
 use crate::cache::{prefetch_past, scattered};
 use crate::calls::Stint;
 use crate::snapshot::Writer;
-use crate::{Caller, Error, InitialValues, Plan, Result, bits, snapshot};
+use crate::{Caller, InitialValues, Plan, Result, bits, snapshot};
 
 /// What a message costs that leaves the district, in edges within it.
 const EXIT_WORK: u64 = 8;
@@ -52,7 +51,6 @@ pub struct Scene<'a, P: Program> {
     pub superstep: Superstep<P>,
     pub initial: InitialValues,
     pub limit: Key,
-    pub round: &'a Round<'a, Error>,
 }
 
 impl<P: Program> District<P> {
@@ -68,8 +66,8 @@ impl<P: Program> District<P> {
         }
     }
 
-    /// Calls each vertex that is awake, then each that has mail within the limit until none has, and sends
-    /// what leaves the district.
+    /// Calls each vertex that is awake, then each that has mail within the limit until none has. What leaves
+    /// the district waits at its exits.
     pub fn settle(&mut self, scene: &Scene<P>) -> Result<Outcome<P>> {
         let mut outcome = Outcome {
             aggregate: P::Aggregator::identity(),
@@ -83,11 +81,10 @@ impl<P: Program> District<P> {
         let (superstep, first_shard) = (scene.superstep.number, self.adjacency.shards.start);
         Stint::Vertices { superstep, plan: scene.plan.clone(), first_shard }
             .run(|caller| self.call_all(scene, &mut outcome, caller))?;
-        outcome.front.most_work = outcome.front.work + EXIT_WORK * self.mail.used_exits() as u64;
-        let leaving = self.mail.send(scene.program, scene.plan, &self.adjacency, scene.round)?;
+        outcome.front.most_work = outcome.front.work + EXIT_WORK * self.mail.close_exits() as u64;
         let from_hubs = outcome.from_hubs.iter().map(|(_, message)| Key::of(scene.program.priority(message)));
         outcome.front.lowest_held = self.mail.queue.lowest().unwrap_or(Key::MOST);
-        outcome.front.lowest = from_hubs.fold(leaving, Key::min).min(outcome.front.lowest_held);
+        outcome.front.lowest = from_hubs.fold(outcome.front.lowest_held, Key::min);
         outcome.front.fullness = outcome.front.work as f64 / self.allowance() as f64;
         outcome.has_more = self.mail.queue.lowest().is_some() || !self.risers.is_empty();
         Ok(outcome)

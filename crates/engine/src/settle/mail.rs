@@ -1,15 +1,20 @@
 //! The messages that wait in a district: for its own vertices, and at its exits.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
 
+use lockstep_graph::Packed;
 use lockstep_net::Round;
 use lockstep_program::{Combiner, Datum, Program};
+use lockstep_protocol::PartitionId;
 
 use super::adjacency::Adjacency;
 use super::queue::{Key, Queue};
 use crate::cache::{prefetch_past, scattered};
 use crate::slots::totals::along;
-use crate::{Caller, Error, Plan, Result, bits, frames};
+use crate::{Caller, Error, Plan, Result, bits, frames, parallel_chores};
 
 pub struct Mail<P: Program> {
     /// For each vertex, combined. The identity for one that has none.
@@ -97,8 +102,15 @@ impl<P: Program> Mail<P> {
             .then(|| std::mem::replace(&mut self.waiting[vertex], P::Combiner::empty()))
     }
 
-    pub fn used_exits(&self) -> usize {
+    /// For when nothing more will be spread in this superstep. Gives how many exits have a message.
+    pub fn close_exits(&mut self) -> usize {
+        self.used_exits.sort_unstable();
         self.used_exits.len()
+    }
+
+    /// For when all departures have been sent.
+    pub fn reopen_exits(&mut self) {
+        self.used_exits.clear();
     }
 
     pub fn addressees(&self) -> &[u64] {
@@ -135,35 +147,91 @@ impl<P: Program> Mail<P> {
         Some(())
     }
 
-    /// Sends all that waits at the exits, and gives the lowest key among it.
-    pub fn send(
-        &mut self,
-        program: &P,
-        plan: &Plan,
-        adjacency: &Adjacency,
-        round: &Round<Error>,
-    ) -> Result<Key> {
-        self.used_exits.sort_unstable();
+    /// Divides all that waits at the closed exits by the partition that it is for.
+    pub fn depart<'a>(&'a mut self, plan: &Plan, adjacency: &'a Adjacency) -> Vec<Departure<'a, P::Message>> {
         let partition_of = |exit: u32| plan.cuts.partition_of(adjacency.exits.get(exit as usize));
-        let (mut ids, mut messages, mut lowest) = (Vec::new(), Vec::new(), Key::MOST);
-        let mut rest = &self.used_exits[..];
+        let (mut rest, mut leaving, mut first_exit) = (&self.used_exits[..], &mut self.leaving[..], 0);
+        let mut departures = Vec::new();
         while let Some(&first) = rest.first() {
-            let (partition, mut total) = (partition_of(first), 0);
+            let partition = partition_of(first);
             let count = rest.partition_point(|&exit| partition_of(exit) == partition);
-            for &exit in rest.split_off(..count).expect("a part of the rest") {
-                let (message, count) =
-                    std::mem::replace(&mut self.leaving[exit as usize], (P::Combiner::empty(), 0));
-                lowest = lowest.min(Key::of(program.priority(&message)));
-                ids.push(adjacency.exits.get(exit as usize));
-                messages.push(message);
-                total += count;
-            }
-            let frame = frames::addressed(partition, &ids, &messages);
-            Caller::waiting(|| round.send(plan.owners[partition.index()], total, frame))?;
-            ids.clear();
-            messages.clear();
+            let exits = rest.split_off(..count).expect("a part of the rest");
+            let end = exits[count - 1] as usize + 1;
+            let leaving = leaving.split_off_mut(..end - first_exit).expect("a place for each exit");
+            departures.push(Departure { partition, exits, ids: &adjacency.exits, leaving, first_exit });
+            first_exit = end;
         }
-        self.used_exits.clear();
-        Ok(lowest)
+        departures
     }
+}
+
+/// One district's messages for one partition.
+pub struct Departure<'a, M> {
+    partition: PartitionId,
+    /// Those that still have a message, ascending.
+    exits: &'a [u32],
+    /// Of all the district's exits.
+    ids: &'a Packed,
+    /// It begins at `first_exit`.
+    leaving: &'a mut [(M, u64)],
+    first_exit: usize,
+}
+
+impl<M> Departure<'_, M> {
+    fn next_id(&self) -> Option<u64> {
+        self.exits.first().map(|&exit| self.ids.get(exit as usize))
+    }
+}
+
+/// Sends the `departures` of all districts, and gives the lowest key among their messages.
+///
+/// Those for one vertex are combined first, in the order given. So no more reach a member than [`Plan::arrivals`],
+/// however many threads its peers have.
+pub fn send<P: Program>(
+    program: &P,
+    plan: &Plan,
+    mut departures: Vec<Departure<P::Message>>,
+    round: &Round<Error>,
+) -> Result<Key> {
+    departures.sort_by_key(|departure| departure.partition);
+    let by_partition = departures.chunk_by_mut(|a, b| a.partition == b.partition);
+    let lowest = parallel_chores(by_partition, |(ids, messages), same| {
+        let (partition, total) = (same[0].partition, merge::<P>(same, ids, messages));
+        let frame = frames::addressed(partition, ids, messages);
+        Caller::waiting(|| round.send(plan.owners[partition.index()], total, frame))?;
+        Ok(messages.iter().map(|message| Key::of(program.priority(message))).fold(Key::MOST, Key::min))
+    })?;
+    Ok(lowest.into_iter().fold(Key::MOST, Key::min))
+}
+
+/// Replaces `ids` and `messages` with those of the `departures`, and gives how many messages they stand for.
+fn merge<P: Program>(
+    departures: &mut [Departure<P::Message>],
+    ids: &mut Vec<u64>,
+    messages: &mut Vec<P::Message>,
+) -> u64 {
+    ids.clear();
+    messages.clear();
+    let head = |(nth, departure): (usize, &Departure<_>)| Some(Reverse((departure.next_id()?, nth)));
+    let (mut heads, mut total) = (BinaryHeap::from_iter(departures.iter().enumerate().filter_map(head)), 0);
+    while let Some(mut least) = heads.peek_mut() {
+        let Reverse((id, nth)) = *least;
+        let departure = &mut departures[nth];
+        let exit = *departure.exits.split_off_first().expect("a head is of an exit") as usize;
+        let (message, count) =
+            std::mem::replace(&mut departure.leaving[exit - departure.first_exit], (P::Combiner::empty(), 0));
+        total += count;
+        match messages.last_mut().filter(|_| ids.last() == Some(&id)) {
+            Some(combined) => P::Combiner::combine(combined, message),
+            None => {
+                ids.push(id);
+                messages.push(message);
+            }
+        }
+        match departure.next_id() {
+            Some(id) => *least = Reverse((id, nth)),
+            None => drop(PeekMut::pop(least)),
+        }
+    }
+    total
 }

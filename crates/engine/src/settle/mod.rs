@@ -64,21 +64,18 @@ impl<P: Program> Engine<P> for Settling<P> {
         };
         let round = mesh.round(&receive);
         let initial = std::mem::take(&mut self.initial);
-        let scene = Scene {
-            program,
-            plan: &self.plan,
-            superstep: tally.superstep(),
-            initial,
-            limit: self.limit.key,
-            round: &round,
-        };
+        let scene =
+            Scene { program, plan: &self.plan, superstep: tally.superstep(), initial, limit: self.limit.key };
         let outcomes = parallel_chores(&mut self.districts, |(), district| district.settle(&scene))?;
+        let departures = self.districts.iter_mut().flat_map(|it| it.mail.depart(plan, &it.adjacency));
+        let lowest_sent = mail::send(program, plan, departures.collect(), &round)?;
+        self.districts.iter_mut().for_each(|district| district.mail.reopen_exits());
 
         let settled: u64 = outcomes.iter().map(|outcome| outcome.awake_work + outcome.front.work).sum();
         let work = (opened + settled) * WORK;
         let start = tally.note(vote());
         let (note, front) = Chore::Aggregating.run(|| Self::note(outcomes, received, start));
-        let (crossing, row) = round.turn((note, front))?;
+        let (crossing, row) = round.turn((note, Front { lowest: front.lowest.min(lowest_sent), ..front }))?;
         let (row, front) = split(row);
         let (rows, cost) = crossing.finish((Note::merge::<P>(row)?.0, front))?;
         let (rows, front) = split(rows);

@@ -232,6 +232,15 @@ fn a_plan_counts_what_all_members_can_send_to_one_even_through_relays() {
     }
 }
 
+#[test]
+fn a_member_sends_one_message_to_a_vertex_however_many_threads_it_has() {
+    let edges = Vec::from_iter((500..24_000).map(|id| (id, scramble(id) % 500, 1.0)));
+    let run = |threads| Cluster { threads, stop_at: Some(1), ..SETTLING }.run(Paths, &edges).unwrap().totals;
+    let (one, four) = (run(1), run(4));
+    assert_eq!(four.messages_received, one.messages_received);
+    assert!(four.network_bytes <= one.network_bytes + 100, "{four:?} against {one:?}");
+}
+
 struct Panicking;
 
 impl Program for Panicking {
