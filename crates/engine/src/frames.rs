@@ -91,9 +91,9 @@ pub fn addressed<M: Datum>(partition: PartitionId, ids: &[u64], messages: &[M]) 
     frame
 }
 
-/// The partition that an `ADDRESSED` frame is for.
+/// The partition that an `ADDRESSED` or a `REQUESTS` frame is for.
 pub fn addressee(frame: &[u8]) -> Option<PartitionId> {
-    Some(PartitionId(take_count(&mut frame.strip_prefix(&[ADDRESSED])?)?.try_into().ok()?))
+    Some(PartitionId(take_count(&mut frame.get(1..)?)?.try_into().ok()?))
 }
 
 /// The partition and ids of a whole `ADDRESSED` frame, and its encoded messages.
@@ -132,11 +132,11 @@ pub fn requests(to: PartitionId, from: ReturnAddress, ids: &[u64]) -> Vec<u8> {
     frame
 }
 
-/// The partition that a whole `REQUESTS` frame is for, where it came from, and its ids.
-pub fn open_requests(frame: &[u8]) -> Option<(PartitionId, ReturnAddress, Packed)> {
+/// Where a whole `REQUESTS` frame came from, and its ids.
+pub fn open_requests(frame: &[u8]) -> Option<(ReturnAddress, Packed)> {
     let mut input = frame.strip_prefix(&[REQUESTS])?;
-    let to = PartitionId(take_count(&mut input)?.try_into().ok()?);
-    Some((to, ReturnAddress::take(&mut input)?, Packed::take(&mut input)?))
+    take_count(&mut input)?;
+    Some((ReturnAddress::take(&mut input)?, Packed::take(&mut input)?))
 }
 
 /// The start of a frame, with room for its values.

@@ -45,6 +45,22 @@ impl Spill {
         self.spilled_bytes.swap(0, Relaxed)
     }
 
+    /// Holds a copy of the `page` while the allowance lasts, and otherwise appends it to `scratch`.
+    fn keep(&self, page: &[u8], scratch: &mut Option<Scratch>) -> Result<Page> {
+        let fits = |held: usize| {
+            Some(held + page.len()).filter(|&held| held <= self.allowance_bytes.load(Relaxed) / 2)
+        };
+        if self.held_bytes.fetch_update(Relaxed, Relaxed, fits).is_ok() {
+            return Ok(Page::Held(page.to_vec()));
+        }
+        self.spilled_bytes.fetch_add(page.len() as u64, Relaxed);
+        let append = || match scratch {
+            Some(scratch) => scratch.append(page),
+            none => none.insert(Scratch::create(&self.folder)?).append(page),
+        };
+        Caller::waiting(append).map(Page::Spilled).map_err(|error| self.unfit(error))
+    }
+
     fn unfit(&self, error: std::io::Error) -> Error {
         Error::Trouble(Trouble::Unfit(format!(
             "cannot spill messages to {}: {error}; make room, or give it another --scratch",
@@ -86,6 +102,34 @@ impl Drop for Run {
                 self.spill.held_bytes.fetch_sub(bytes.len(), Relaxed);
             }
         }
+    }
+}
+
+/// Pages of any content, in the order in which they came. They share the allowance with the runs.
+pub(crate) struct Pile {
+    run: Run,
+    scratch: Option<Scratch>,
+}
+
+impl Pile {
+    pub fn new(spill: &Arc<Spill>) -> Pile {
+        Pile { run: Run { pages: Vec::new(), generation: 0, spill: spill.clone() }, scratch: None }
+    }
+
+    pub fn push(&mut self, page: &[u8]) -> Result<()> {
+        let page = self.run.spill.keep(page, &mut self.scratch)?;
+        self.run.pages.push(page);
+        Ok(())
+    }
+
+    /// Hands each page to `take`.
+    pub fn read(self, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let (mut page, mut bytes) = (0, Vec::new());
+        while self.run.read_page(page, &mut bytes)? {
+            take(&bytes)?;
+            page += 1;
+        }
+        Ok(())
     }
 }
 
@@ -155,29 +199,12 @@ impl<M: Datum> Sorter<M> {
         while let Some(entry) = messages.next() {
             entry.encode(&mut page);
             if page.len() >= PAGE_BYTES || messages.peek().is_none() {
-                run.pages
-                    .push(Caller::waiting(|| self.keep(&page)).map_err(|error| self.spill.unfit(error))?);
+                run.pages.push(self.spill.keep(&page, &mut self.scratch)?);
                 page.clear();
             }
         }
         self.runs.push(Arc::new(run));
         Ok(())
-    }
-
-    fn keep(&mut self, page: &[u8]) -> std::io::Result<Page> {
-        let spill = &*self.spill;
-        let fits = |held: usize| {
-            Some(held + page.len()).filter(|&held| held <= spill.allowance_bytes.load(Relaxed) / 2)
-        };
-        if spill.held_bytes.fetch_update(Relaxed, Relaxed, fits).is_ok() {
-            return Ok(Page::Held(page.to_vec()));
-        }
-        let scratch = match &mut self.scratch {
-            Some(scratch) => scratch,
-            none => none.insert(Scratch::create(&spill.folder)?),
-        };
-        spill.spilled_bytes.fetch_add(page.len() as u64, Relaxed);
-        Ok(Page::Spilled(scratch.append(page)?))
     }
 }
 

@@ -153,7 +153,7 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             unknown_ids,
             by_shard: plan.shards.iter().map(nothing).collect(),
             relay: Relay::new(&plan.junctions, encoder),
-            requests: Mutex::new(vec![Asked::new(); plan.shards.len()]),
+            requests: Mutex::new(plan.shards.iter().map(|shard| Asked::new(shard, spill)).collect()),
         }
     }
 
@@ -170,7 +170,9 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             return self.relay.receive::<P>(from, for_others, &frame, forward);
         }
         if frame.first() == Some(&REQUESTS) {
-            return self.sort_requests(&frame).ok_or_else(Error::malformed_frame);
+            let shard = frames::addressee(&frame).and_then(|partition| self.plan.shard_index(partition));
+            let shard = shard.ok_or_else(Error::malformed_frame)?;
+            return Caller::waiting(|| self.requests.lock()[shard].push(frame));
         }
         let (partition, ids, mut input) =
             frames::open_addressed(&frame).ok_or_else(Error::malformed_frame)?;
@@ -211,12 +213,6 @@ impl<'a, M: Datum> Arrivals<'a, M> {
             }
         }
         Some(for_others)
-    }
-
-    fn sort_requests(&self, frame: &[u8]) -> Option<()> {
-        let (partition, from, ids) = frames::open_requests(frame)?;
-        self.requests.lock()[self.plan.shard_index(partition)?].push((from, ids));
-        Some(())
     }
 
     /// For when the barrier has opened.

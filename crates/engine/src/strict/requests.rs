@@ -6,9 +6,10 @@
 //! once, however many of its vertices want it, so a vertex that all the graph asks for answers once a shard.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
+use lockstep_graph::Numbering;
 use lockstep_graph::bytes::{put_count, take_count};
-use lockstep_graph::{Numbering, Packed};
 use lockstep_net::{Cost, Mesh, Round};
 use lockstep_program::{Datum, Program, VertexId, host};
 use lockstep_protocol::PartitionId;
@@ -18,7 +19,8 @@ use super::UnknownIds;
 use super::state::State;
 use crate::frames::{self, ReturnAddress};
 use crate::snapshot::Writer;
-use crate::{Caller, Chore, Error, Plan, Result, parallel_chores};
+use crate::spill::sorter::Pile;
+use crate::{Caller, Chore, Error, Plan, Result, Shard, Spill, parallel_chores};
 
 /// Those that one shard's vertices make in a superstep.
 #[derive(Default)]
@@ -29,8 +31,34 @@ pub(super) struct Requests {
     ids: Vec<VertexId>,
 }
 
-/// Those that have come for one shard, by the shard that made them.
-pub(super) type Asked = Vec<(ReturnAddress, Packed)>;
+/// The frames of requests that have come for one shard. All the graph may ask for its vertices, so those beyond an id
+/// for each vertex, which the budget sets aside, take the room of addressed messages and spill like them.
+pub(super) struct Asked {
+    frames: Vec<Vec<u8>>,
+    free_bytes: usize,
+    excess: Pile,
+}
+
+impl Asked {
+    pub fn new(shard: &Shard, spill: &Arc<Spill>) -> Asked {
+        let free_bytes = shard.ids.len() * size_of::<VertexId>();
+        Asked { frames: Vec::new(), free_bytes, excess: Pile::new(spill) }
+    }
+
+    pub fn push(&mut self, frame: Vec<u8>) -> Result<()> {
+        let Some(free_bytes) = self.free_bytes.checked_sub(frame.capacity()) else {
+            return self.excess.push(&frame);
+        };
+        self.free_bytes = free_bytes;
+        self.frames.push(frame);
+        Ok(())
+    }
+
+    fn read(self, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        self.frames.into_iter().try_for_each(|frame| take(&frame))?;
+        self.excess.read(take)
+    }
+}
 
 /// What one shard's vertices asked for in the last superstep.
 #[derive(Default)]
@@ -179,7 +207,8 @@ pub(super) fn respond<P: Program>(
     let round = mesh.round(&receive);
     // A shard at a time, so that its ids and values stay in cache.
     parallel_chores(plan.shards.iter().zip(values).zip(requests), |(), ((shard, values), requests)| {
-        for (from, ids) in requests {
+        requests.read(|frame| {
+            let (from, ids) = frames::open_requests(frame).ok_or_else(Error::malformed_frame)?;
             let (mut frame, mut vertex) = (frames::responses(from, ids.len() * size_of::<P::Value>()), 0);
             for id in ids.iter() {
                 let found = shard.ids.find(vertex, id);
@@ -194,9 +223,8 @@ pub(super) fn respond<P: Program>(
                 }
             }
             let asker = plan.owners.get(from.partition.index()).ok_or_else(Error::malformed_frame)?;
-            Caller::waiting(|| round.send(*asker, ids.len() as u64, frame))?;
-        }
-        Ok(())
+            Caller::waiting(|| round.send(*asker, ids.len() as u64, frame))
+        })
     })?;
     let (crossing, _) = round.turn(())?;
     let cost = crossing.finish(())?.1;

@@ -2,7 +2,7 @@
 
 use lockstep_program::{Messages, Parameters, Program, Sum, Vertex};
 
-use super::cluster::{Edge, THREE};
+use super::cluster::{Cluster, Edge, THREE};
 use super::{VERTICES, assert_matches_serial_run, scramble};
 
 /// Makes no, one or two requests, of few vertices or of any, sleeps through some responses, and hashes all it sees.
@@ -75,4 +75,38 @@ fn requests_for_one_vertex_cross_the_network_merged() {
     let outcome = THREE.run(Follow(77), &chain).unwrap();
     assert!(outcome.values.values().all(|&value| value == 77));
     assert!(outcome.totals.network_bytes < 10_000, "{:?}", outcome.totals);
+}
+
+/// Every vertex requests one of the first thousand, and takes its value.
+struct Join;
+
+impl Program for Join {
+    type Value = u64;
+    type Message = u64;
+    type Combiner = Sum<u64>;
+    type Aggregator = ();
+
+    const REQUESTS: bool = true;
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(Join)
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, _: Messages<Self>) {
+        *vertex.value = vertex.response().copied().unwrap_or(!vertex.id());
+        match vertex.superstep() {
+            0 => vertex.request(scramble(vertex.id()) % 1000),
+            _ => vertex.vote_to_halt(),
+        }
+    }
+}
+
+#[test]
+fn requests_that_do_not_fit_spill_and_are_all_answered() {
+    let chain: Vec<Edge> = (0..12_000).map(|id| (id, id + 1, 1.0)).collect();
+    for (allowance_bytes, spills) in [(0, true), (1 << 20, false)] {
+        let outcome = Cluster { allowance_bytes, threads: 2, ..THREE }.run(Join, &chain).unwrap();
+        assert!(outcome.values.iter().all(|(&id, &value)| value == !(scramble(id) % 1000)));
+        assert_eq!(outcome.totals.spilled_bytes > 0, spills);
+    }
 }
