@@ -99,7 +99,7 @@ It is 0.05, since barriers cost more between machines than on one.
   its message in every superstep. The lowest message that is held back now serves instead.
 - **Frames that come in were reckoned to be as many as go out.** With 120 workers whose edges all lead to the same 100,000
   vertices, one worker peaked at 164 MiB under `--memory 110MiB`. The plan now counts what all can send to each, and that job
-  is refused. It counts a member once however many threads it has, so it can still be too low where they share their targets.
+  is refused. It counts a member once, so [a member combines what its threads send](bugs/settling-inbox-passes-the-limit.md).
 
 ## Where it does not pay
 
