@@ -111,6 +111,7 @@ pub fn mesh(rank: Rank, members: usize, links: Vec<(Rank, TcpStream)>) -> Mesh {
     let options = MeshOptions {
         job: JobKey(1),
         attempt: Attempt(1),
+        author: Default::default(),
         rank,
         rows: Routes::choose(machines.clone().into(), 0, Some(Exchange::Relayed)).rows() as u32,
         machines: machines.into(),

@@ -39,6 +39,11 @@ pub fn seal(seed: u64, value: &impl Serialize) -> (u64, Vec<u8>) {
     (checksum, [&checksum.to_le_bytes(), &content[..]].concat())
 }
 
+/// Whether this is the object that was sealed with that checksum, though it may have been damaged since.
+pub(crate) fn has_checksum(object: &[u8], checksum: u64) -> bool {
+    object.starts_with(&checksum.to_le_bytes())
+}
+
 /// Gives the checksum and the value. Fields that `T` lacks are skipped.
 pub fn unseal<T: DeserializeOwned>(seed: u64, object: &[u8]) -> Result<(u64, T), Unreadable> {
     let (checksum, content) = object.split_first_chunk().ok_or(Unreadable::Damaged)?;

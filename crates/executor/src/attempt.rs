@@ -22,7 +22,7 @@ use crate::memory::{self, Budget, Room};
 use crate::output;
 use crate::replicas::{self, Holdings};
 use crate::save;
-use crate::storage::failure;
+use crate::storage::{failure, open_store};
 use crate::strings::{self, Spellings};
 
 pub type BuildProgram<'a> = &'a dyn Fn(&ProgramSpec) -> Result<Arc<dyn AnyProgram>>;
@@ -54,7 +54,7 @@ impl Executor {
         memory::free_eagerly();
         let options = job.spec.program.with(job.spec.input.ids.with_stand_ins(&job.spec.program.parameters));
         let program = build(&options)?;
-        let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
+        let store = open_store(&resources)?;
         let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
         let traits = program.traits();
         let combine = job.spec.combine && traits.has_combiner;

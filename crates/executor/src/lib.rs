@@ -33,7 +33,6 @@ pub use lockstep_engine::{AnyProgram, Traits};
 use lockstep_engine::{Chore, Error, erase};
 use lockstep_program::{Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
-use lockstep_store::Store;
 pub use member::whereabouts::Whereabouts;
 
 use crate::attempt::Executor;
@@ -60,7 +59,7 @@ pub fn serve(
     let is_users_binary = succession.is_some();
     let (line, job, resources) = Line::open(worker, succession)?;
     // A store that cannot be opened is reported with the first attempt.
-    if let Ok(store) = Store::open(&resources.store_url) {
+    if let Ok(store) = storage::open_store(&resources) {
         probe::start(line.clone(), store, &job)?;
     }
     let pool = rayon::ThreadPoolBuilder::new()

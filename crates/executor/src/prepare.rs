@@ -19,7 +19,7 @@ use crate::load::{self, Loader, Partitions, Survey};
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
-use crate::storage::failure;
+use crate::storage::{failure, open_store};
 
 /// About the most that goes in one file, and so is written again after an outage.
 const FILE_BYTES: u64 = 128 << 20;
@@ -36,7 +36,7 @@ type Written = (Part, File);
 
 impl Preparer {
     pub fn new(job: Arc<JobSetup>, resources: Resources, layout: Layout) -> Result<Preparer> {
-        let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
+        let store = open_store(&resources)?;
         let staging = outputs::open(&job.staging_url).map_err(failure::of_store)?;
         let budget = Budget::for_preparing(&resources, !staging.is_local());
         // The graph is for any number of jobs, so whatever makes their supersteps faster will pay.

@@ -101,6 +101,7 @@ fn hello(mesh: &Shared, to: Rank, number: u64) -> PeerHello {
     PeerHello {
         job: options.job,
         attempt: options.attempt,
+        author: options.author,
         from: options.rank,
         to,
         is_ready: options.is_ready,
@@ -132,8 +133,9 @@ fn dial(mesh: &Shared, index: usize, timeout: Duration) -> io::Result<()> {
 
 /// Answers a call that is meant for this member of this attempt, and drops any other.
 pub(crate) fn answer(mesh: &Shared, call: Call, socket: TcpStream) -> io::Result<()> {
-    let (options, PeerHello { job, attempt, from, to, is_ready, number }) = (&mesh.options, call.hello);
-    let is_meant = (job, attempt, to) == (options.job, options.attempt, options.rank);
+    let (options, PeerHello { job, attempt, author, from, to, is_ready, number }) =
+        (&mesh.options, call.hello);
+    let is_meant = (job, attempt, author, to) == (options.job, options.attempt, options.author, options.rank);
     let index = mesh.index_of(from).filter(|_| is_meant).ok_or(ErrorKind::InvalidData)?;
     if !is_ready {
         mesh.announce();

@@ -36,6 +36,7 @@ impl Mesh {
             Mesh::start(MeshOptions {
                 job: JobKey(0),
                 attempt: Attempt(1),
+                author: Default::default(),
                 rank,
                 machines: machines.clone(),
                 addresses,

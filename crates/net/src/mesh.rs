@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use lockstep_protocol::{Attempt, Call, JobKey, LinkUse, Rank, Wait};
+use lockstep_protocol::{Attempt, Call, CoordinatorId, JobKey, LinkUse, Rank, Wait};
 use lockstep_security::{Identity, Stream};
 use parking_lot::{Condvar, Mutex};
 use serde::Serialize;
@@ -26,6 +26,8 @@ const MOST_BUFFER_BYTES: u64 = 32 << 20;
 pub struct MeshOptions {
     pub job: JobKey,
     pub attempt: Attempt,
+    /// See [`lockstep_protocol::AttemptPlan::author`].
+    pub author: CoordinatorId,
     pub rank: Rank,
     /// The number of each member's machine, by rank.
     pub machines: Arc<[u32]>,
@@ -42,7 +44,7 @@ pub struct MeshOptions {
 }
 
 /// Dropping it abandons the attempt, and closes the links.
-pub struct Mesh(Arc<Shared>);
+pub struct Mesh(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub options: MeshOptions,

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_formats::Listing;
-use lockstep_store::{Error, Store, outputs};
+use lockstep_security::Secret;
+use lockstep_store::{Error, Store, cluster, outputs};
 use parking_lot::Mutex;
 
 use crate::{connection, host};
@@ -29,12 +30,27 @@ pub(crate) fn await_store<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, E
     }
 }
 
+/// Makes a cluster's store and its secret if they do not exist, and refuses them if a stranger may have done so.
+pub(crate) fn set_up_store(store: &Store) -> Result<Secret, Error> {
+    await_store(|| {
+        store.make_private("")?;
+        let secret = Secret::read_or_create(store)?;
+        cluster::check_trusted(store).map(|()| secret)
+    })
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Operations {
+    /// The cluster's own, which is never opened anew.
+    home: Option<Store>,
     stores: Arc<Mutex<HashMap<String, Store>>>,
 }
 
 impl Operations {
+    pub fn at_home_in(store: &Store) -> Operations {
+        Operations { home: Some(store.clone()), ..Operations::default() }
+    }
+
     pub fn start(&self, operation: Operation, answer: impl Fn(Outcome) + Clone + Send + 'static) {
         let (operations, deliver) = (self.clone(), answer.clone());
         let perform = move || deliver(operations.perform(operation));
@@ -43,7 +59,10 @@ impl Operations {
         }
     }
 
-    pub fn store(&self, url: &str) -> Result<Store, Error> {
+    fn store(&self, url: &str) -> Result<Store, Error> {
+        if let Some(home) = self.home.as_ref().filter(|home| home.url() == url) {
+            return Ok(home.clone());
+        }
         if let Some(store) = self.stores.lock().get(url) {
             return Ok(store.clone());
         }
@@ -57,8 +76,7 @@ impl Operations {
 
     /// Performs the operations side by side on one store, and gives their outcomes in the same order.
     pub fn perform_all(store: &Store, operations: Vec<Operation>) -> Vec<Outcome> {
-        let on_store = Operations::default();
-        on_store.stores.lock().insert(store.url().to_owned(), store.clone());
+        let on_store = Operations::at_home_in(store);
         let outcomes = Vec::from_iter(operations.into_iter().map(|operation| {
             let (sender, outcome) = mpsc::channel();
             on_store.start(operation, move |answer| drop(sender.send(answer)));

@@ -140,10 +140,22 @@ impl Work {
     }
 }
 
-/// All that the leader wants of a worker, and its sign of life. Workers obey the highest term they have seen.
+/// The last entry of a log. Entries form a hash chain, so this identifies all of them, and with them the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub length: u64,
+    pub checksum: u64,
+}
+
+/// All that the leader wants of a worker, and its sign of life. Workers obey the highest term they have seen in one log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
     pub term: Term,
+    /// All that the directive says follows from the log up to here.
+    pub log: LogEnd,
+    /// The last few leaders before the sender, each with the log's length at the end of its term. They come only with
+    /// a term's first directive on each connection.
+    pub predecessors: Vec<(CoordinatorId, u64)>,
     /// The leader's build. New jobs go only to workers that have it too.
     pub build: Build,
     pub failure_timeout: Duration,
@@ -193,6 +205,8 @@ pub enum Request {
     CheckOutput(JobId),
     /// For a job that is done: whether its input is still the files that it read.
     CheckInput(JobId),
+    /// Why a request that needs an entry in the log is not being answered.
+    Obstacle,
 }
 
 /// With `in_doubt` the sender may have been deposed, and the client looks for a newer leader.
@@ -203,6 +217,8 @@ pub enum Reply {
     /// Another submission has put the same job in the log under this id.
     SubmittedBefore(Box<JobStatus>),
     Checked(Finding),
+    /// `None` if nothing keeps the leader from writing the log.
+    Obstacle(Option<String>),
     Refused(String),
     NoSuchJob,
     Job {

@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, Build, Call, Credentials, JobId, JobKey, JobSpec, PartitionId, PreparedGraph, Rank};
+use crate::{
+    Attempt, Build, Call, CoordinatorId, Credentials, JobId, JobKey, JobSpec, PartitionId, PreparedGraph,
+    Rank,
+};
 
 /// From a worker to its executor. An executor exits when its channel closes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +80,8 @@ pub struct Resources {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AttemptPlan {
     pub attempt: Attempt,
+    /// The leader that logged the attempt. A log that has lost its tail uses a number again, but never with this.
+    pub author: CoordinatorId,
     /// Sums are taken in the order of their ranks, so a replacement takes the rank and the partitions of
     /// the worker it replaces, and results keep their bits if it is in the same row.
     pub members: u32,

@@ -100,6 +100,13 @@ impl JobId {
     }
 }
 
+impl JobKey {
+    /// Gives the path at which this job writes a file in its folder of the store, which tells it from a user's.
+    pub fn mark(self, path: &str) -> String {
+        format!("{path}.{:016x}", self.0)
+    }
+}
+
 impl Rank {
     pub fn index(self) -> usize {
         self.0 as usize

@@ -62,10 +62,19 @@ impl JobSpec {
     }
 }
 
+/// The most workers that a job can ask for.
+pub const MOST_WORKERS: u32 = 1 << 14;
+
+/// The most partitions that a job can have, which is 256 for each worker.
+pub const MOST_PARTITIONS: u32 = 256 * MOST_WORKERS;
+
 /// Those of a [`JobSpec`]. The command checks them before it does anything, and the coordinator for any client.
 pub fn check_worker_counts(workers: Option<u32>, min_workers: Option<u32>) -> Result<(), String> {
     match (workers, min_workers) {
         (Some(0), _) | (_, Some(0)) => Err("--workers and --min-workers must be at least 1".to_owned()),
+        _ if workers.max(min_workers) > Some(MOST_WORKERS) => Err(format!(
+            "--workers and --min-workers can be at most {MOST_WORKERS}; without --workers, a job takes all that there are"
+        )),
         (Some(workers), Some(least)) if least > workers => {
             Err(format!("--min-workers {least} is more than --workers {workers}"))
         }

@@ -2,13 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, JobKey, Rank};
+use crate::{Attempt, CoordinatorId, JobKey, Rank};
 
 /// The first message on any connection to a worker's port.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PeerHello {
     pub job: JobKey,
     pub attempt: Attempt,
+    /// See [`crate::AttemptPlan::author`].
+    pub author: CoordinatorId,
     pub from: Rank,
     pub to: Rank,
     /// If not, the caller wants no link yet. It only says that it is alive, and should be waited for.

@@ -6,10 +6,7 @@ use std::sync::Arc;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::Rank;
-
-/// A few bytes can claim any number. This is the most that a worker is dealt, for 16,384 workers.
-const MOST_PARTITIONS: u64 = 1 << 22;
+use crate::{MOST_PARTITIONS, Rank};
 
 pub fn serialize<S: Serializer>(owners: &[Rank], serializer: S) -> Result<S::Ok, S::Error> {
     let runs = owners.chunk_by(Rank::eq).map(|run| (run[0], run.len() as u32));
@@ -18,7 +15,8 @@ pub fn serialize<S: Serializer>(owners: &[Rank], serializer: S) -> Result<S::Ok,
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[Rank]>, D::Error> {
     let runs = Vec::<(Rank, u32)>::deserialize(deserializer)?;
-    if runs.iter().map(|&(_, length)| u64::from(length)).sum::<u64>() > MOST_PARTITIONS {
+    // A few bytes can claim any number.
+    if runs.iter().map(|&(_, length)| u64::from(length)).sum::<u64>() > MOST_PARTITIONS.into() {
         return Err(D::Error::custom("too many partitions"));
     }
     Ok(runs.into_iter().flat_map(|(owner, length)| repeat_n(owner, length as usize)).collect())

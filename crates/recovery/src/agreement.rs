@@ -205,6 +205,7 @@ mod tests {
     fn plan(machines: &[u32], stored: Option<CheckpointId>) -> AttemptPlan {
         AttemptPlan {
             attempt: Attempt(9),
+            author: Default::default(),
             members: machines.len() as u32,
             machines: machines.into(),
             rows: 1,

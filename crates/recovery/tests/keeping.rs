@@ -76,6 +76,7 @@ impl Team {
         });
         let plan = Arc::new(AttemptPlan {
             attempt: Attempt(0),
+            author: Default::default(),
             members: 2,
             machines: [0, 1].into(),
             rows: 1,

@@ -55,6 +55,7 @@ impl Pair {
     fn announce(&mut self, attempt: u32, owners: [Rank; 2]) {
         let plan = Arc::new(AttemptPlan {
             attempt: Attempt(attempt),
+            author: Default::default(),
             members: 2,
             machines: [0, 1].into(),
             rows: 1,

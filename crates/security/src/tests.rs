@@ -3,7 +3,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, Call, JobKey, PeerHello, Rank, Tls, VERSION};
+use lockstep_protocol::{Attempt, Call, CoordinatorId, JobKey, PeerHello, Rank, Tls, VERSION};
 use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::sign::CertifiedKey;
 
@@ -11,8 +11,15 @@ use crate::terms::Terms;
 use crate::*;
 
 const PATIENCE: Duration = Duration::from_secs(60);
-const HELLO: PeerHello =
-    PeerHello { job: JobKey(1), attempt: Attempt(1), from: Rank(0), to: Rank(1), is_ready: true, number: 1 };
+const HELLO: PeerHello = PeerHello {
+    job: JobKey(1),
+    attempt: Attempt(1),
+    author: CoordinatorId(1),
+    from: Rank(0),
+    to: Rank(1),
+    is_ready: true,
+    number: 1,
+};
 
 fn sockets() -> [TcpStream; 2] {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -2,18 +2,24 @@
 //!
 //! Users keep their own files in a store's folders too, by accident or through a link. The cluster
 //! therefore never deletes one of these folders whole. It deletes the files whose names it would have
-//! chosen itself, and a new kind of file must be listed here or it stays for ever.
+//! chosen itself, and a new kind of file must be listed here or it stays for ever. The names of a job's
+//! files end in its random key, so that no user's file has one by chance.
 
 /// A kind of folder in a cluster's store. Paths are relative to that folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Owned {
     /// `jobs/ID`.
     Job {
-        /// How many attempts the job has had. It tells `graph/2-11` from a user's `graph/2024-11`.
-        attempts: u32,
+        /// The job's key.
+        key: u64,
     },
+    /// `jobs/ID` of a checkup, whose id is random.
+    Checkup,
     /// `jobs/ID/checkpoints/ATTEMPT-SUPERSTEP`.
-    Checkpoint,
+    Checkpoint {
+        /// The job's key.
+        key: u64,
+    },
     /// `history/ID`.
     History,
     /// `clients/NAME`.
@@ -34,17 +40,15 @@ impl Owned {
         self.patterns().iter().any(is_above)
     }
 
-    /// In a pattern, `#` is a number without leading zeros, `@` is the number of an attempt, `?` is one
+    /// In a pattern, `#` is a number without leading zeros, `$` is the job's key, `?` is one
     /// digit, `%` is 16 hexadecimal digits, and `*` is the rest of a name.
     fn patterns(self) -> &'static [&'static str] {
         match self {
-            Owned::Job { .. } => &[
-                "code/%%",
-                "input-%",
-                "graph/@-#",
-                "checkpoints/@-#/#",
-                "checkpoints/@-#/@-#",
-                // A checkup writes these.
+            Owned::Job { .. } => {
+                &["code/%%", "input-%.$", "graph/#-#.$", "checkpoints/#-#/#.$", "checkpoints/#-#/#-#.$"]
+            }
+            Owned::Checkup => &[
+                "input-%.%",
                 "trials/#",
                 "trials/output/_SUCCESS",
                 "trials/.output.lockstep/claim-%",
@@ -52,7 +56,7 @@ impl Owned {
                 "trials/.output.lockstep/staging-%/trial-%",
                 "trials/.output.lockstep/staging-%/open",
             ],
-            Owned::Checkpoint => &["#", "#-#"],
+            Owned::Checkpoint { .. } => &["#.$", "#-#.$"],
             Owned::History => &["0?????????"],
             Owned::Client => &[
                 "in-use",
@@ -79,12 +83,13 @@ impl Owned {
             let symbol = pattern.chars().next()?;
             let run = |fits: fn(&u8) -> bool| path.bytes().take_while(fits).count();
             let length = match symbol {
-                '#' | '@' => {
+                '#' => {
                     let digits = &path[..run(u8::is_ascii_digit)];
-                    let number = digits.parse::<u64>().ok().filter(|it| it.to_string() == digits)?;
-                    let is_attempt =
-                        matches!(self, Owned::Job { attempts } if (1..=attempts.into()).contains(&number));
-                    (symbol == '#' || is_attempt).then_some(digits.len())?
+                    digits.parse::<u64>().is_ok_and(|it| it.to_string() == digits).then_some(digits.len())?
+                }
+                '$' => {
+                    let (Owned::Job { key } | Owned::Checkpoint { key }) = self else { return None };
+                    path.starts_with(&format!("{key:016x}")).then_some(16)?
                 }
                 '?' => (run(u8::is_ascii_digit) >= 1).then_some(1)?,
                 '%' => (run(u8::is_ascii_hexdigit) >= 16).then_some(16)?,
@@ -103,11 +108,22 @@ mod tests {
 
     #[test]
     fn only_the_names_that_a_job_would_choose_are_its_own() {
-        let job = Owned::Job { attempts: 2 };
-        for path in ["graph/2-11", "checkpoints/1-0/15", "input-0123456789abcdef"] {
-            assert!(job.has_file(path) && !job.has_folder(path), "{path}");
+        let job = Owned::Job { key: 0xabc };
+        for name in ["graph/2-11", "checkpoints/1-0/15", "input-0123456789abcdef"] {
+            let (own, anothers) = (format!("{name}.0000000000000abc"), format!("{name}.0000000000000abd"));
+            assert!(job.has_file(&own) && !job.has_folder(&own), "{own}");
+            assert!(!job.has_file(name) && !job.has_file(&anothers), "{name}");
         }
-        let others = ["graph", "graph/2024-11", "graph/1-01", "graph/1-1.tsv", "graph/1-1/a", "input-1", "é"];
+        let others = [
+            "graph",
+            "graph/2024-11",
+            "graph/1-01",
+            "graph/1-1.tsv",
+            "graph/1-1/a",
+            "input-1",
+            "é",
+            "trials/1",
+        ];
         assert_eq!(others.into_iter().find(|path| job.has_file(path)), None);
         assert!(job.has_folder("graph") && job.has_folder("checkpoints/2-5") && !job.has_folder("gra"));
         assert!(Owned::History.has_file("0000000012") && !Owned::History.has_file("1700000000"));

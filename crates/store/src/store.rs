@@ -79,7 +79,8 @@ impl Store {
     }
 
     /// Makes a directory that only its owner can enter, and their group if the umask is 007. One that exists keeps
-    /// its permissions, but must pass [`Store::check_trusted`]. The folder `""` is the root. Buckets have no directories.
+    /// its permissions, unless it is empty and open to all, and must pass [`Store::check_trusted`].
+    /// The folder `""` is the root. Buckets have no directories.
     pub fn make_private(&self, folder: &str) -> Result<()> {
         self.backend.make_private(self.checked(folder)?)
     }

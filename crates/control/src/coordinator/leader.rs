@@ -83,6 +83,7 @@ impl Leader {
     }
 
     pub fn step(&mut self, config: &Config, log: &mut Log, membership: &mut Membership, outbox: &mut Outbox) {
+        membership.follow_log(log.last());
         self.follow_ledger(config, log.ledger());
         self.retention.step(config, log);
         // This comes before the jobs' step, so that no status shows a job as running without such a member.

@@ -259,6 +259,10 @@ impl Machine for Coordinator {
 
     fn poll_action(&mut self, now: Tick) -> Option<Action> {
         self.io.advance(now);
+        // Operations that a step has started together go out together.
+        if let Some((id, operation)) = self.io.next_operation() {
+            return Some(Action::Perform(id, operation));
+        }
         if self.outbox.is_empty() {
             if self.io.begin_step() {
                 self.step();

@@ -63,8 +63,8 @@ struct Survey {
 #[derive(Clone, Default)]
 struct Folder {
     objects: Vec<String>,
-    /// Whether any of them is too new for a stray to go.
-    is_fresh: bool,
+    /// Whether any of them is too new for a stray to go, or is older than the cluster and so not a stray.
+    is_spared: bool,
 }
 
 /// A folder in the store, and which of the files in it are the cluster's.
@@ -121,11 +121,11 @@ impl Retention {
         for (path, folder) in survey.folders {
             let (kind, name) = path.split_once('/').expect("a surveyed folder lies in another");
             let mut files = folder.objects.iter().map(|object| &object[path.len() + 1..]);
-            let is_code = |file: &str| file.starts_with("code/") && Owned::Job { attempts: 0 }.has_file(file);
+            let is_code = |file: &str| file.starts_with("code/") && Owned::Job { key: 0 }.has_file(file);
             let due = match (kind, ledger.jobs.get(&JobId(name.to_owned()))) {
                 (JobId::FOLDER, Some(job)) => job.ended_at_position.map(|_| files_of(job)),
                 (JobId::HISTORY_FOLDER, Some(job)) => self.has_expired(job).then_some(Owned::History),
-                _ if folder.is_fresh || ledger.open_records().any(|job| mentions(&job.spec, &path)) => None,
+                _ if folder.is_spared || ledger.open_records().any(|job| mentions(&job.spec, &path)) => None,
                 (CLIENTS_FOLDER, _) => is_named_by_a_client(name).then_some(Owned::Client),
                 (JobId::FOLDER, None) if files.clone().all(is_code) => {
                     strays.insert(path, folder);
@@ -142,7 +142,7 @@ impl Retention {
 }
 
 fn files_of(job: &JobRecord) -> Owned {
-    Owned::Job { attempts: job.last_attempt.0 }
+    if job.spec.checkup.is_some() { Owned::Checkup } else { Owned::Job { key: job.key.0 } }
 }
 
 fn urls(spec: &JobSpec) -> impl Iterator<Item = &String> {
@@ -179,7 +179,8 @@ async fn survey(io: Io, config: Config, coordinator: CoordinatorId) -> Result<Su
         for object in io.persist(|| store.list(kind)).await? {
             let Some((end, _)) = object.path.match_indices('/').nth(1) else { continue };
             let folder = folders.entry(object.path[..end].to_owned()).or_default();
-            folder.is_fresh |= age(&object) <= config.retention.max(SHORTEST_STRAY_LIFE);
+            folder.is_spared |= age(&object) <= config.retention.max(SHORTEST_STRAY_LIFE)
+                || entries.first().is_none_or(|first| age(&object) > age(first));
             folder.objects.push(object.path);
         }
     }

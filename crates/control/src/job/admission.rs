@@ -54,7 +54,9 @@ impl Preparation {
             io: io.clone(),
             since: io.now(),
             claim: Task::start(io, |io| claim::acquire(io, output.clone(), record.key, claim)),
-            listing: Task::start(io, |io| input::list(io, store, record.folder(), record.spec.clone())),
+            listing: Task::start(io, |io| {
+                input::list(io, store, record.folder(), record.key, record.spec.clone())
+            }),
         }
     }
 

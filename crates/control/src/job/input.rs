@@ -1,6 +1,6 @@
 //! A job's input is listed once, so that all members and attempts read the same versions of its files.
 
-use lockstep_protocol::{JobSpec, PreparedGraph, Reading};
+use lockstep_protocol::{JobKey, JobSpec, MOST_PARTITIONS, PreparedGraph, Reading};
 use lockstep_store::Error;
 
 use crate::fingerprint;
@@ -31,7 +31,7 @@ impl Listed {
         }
         let fewest_each = (AMPLE_PARTITIONS / workers).clamp(4, 16);
         let each = (self.estimated_edges / u64::from(workers)).div_ceil(EDGES_PER_PARTITION);
-        workers * each.clamp(fewest_each.into(), 256) as u32
+        workers.saturating_mul(each.clamp(fewest_each.into(), 256) as u32).min(MOST_PARTITIONS)
     }
 }
 
@@ -40,6 +40,7 @@ pub(super) async fn list(
     io: Io,
     store_url: String,
     job_folder: String,
+    key: JobKey,
     spec: JobSpec,
 ) -> Result<Listed, Error> {
     let input = spec.input;
@@ -56,7 +57,13 @@ pub(super) async fn list(
     let Answer::Input { listing, files, estimated_edges, prepared, reading } = answer else {
         panic!("the driver answered a listing with {answer:?}")
     };
-    let (store, path) = (io.store(&store_url), format!("{job_folder}/input-{:016x}", io.nonce()));
+    if let Some(graph) = prepared.filter(|graph| graph.partitions > MOST_PARTITIONS) {
+        return Err(Error::Refused(format!(
+            "the prepared graph {} claims {} partitions, which is more than any graph has; prepare it again",
+            input.edges, graph.partitions
+        )));
+    }
+    let (store, path) = (io.store(&store_url), key.mark(&format!("{job_folder}/input-{:016x}", io.nonce())));
     io.persist(|| store.put(&path, listing.clone())).await?;
     let is_undirected = input.undirected || prepared.is_some_and(|graph| graph.is_undirected);
     Ok(Listed {

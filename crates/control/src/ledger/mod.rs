@@ -10,17 +10,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, JobId, JobKey, JobSpec, JobState, JobStatus, Phases, Rank, SavedFile,
-    SubmissionKey, Term,
+    Attempt, Checkpoint, CheckpointId, CoordinatorId, JobId, JobKey, JobSpec, JobState, JobStatus, Phases,
+    Rank, SavedFile, SubmissionKey, Term,
 };
 
 pub use self::entry::*;
 
 const CHECKPOINTS_KEPT: usize = 2;
 
+/// A worker that has missed more terms than this asks the store whether it may obey.
+const PREDECESSORS_KEPT: usize = 8;
+
 #[derive(Debug, Default)]
 pub struct Ledger {
     pub leader: Option<Leadership>,
+    /// The last few leaders before that one, each with the log's length at the end of its term.
+    pub predecessors: Vec<(CoordinatorId, u64)>,
     pub jobs: BTreeMap<JobId, JobRecord>,
     /// The jobs that have not ended, oldest first.
     pub open_jobs: Vec<JobId>,
@@ -72,6 +77,8 @@ pub enum Stage {
 #[derive(Debug)]
 pub struct Plan {
     pub attempt: Attempt,
+    /// The leader that logged it.
+    pub author: CoordinatorId,
     /// Indexed by partition.
     pub owners: Arc<[Rank]>,
     /// Oldest first.
@@ -140,7 +147,11 @@ impl Ledger {
 
     fn apply(&mut self, entry: Entry) {
         match entry {
-            Entry::Leader(leadership) => self.leader = Some(leadership),
+            Entry::Leader(leadership) => {
+                let before = self.leader.replace(leadership);
+                self.predecessors.extend(before.map(|leader| (leader.coordinator, self.length)));
+                self.predecessors.drain(..self.predecessors.len().saturating_sub(PREDECESSORS_KEPT));
+            }
             Entry::Submitted { id, key, submission, spec, unix_seconds } => {
                 let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.jobs.len());
                 record.tally.status.submitted_unix_seconds = unix_seconds;
@@ -150,7 +161,8 @@ impl Ledger {
             Entry::Job { id, events, tally } => {
                 let record = self.jobs.get_mut(&id).expect("a job is submitted before anything else");
                 record.tally = *tally;
-                events.into_iter().for_each(|event| record.apply(event));
+                let author = self.leader.as_ref().map(|leader| leader.coordinator).unwrap_or_default();
+                events.into_iter().for_each(|event| record.apply(event, author));
                 if let Some(start) = &record.start {
                     self.most_workers = self.most_workers.max(start.cluster_workers);
                 }
@@ -230,14 +242,14 @@ impl JobRecord {
         self.attempt.as_ref().filter(keeps_them).map_or(&[], |attempt| &attempt.seats)
     }
 
-    fn apply(&mut self, event: JobEvent) {
+    fn apply(&mut self, event: JobEvent, author: CoordinatorId) {
         match event {
             JobEvent::Started(start) => self.start = Some(start),
-            JobEvent::Attempt { roster, reason } => self.begin_attempt(roster, reason),
+            JobEvent::Attempt { roster, reason } => self.begin_attempt(roster, reason, author),
             JobEvent::Move { roster, reason, superstep } => {
                 self.moves.push(self.next_attempt());
                 self.tally.status.moves += 1;
-                self.begin_attempt(roster, Some(reason));
+                self.begin_attempt(roster, Some(reason), author);
                 self.attempt_mut().moved = Some(Moved::At(superstep));
             }
             JobEvent::MoveFailed { resumed_superstep } => {
@@ -270,7 +282,7 @@ impl JobRecord {
         self.attempt.as_mut().expect("only a job with an attempt has such an event")
     }
 
-    fn begin_attempt(&mut self, roster: Roster, reason: Option<String>) {
+    fn begin_attempt(&mut self, roster: Roster, reason: Option<String>, author: CoordinatorId) {
         let stored = self.newest_checkpoint().map(|id| id.superstep);
         // If the last attempt never said where it resumed, what was expected of it is still the best guess.
         let expected_before = self.tally.rolled_back_from.and(Some(self.tally.status.superstep));
@@ -278,6 +290,7 @@ impl JobRecord {
         let plan = Plan {
             expected_superstep: stored.max(on_peers).unwrap_or(0),
             attempt: self.next_attempt(),
+            author,
             owners: roster.owners,
             graph: self.graph.clone(),
             restore: self.checkpoints.last().cloned(),

@@ -10,12 +10,13 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_protocol::Beacon;
+use lockstep_protocol::{Beacon, LogEnd};
 use lockstep_store::{Bytes, Error};
 
 use super::link::{self, Cursor, Evidence};
 use super::{FOLDER, MOST_READS_AT_ONCE, path};
 use crate::io::Io;
+use crate::sealed::has_checksum;
 
 /// The store's version of the object at each position, as of one scrub.
 pub(super) type Versions = BTreeMap<u64, String>;
@@ -75,6 +76,20 @@ pub(super) async fn check_not_a_hole(io: &Io, store_url: &str, position: u64) ->
     };
     let found = find_written(io, store_url, position).await?;
     found.map(drop).ok_or_else(|| link::missing(store_url, position, evidence))
+}
+
+/// Fails if the store has been emptied, or put back to an earlier copy, since this entry was read or written.
+/// It starts its get at once.
+pub(super) fn check_last(io: &Io, store_url: &str, last: LogEnd) -> impl Future<Output = Result<(), Error>> {
+    let get = last.length.checked_sub(1).map(|position| (position, find_written(io, store_url, position)));
+    async move {
+        let Some((position, get)) = get else { return Ok(()) };
+        match get.await? {
+            Some(bytes) if has_checksum(&bytes, last.checksum) => Ok(()),
+            Some(_) => Err(link::replaced(store_url, position)),
+            None => Err(link::missing(store_url, position, Evidence::ReadBefore)),
+        }
+    }
 }
 
 /// The greatest length that a leader's beacon gives the log. Beacons outlive their owners until a later leader

@@ -3,7 +3,7 @@
 //! The objects form a hash chain: each holds the checksum of the one before it. An object from another store's
 //! log is therefore refused, even at its own position.
 
-use lockstep_protocol::Beacon;
+use lockstep_protocol::{Beacon, LogEnd};
 use lockstep_store::{Bytes, Error};
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,11 @@ impl Cursor {
     pub fn after(store_url: &str, checksums: &[u64]) -> Cursor {
         let previous = checksums.last().copied().unwrap_or(0);
         Cursor { store_url: store_url.to_owned(), position: checksums.len() as u64, previous }
+    }
+
+    /// The entry before this position.
+    pub fn last(&self) -> LogEnd {
+        LogEnd { length: self.position, checksum: self.previous }
     }
 
     pub fn advance(&mut self, link: &Link) {

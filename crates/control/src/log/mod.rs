@@ -7,21 +7,27 @@
 //! The store may still lose or damage an object. A coordinator scrubs the log before its first decision and
 //! regularly after that, and one that may have fallen behind makes sure that it is not appending into a hole.
 //! Any fault that it finds ends the process.
+//!
+//! Nothing is appended that cannot be read back, and an entry counts only if the store still has the one before it.
 
 pub mod foreign;
 mod integrity;
 mod link;
+mod readable;
 
 use std::time::Duration;
 
+use lockstep_protocol::LogEnd;
 use lockstep_store::Error;
 
 use self::integrity::Versions;
 use self::link::{Cursor, Link};
 pub use self::link::{decode, encode};
+pub(crate) use self::readable::check_readable;
 use crate::io::{Io, Operation, Outcome, Task};
 use crate::ledger::{Entry, Ledger};
 use crate::periods::{beat_interval, scrub_interval};
+use crate::sealed;
 use crate::time::Tick;
 
 const MOST_READS_AT_ONCE: u64 = 64;
@@ -88,6 +94,11 @@ impl Log {
         &self.ledger
     }
 
+    /// The last entry that the ledger covers.
+    pub fn last(&self) -> LogEnd {
+        self.end().last()
+    }
+
     /// Applies what has been read or appended. An error means that the log cannot be used.
     pub fn poll(&mut self) -> Result<(), Error> {
         self.may_be_behind |= self.unconfirmed_for() > self.failure_timeout;
@@ -135,13 +146,25 @@ impl Log {
     pub fn append(&mut self, entries: Vec<Entry>) {
         assert!(self.is_ready(), "decisions are made on a ledger that lacks none of our own");
         let at = self.end();
+        let entries =
+            Vec::from_iter(entries.into_iter().filter_map(|entry| readable::ensure(&self.ledger, entry)));
+        if entries.is_empty() {
+            return;
+        }
         let may_be_a_hole = self.may_be_behind || matches!(entries[..], [Entry::Leader(_)]);
         self.is_appending = true;
         self.begin(|io| async move {
             if may_be_a_hole {
                 outlast(&io, || integrity::check_not_a_hole(&io, &at.store_url, at.position)).await?;
             }
-            Ok(vec![append(&io, at, entries).await?])
+            // The check runs beside the create, so that it costs no time.
+            let check_last = || integrity::check_last(&io, &at.store_url, at.last());
+            let first_check = check_last();
+            let link = append(&io, &at, entries).await?;
+            if first_check.await.is_err() {
+                outlast(&io, check_last).await?;
+            }
+            Ok(vec![link])
         });
     }
 
@@ -217,6 +240,14 @@ pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Erro
     Ok(ledger)
 }
 
+/// Whether the store's log has this entry, and so all before it.
+pub(crate) async fn holds(io: &Io, store_url: &str, end: LogEnd) -> Result<bool, Error> {
+    match io.store(store_url).get(&path(end.length.saturating_sub(1))).await {
+        Err(Error::NotFound(_)) => Ok(false),
+        bytes => Ok(sealed::has_checksum(&bytes?, end.checksum)),
+    }
+}
+
 /// Reads up to the first empty position: one get when nothing is new, and growing batches otherwise.
 async fn read(io: &Io, mut next: Cursor) -> Result<Stretch, Error> {
     let store = io.store(&next.store_url);
@@ -235,7 +266,7 @@ async fn read(io: &Io, mut next: Cursor) -> Result<Stretch, Error> {
 }
 
 /// Gives the object that holds the position in the end, ours or another's.
-async fn append(io: &Io, at: Cursor, entries: Vec<Entry>) -> Result<Link, Error> {
+async fn append(io: &Io, at: &Cursor, entries: Vec<Entry>) -> Result<Link, Error> {
     let (store, path) = (io.store(&at.store_url), path(at.position));
     let (link, bytes) = at.encode(io.nonce(), entries);
     let mut retries = io.retries();
@@ -248,5 +279,7 @@ async fn append(io: &Io, at: Cursor, entries: Vec<Entry>) -> Result<Link, Error>
             Ok(_) if matches!(error, Error::AlreadyExists(_)) => return Ok(link),
             _ => retries.after(&error).await,
         }
+        // An outage may end with a restore.
+        outlast(io, || integrity::check_last(io, &at.store_url, at.last())).await?;
     }
 }

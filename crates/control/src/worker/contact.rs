@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Term, ToCoordinator, WorkerInfo};
 
+use super::lineage::Verdict;
 use super::{Action, Outbox};
-use crate::io::Io;
+use crate::io::{Io, Task};
 use crate::periods::{heartbeat_interval, stall_time};
 use crate::{ConnectionId, Tick};
 
@@ -52,6 +53,8 @@ pub(super) struct Contact {
     delay_share: f64,
     /// When the last report went out, and whom it claimed to follow.
     pub reported: Option<(Tick, Option<Term>)>,
+    /// Asks the store about a coordinator whose directives are not being obeyed.
+    pub inquiry: Option<Task<Verdict>>,
 }
 
 impl Contact {
@@ -67,6 +70,7 @@ impl Contact {
             misses_reports: false,
             delay_share: io.jitter(Duration::from_secs(1)).as_secs_f64(),
             reported: None,
+            inquiry: None,
         }
     }
 

@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Beacon, CoordinatorId, Directive, FromCoordinator, Report, Term, ToCoordinator, Work, WorkerInfo,
+    Beacon, CoordinatorId, Directive, FromCoordinator, Incarnation, Report, Term, ToCoordinator, Work,
+    WorkerInfo,
 };
 use lockstep_store::Error;
 
 use super::contact::{Contact, Dialler};
+use super::lineage::{self, Lineage, Verdict};
 use super::{Action, Outbox};
 use crate::io::{Io, Task};
 use crate::periods::{beat_interval, heartbeat_interval, search_spread};
@@ -44,7 +46,8 @@ pub(super) struct Coordinators {
     /// `None` while there is a sure leader.
     next_search: Option<Tick>,
     contacts: BTreeMap<CoordinatorId, Contact>,
-    highest_term: Term,
+    /// Of the last directive that was obeyed.
+    lineage: Option<Lineage>,
     leader: Option<Leader>,
     /// Whether the leader should have a report now.
     has_news: bool,
@@ -72,7 +75,7 @@ impl Coordinators {
             lookup_began: io.now(),
             next_search: None,
             contacts: BTreeMap::new(),
-            highest_term: Term(0),
+            lineage: None,
             leader: None,
             has_news: false,
             is_leaving: false,
@@ -110,17 +113,29 @@ impl Coordinators {
         message: FromCoordinator,
         outbox: &mut Outbox,
     ) -> Option<Directive> {
+        let has_sure_leader = self.lately_heard_leader().is_some_and(|leader| !leader.in_doubt);
         let contact = self.contacts.values_mut().find(|contact| contact.has(connection))?;
         contact.hear(self.io.now(), connection, &message, outbox);
         let coordinator = contact.coordinator;
         match message {
-            FromCoordinator::Directive(directive) if directive.term >= self.highest_term => {
+            FromCoordinator::Directive(directive) => {
+                let sender = Lineage::of(coordinator, &directive);
+                if let Some(known) =
+                    self.lineage.filter(|known| !known.is_continued_by(coordinator, &directive))
+                {
+                    if !has_sure_leader && contact.inquiry.is_none() {
+                        let (url, pause) = (self.store_url.clone(), self.failure_timeout);
+                        contact.inquiry =
+                            Some(Task::start(&self.io, |io| lineage::judge(io, url, known, sender, pause)));
+                    }
+                    return None;
+                }
                 let leader = Leader { coordinator, in_doubt: directive.in_doubt };
                 if self.leader.replace(leader).is_none_or(|before| before.coordinator != coordinator) {
                     tracing::debug!("following the leader of term {}", directive.term);
                     self.report_soon();
                 }
-                (self.highest_term, self.failure_timeout) = (directive.term, directive.failure_timeout);
+                (self.lineage, self.failure_timeout) = (Some(sender), directive.failure_timeout);
                 self.workers = directive.workers;
                 if directive.build != self.dialler.info.build {
                     self.complain(format!(
@@ -140,7 +155,7 @@ impl Coordinators {
                     self.dialler.info.name
                 ));
             }
-            FromCoordinator::Directive(_) | FromCoordinator::Reply(_) => {}
+            FromCoordinator::Reply(_) => {}
         }
         None
     }
@@ -148,6 +163,33 @@ impl Coordinators {
     pub fn closed(&mut self, connection: ConnectionId) {
         self.contacts.retain(|_, contact| !contact.has(connection) || contact.survives_close(connection));
         self.leader.take_if(|leader| !self.contacts.contains_key(&leader.coordinator));
+    }
+
+    /// Acts on what the store has said of other leaders. Returns true if this worker has become a new incarnation,
+    /// which must keep nothing of the old one's work.
+    pub fn begins_afresh(&mut self, outbox: &mut Outbox) -> bool {
+        let mut verdicts =
+            self.contacts.values_mut().filter_map(|contact| Task::take_result(&mut contact.inquiry));
+        let term = self.lineage.map(|lineage| lineage.term);
+        let Some((lineage, is_afresh)) = verdicts.find_map(|verdict| match verdict {
+            Verdict::Follow(lineage) if Some(lineage.term) > term => Some((lineage, false)),
+            Verdict::BeginAfresh(lineage) => Some((lineage, true)),
+            _ => None,
+        }) else {
+            return false;
+        };
+        if is_afresh {
+            tracing::warn!(
+                "the store's log no longer has all that this worker was told, so the store has been emptied or put \
+                 back to an earlier copy; this worker joins it afresh"
+            );
+            self.dialler.info.incarnation = Incarnation(self.io.nonce());
+        }
+        // A leader sends an assignment once on each connection, and it may have been ignored.
+        std::mem::take(&mut self.contacts).values().for_each(|contact| contact.hang_up(outbox));
+        (self.lineage, self.leader) = (Some(lineage), None);
+        self.dial(|_| true, outbox);
+        is_afresh
     }
 
     pub fn step(&mut self, work: impl FnOnce() -> Option<Work>, outbox: &mut Outbox) {
@@ -164,7 +206,7 @@ impl Coordinators {
         self.leader.take_if(|leader| !self.contacts.contains_key(&leader.coordinator));
         let leader = self.lately_heard_leader();
         self.search(leader.is_none_or(|leader| leader.in_doubt), outbox);
-        self.report(leader.map(|_| self.highest_term), work, outbox);
+        self.report(leader.and(self.lineage).map(|lineage| lineage.term), work, outbox);
     }
 
     fn search(&mut self, is_wanted: bool, outbox: &mut Outbox) {

@@ -1,4 +1,4 @@
-//! A worker: it obeys the leader of the highest term that it has seen, and minds one executor.
+//! A worker: it obeys the leader of the highest term that it has seen in one log, and minds one executor.
 //!
 //! A worker decides nothing about a job. Without a leader it lets its executor carry on, so that losing
 //! a coordinator costs no work; the attempt's number keeps that harmless if the job has moved on.
@@ -8,6 +8,7 @@
 
 mod contact;
 mod coordinators;
+mod lineage;
 mod post;
 
 use std::collections::VecDeque;
@@ -152,6 +153,11 @@ impl Worker {
     }
 
     fn step(&mut self) {
+        if self.coordinators.begins_afresh(&mut self.outbox)
+            && let Some(post) = self.post.take()
+        {
+            post.leave(&mut self.outbox);
+        }
         if let Some(post) = &mut self.post {
             post.check_executor(self.coordinators.failure_timeout(), &mut self.outbox);
             if post.take_news() {

@@ -53,7 +53,7 @@ fn a_member_is_told_only_of_the_files_that_hold_its_partitions() {
     let plan = world.executor(2).plan.clone().unwrap();
     for files in [&plan.graph, &plan.restore.as_ref().unwrap().files] {
         assert_eq!(
-            Vec::from_iter(files.iter().map(|file| file.path.rsplit(['/', '-']).next().unwrap())),
+            Vec::from_iter(files.iter().map(|file| file.path.rsplit(['/', '-', '.']).nth(1).unwrap())),
             ["1", "2"]
         );
     }
@@ -92,9 +92,10 @@ fn only_the_last_two_checkpoints_and_the_one_being_written_are_kept() {
     world.kill_coordinator(0);
     world.add_coordinator();
     world.run(2 * SECOND);
+    let key = world.executor(0).setup.as_ref().unwrap().key;
     let mut folders = world.storage.under("/store/jobs/job/checkpoints");
-    folders.retain(|path| path.ends_with("/0"));
-    assert_eq!(folders, ["1-4/0", "1-6/0", "2-9/0"]);
+    folders.retain(|path| path.ends_with(&key.mark("/0")));
+    assert_eq!(folders, ["1-4/0", "1-6/0", "2-9/0"].map(|path| key.mark(path)));
 }
 
 #[test]
@@ -177,8 +178,9 @@ fn permits_are_bounded_served_in_order_and_survive_a_takeover() {
 #[test]
 fn an_upload_that_lands_just_after_the_end_is_deleted_too() {
     let mut world = World::running(2, spec("out", 2));
+    let key = world.executor(0).setup.as_ref().unwrap().key;
     world.finish();
-    world.storage.objects.insert("/store/jobs/job/graph/1-0".into(), "late".into());
+    world.storage.objects.insert(key.mark("/store/jobs/job/graph/1-0"), "late".into());
     world.run(TIMEOUT);
     assert_eq!(world.storage.under("/store/jobs"), [""; 0]);
 }

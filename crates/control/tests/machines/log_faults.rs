@@ -5,8 +5,8 @@ use std::time::Duration;
 use ciborium::Value;
 use lockstep_control::log;
 use lockstep_control::sealed::{FORMAT, seal, unseal};
-use lockstep_protocol::JobState::Done;
-use lockstep_protocol::Request;
+use lockstep_protocol::JobState::{Done, Failed};
+use lockstep_protocol::{JobSpec, MOST_WORKERS, Request};
 use lockstep_store::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -210,5 +210,25 @@ fn a_damaged_beacon_is_no_evidence_of_a_missing_entry() {
     let successor = world.add_coordinator();
     world.run(3 * TIMEOUT);
     assert_eq!(world.exits.get(&successor), None);
+    world.assert_job(Done, 1, "");
+}
+
+#[test]
+fn a_job_with_more_workers_or_partitions_than_the_log_can_hold_harms_no_other() {
+    let mut world = with_finished_job();
+    for workers in [MOST_WORKERS + 1, 9_999_999, 1 << 30, u32::MAX] {
+        let greedy = JobSpec { min_workers: Some(1), ..spec("greedy", workers) };
+        assert_refused(world.submit("greedy", greedy), "at most");
+    }
+    let mut forged = spec("forged", 1);
+    forged.input.edges = "/forged".into();
+    world.submit("forged", forged);
+    world.run(SECOND);
+    let status = world.status_of("forged");
+    assert!(status.state == Failed && status.reason.unwrap().contains("prepare it again"));
+
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(SECOND);
     world.assert_job(Done, 1, "");
 }

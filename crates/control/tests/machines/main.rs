@@ -10,6 +10,7 @@ mod log_faults;
 mod moves;
 mod output;
 mod recovery;
+mod restores;
 mod resubmission;
 mod retention;
 mod silence;

@@ -61,10 +61,13 @@ fn no_sweep_deletes_a_file_that_the_cluster_did_not_write() {
         "clients/000000000000000b/contract.pdf",
         "coordinators/rota.txt",
         "history/job/1700000000",
+        "jobs/job/checkpoints/1-2/0",
         "jobs/job/checkpoints/1-2/model.bin",
+        "jobs/job/graph/1-0",
         "jobs/job/graph/2024-11",
         "jobs/job/in/edges.tsv",
         "jobs/job/out/_SUCCESS",
+        "jobs/job/trials/1",
     ];
     let mut world = World::running(2, spec("ranks", 2));
     theirs.iter().for_each(|path| put(&mut world, path));
@@ -119,4 +122,16 @@ fn a_short_retention_spares_code_that_is_about_to_be_submitted() {
             usize::from(is_kept)
         );
     }
+}
+
+#[test]
+fn files_that_are_older_than_the_cluster_are_no_strays() {
+    let mut world = World::default();
+    let theirs = ["clients/4000123412341234/edges.parquet".to_owned(), format!("jobs/crawler/{CODE}")];
+    theirs.iter().for_each(|path| put(&mut world, path));
+    world.storage.age_by(90 * DAY);
+    world.add_coordinator();
+    world.run(3 * SECOND);
+    restart_after(&mut world, 90 * DAY);
+    assert!(theirs.iter().all(|path| world.storage.objects.contains_key(&format!("/store/{path}"))));
 }

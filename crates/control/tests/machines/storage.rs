@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
+use lockstep_protocol::{InputWeights, Layout, MOST_PARTITIONS, PreparedGraph};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
 
 #[derive(Default)]
@@ -66,11 +67,11 @@ impl Storage {
             Operation::ListInput(input) if input.edges == "/missing" => {
                 Err(Error::Refused("no such input".into()))
             }
-            Operation::ListInput(_) => Ok(Answer::Input {
+            Operation::ListInput(input) => Ok(Answer::Input {
                 listing: Bytes::new(),
                 files: Vec::new(),
                 estimated_edges: 1000,
-                prepared: None,
+                prepared: (input.edges == "/forged").then(forged_graph),
                 reading: Box::default(),
             }),
             Operation::FindInput(_) => Ok(Answer::Objects(Vec::new())),
@@ -179,5 +180,16 @@ impl Storage {
         } else {
             Ok(Answer::Done)
         }
+    }
+}
+
+fn forged_graph() -> PreparedGraph {
+    PreparedGraph {
+        partitions: MOST_PARTITIONS + 1,
+        layout: Layout { both_ways: false, split_hubs: false, regions: false, communities: false },
+        has_hubs: false,
+        is_renumbered: false,
+        is_undirected: false,
+        weights: InputWeights::Absent,
     }
 }

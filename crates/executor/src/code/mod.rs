@@ -13,11 +13,10 @@ use std::path::PathBuf;
 
 use lockstep_engine::{Error, Result};
 use lockstep_protocol::{Code, CodeKind, Resources, Trouble};
-use lockstep_store::Store;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::member::{Assignment, Need};
-use crate::storage::failure;
+use crate::storage::{failure, open_store};
 
 pub struct CodeFile(File);
 
@@ -29,7 +28,7 @@ impl CodeFile {
         job_folder: &str,
         code: Code,
     ) -> Result<CodeFile> {
-        let store = Store::open(&resources.store_url).map_err(failure::of_store)?;
+        let store = open_store(resources)?;
         let get = || lockstep_store::code::fetch(&store, job_folder, code.hash).map_err(failure::of_code);
         let bytes = assignment.retry(Need::Essential, get)?;
         vet::machine(&bytes).map_err(Error::fatal)?;

@@ -248,6 +248,7 @@ impl Line {
         let options = MeshOptions {
             job: job.key,
             attempt: plan.attempt,
+            author: plan.author,
             rank,
             machines: plan.machines.clone(),
             addresses: plan.addresses.clone(),

@@ -3,3 +3,12 @@
 pub mod failure;
 pub mod overlap;
 pub mod probe;
+
+use lockstep_engine::Result;
+use lockstep_protocol::Resources;
+use lockstep_store::{Store, cluster};
+
+/// Opens the cluster's store, so that a mount which vanishes is an outage.
+pub fn open_store(resources: &Resources) -> Result<Store> {
+    Ok(cluster::in_use(&Store::open(&resources.store_url).map_err(failure::of_store)?))
+}

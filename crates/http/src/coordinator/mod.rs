@@ -174,7 +174,7 @@ impl CoordinatorRoutes {
                     json!({"error": "this coordinator is a standby", "leader": self.leader_url().await});
                 return respond::json(StatusCode::SERVICE_UNAVAILABLE, &body);
             }
-            Reply::Submitted | Reply::SubmittedBefore(_) | Reply::Checked(_) => {
+            Reply::Submitted | Reply::SubmittedBefore(_) | Reply::Checked(_) | Reply::Obstacle(_) => {
                 unreachable!("no route submits a job or checks its files")
             }
         };

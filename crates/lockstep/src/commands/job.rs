@@ -1,5 +1,6 @@
 //! `submit`, `status`, `wait`, `cancel` and `token`: the clients of a running cluster.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::ops::ControlFlow;
@@ -10,9 +11,14 @@ use lockstep_node::{Client, RUN_ANEW, Submission, Submitted};
 use lockstep_protocol::{Finding, JobId, JobState, JobStatus};
 use lockstep_store::mask_credentials;
 use lockstep_store::outputs::check_outside;
+use serde::de::IgnoredAny;
 
 use crate::args::{CancelArgs, Choice, StatusArgs, StoreArg, SubmitArgs, WaitArgs};
 use crate::display::{self, Progress};
+
+/// These tell a report of any version from other JSON.
+const FIELDS_OF_EVERY_REPORT: [&str; 5] = ["job", "program", "state", "attempt", "superstep"];
+const LONGEST_REPORT_BYTES: u64 = 64 << 20;
 
 pub fn submit(args: SubmitArgs<impl Choice>) -> Result<()> {
     let submission = args.job.to_submission()?;
@@ -124,14 +130,17 @@ pub fn conclude(status: &JobStatus, report: Option<&Path>) -> Result<()> {
     verdict
 }
 
-/// A report may replace an empty file or a JSON object, such as an earlier report. Anything else may be the user's
-/// only copy of something, such as the input.
+/// A report may replace an empty file or an earlier report, and may go to an open descriptor. Any other file may be
+/// the user's only copy of something, such as the input.
 pub fn check_replaceable(report: &Path) -> Result<()> {
-    if !report.is_file() || report.starts_with("/dev") || report.starts_with("/proc") {
+    let is_descriptor = ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|it| report.starts_with(it))
+        || (report.starts_with("/proc") && report.parent().is_some_and(|folder| folder.ends_with("fd")));
+    if is_descriptor || !report.is_file() || report.metadata()?.len() == 0 {
         return Ok(());
     }
-    let first_byte = BufReader::new(File::open(report)?).bytes().next().transpose()?;
-    if first_byte.is_some_and(|byte| byte != b'{') {
+    let content = BufReader::new(File::open(report)?.take(LONGEST_REPORT_BYTES));
+    let fields: BTreeMap<String, IgnoredAny> = serde_json::from_reader(content).unwrap_or_default();
+    if !FIELDS_OF_EVERY_REPORT.iter().all(|&name| fields.contains_key(name)) {
         bail!("--report {} exists and is not a report; remove it, or choose another file", report.display());
     }
     Ok(())

@@ -259,6 +259,7 @@ fn a_call_that_is_never_answered_leaves_time_for_a_slow_second_one() {
         Mesh::start(MeshOptions {
             job: JobKey(0),
             attempt: Attempt(1),
+            author: Default::default(),
             rank: Rank(rank),
             machines: [0, 0].into(),
             addresses: [(Rank(1 - rank), address.clone())].into(),
@@ -279,4 +280,31 @@ fn a_call_that_is_never_answered_leaves_time_for_a_slow_second_one() {
         meshes[call.hello.to.index()].accept(call, socket);
         assert_eq!(waits.map(|wait| wait.join().unwrap()), [Ok(()), Ok(())]);
     });
+}
+
+#[test]
+fn a_call_from_another_attempt_of_the_same_number_is_not_answered() {
+    let (timeout, identity) = (Duration::from_secs(20), Identity::of(&Secret::random(), Tls::Auto));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let start = |rank: u32| {
+        Mesh::start(MeshOptions {
+            job: JobKey(0),
+            attempt: Attempt(2),
+            author: lockstep_protocol::CoordinatorId(rank.into()),
+            rank: Rank(rank),
+            machines: [0, 0].into(),
+            addresses: [(Rank(1 - rank), listener.local_addr().unwrap().to_string())].into(),
+            rows: 1,
+            failure_timeout: timeout,
+            identity: identity.clone(),
+            is_ready: true,
+            replaces_connections: true,
+        })
+    };
+    let meshes = [0, 1].map(|rank| start(rank).unwrap());
+    let socket = listener.accept().unwrap().0;
+    let connection = Handshake::as_server(&identity, socket).unwrap().complete(timeout).unwrap();
+    let (call, socket) = connection.take_call(timeout).unwrap();
+    let answer = crate::connect::answer(&meshes[call.hello.to.index()].0, call, socket);
+    assert_eq!(answer.map_err(|error| error.kind()), Err(std::io::ErrorKind::InvalidData));
 }

@@ -103,6 +103,7 @@ fn meshes_behind(proxy: &Arc<Proxy>, tls: Tls, members: u32, exchange: Exchange)
         Mesh::start(MeshOptions {
             job: JobKey(0),
             attempt: Attempt(1),
+            author: Default::default(),
             rank: Rank(rank),
             machines: (0..members).collect(),
             addresses: (0..members).map(|peer| (Rank(peer), address.clone())).collect(),

@@ -4,7 +4,8 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_protocol::{Beacon, Tls};
+use lockstep_control::log;
+use lockstep_protocol::Beacon;
 use lockstep_store::{Error, Store};
 
 use crate::connection::Keyring;
@@ -14,12 +15,25 @@ pub(super) struct Finder {
     keyring: Keyring,
     /// The beacon of the highest term that was there at the last look.
     leader: Option<Beacon>,
-    lookup: Option<Receiver<Result<Option<Beacon>, Error>>>,
+    /// Whether a coordinator has ever used the store. It is `None` until the store has answered.
+    is_used: Option<bool>,
+    lookup: Option<Receiver<Result<Sighting, Error>>>,
+}
+
+struct Sighting {
+    leader: Option<Beacon>,
+    has_log: bool,
 }
 
 impl Finder {
     pub fn new(store: Store) -> Finder {
-        Finder { keyring: Keyring::new(store.clone(), Tls::default()), store, leader: None, lookup: None }
+        Finder {
+            keyring: Keyring::for_client(store.clone()),
+            store,
+            leader: None,
+            is_used: None,
+            lookup: None,
+        }
     }
 
     pub fn store(&self) -> &Store {
@@ -34,6 +48,11 @@ impl Finder {
         self.leader.as_ref()
     }
 
+    /// Whether the store has answered, and has never shown a sign of a cluster.
+    pub fn is_store_unused(&self) -> bool {
+        self.is_used == Some(false)
+    }
+
     /// A look that outlasts `patience` goes on, and the next call picks it up.
     pub fn look(&mut self, patience: Duration) -> Result<(), Error> {
         let lookup = self.lookup.take().unwrap_or_else(|| {
@@ -43,7 +62,9 @@ impl Finder {
             receiver
         });
         match lookup.recv_timeout(patience) {
-            Ok(found) => found.map(|leader| self.leader = leader),
+            Ok(found) => found.map(|Sighting { leader, has_log }| {
+                (self.leader, self.is_used) = (leader, self.is_used.max(Some(has_log)));
+            }),
             Err(error) => {
                 self.lookup = (error == RecvTimeoutError::Timeout).then_some(lookup);
                 Err(Error::Unavailable(format!("{} does not answer", self.store.url())))
@@ -53,10 +74,15 @@ impl Finder {
 }
 
 /// A coordinator makes the secret before its beacon, so only a store that has a leader is asked for it.
-fn leader_and_secret(store: &Store, keyring: &Keyring) -> Result<Option<Beacon>, Error> {
-    let Some(leader) = newest_leader(store)? else { return Ok(None) };
+fn leader_and_secret(store: &Store, keyring: &Keyring) -> Result<Sighting, Error> {
+    let Some(leader) = newest_leader(store)? else {
+        return match store.head(&log::path(0)) {
+            Err(Error::NotFound(_)) => Ok(Sighting { leader: None, has_log: false }),
+            found => found.map(|_| Sighting { leader: None, has_log: true }),
+        };
+    };
     match keyring.load() {
-        Ok(_) | Err(Error::NotFound(_)) => Ok(Some(leader)),
+        Ok(_) | Err(Error::NotFound(_)) => Ok(Sighting { leader: Some(leader), has_log: true }),
         Err(Error::Corrupt(reason)) => Err(Error::Refused(reason)),
         Err(error) => Err(error),
     }

@@ -15,7 +15,7 @@ use lockstep_protocol::{
     JobState, JobStatus, Reply, Request, SubmissionKey, ToCoordinator, VERSION, channel,
 };
 use lockstep_security::{Introduction, Stream};
-use lockstep_store::{Bytes, Store, code};
+use lockstep_store::{Bytes, Store, cluster, code};
 
 use self::finder::Finder;
 use self::log_check::LogCheck;
@@ -30,6 +30,10 @@ const CHANGE_PATIENCE: Duration = Duration::from_secs(90);
 /// A silent leader may be frozen, and soon replaced, or merely be waiting for a slow store.
 const FIRST_REPLY_PATIENCE: Duration = Duration::from_secs(2);
 const LONGEST_REPLY_PATIENCE: Duration = Duration::from_secs(30);
+
+/// A call that is still waiting says why after this long, and then at these intervals.
+const FIRST_COMPLAINT: Duration = Duration::from_secs(4);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 const SHORTEST_RETRY_DELAY: Duration = Duration::from_millis(2);
@@ -78,46 +82,15 @@ impl Client {
         Client { finder: Finder::new(store), connection: None }
     }
 
-    fn upload_code(&self, job: &JobId, bytes: &Bytes) -> Result<(), Error> {
-        let began = Instant::now();
-        loop {
-            match code::upload(self.finder.store(), &job.folder(), bytes) {
-                Err(lockstep_store::Error::Unavailable(_)) if began.elapsed() < CHANGE_PATIENCE => {
-                    std::thread::sleep(LONGEST_RETRY_DELAY)
-                }
-                result => return Ok(result?),
-            }
-        }
-    }
-
-    /// A job writes files only once it is in the log, and never leaves the log. So a file that was there while
-    /// the log had no such job is somebody else's, and the job would overwrite or delete it.
-    fn check_folder_is_free(&mut self, job: &JobId) -> Result<(), Error> {
-        let Some(file) = places::file_named_like_a_jobs(self.finder.store(), job) else { return Ok(()) };
-        match self.call_about(job, Request::Status, Some(CHANGE_PATIENCE)) {
-            Err(Error::NoSuchJob(_)) => Err(Error::Refused(format!(
-                "{file} was not written by this cluster, but has a name that job {job} would use for a file \
-                 of its own and then delete; move it, or choose another --job-id"
-            ))),
-            outcome => outcome.map(drop),
-        }
-    }
-
     /// Returns once the job is in the log. The same id with the same spec gives that job, not a second.
     pub fn submit(&mut self, submission: Submission) -> Result<Submitted, Error> {
         let Submission { id, mut spec, code } = submission;
-        let is_named = id.is_some();
         let id = id.unwrap_or_else(|| JobId(format!("job-{:012x}", host::random() >> 16)));
         id.check().map_err(Error::Refused)?;
         spec.output = places::resolve_output(self.finder.store().url(), &spec)?;
-        if is_named && spec.checkup.is_none() {
-            self.check_folder_is_free(&id)?;
-        }
-        if let Some(code) = code {
-            self.upload_code(&id, &code)?;
-        }
         let request = Request::Submit(id.clone(), Box::new(spec), SubmissionKey(host::random()));
-        match self.call(request, Some(CHANGE_PATIENCE)) {
+        let upload = |store: &Store| code.iter().try_for_each(|code| upload_code(store, &id, code));
+        match self.call_after(upload, request, Some(CHANGE_PATIENCE)) {
             Ok(Reply::Submitted) => Ok(Submitted { id, earlier: None }),
             Ok(Reply::SubmittedBefore(status)) => Ok(Submitted { id, earlier: Some(*status) }),
             Ok(other) => Err(unexpected(&other)),
@@ -155,7 +128,7 @@ impl Client {
     }
 
     /// Shows about ten statuses a second until the job has ended. Gives the last, or the one that
-    /// `on_status` breaks at. It waits for a coordinator for as long as it takes, and the link follows the leader.
+    /// `on_status` breaks at. If the store has ever had a coordinator, it waits for one for as long as it takes, and the link follows the leader.
     ///
     /// A job that is done is given with a `reason` if its output is not there: see [`Client::output_fault`].
     pub fn wait(
@@ -230,15 +203,30 @@ impl Client {
     }
 
     fn call(&mut self, request: Request, patience: Option<Duration>) -> Result<Reply, Error> {
-        let began = Instant::now();
+        self.call_after(|_| Ok(()), request, patience)
+    }
+
+    /// `prepare` is called once the store has named a leader, so a client writes nothing where there is no cluster.
+    fn call_after(
+        &mut self,
+        prepare: impl FnOnce(&Store) -> Result<(), Error>,
+        request: Request,
+        patience: Option<Duration>,
+    ) -> Result<Reply, Error> {
+        let (mut began, mut prepare) = (Instant::now(), Some(prepare));
         let mut trouble = "none has announced itself there".to_owned();
-        let mut has_looked = false;
+        let (mut has_looked, mut next_complaint) = (false, FIRST_COMPLAINT);
         let mut log_check = LogCheck::new();
         loop {
             // A process that turns this one away is alive, and its refusal says more than the log could.
-            let mut is_turned_away = false;
+            let (mut is_turned_away, mut delay) = (false, None);
             if let Some(leader) = self.finder.leader().cloned() {
                 check_version(&request, &leader)?;
+                if let Some(prepare) = prepare.take() {
+                    let preparing = Instant::now();
+                    prepare(self.finder.store())?;
+                    began += preparing.elapsed();
+                }
                 let reply_patience =
                     (began.elapsed() / 2).clamp(FIRST_REPLY_PATIENCE, LONGEST_REPLY_PATIENCE);
                 match self.exchange(&leader, &request, reply_patience) {
@@ -257,6 +245,7 @@ impl Client {
                     Err(error) => {
                         is_turned_away = error.is_refusal();
                         trouble = format!("the last leader, at {}: {error}", leader.address);
+                        delay = self.explain_delay(&leader, &request, &error);
                     }
                 }
             }
@@ -276,16 +265,45 @@ impl Client {
                 return Err(Error::Refused(format!("no coordinator answers, and {fault}")));
             }
             // A store that has never named a coordinator is more likely a slip than an outage.
-            let patience =
-                patience.map(|long| if self.finder.leader().is_some() { long } else { STATUS_PATIENCE });
+            let patience = match patience {
+                Some(_) if self.finder.leader().is_none() => Some(STATUS_PATIENCE),
+                None if self.finder.is_store_unused() => Some(STATUS_PATIENCE),
+                patience => patience,
+            };
+            let url = self.finder.store().url();
             if patience.is_some_and(|patience| began.elapsed() > patience) {
-                let url = self.finder.store().url();
-                return Err(Error::Unavailable(format!(
-                    "no coordinator answers for the store {url} ({trouble}); check the URL, or start one with \
-                     `lockstep coordinator --store {url}`"
-                )));
+                return Err(Error::Unavailable(delay.unwrap_or_else(|| {
+                    format!(
+                        "no coordinator answers for the store {url} ({trouble}); check the URL, or start one with \
+                         `lockstep coordinator --store {url}`"
+                    )
+                })));
+            }
+            if began.elapsed() > next_complaint {
+                next_complaint += COMPLAINT_INTERVAL;
+                let why = delay
+                    .unwrap_or_else(|| format!("waiting for a coordinator of the store {url} ({trouble})"));
+                tracing::warn!("{why}");
             }
         }
+    }
+
+    /// A leader that has not answered a request for a change may be well, and be waiting for its storage.
+    fn explain_delay(
+        &mut self,
+        leader: &Beacon,
+        request: &Request,
+        failure: &lockstep_security::Error,
+    ) -> Option<String> {
+        let is_late = matches!(failure, lockstep_security::Error::Broken(error) if error.kind() == io::ErrorKind::TimedOut);
+        if !is_late || !matches!(request, Request::Submit(..) | Request::Cancel(_)) {
+            return None;
+        }
+        let Ok(Reply::Obstacle(obstacle)) = self.exchange(leader, &Request::Obstacle, LOOKUP_PATIENCE) else {
+            return None;
+        };
+        let why = obstacle.unwrap_or_else(|| "still at work on the request".to_owned());
+        Some(format!("the coordinator at {} is {why}", leader.address))
     }
 
     /// A leader in doubt is believed unless the store names a newer one.
@@ -330,6 +348,21 @@ impl Client {
         let socket = connection::dial(&leader.address, FIRST_REPLY_PATIENCE)?;
         connection::secure(socket, &identity, Introduction::default(), patience)
             .inspect_err(|failure| keyring.heed(failure))
+    }
+}
+
+fn upload_code(store: &Store, job: &JobId, bytes: &Bytes) -> Result<(), Error> {
+    let (store, began, mut has_complained) = (cluster::in_use(store), Instant::now(), false);
+    loop {
+        match code::upload(&store, &job.folder(), bytes) {
+            Err(lockstep_store::Error::Unavailable(why)) if began.elapsed() < CHANGE_PATIENCE => {
+                if !std::mem::replace(&mut has_complained, true) {
+                    tracing::warn!("waiting to put the program in the store: {why}");
+                }
+                std::thread::sleep(LONGEST_RETRY_DELAY)
+            }
+            result => return Ok(result?),
+        }
     }
 }
 

@@ -1,11 +1,11 @@
-//! Settles which folder a job's output is, and looks in the job's own folder, before the job is submitted.
+//! Settles which folder a job's output is before the job is submitted.
 //!
 //! A claim lies beside the output's name, so every job must use the folder's real name. Fixing that name
 //! now also keeps the output in one place if a link is pointed elsewhere while the job runs.
 
 use lockstep_protocol::{Beacon, JobId, JobSpec};
 use lockstep_store::outputs::is_claims_folder;
-use lockstep_store::{Owned, Store, real_url};
+use lockstep_store::{Owned, real_url};
 
 use crate::Error;
 
@@ -38,15 +38,6 @@ pub(super) fn resolve_output(store_url: &str, spec: &JobSpec) -> Result<String, 
     }
 }
 
-/// Gives the URL of a file in the job's folder that some attempt of the job could write. Code is left out,
-/// because clients upload it before they submit. A store that cannot be listed does not hold up a submission.
-pub(super) fn file_named_like_a_jobs(store: &Store, job: &JobId) -> Option<String> {
-    let folder = job.folder();
-    let is_like = |name: &str| !name.starts_with("code/") && Owned::Job { attempts: u32::MAX }.has_file(name);
-    let file = store.list(&folder).ok()?.into_iter().find(|file| is_like(&file.path[folder.len() + 1..]))?;
-    Some(format!("{}/{}", store.url(), file.path))
-}
-
 /// Other places in the store are fine, since the cluster deletes only its own files.
 fn is_written_by_the_cluster(store_url: &str, output: &str) -> Result<bool, Error> {
     for folder in ["log", Beacon::FOLDER, "clients", JobId::HISTORY_FOLDER, JobId::FOLDER] {
@@ -58,7 +49,7 @@ fn is_written_by_the_cluster(store_url: &str, output: &str) -> Result<bool, Erro
         };
         return Ok(match (folder, &names[..]) {
             ("log" | Beacon::FOLDER, _) | (JobId::HISTORY_FOLDER | JobId::FOLDER, [_]) => true,
-            (JobId::FOLDER, [_, name, ..]) => Owned::Job { attempts: 0 }.has_folder(name),
+            (JobId::FOLDER, [_, name, ..]) => Owned::Job { key: 0 }.has_folder(name),
             _ => false,
         });
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lockstep_protocol::Tls;
 use lockstep_security::{Identity, Secret};
-use lockstep_store::{Result, Store};
+use lockstep_store::{Result, Store, cluster};
 use parking_lot::Mutex;
 
 use crate::event_loop::spawn;
@@ -21,6 +21,7 @@ const PAUSE_AFTER_REREADING: Duration = Duration::from_secs(1);
 pub(crate) struct Keyring {
     store: Store,
     tls: Tls,
+    trusts_any_store: bool,
     identity: Arc<Mutex<Option<Identity>>>,
     is_rereading: Arc<AtomicBool>,
 }
@@ -28,7 +29,30 @@ pub(crate) struct Keyring {
 impl Keyring {
     /// Reads nothing yet.
     pub fn new(store: Store, tls: Tls) -> Keyring {
-        Keyring { store, tls, identity: Arc::default(), is_rereading: Arc::default() }
+        Keyring {
+            store,
+            tls,
+            trusts_any_store: false,
+            identity: Arc::default(),
+            is_rereading: Arc::default(),
+        }
+    }
+
+    /// A client runs nothing from the store, so root may use one to look after any user's cluster.
+    pub fn for_client(store: Store) -> Keyring {
+        Keyring {
+            trusts_any_store: rustix::process::geteuid().is_root(),
+            ..Keyring::new(store, Tls::default())
+        }
+    }
+
+    /// The check comes second, or a stranger could make the store in between.
+    fn read_secret(&self) -> Result<Secret> {
+        let secret = Secret::read(&self.store)?;
+        if !self.trusts_any_store {
+            cluster::check_trusted(&self.store)?;
+        }
+        Ok(secret)
     }
 
     /// Never waits.
@@ -38,7 +62,7 @@ impl Keyring {
 
     /// Waits for the store the first time.
     pub fn load(&self) -> Result<Identity> {
-        self.known().map_or_else(|| Ok(self.adopt(&Secret::read(&self.store)?)), Ok)
+        self.known().map_or_else(|| Ok(self.adopt(&self.read_secret()?)), Ok)
     }
 
     pub fn adopt(&self, secret: &Secret) -> Identity {
@@ -58,7 +82,7 @@ impl Keyring {
         }
         let keyring = self.clone();
         let reread = move || {
-            if let Ok(secret) = Secret::read(&keyring.store) {
+            if let Ok(secret) = keyring.read_secret() {
                 keyring.adopt(&secret);
             }
             std::thread::sleep(PAUSE_AFTER_REREADING);

@@ -12,7 +12,7 @@ use lockstep_control::{Tick, log};
 use lockstep_protocol::{Beacon, Build, Tls};
 use lockstep_security::Secret;
 use lockstep_store::outputs::check_outside;
-use lockstep_store::{Owned, Store};
+use lockstep_store::{Owned, Store, cluster};
 
 use self::door::Door;
 use self::driver::CoordinatorDriver;
@@ -20,7 +20,7 @@ use crate::connection::Keyring;
 use crate::connection::port::Port;
 use crate::http::HttpPort;
 use crate::notice::Notice;
-use crate::operations::{Operations, await_store};
+use crate::operations::{Operations, await_store, set_up_store};
 use crate::{Error, event_loop, host};
 
 /// A connection that says nothing for this long, or for the failure timeout if longer, is a vanished
@@ -54,8 +54,7 @@ pub struct CoordinatorOptions {
 /// Runs a coordinator, as leader or standby, until SIGTERM or for as long as its store is usable.
 pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
-    let operations = Operations::default();
-    let store = operations.store(&options.store_url)?;
+    let store = Store::open(&options.store_url)?;
     // A store that is in use already is served wherever it lies.
     await_store(|| match Secret::read(&store) {
         Err(lockstep_store::Error::NotFound(_)) => {
@@ -63,8 +62,8 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
         }
         _ => Ok(()),
     })?;
-    // The secret comes first, so that a folder that is new is made private.
-    let secret = await_store(|| Secret::read_or_create(&store))?;
+    let secret = set_up_store(&store)?;
+    let operations = Operations::at_home_in(&cluster::in_use(&store));
     await_store(|| store.check_atomic_create())?;
     let port = Port::open(&options.listen, options.advertise)?;
     port.raise_priority();
@@ -102,7 +101,7 @@ pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     event_loop::run(coordinator, driver, inbox)
 }
 
-/// A leader whose store is emptied while it runs writes its beacon there again before it exits. A store that has
+/// A leader whose bucket is emptied while it runs writes its beacon there again before it exits. A store that has
 /// neither a secret nor a log is new, so that beacon must not count as evidence that entries were lost.
 ///
 /// This comes before the secret is made, so a coordinator that finds a secret finds no such beacon.

@@ -3,7 +3,7 @@
 mod driver;
 mod executor;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{env, thread};
@@ -12,13 +12,14 @@ use lockstep_control::Tick;
 use lockstep_control::worker::{Config, Event, Worker};
 use lockstep_protocol::{Build, Tls, WorkerBuild};
 use lockstep_security::{Connection, Introduction, Secret};
+use lockstep_store::{Store, cluster, real_url};
 
 use self::driver::{Input, WorkerDriver};
 use crate::connection::Keyring;
 use crate::connection::port::{Port, outward_ip};
 use crate::http::HttpPort;
 use crate::notice::Notice;
-use crate::operations::{Operations, await_store};
+use crate::operations::{Operations, await_store, set_up_store};
 use crate::{Error, event_loop, host};
 
 const HELLO_PATIENCE: Duration = Duration::from_secs(30);
@@ -49,9 +50,13 @@ pub struct WorkerOptions {
 /// Runs a worker until SIGTERM, with or without a coordinator. For each job it starts `<this program> execute`.
 pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
-    let operations = Operations::default();
-    let store = operations.store(&options.store_url)?;
-    let scratch = make_scratch(options.scratch.unwrap_or_else(env::temp_dir))?;
+    let store = Store::open(&options.store_url)?;
+    // The keyring makes this check too, but only once a coordinator has appeared.
+    if store.is_local() && Secret::read(&store).is_ok() {
+        await_store(|| cluster::check_trusted(&store))?;
+    }
+    let operations = Operations::at_home_in(&store);
+    let scratch = make_scratch(options.scratch.unwrap_or_else(env::temp_dir), &store)?;
     let port = Port::open(&options.listen, options.advertise)?;
     let cores = || thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     let config = Config {
@@ -75,7 +80,7 @@ pub fn serve_worker(options: WorkerOptions) -> Result<(), Error> {
     let (inputs, inbox) = mpsc::channel();
     if let Some(listen) = &options.http {
         let (http_port, probes) = (HttpPort::open(listen, &port.advertised)?, inputs.clone());
-        let secret = await_store(|| Secret::read_or_create(&store))?;
+        let secret = set_up_store(&store)?;
         let probe = move |answer| drop(probes.send(Input::Probe(answer)));
         http_port.serve(&secret, |listener, token| lockstep_http::serve_worker(listener, token, probe))?;
     }
@@ -103,7 +108,11 @@ fn default_machine() -> String {
     format!("{}/{}", host.trim(), outward_ip())
 }
 
-fn make_scratch(scratch: PathBuf) -> Result<PathBuf, Error> {
+fn make_scratch(scratch: PathBuf, store: &Store) -> Result<PathBuf, Error> {
+    // Making the scratch would otherwise make the store's folder, with the ordinary mode.
+    if Path::new(&real_url(&scratch.to_string_lossy())?).starts_with(real_url(store.url())?) {
+        await_store(|| store.make_private(""))?;
+    }
     std::fs::create_dir_all(&scratch).map_err(|error| {
         Error::Refused(format!(
             "cannot use {} for scratch: {error}; try another --scratch",

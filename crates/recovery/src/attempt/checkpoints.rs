@@ -178,7 +178,7 @@ impl<D: Data> Course<D> {
         kept.partitions.time_saving(now, !partitions.is_empty());
         let folder = &self.job.folder;
         if let Some((first, _)) = partitions.first() {
-            let path = format!("{folder}/graph/{}-{first}", self.plan.attempt);
+            let path = self.job.key.mark(&format!("{folder}/graph/{}-{first}", self.plan.attempt));
             return Next::Run(Upload::Graph { path, partitions });
         }
         match self.queued.filter(|_| is_prepared || orders.is_graph_saved) {
@@ -206,7 +206,7 @@ impl<D: Data> Course<D> {
         }
         let state = |it| (it, kept.state(id, it).expect("a checkpoint is kept while it is uploaded"));
         self.uploading = Some(id);
-        let path = format!("{}/{name}", id.folder(&self.job.folder));
+        let path = self.job.key.mark(&format!("{}/{name}", id.folder(&self.job.folder)));
         Next::Run(Upload::Snapshot { path, id, states: unsaved.into_iter().map(state).collect() })
     }
 

@@ -337,7 +337,8 @@ impl Assignment {
     }
 
     fn hello(&self, from: Rank, to: Rank, number: u64) -> PeerHello {
-        PeerHello { job: self.line.job.key, attempt: self.plan.attempt, from, to, is_ready: true, number }
+        let (job, attempt, author) = (self.line.job.key, self.plan.attempt, self.plan.author);
+        PeerHello { job, attempt, author, from, to, is_ready: true, number }
     }
 
     pub fn neighbour(&self, rank: Rank) -> Option<&Neighbour> {

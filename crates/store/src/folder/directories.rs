@@ -53,7 +53,10 @@ impl Directories {
         let mut outcome = add_file();
         for _ in 0..REMAKES {
             if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
-                outcome = self.make().and_then(|()| add_file());
+                let made = self.make();
+                // The mount may have vanished just after the last look.
+                self.root.check().inspect_err(|_| self.remove_made()).map_err(io::Error::other)?;
+                outcome = made.and_then(|()| add_file());
             }
         }
         outcome
@@ -62,8 +65,8 @@ impl Directories {
     fn make(&mut self) -> io::Result<()> {
         let missing: Vec<&Path> = self.parent.ancestors().take_while(|path| !path.exists()).collect();
         for directory in missing.into_iter().rev() {
+            self.root.check().map_err(io::Error::other)?;
             if self.root.path.starts_with(directory) {
-                self.root.check().map_err(io::Error::other)?;
                 self.root.is_synced.store(false, Ordering::SeqCst);
             }
             let outer = directory.parent().and_then(|outer| File::open(outer).ok());

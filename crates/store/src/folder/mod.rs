@@ -162,6 +162,7 @@ impl Backend for Folder {
         let directory = self.file(folder);
         let mut directories = Directories::down_to(&directory, &self.root)?.with_private_parent();
         let made = directories.make_for(|| fs::read_dir(&directory).map(drop));
+        trust::close_if_unused(&directory);
         trust::check(&directory)?;
         directories.settle(&directory, made)
     }

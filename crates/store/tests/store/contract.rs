@@ -214,12 +214,20 @@ fn publishing_again_succeeds_only_for_the_same_object(store: &Store) {
 }
 
 fn only_the_clusters_own_files_are_deleted(store: &Store) {
-    let theirs = ["job/graph/2024-11", "job/in/edges.tsv", "job/notes", "job2/graph/1-0"];
-    for path in theirs.iter().chain(&["job/graph/1-0", "job/checkpoints/1-5/0"]) {
+    let theirs = [
+        "job/graph/1-0",
+        "job/graph/2024-11",
+        "job/in/edges.tsv",
+        "job/notes",
+        "job2/graph/1-0.0000000000000007",
+    ];
+    for path in
+        theirs.iter().chain(&["job/graph/1-0.0000000000000007", "job/checkpoints/1-5/0.0000000000000007"])
+    {
         store.put(path, "x".into()).unwrap();
     }
     for folder in ["job", "missing", "job/notes"] {
-        store.delete_own(folder, Owned::Job { attempts: 1 }).unwrap();
+        store.delete_own(folder, Owned::Job { key: 7 }).unwrap();
     }
     assert_eq!(paths(store, ""), theirs);
 }

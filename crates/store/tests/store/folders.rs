@@ -118,9 +118,9 @@ fn publishing_to_another_disk_is_refused_and_leaves_no_folder() {
 #[test]
 fn deleting_the_clusters_files_follows_no_link_and_leaves_no_directory_of_its_own() {
     let (folder, store) = folder();
-    let job = lockstep_store::Owned::Job { attempts: 1 };
+    let job = lockstep_store::Owned::Job { key: 7 };
     for path in ["mine/graph/1-0", "a/checkpoints/1-5/0", "c/graph/1-0"] {
-        store.put(path, "x".into()).unwrap();
+        store.put(&format!("{path}.0000000000000007"), "x".into()).unwrap();
     }
     std::fs::write(folder.path().join("c/graph/.lockstep-unfinished-abc"), "").unwrap();
     std::os::unix::fs::symlink("../mine/graph", folder.path().join("a/graph")).unwrap();
@@ -128,7 +128,7 @@ fn deleting_the_clusters_files_follows_no_link_and_leaves_no_directory_of_its_ow
     ["a", "b", "c"].into_iter().for_each(|name| store.delete_own(name, job).unwrap());
     assert_eq!(names_in(folder.path()), ["a", "b", "mine"]);
     assert_eq!(names_in(&folder.path().join("a")), ["graph"]);
-    assert_eq!(store.get("mine/graph/1-0").unwrap(), "x");
+    assert_eq!(store.get("mine/graph/1-0.0000000000000007").unwrap(), "x");
 }
 
 #[test]

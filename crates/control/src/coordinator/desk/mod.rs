@@ -105,7 +105,7 @@ impl Desk {
     pub fn step(&mut self, view: &View, log: &mut Log, outbox: &mut Outbox) -> Option<Entry> {
         let mut submission = None;
         self.callers.retain(|connection, caller| {
-            let answer = match caller.rule(&self.io, view, log.ledger()) {
+            let answer = match caller.rule(&self.io, view, log) {
                 Ruling::Wait => None,
                 Ruling::Tell(answer) if caller.needs_proof => caller.prove(&self.io, log, answer),
                 Ruling::Tell(answer) => Some(answer),
@@ -145,7 +145,8 @@ impl Caller {
         io.has_reached(self.since + PROOF_PATIENCE).then_some(answer)
     }
 
-    fn rule(&mut self, io: &Io, view: &View, ledger: &Ledger) -> Ruling {
+    fn rule(&mut self, io: &Io, view: &View, log: &Log) -> Ruling {
+        let ledger = log.ledger();
         let id = match &self.request {
             Request::Submit(id, spec, key) => {
                 return match ledger.jobs.get(id) {
@@ -160,6 +161,7 @@ impl Caller {
                     ),
                 };
             }
+            Request::Obstacle => return Ruling::Tell(Reply::Obstacle(log.obstacle())),
             Request::Cluster => {
                 return Ruling::Tell(Reply::Cluster {
                     status: view.cluster(ledger),

@@ -10,6 +10,7 @@ use crate::Tick;
 use crate::coordinator::Config;
 use crate::io::{Io, Task};
 use crate::ledger::{Entry, JobRecord, Ledger};
+use crate::log::check_readable;
 use crate::output::{Output, claim};
 
 /// If the output's store is too slow to vet, the job is accepted, and its claim has the last word.
@@ -52,13 +53,19 @@ pub(super) fn rule(
     match vetting.get_or_insert_with(|| Task::start(io, |io| claim::vet(io, output))).poll() {
         Some(Err(error)) => Ruling::TellIfStillLeading(Reply::Refused(error.to_string())),
         None if !io.has_reached(since + VETTING_PATIENCE) => Ruling::Wait,
-        _ => Ruling::Log(Entry::Submitted {
-            id: id.clone(),
-            key: JobKey(io.nonce()),
-            submission,
-            spec: Box::new(spec.clone()),
-            unix_seconds: config.unix_seconds(io),
-        }),
+        _ => {
+            let entry = Entry::Submitted {
+                id: id.clone(),
+                key: JobKey(io.nonce()),
+                submission,
+                spec: Box::new(spec.clone()),
+                unix_seconds: config.unix_seconds(io),
+            };
+            match check_readable(&entry) {
+                Ok(()) => Ruling::Log(entry),
+                Err(reason) => Ruling::Tell(Reply::Refused(reason)),
+            }
+        }
     }
 }
 

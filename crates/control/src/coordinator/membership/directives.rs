@@ -64,11 +64,14 @@ impl Membership {
             let misses_reports = contact.told.is_some()
                 && contact.following == Some(term)
                 && now - contact.heard_at >= stall_time(failure_timeout, workers);
+            let predecessors = if contact.told.is_none() { self.predecessors.clone() } else { Vec::new() };
             let before = contact.told.replace(Told { at: now, duty, in_doubt }).and_then(|told| told.duty);
             let is_new_attempt = attempt_of(before) != attempt_of(duty);
             let assignment = is_new_attempt.then(|| assignment_of(contact.worker.incarnation)).flatten();
             let directive = Directive {
                 term,
+                log: self.log,
+                predecessors,
                 build,
                 failure_timeout,
                 workers,

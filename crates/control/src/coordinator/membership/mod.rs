@@ -17,7 +17,9 @@ mod register;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lockstep_protocol::{Build, FromCoordinator, Incarnation, JobKey, Report, Term, WorkerInfo};
+use lockstep_protocol::{
+    Build, CoordinatorId, FromCoordinator, Incarnation, JobKey, LogEnd, Report, Term, WorkerInfo,
+};
 use rustc_hash::FxHashMap;
 
 use self::directives::Told;
@@ -57,6 +59,9 @@ pub(crate) struct Membership {
     build: Build,
     /// The term in which this coordinator leads.
     term: Option<Term>,
+    /// These two are a leader's, for its directives.
+    log: LogEnd,
+    predecessors: Vec<(CoordinatorId, u64)>,
     contacts: BTreeMap<ConnectionId, Contact>,
     by_name: BTreeMap<String, ConnectionId>,
     by_incarnation: FxHashMap<Incarnation, ConnectionId>,
@@ -109,6 +114,8 @@ impl Membership {
             failure_timeout,
             build,
             term: None,
+            log: LogEnd::default(),
+            predecessors: Vec::new(),
             contacts: BTreeMap::new(),
             by_name: BTreeMap::new(),
             by_incarnation: FxHashMap::default(),
@@ -125,12 +132,17 @@ impl Membership {
     /// The members of running attempts have a failure timeout, or more in a large cluster, to find the new leader.
     pub fn lead(&mut self, ledger: &Ledger) {
         self.stand_by();
-        self.term = Some(ledger.term());
+        (self.term, self.predecessors) = (Some(ledger.term()), ledger.predecessors.clone());
         (self.last_arrival, self.wave_began) = (self.io.now(), self.io.now());
         self.most_workers = self.most_workers.max(ledger.most_workers);
         for seat in ledger.open_records().flat_map(|job| job.seats()) {
             self.expect(&seat.worker, self.search_deadline(), None);
         }
+    }
+
+    /// For a leader, before it acts on new entries.
+    pub fn follow_log(&mut self, last: LogEnd) {
+        self.log = last;
     }
 
     pub fn stand_by(&mut self) {

@@ -38,6 +38,7 @@ impl Briefing {
         };
         AttemptPlan {
             attempt: self.plan.attempt,
+            author: self.plan.author,
             members: seats.len() as u32,
             machines: self.machines.clone(),
             rows: self.routes.rows() as u32,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lockstep_protocol::{Attempt, CheckpointId};
+use lockstep_protocol::{Attempt, CheckpointId, JobKey};
 use lockstep_store::Owned;
 
 use crate::io::{Io, Task};
@@ -38,18 +38,21 @@ impl Sweeper {
         let needed = Needed { complete, attempt: logged.plan.attempt };
         if self.task.is_none() && self.swept.as_ref() != Some(&needed) {
             self.swept = Some(needed.clone());
-            self.task = Some(Task::start(io, |io| sweep(io, store_url.to_owned(), record.folder(), needed)));
+            self.task = Some(Task::start(io, |io| {
+                sweep(io, store_url.to_owned(), record.folder(), record.key, needed)
+            }));
         }
     }
 }
 
-async fn sweep(io: Io, store_url: String, job_folder: String, needed: Needed) {
+async fn sweep(io: Io, store_url: String, job_folder: String, JobKey(key): JobKey, needed: Needed) {
     let (store, folder) = (io.store(&store_url), format!("{job_folder}/checkpoints"));
     let files = io.persist(|| store.list(&folder)).await.unwrap_or_default();
     let found: BTreeSet<_> =
         files.iter().filter_map(|file| checkpoint_of(file.path.strip_prefix(&folder)?)).collect();
     for (id, _) in found.into_iter().filter(|&(id, is_resumable)| !needed.contains(id, is_resumable)) {
-        if let Err(error) = io.persist(|| store.delete_own(&id.folder(&job_folder), Owned::Checkpoint)).await
+        if let Err(error) =
+            io.persist(|| store.delete_own(&id.folder(&job_folder), Owned::Checkpoint { key })).await
         {
             tracing::warn!("cannot delete an old checkpoint: {error}");
         }

@@ -176,7 +176,7 @@ impl World {
     fn save(&mut self, worker: usize, prefix: impl FnOnce(&str, &Executor) -> String) -> SavedFile {
         let executor = self.executor(worker);
         let (setup, partitions) = (executor.setup.as_ref().unwrap(), executor.partitions());
-        let path = format!("{}{}", prefix(&setup.folder, executor), executor.rank);
+        let path = setup.key.mark(&format!("{}{}", prefix(&setup.folder, executor), executor.rank));
         self.storage.objects.insert(format!("/store/{path}"), "saved".into());
         SavedFile { path, partitions, bytes: 5 }
     }

@@ -172,6 +172,7 @@ mod tests {
         })));
         let plan = AttemptPlan {
             attempt: Attempt(1),
+            author: Default::default(),
             members: 1,
             machines: [0].into(),
             rows: 1,

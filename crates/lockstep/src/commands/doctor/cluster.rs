@@ -64,7 +64,7 @@ pub(super) fn check(
         thread::sleep(POLL_INTERVAL);
     };
     // The coordinator deletes this too, but the cluster may be stopped as soon as we have ended.
-    within(TIDYING_PATIENCE, move || store.delete_own(&status.job.folder(), Owned::Job { attempts: 1 }));
+    within(TIDYING_PATIENCE, move || store.delete_own(&status.job.folder(), Owned::Checkup));
     Ok(())
 }
 

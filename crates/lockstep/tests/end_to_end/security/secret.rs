@@ -65,6 +65,39 @@ fn a_client_leaves_a_store_that_has_no_cluster_as_it_is() {
 }
 
 #[test]
+fn a_new_store_is_private_whichever_command_comes_first() {
+    let site = site();
+    for (store, command) in [("first", "doctor"), ("second", "worker --scratch second/scratch")] {
+        let _process = site.spawn(&format!("{command} --store {store}"));
+        eventually(|| site.path(store).exists().then_some(()).ok_or(format!("{command} has made no store")));
+        assert!(is_private(site.path(store)), "{command}");
+    }
+}
+
+#[test]
+fn a_store_that_every_user_can_write_to_is_refused_and_one_for_a_group_is_not() {
+    let (site, folder) = (site(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let store = folder.path().to_str().unwrap();
+    let open_to_all = || fs::set_permissions(store, PermissionsExt::from_mode(0o1777)).unwrap();
+    open_to_all();
+    drop(Cluster::new(&site, store).with_processes(0, ""));
+    assert!(is_private(store), "an empty folder is made private");
+    open_to_all();
+    for command in ["coordinator", "worker", "cluster --workers 1"] {
+        site.lockstep(&format!("{command} --store {store}")).exited_with(1, &["every user of the machine"]);
+    }
+    fs::set_permissions(store, PermissionsExt::from_mode(0o2770)).unwrap();
+    Cluster::new(&site, store).with_processes(1, "--threads 1").check("wcc --input edges.tsv", "--workers 1");
+}
+
+#[test]
+fn wait_says_why_it_waits_and_gives_up_on_a_store_that_no_cluster_has_used() {
+    let site = Site::new();
+    let wait = site.spawn("wait nightly --store mistyped");
+    wait.finish().exited_with(1, &["waiting for a coordinator", "mistyped", "check the URL"]);
+}
+
+#[test]
 fn a_damaged_secret_stops_clients_and_new_coordinators_but_not_the_running_cluster() {
     let site = site();
     let cluster = Cluster::start(&site, 2);

@@ -49,6 +49,7 @@ fn greetings(rig: &NetworkRig) -> [Vec<u8>; 2] {
     let peer = PeerHello {
         job: JobKey(1),
         attempt: Attempt(1),
+        author: leader(rig).coordinator,
         from: Rank(1),
         to: Rank(0),
         is_ready: true,

@@ -129,7 +129,8 @@ fn the_last_two_checkpoints_are_kept_and_no_others() {
         job.statuses.until(|status| status.checkpoint_superstep >= Some(resumed.superstep + 6));
         let kept = rig.freeze_checkpoints(&job);
         for superstep in kept {
-            assert_eq!(rig.paths_in(&format!("store/jobs/job/checkpoints/2-{superstep}")), ["0", "1"]);
+            let names = rig.paths_in(&format!("store/jobs/job/checkpoints/2-{superstep}"));
+            assert_eq!(Vec::from_iter(names.iter().map(|name| name.split_once('.').unwrap().0)), ["0", "1"]);
         }
         let complete: BTreeSet<_> =
             job.statuses.statuses().iter().flat_map(|it| it.checkpoint_superstep).collect();

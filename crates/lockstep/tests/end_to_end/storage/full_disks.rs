@@ -100,6 +100,24 @@ fn the_status_and_the_log_say_that_checkpoints_have_stopped_for_as_long_as_that_
 }
 
 #[test]
+fn a_cancel_that_waits_for_a_full_store_says_so() {
+    in_each([FOLDER], |rig| {
+        let disk = Disk::at(rig, "store");
+        rig.start("", 0);
+        let _job = rig.submit("--workers 2");
+        disk.fill(rig);
+        let cancel = rig.cluster.spawn("cancel job");
+        cancel.await_log(&format!(
+            "is waiting to write the log to the store: cannot write {}",
+            rig.volume.url()
+        ));
+        assert!(cancel.log().contains(NO_SPACE));
+        disk.free(rig);
+        cancel.finish().succeeded();
+    });
+}
+
+#[test]
 fn a_full_output_disk_holds_a_job_up_before_it_starts_and_when_it_writes() {
     in_each(FOLDERS, |rig| {
         let disk = Disk::at(rig, "results");

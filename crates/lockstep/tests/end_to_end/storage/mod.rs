@@ -11,5 +11,6 @@ mod commit;
 mod damage;
 mod full_disks;
 mod log_faults;
+mod mounts;
 mod outages;
 mod places;

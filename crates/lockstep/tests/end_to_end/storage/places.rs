@@ -91,6 +91,20 @@ fn nothing_is_written_inside_a_finished_or_a_claimed_output() {
 }
 
 #[test]
+fn a_report_replaces_no_other_json_and_no_file_in_shared_memory() {
+    let site = Site::new();
+    site.write("edges.tsv", EDGES);
+    let in_memory = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+    let notebook = r#"{"cells": [], "nbformat": 4}"#;
+    for (path, content) in [(site.path("notes.ipynb"), notebook), (in_memory.path().into(), EDGES)] {
+        std::fs::write(&path, content).unwrap();
+        let run = format!("run wcc --input edges.tsv --output out --workers 1 --report {}", path.display());
+        site.lockstep(&run).exited_with(2, &["is not a report"]);
+        assert_eq!(std::fs::read_to_string(path).unwrap(), content);
+    }
+}
+
+#[test]
 fn a_report_replaces_an_earlier_report_but_not_the_input() {
     let site = Site::new();
     site.write("edges.tsv", EDGES);
@@ -165,7 +179,7 @@ fn a_users_files_in_a_jobs_folder_outlast_the_job() {
 }
 
 #[test]
-fn a_new_job_is_refused_a_folder_where_a_users_file_has_one_of_the_clusters_names() {
+fn a_users_files_outlast_a_job_even_if_they_are_named_like_its_own() {
     on_each_storage(|cluster, root| {
         let store = cluster.site.store(&cluster.store);
         let submit = |id: &str, program: &str| {
@@ -173,12 +187,15 @@ fn a_new_job_is_refused_a_folder_where_a_users_file_has_one_of_the_clusters_name
                 format!("submit {program} --input {root}/edges.tsv --output {root}/{id} --job-id {id}");
             cluster.lockstep(&line)
         };
-        for (id, name) in [("monday", "graph/1-0"), ("tuesday", "checkpoints/2-5/0")] {
-            let path = format!("jobs/{id}/{name}");
-            store.put(&path, EDGES.into()).unwrap();
-            submit(id, "wcc").exited_with(1, &[&path, "another --job-id"]);
-            assert_eq!(store.get(&path).unwrap(), EDGES);
-        }
+        let theirs = ["checkpoints/1-1/0", "graph/1-0", "input-0123456789abcdef", "trials/1"];
+        theirs.iter().for_each(|name| store.put(&format!("jobs/monday/{name}"), EDGES.into()).unwrap());
+        submit("monday", "wcc --checkpoint-every 1").succeeded();
+        cluster.await_done("monday");
+        eventually(|| {
+            let left = files_in(cluster.site, &format!("{}/jobs/monday", cluster.store));
+            if left == theirs { Ok(()) } else { Err(format!("{left:?}")) }
+        });
+        theirs.iter().for_each(|name| assert_eq!(store.get(&format!("jobs/monday/{name}")).unwrap(), EDGES));
 
         // A job's own files must not keep it from being submitted again.
         let endless = format!("{ENDLESS} --checkpoint-every 1");

@@ -1,0 +1,85 @@
+//! A store that is emptied, or put back to an earlier copy, while workers that knew it live on.
+
+use lockstep_protocol::JobState::{Done, Running};
+use lockstep_protocol::{Reply, Request};
+
+use crate::world::*;
+
+fn restart_coordinator(world: &mut World) {
+    world.kill_coordinator(world.coordinators.len() - 1);
+    world.add_coordinator();
+    world.run(2 * SECOND);
+}
+
+#[test]
+fn the_work_of_an_attempt_that_the_log_has_lost_counts_in_no_other_of_its_number() {
+    // The new leader's term is then above, equal to or below the one that the workers have seen.
+    for lost_terms in 0..3 {
+        let mut world = World::running(4, spec("out", 3));
+        let backup = world.storage.objects.clone();
+        (0..lost_terms).for_each(|_| restart_coordinator(&mut world));
+        world.kill_worker(2);
+        world.run(2 * SECOND);
+        world.assert_job(Running, 2, "");
+        world.kill_coordinator(lost_terms);
+        world.finish();
+        world.kill_worker(3);
+        world.storage.delete_under("/store");
+        world.storage.objects.extend(backup);
+
+        world.add_coordinator();
+        world.run(4 * TIMEOUT);
+        world.assert_job(Running, 2, "");
+        assert_eq!(
+            (world.member_names(), world.storage.under("/data/out").len()),
+            (vec!["w0".into(), "w1".into()], 0)
+        );
+        world.finish();
+        world.assert_job(Done, 2, "");
+    }
+}
+
+#[test]
+fn workers_drop_their_job_and_join_a_new_store_whatever_terms_they_have_seen() {
+    for lost_terms in 0..3 {
+        let mut world = World::running(2, spec("out", 2));
+        (0..lost_terms).for_each(|_| restart_coordinator(&mut world));
+        world.storage.objects.clear();
+        restart_coordinator(&mut world);
+        world.run(TIMEOUT);
+        assert!(world.executors.is_empty());
+        assert_eq!(world.submit("job", spec("next", 2)), Reply::Submitted);
+        world.assert_job(Running, 1, "");
+    }
+}
+
+#[test]
+fn a_worker_that_has_slept_through_many_terms_of_one_log_keeps_its_executor() {
+    let mut world = World::running(1, spec("out", 1));
+    let executor = world.executor(0).id;
+    world.workers[0].is_frozen = true;
+    for last in 0..12 {
+        world.kill_coordinator(last);
+        world.add_coordinator();
+        world.run(MOMENT / 4);
+    }
+    assert_eq!(world.coordinators[12].machine.ledger().term().0, 13);
+    world.workers[0].is_frozen = false;
+    world.run(2 * TIMEOUT);
+    world.assert_job(Running, 1, "");
+    assert_eq!(world.executor(0).id, executor);
+}
+
+#[test]
+fn a_leader_confirms_nothing_once_its_store_has_gone_back() {
+    for is_emptied in [false, true] {
+        let mut world = World::with_workers(1);
+        let backup = if is_emptied { Default::default() } else { world.storage.objects.clone() };
+        world.submit("job", spec("out", 1));
+        world.storage.objects = backup;
+        let request = world.send(0, Request::Submit(id("next"), spec("next", 1).into(), SUBMISSION));
+        world.run(SECOND);
+        assert_eq!(world.reply(request), None);
+        assert!(world.exits[&0].contains("is missing"), "{:?}", world.exits);
+    }
+}

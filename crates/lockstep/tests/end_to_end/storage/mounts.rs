@@ -1,0 +1,54 @@
+//! A mount of the store that vanishes on one machine, and leaves an empty folder there.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use lockstep_protocol::JobState;
+
+use crate::support::{Cluster, ENDLESS, Site, graphs};
+
+/// A link plays the mount: the folder `mount` shows this one.
+fn mount(site: &Site, folder: &str) {
+    fs::create_dir_all(site.path(folder)).unwrap();
+    symlink(folder, site.path("next")).unwrap();
+    fs::rename(site.path("next"), site.path("mount")).unwrap();
+}
+
+#[test]
+fn a_leader_whose_mount_has_vanished_confirms_nothing_until_it_is_back() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n");
+    mount(&site, "store");
+    let _leader = site.spawn("coordinator --store mount");
+    let cluster = Cluster::new(&site, "store");
+    cluster.submit("wcc --input edges.tsv --output out --job-id unwanted");
+
+    mount(&site, "bare");
+    let cancel = cluster.spawn("cancel unwanted");
+    cancel.await_log("check that it is mounted");
+    assert_eq!(site.names_in("bare"), [""; 0]);
+    mount(&site, "store");
+    cancel.finish().succeeded();
+    assert_eq!(cluster.status("unwanted").state, JobState::Cancelled);
+}
+
+#[test]
+fn a_worker_whose_mount_has_vanished_saves_nothing_there_and_is_left_out() {
+    let site = Site::new();
+    site.write("edges.tsv", graphs::chain(100).tsv());
+    mount(&site, "store");
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_coordinator("--failure-timeout 2s");
+    cluster.add_worker("sound", "--threads 1");
+    let _worker = site.spawn("worker --store mount --name unmounted --threads 1");
+    cluster.await_workers(2);
+    let options = "--workers 2 --min-workers 1 --checkpoint-every 20 --repeatable";
+    let job = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output out {options}"));
+    cluster.await_status(&job, |status| status.checkpoint_superstep.is_some());
+
+    mount(&site, "bare");
+    cluster.await_status(&job, |status| {
+        assert!(site.store("bare").list("").unwrap().is_empty());
+        status.state == JobState::Running && status.workers.iter().map(|worker| &worker.name).eq(["sound"])
+    });
+}
