@@ -98,6 +98,9 @@ def run(
                 schema = tables.write(data, role, columns[role], urls[name])
                 if role is inputs.EDGES and tables.has_string_ids(schema, columns[role]):
                     ids = ids or "string"
+                # The engine would take a bare number for a position too.
+                if names := columns[role]:
+                    columns[role] = [f"name:{it}" if it.isascii() and it.isdigit() else it for it in names]
 
         values = {
             name: options.get(name) for name in ("workers", "min_workers", "checkpoint_every", "compress")

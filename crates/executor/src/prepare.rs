@@ -15,7 +15,7 @@ use lockstep_protocol::{
 };
 use lockstep_store::{Store, outputs};
 
-use crate::load::{self, Loader, Partitions, Survey};
+use crate::load::{self, Loader, Partitions};
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget, Room};
 use crate::output;
@@ -100,8 +100,10 @@ impl Preparer {
         staged.extend(self.stage_edges(assignment, splits, writers)?);
         let (mut parts, files): (Vec<Part>, Vec<File>) = staged.into_iter().unzip();
         let all_files = assignment.mesh.all_gather(files)?.concat();
+        let has_mirrored = self.loader.spools().input().has_mirrored_entries();
+        let has_mirrored = assignment.mesh.all_gather(has_mirrored)?.contains(&true);
         if assignment.mesh.rank() == Rank(0) {
-            parts.extend(self.stage_manifest(assignment, plan, self.loader.survey(), weights, all_files)?);
+            parts.extend(self.stage_manifest(assignment, plan, weights, has_mirrored, all_files)?);
         }
         assignment.turn_to(None);
         let partitions = plan.shards.iter().map(|shard| shard.id).collect();
@@ -144,10 +146,11 @@ impl Preparer {
         &self,
         assignment: &Assignment,
         plan: &Plan,
-        survey: &Survey,
         weights: InputWeights,
+        has_mirrored_entries: bool,
         files: Vec<File>,
     ) -> Result<[Part; 2]> {
+        let survey = self.loader.survey();
         let graph = PreparedGraph {
             partitions: self.job.partitions,
             layout: self.loader.layout(),
@@ -161,7 +164,8 @@ impl Preparer {
             let survey = draft.write_survey(&survey.to_prepared_bytes()).map_err(failure::of_store)?;
             let survey_part = draft.part_of(&survey);
             let files = files.iter().cloned().chain([survey]).collect();
-            Ok([survey_part, draft.write_manifest(graph, ids, files).map_err(failure::of_store)?])
+            let manifest = draft.write_manifest(graph, ids, has_mirrored_entries, files);
+            Ok([survey_part, manifest.map_err(failure::of_store)?])
         })
     }
 

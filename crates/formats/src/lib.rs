@@ -29,7 +29,7 @@ mod text;
 pub use error::{Error, Result};
 pub use id_type::{IdType, IdsSeen, Integer};
 pub use initial::{InitialReader, InitialSplit};
-pub use listing::find::would_include;
+pub use listing::find::{GLOB_CHARACTERS, would_include};
 pub use listing::{Listing, Split, Stamp, declared_scale, find_files};
 pub use lockstep_program::Signedness;
 pub use output::export::{ExportError, Files, Share, export};

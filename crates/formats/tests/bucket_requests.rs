@@ -24,12 +24,15 @@ fn however_a_file_is_split_each_byte_is_fetched_about_once_and_in_few_requests()
             let file_bytes = content.len() as u64;
             store.put(path, content.into()).unwrap();
             let input = InputSpec { edges: format!("{bucket}/{path}"), ..InputSpec::default() };
-            let gets = || proxy.requests().iter().filter(|line| line.starts_with("GET")).count() as u64;
-            let before = (gets(), proxy.bytes_carried(Direction::FromTarget));
+            let count = |text| proxy.requests().iter().filter(|line| line.contains(text)).count() as u64;
+            let gets = || count("GET ");
+            let before = (gets(), proxy.bytes_carried(Direction::FromTarget), count("list-type"));
             let listing = Listing::list(&input).unwrap();
+            // One request asks whether the file's name is also a folder's.
+            assert_eq!(count("list-type") - before.2, 1);
             // The look at the first rows reads at most a page of each column, however large the file is.
             let (requests, bytes) =
-                (gets() - before.0, proxy.bytes_carried(Direction::FromTarget) - before.1);
+                (gets() - before.0 - 1, proxy.bytes_carried(Direction::FromTarget) - before.1);
             assert!(requests <= 5 && bytes <= 512 << 10, "listing {path}: {requests} GETs, {bytes} bytes");
             for splits in [1, 3, 500] {
                 let before = (gets(), proxy.bytes_carried(Direction::FromTarget));

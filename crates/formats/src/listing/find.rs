@@ -1,12 +1,18 @@
 //! The files that a URL stands for: one file, all under a folder, or all that match a glob.
 
+use std::fs;
+use std::path::Path;
+
 use globset::GlobBuilder;
 use lockstep_store::{Object, Store, real_url, split_url};
+use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize};
 
+use crate::file::encoding::Encoding;
 use crate::{Error, Result};
 
-const GLOB_CHARACTERS: [char; 4] = ['*', '?', '[', '{'];
+/// A URL that has one of these may be a glob.
+pub const GLOB_CHARACTERS: [char; 4] = ['*', '?', '[', '{'];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FileSet {
@@ -27,27 +33,59 @@ impl FileSet {
     /// Also gives the objects from which the set was chosen: all under its root, or none if `url` is a file.
     pub(super) fn find_among(url: &str) -> Result<(FileSet, Vec<Object>)> {
         let set = |root: &str, files| FileSet { url: url.to_owned(), root: root.to_owned(), files };
-        if let Some(set) = FileSet::of_file(url)? {
-            return Ok((set, Vec::new()));
-        }
-        // A real name wins over a pattern, so that `edges[2024]` needs no escaping.
-        let all = list(url)?;
-        let files: Vec<Object> = all.iter().filter(|file| is_visible(&file.path, "")).cloned().collect();
-        let Some((root, pattern)) = split_glob(url).filter(|_| files.is_empty()) else {
-            return Ok((set(url, files), all));
+        let file = match head(url)? {
+            Ok(Some(file)) if !may_be_a_marker(&file)? => return Ok((file, Vec::new())),
+            // A marker stands for its folder, and the right to read a folder need not cover an object of its name.
+            other => other.map_err(|error| Error::from_store(url, error)),
         };
-        let (is_match, all) = (matcher(root, pattern)?, list(root)?);
-        Ok((set(root, all.iter().filter(|file| is_match(&file.path)).cloned().collect()), all))
+        // A real name wins over a pattern, so that `edges[2024]` needs no escaping.
+        let all = if file.is_ok() { list(url)? } else { unless_refused(list(url))? };
+        let files: Vec<Object> = all.iter().filter(|file| is_visible(&file.path, "")).cloned().collect();
+        match (file, files.is_empty()) {
+            (_, false) => Ok((set(url, files).without_other_objects(&all)?, all)),
+            (Ok(Some(file)), _) if all.is_empty() => Ok((file, Vec::new())),
+            (file, true) => {
+                let Some((root, pattern)) = split_glob(url)? else {
+                    return file.map(|_| (set(url, files), all));
+                };
+                let (is_match, all) = (matcher(root, pattern)?, list(root)?);
+                let files = all.iter().filter(|file| is_match(&file.path)).cloned().collect();
+                Ok((set(root, files).without_other_objects(&all)?, all))
+            }
+        }
     }
 
     /// If there is a file at exactly `url`.
     pub(crate) fn of_file(url: &str) -> Result<Option<FileSet>> {
-        let Some((root, name)) = split_url(url) else { return Ok(None) };
-        match open(&root)?.head(&name) {
-            Ok(file) => Ok(Some(FileSet { url: url.to_owned(), root, files: vec![file] })),
-            Err(lockstep_store::Error::NotFound(_)) => Ok(None),
-            Err(error) => Err(Error::from_store(url, error)),
+        head(url)?.map_err(|error| Error::from_store(url, error))
+    }
+
+    /// Leaves out the markers of a bucket's folders, and refuses a named pipe. Both are listed as empty files.
+    fn without_other_objects(mut self, all: &[Object]) -> Result<FileSet> {
+        let (store, mut files) = (open(&self.root)?, Vec::new());
+        for file in std::mem::take(&mut self.files) {
+            if file.bytes > 0 || !self.is_a_marker(&store, &file, all)? {
+                files.push(file);
+            }
         }
+        Ok(FileSet { files, ..self })
+    }
+
+    fn is_a_marker(&self, store: &Store, empty: &Object, all: &[Object]) -> Result<bool> {
+        let (url, folder) = (self.url_of(empty), format!("{}/", empty.path));
+        if store.is_local() {
+            if fs::metadata(Path::new(store.url()).join(&empty.path)).is_ok_and(|it| !it.is_file()) {
+                return Err(Error::BadInput(format!(
+                    "{url} is a named pipe, and an input must be read more than once; write its rows to a file"
+                )));
+            }
+            return Ok(false);
+        }
+        let next = all.get(all.partition_point(|object| object.path < folder));
+        // The marker of an empty folder shows only in that its key has a final slash, which a listing drops. That
+        // takes a request to find out, which is spared for a name that may be empty text.
+        Ok(next.is_some_and(|object| object.path.starts_with(&folder))
+            || Encoding::from_name(&empty.path) != Encoding::Plain && FileSet::of_file(&url)?.is_none())
     }
 
     /// Gives the files as they are now, one by one, without those that are gone.
@@ -73,6 +111,46 @@ impl FileSet {
     }
 }
 
+/// The inner error is a refusal to say whether there is a file at `url`.
+fn head(url: &str) -> Result<Result<Option<FileSet>, lockstep_store::Error>> {
+    let Some((root, name)) = split_url(url) else { return Ok(Ok(None)) };
+    match open(&root)?.head(&name) {
+        Ok(file) => Ok(Ok(Some(FileSet { url: url.to_owned(), root, files: vec![file] }))),
+        Err(lockstep_store::Error::NotFound(_)) => Ok(Ok(None)),
+        Err(error @ lockstep_store::Error::Unavailable(_)) => Err(Error::from_store(url, error)),
+        Err(refusal) => Ok(Err(refusal)),
+    }
+}
+
+/// In a bucket, one name can be both a file's and a folder's. An empty file may then merely mark the folder, as
+/// Hadoop's driver for Azure does. Any other is refused.
+fn may_be_a_marker(FileSet { url, files, .. }: &FileSet) -> Result<bool> {
+    let folder = open(url)?;
+    if folder.is_local() || files[0].bytes == 0 {
+        return Ok(!folder.is_local());
+    }
+    if holds_anything(url)? {
+        return Err(Error::BadInput(format!(
+            "{url} is both a file and a folder; rename the file, or give '{}/*' for the folder",
+            url.trim_end_matches('/')
+        )));
+    }
+    Ok(false)
+}
+
+fn holds_anything(url: &str) -> Result<bool> {
+    let names = open(url)?.sample_names("", 1).map_err(|error| Error::from_store(url, error));
+    Ok(!unless_refused(names)?.is_empty())
+}
+
+/// For a listing that only settles what a name stands for. The right to read a file need not allow one.
+fn unless_refused<T>(listed: Result<Vec<T>>) -> Result<Vec<T>> {
+    match listed {
+        Err(outage @ Error::Unavailable(_)) => Err(outage),
+        listed => Ok(listed.unwrap_or_default()),
+    }
+}
+
 pub(crate) fn open(url: &str) -> Result<Store> {
     Store::open(url).map_err(|error| Error::from_store(url, error))
 }
@@ -87,31 +165,64 @@ pub fn would_include(url: &str, real_file_url: &str) -> bool {
         real_file_url.strip_prefix(real_url(root).ok()?.trim_end_matches('/'))?.strip_prefix('/')
     };
     path_under(url).is_some_and(|path| is_visible(path, ""))
-        || split_glob(url).is_some_and(|(root, pattern)| {
+        || split_glob(url).ok().flatten().is_some_and(|(root, pattern)| {
             path_under(root).is_some_and(|path| matcher(root, pattern).is_ok_and(|is_match| is_match(path)))
         })
 }
 
-/// Gives the folder before the first wildcard, and the pattern for the paths under it.
-fn split_glob(url: &str) -> Option<(&str, &str)> {
-    let (root, pattern) = match url[..url.find(GLOB_CHARACTERS)?].rfind('/') {
-        Some(slash) => url.split_at(slash + 1),
-        None => (".", url),
-    };
-    Some((root, pattern.trim_end_matches('/')))
+/// Gives the folder before the first wildcard, and the pattern for the paths under it. The name of a folder that
+/// exists has no wildcards, so a working directory such as `run[1]` is not taken for a pattern.
+fn split_glob(url: &str) -> Result<Option<(&str, &str)>> {
+    let mut start = 0;
+    for name in url.split_inclusive('/') {
+        let (root, end) = (if start == 0 { "." } else { &url[..start] }, start + name.len());
+        if name.contains(GLOB_CHARACTERS) && (end == url.len() || !is_a_folder(&url[..end])?) {
+            return Ok(Some((root, &url[start..])));
+        }
+        start = end;
+    }
+    Ok(None)
 }
 
-/// Accepts the paths under `root` that match `pattern`, or lie in a folder that does.
+fn is_a_folder(url: &str) -> Result<bool> {
+    let folder = open(url)?;
+    if folder.is_local() {
+        return Ok(Path::new(folder.url()).is_dir());
+    }
+    holds_anything(url)
+}
+
+/// Accepts the paths under `root` that match `pattern`, or lie in a folder that does. As in a shell, a pattern that
+/// ends in a slash matches only folders, of which `**/` includes the one that it stands in.
 fn matcher(root: &str, pattern: &str) -> Result<impl Fn(&str) -> bool> {
-    let glob = GlobBuilder::new(pattern)
+    let invalid = |why: String| Error::BadInput(format!("{root}{pattern} is not a valid glob: {why}"));
+    let glob = GlobBuilder::new(pattern.trim_end_matches('/'))
         .literal_separator(true)
+        .empty_alternates(true)
         .build()
-        .map_err(|error| Error::BadInput(format!("{root}{pattern} is not a valid glob: {}", error.kind())))?
-        .compile_matcher();
+        .map_err(|error| invalid(error.kind().to_string()))?;
+    let glob = Regex::new(&by_characters(glob.regex())).map_err(|error| invalid(error.to_string()))?;
+    let matches_files = !pattern.ends_with('/') || pattern.ends_with("**/");
     Ok(move |path: &str| {
         let mut folders = path.match_indices('/').map(|(slash, _)| &path[..slash]);
-        is_visible(path, pattern) && (glob.is_match(path) || folders.any(|folder| glob.is_match(folder)))
+        is_visible(path, pattern)
+            && (matches_files && glob.is_match(path) || folders.any(|folder| glob.is_match(folder)))
     })
+}
+
+/// globset's regular expressions match bytes, so that `?` and `[é]` would match only half of a letter. This gives
+/// one that matches characters.
+fn by_characters(regex: &str) -> String {
+    let escapes = Regex::new(r"\\\\|(\\x[0-9a-f]{2})+").expect("the expression is valid");
+    let decoded = escapes.replace_all(regex.trim_start_matches("(?-u)"), |found: &Captures| {
+        let bytes =
+            found[0].split(r"\x").skip(1).map(|hex| u8::from_str_radix(hex, 16).expect("two hex digits"));
+        match found.get(1) {
+            Some(_) => String::from_utf8_lossy(&Vec::from_iter(bytes)).into_owned(),
+            None => found[0].to_owned(),
+        }
+    });
+    format!("(?s){decoded}")
 }
 
 /// Names that start with `_` or `.` are markers, checksums and unfinished files, unless the pattern

@@ -23,6 +23,7 @@ use crate::bvgraph::BvGraph;
 use crate::file::damaged;
 use crate::file::encoding::Encoding;
 use crate::reader::batch::Content;
+use crate::text::declared::Declared;
 use crate::{Error, Result, initial, prepared};
 
 /// Two ids of seven digits, a separator and a newline.
@@ -62,6 +63,12 @@ impl Listing {
             let url = &folder.set.url;
             if recipe.is_some() {
                 return Err(Error::BadInput(format!("{url} is a prepared graph; a base must be edge files")));
+            }
+            if input.undirected && folder.has_mirrored_entries() {
+                return Err(Error::BadInput(format!(
+                    "{url} was prepared from a symmetric matrix, whose edges it already has in both directions; leave \
+                     out --undirected, or give it to `lockstep prepare` with the matrix"
+                )));
             }
             if !input.columns.is_empty() || input.header.is_some() {
                 return Err(Error::BadInput(format!(
@@ -278,6 +285,12 @@ fn existing(set: FileSet) -> Result<FileSet> {
         let encoding = Encoding::from_name(&file.path);
         if file.bytes == 0 && encoding != Encoding::Plain {
             return Err(damaged(&set.url_of(file), encoding, "it is empty"));
+        }
+        if file.bytes == 0 && Declared::from_name(&file.path).is_some() {
+            let url = set.url_of(file);
+            return Err(Error::BadInput(format!(
+                "{url} is empty, so it is truncated; copy or write it again"
+            )));
         }
     }
     Ok(set)

@@ -22,7 +22,7 @@ use self::group::Group;
 pub(crate) use self::guard::guarded;
 pub(crate) use self::numbers::{Number, integer_of};
 pub(crate) use self::pages::CheckedPages;
-use self::schema::{IdKind, choose_columns, column_names, leaf};
+use self::schema::{IdKind, choose_columns, choose_fields, column_names, leaf};
 use self::window::Window;
 use crate::file::InputFile;
 use crate::reader::batch::{NumberOf, Sink};
@@ -62,7 +62,7 @@ impl Footer {
     pub(crate) fn initial_columns(&self, url: &str, request: &Request) -> Result<[usize; 2], String> {
         let schema = self.metadata.file_metadata().schema_descr();
         let names = column_names(schema);
-        let columns = request.by_name(url, &names)?;
+        let columns = choose_fields(url, self.metadata.file_metadata(), request)?;
         let index = |field: usize| {
             let leaf = leaf(schema, field, Number::of);
             leaf.map(|leaf| leaf.index)
@@ -82,7 +82,7 @@ pub(crate) fn read(
 ) -> Result<()> {
     let least_snap_rows = if file.store.is_local() { 0 } else { BUCKET_SNAP_ROWS };
     let window = Window::new(file, first_bytes.clone());
-    let chosen = choose_columns(window.url(), metadata.file_metadata().schema_descr(), request, strings)
+    let chosen = choose_columns(window.url(), metadata.file_metadata(), request, strings)
         .map_err(|problem| Error::BadInput(format!("{}: {problem}", window.url())))?;
     for leaf in chosen.target.iter().flat_map(|target| [&chosen.source, target]) {
         if let IdKind::Integer(integer) = leaf.kind {

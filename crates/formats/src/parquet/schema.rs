@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 
-use parquet::file::metadata::RowGroupMetaData;
+use parquet::file::metadata::{FileMetaData, RowGroupMetaData};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::strings::holds_strings;
 use super::{Number, integer_of};
 use crate::Integer;
 use crate::reader::batch::NumberOf;
-use crate::reader::columns::Request;
+use crate::reader::columns::{Columns, Request, Table};
+use crate::reader::names;
 
 /// A column that will be read.
 pub(super) struct Leaf<'a, Kind> {
@@ -48,12 +49,12 @@ impl Chosen<'_> {
 
 pub(super) fn choose_columns<'a>(
     url: &str,
-    schema: &'a SchemaDescriptor,
+    metadata: &'a FileMetaData,
     request: &Request,
     strings: Option<NumberOf<'a>>,
 ) -> Result<Chosen<'a>, String> {
-    let names = column_names(schema);
-    let columns = request.by_name(url, &names)?;
+    let schema = metadata.schema_descr();
+    let (names, columns) = (column_names(schema), choose_fields(url, metadata, request)?);
     let refusal = |field: usize, what: &str, remedy: &str| {
         let (name, option) = (names[field], request.table.option());
         format!("column {name:?} does not hold {what}; {remedy}, or choose {option} from {names:?}")
@@ -79,6 +80,38 @@ pub(super) fn choose_columns<'a>(
         target: columns.target.map(id).transpose()?,
         weight: columns.weight.map(weight).transpose()?,
     })
+}
+
+/// An index of pandas that has a name counts as a column. If it is a range, only the file's metadata has it.
+pub(super) fn choose_fields(
+    url: &str,
+    metadata: &FileMetaData,
+    request: &Request,
+) -> Result<Columns, String> {
+    let (mut names, index) = (column_names(metadata.schema_descr()), name_of_range_index(metadata));
+    let stored = names.len();
+    // An index that merely numbers the edges cannot be their weight.
+    let could_be_chosen = |name: &&str| request.table != Table::Edges || names::is_well_known(name);
+    let unstored = index.as_deref().filter(|name| could_be_chosen(name) && !names.contains(name));
+    names.extend(unstored);
+    let columns = request.by_name(url, &names)?;
+    if [Some(columns.source), columns.target, columns.weight].contains(&Some(stored)) {
+        return Err(format!(
+            "pandas has kept the index {:?} only in the file's metadata; write the file with index=True, or pass {} \
+             to choose among {:?}",
+            names[stored],
+            request.table.option(),
+            &names[..stored]
+        ));
+    }
+    Ok(columns)
+}
+
+fn name_of_range_index(metadata: &FileMetaData) -> Option<String> {
+    let entry = metadata.key_value_metadata()?.iter().find(|entry| entry.key == "pandas")?;
+    let pandas: serde_json::Value = serde_json::from_str(entry.value.as_ref()?).ok()?;
+    let range = pandas["index_columns"].as_array()?.iter().find(|index| index["kind"] == "range")?;
+    range["name"].as_str().map(str::to_owned)
 }
 
 pub(super) fn column_names(schema: &SchemaDescriptor) -> Vec<&str> {

@@ -105,6 +105,9 @@ impl Values for Strings<'_> {
 
     fn read(&mut self, into: &mut [u64]) -> Result<(), Fault> {
         let number_of = |index, string: &[u8]| match str::from_utf8(string) {
+            Ok("") => {
+                Err(Fault::Value { index, problem: "the id is empty; correct or remove the row".to_owned() })
+            }
             Ok(string) => Ok((self.number_of)(string)),
             Err(_) => Err(Fault::Value { index, problem: "the id is not UTF-8; re-encode it".to_owned() }),
         };

@@ -28,7 +28,7 @@ use crate::{Error, IdType, Result};
 
 /// Must rise with any change to what the bytes of a manifest, a survey, a partition or a chunk mean. The
 /// command's tests keep a graph in this format.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const EXTENSION: &str = ".prepared";
 const MANIFEST: &str = "manifest.prepared";
 const FORMAT_KEY: u64 = 0;
@@ -40,6 +40,8 @@ struct Manifest {
     id: String,
     graph: PreparedGraph,
     ids: IdType,
+    /// Whether some edges are the mirror images of a symmetric matrix's entries, which `--undirected` must not double.
+    has_mirrored_entries: bool,
     files: Vec<File>,
 }
 
@@ -128,6 +130,10 @@ impl Folder {
         self.manifest.graph
     }
 
+    pub(crate) fn has_mirrored_entries(&self) -> bool {
+        self.manifest.has_mirrored_entries
+    }
+
     fn open(&self, store: &Store, file: &File) -> Result<BundleReader> {
         let (object, label) = (object(&self.set, &file.name)?, label(&self.manifest.id, &file.name));
         BundleReader::open_labelled(store, object.clone(), &label).map_err(|error| self.failure(error))
@@ -210,8 +216,8 @@ mod tests {
             };
             let files = [Holds::Partitions(vec![PartitionId(0)]), Holds::Edges { sections: 1, rows }];
             let files = files.map(|holds| File { name: String::new(), bytes: 99, holds }).into();
-            Manifest { id: String::new(), graph, ids: crate::IdsSeen::default().decide().unwrap(), files }
-                .is_sound()
+            let ids = crate::IdsSeen::default().decide().unwrap();
+            Manifest { id: String::new(), graph, ids, has_mirrored_entries: false, files }.is_sound()
         };
         assert!(is_sound(1, 20) && !is_sound(u32::MAX, 20) && !is_sound(1, u64::MAX));
     }

@@ -52,8 +52,14 @@ impl<'a> Draft<'a> {
     }
 
     /// `files` are all the graph's others, from all drafts.
-    pub fn write_manifest(self, graph: PreparedGraph, ids: IdType, files: Vec<File>) -> Result<Part> {
-        let manifest = Manifest { id: self.graph_id.to_owned(), graph, ids, files };
+    pub fn write_manifest(
+        self,
+        graph: PreparedGraph,
+        ids: IdType,
+        has_mirrored_entries: bool,
+        files: Vec<File>,
+    ) -> Result<Part> {
+        let manifest = Manifest { id: self.graph_id.to_owned(), graph, ids, has_mirrored_entries, files };
         let mut bundle = BundleWriter::create_labelled(self.store, &self.path_of(MANIFEST), MANIFEST)?;
         bundle.append(FORMAT_KEY, &postcard::to_stdvec(&FORMAT).expect("a plain number"))?;
         bundle.append(BODY_KEY, &postcard::to_stdvec(&manifest).expect("a manifest is plain data"))?;

@@ -12,6 +12,10 @@ use super::batch::Weights;
 use super::names;
 use crate::id_type::IdNotes;
 
+/// A number in an option may be a column's name or its position. One of these before it says which.
+const AS_NAME: &str = "name:";
+const AS_POSITION: &str = "position:";
+
 /// What the rows of a table are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Table {
@@ -39,6 +43,20 @@ impl Table {
             Table::Edges => "--columns SOURCE,TARGET[,WEIGHT]",
             Table::Vertices => "--vertex-column ID",
             Table::InitialValues => "--initial-columns ID,VALUE",
+        }
+    }
+
+    /// What to pass for a first line that may be a header or a row.
+    pub(crate) fn header_advice(self) -> &'static str {
+        match self {
+            Table::Edges => "pass --no-header if it is an edge, or else --header",
+            Table::Vertices => {
+                "pass --vertex-column position:1 if it is a row, or else the column's name, such as id or name:0"
+            }
+            Table::InitialValues => {
+                "pass --initial-columns position:1,position:2 if it is a row, or else the columns' names, such as \
+                 name:0,name:1"
+            }
         }
     }
 
@@ -117,15 +135,28 @@ impl Request {
 
     /// The user's columns, from 0, if all of them are given as positions.
     pub(crate) fn positions(&self) -> Option<Vec<usize>> {
-        let position = |name: &String| name.parse::<usize>().ok()?.checked_sub(1);
+        let position = |word: &String| without(AS_POSITION, word).parse::<usize>().ok()?.checked_sub(1);
         self.names.iter().map(position).collect::<Option<_>>().filter(|_| !self.names.is_empty())
     }
 
-    /// Whether a line with these fields names the wanted columns, so that it must be a header.
+    /// Whether the user has marked the columns as positions, and so says that their line need be no header.
+    pub(crate) fn insists_on_positions(&self) -> bool {
+        self.positions().is_some() && self.names.iter().any(|word| word.starts_with(AS_POSITION))
+    }
+
+    /// Whether the user's columns can only be names. `0,1` may be positions that count from 0 by mistake.
+    pub(crate) fn gives_names(&self) -> bool {
+        self.names.iter().any(|word| without(AS_POSITION, word).parse::<usize>().is_err())
+    }
+
+    /// Whether a line with these fields names the wanted columns.
     pub(crate) fn is_named_by(&self, fields: &[&str]) -> bool {
         let has = |is_wanted: &dyn Fn(&str) -> bool| fields.iter().any(|field| is_wanted(field));
-        if !self.names.is_empty() && self.positions().is_none() {
-            return self.names.iter().all(|name| has(&|field| field.eq_ignore_ascii_case(name)));
+        if self.gives_names() {
+            return self
+                .names
+                .iter()
+                .all(|word| has(&|field| field.eq_ignore_ascii_case(without(AS_NAME, word))));
         }
         match self.table {
             Table::Edges => has(&names::is_source) && has(&names::is_target),
@@ -141,7 +172,7 @@ impl Request {
             None => {
                 return Err(format!(
                     "choosing the columns {:?} needs a header that names them, and this line is none; add one, or \
-                     give positions from 1 in {}",
+                     give positions from 1 in {}. A name that is a number is written as {AS_NAME}0",
                     self.names,
                     self.table.option()
                 ));
@@ -164,7 +195,11 @@ impl Request {
         } else if data.len() >= self.table.needed_columns()
             && names::only_count(&Vec::from_iter(data.iter().map(|&at| present[at])))
         {
-            self.leading(data.len())?.into_iter().filter_map(|nth| data.get(nth).copied()).collect()
+            let leading = self.leading(data.len())?;
+            if data.len() > leading.len() {
+                return Err(self.unsettled(present));
+            }
+            leading.into_iter().filter_map(|nth| data.get(nth).copied()).collect()
         } else {
             self.by_well_known_names(file, present, &data)?
         };
@@ -185,7 +220,8 @@ impl Request {
 
     fn as_given(&self, present: &[&str]) -> Result<Vec<usize>, String> {
         let option = self.table.option();
-        let find = |name: &String| {
+        let find = |word: &String| {
+            let name = without(AS_NAME, word);
             let all = || 0..present.len();
             let mut found: Vec<usize> = all().filter(|&at| present[at] == name).collect();
             if found.is_empty() {
@@ -200,7 +236,25 @@ impl Request {
             }
         };
         let positions = self.positions().filter(|all| all.iter().all(|&at| at < present.len()));
-        self.names.iter().map(find).collect::<Result<_, _>>().or_else(|error| positions.ok_or(error))
+        match (self.names.iter().map(find).collect::<Result<Vec<_>, _>>(), positions) {
+            (Ok(named), Some(positions)) if named != positions => {
+                let spelt =
+                    |prefix| Vec::from_iter(self.names.iter().map(|it| format!("{prefix}{it}"))).join(",");
+                let flag = option.split(' ').next().unwrap_or(option);
+                Err(format!(
+                    "among the columns {present:?}, {} could be names or positions from 1; pass {flag} {} or {flag} {}",
+                    spelt(""),
+                    spelt(AS_NAME),
+                    spelt(AS_POSITION)
+                ))
+            }
+            (named, positions) => named.or_else(|error| positions.ok_or(error)),
+        }
+    }
+
+    fn unsettled(&self, present: &[&str]) -> String {
+        let (needs, option) = (self.table.needs(), self.table.option());
+        format!("the names of the columns {present:?} do not say which are {needs}; pass {option}")
     }
 
     /// `data` are the columns that are not row labels.
@@ -217,10 +271,7 @@ impl Request {
             let mut found = lists.into_iter().map(|words| all(&|name| names::is_among(name, words)));
             found.find(|found| !found.is_empty()).unwrap_or_default()
         };
-        let unsettled = || {
-            let (needs, option) = (self.table.needs(), self.table.option());
-            format!("the names of the columns {present:?} do not say which are {needs}; pass {option}")
-        };
+        let unsettled = || self.unsettled(present);
         match self.table {
             Table::Edges => {
                 let (&[source], &[target]) = (&all(&names::is_source)[..], &all(&names::is_target)[..])
@@ -230,7 +281,7 @@ impl Request {
                 if let [weight] = best(names::WEIGHTS)[..] {
                     return Ok(vec![source, target, weight]);
                 }
-                let mut others = all(&|name| !names::is_among(name, &names::EDGE_LABELS));
+                let mut others = all(&|name| !names::is_edge_label(name));
                 others.retain(|at| ![source, target].contains(at));
                 if self.weights == Weights::Ignored || others.is_empty() {
                     return Ok(vec![source, target]);
@@ -250,7 +301,11 @@ impl Request {
                 (&[one, other], &[id], []) => Ok(vec![id, one + other - id]),
                 (&[one, other], [], &[value]) => Ok(vec![one + other - value, value]),
                 // A program that has several values names them itself, and the first is the one to start from.
-                (_, [0], []) if data.len() > 2 && is_part_of_an_output(file) => Ok(vec![0, 1]),
+                (_, [0], [])
+                    if data.len() > 2 && names::is_named_as_a_part(file) && file.ends_with(".parquet") =>
+                {
+                    Ok(vec![0, 1])
+                }
                 _ => Err(unsettled()),
             },
         }
@@ -282,9 +337,9 @@ impl Request {
     }
 }
 
-fn is_part_of_an_output(file: &str) -> bool {
-    let number = file.rsplit_once("/part-").and_then(|(_, rest)| rest.strip_suffix(".parquet"));
-    number.is_some_and(|number| number.parse::<u32>().is_ok())
+/// Takes `prefix` off a number. Before anything else it is part of a name, as in Neo4j's `name:ID`.
+fn without<'a>(prefix: &str, word: &'a str) -> &'a str {
+    word.strip_prefix(prefix).filter(|rest| rest.parse::<usize>().is_ok()).unwrap_or(word)
 }
 
 impl Choice {

@@ -7,6 +7,7 @@ pub(crate) mod opened;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use lockstep_generate::{Graph, Lift};
 use lockstep_protocol::InputSpec;
@@ -33,6 +34,7 @@ pub struct Reader {
     lift: Option<Lift>,
     input: InputSpec,
     id_notes: Arc<IdNotes>,
+    has_mirrored: AtomicBool,
     /// Whether the caller will stop after the first batch.
     pub(crate) is_glance: bool,
 }
@@ -84,6 +86,10 @@ impl Reader {
             lift: listing.lift,
             input: input.clone(),
             id_notes,
+            has_mirrored: listing
+                .prepared_folder()
+                .is_some_and(prepared::Folder::has_mirrored_entries)
+                .into(),
             is_glance: false,
         })
     }
@@ -103,6 +109,11 @@ impl Reader {
         // These ids have the type that `lockstep generate` writes, since a lift outgrows its base's.
         let is_generated = self.lift.is_some() || matches!(self.edges, EdgeSource::Generated(..));
         if is_generated { seen.declared_as(Integer::U64) } else { seen }
+    }
+
+    /// Whether any read so far has given both directions of a symmetric matrix's entries.
+    pub fn has_mirrored_entries(&self) -> bool {
+        self.has_mirrored.load(Ordering::Relaxed)
     }
 
     /// Gives `sink` the rows of `split` in file order, until it breaks. Batches have at most 16,384 rows,
@@ -197,7 +208,11 @@ impl Reader {
             // If its name hid the compression, the file was cut into pieces; the first then takes it all.
             _ if !is_plain && split.piece > 0 => Ok(()),
             Format::Declared(declared) => {
-                let wanted = Wanted { weights: request.weights, is_undirected: self.input.undirected };
+                let wanted = Wanted {
+                    weights: request.weights,
+                    is_undirected: self.input.undirected,
+                    has_mirrored: &self.has_mirrored,
+                };
                 // Such a file lists all of its vertices, so the ends of its edges show nothing more.
                 let sink = &mut |batch: Batch| {
                     if let Batch::Vertices(ids) = batch {

@@ -14,7 +14,7 @@ pub(super) const IDS: [&[&str]; 2] = [&["id", "vertexid", "nodeid"], &["vertex",
 pub(super) const VALUES: [&[&str]; 2] = [&["value"], &["rank", "pagerank", "score"]];
 
 /// These label an edge, so nobody means them as weights.
-pub(super) const EDGE_LABELS: [&str; 3] = ["id", "edgeid", "index"];
+const EDGE_LABELS: [&str; 3] = ["id", "edgeid", "index"];
 
 /// pandas, Arrow, DuckDB, Polars, Spark and R put these before a number to name a column that has no name.
 const NUMBERING_PREFIXES: [&str; 7] = ["", "f", "col", "column", "c", "v", "x"];
@@ -29,6 +29,10 @@ pub(super) fn is_among(name: &str, words: &[&str]) -> bool {
 
 pub(crate) fn is_weight(name: &str) -> bool {
     WEIGHTS.iter().any(|words| is_among(name, words))
+}
+
+pub(crate) fn is_edge_label(name: &str) -> bool {
+    is_among(name, &EDGE_LABELS)
 }
 
 pub(crate) fn is_id(name: &str) -> bool {
@@ -78,4 +82,10 @@ pub(crate) fn only_count(names: &[&str]) -> bool {
                 && names.iter().zip(first..).all(|(name, number)| *name == format!("{prefix}{number}"))
         })
     })
+}
+
+/// Whether the file is named as a job and `lockstep generate` name their parts, which have no header as text.
+pub(crate) fn is_named_as_a_part(url: &str) -> bool {
+    let number = url.rsplit_once("/part-").and_then(|(_, rest)| rest.split_once('.'));
+    number.is_some_and(|(number, _)| number.parse::<u32>().is_ok())
 }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use crate::Result;
 use crate::file::encoding::Encoding;
-use crate::file::{GLANCE_BYTES, InputFile};
+use crate::file::{GLANCE_BYTES, InputFile, damaged};
 use crate::parquet::Footer;
 use crate::recognise::Format;
 
@@ -28,10 +28,30 @@ impl Opened {
         Ok(match Encoding::from_first_bytes(&first_bytes) {
             Encoding::Parquet => Opened::Parquet(Box::new(Footer::read(file, first_bytes)?)),
             encoding => {
+                check_blocked_gzip(file, &first_bytes)?;
                 Opened::Text { encoding, format: Format::of(file, encoding, &mut first_bytes)?, first_bytes }
             }
         })
     }
+}
+
+/// bgzip writes many small gzip members, so a file that is cut between two of them is valid gzip. But it ends a
+/// whole file with one that is empty (the SAM specification, section 4.1.2).
+fn check_blocked_gzip(file: &InputFile, first_bytes: &[u8]) -> Result<()> {
+    const END: &[u8] = b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0\x1b\0\x03\0\0\0\0\0\0\0\0\0";
+    if !first_bytes.starts_with(&END[..4]) || first_bytes.get(12..16) != Some(&END[12..16]) {
+        return Ok(());
+    }
+    let (bytes, mut last_bytes) = (file.object.bytes, Vec::new());
+    file.read(bytes.saturating_sub(END.len() as u64)..bytes, &mut last_bytes)?;
+    if last_bytes != END {
+        return Err(damaged(
+            &file.url,
+            Encoding::Gzip,
+            "it lacks the empty block with which bgzip ends a file",
+        ));
+    }
+    Ok(())
 }
 
 /// The files opened last, by their number in the listing.

@@ -45,10 +45,9 @@ impl Format {
             let url = &file.url;
             return Err(Error::BadInput(format!("{url} is {what}, which Lockstep does not read; {advice}")));
         }
-        Ok(match extension.as_str() {
+        Ok(match Declared::from_name(&file.object.path) {
             // A file with such a name is held to that format even if its start is damaged.
-            "gr" => Format::Declared(Declared::Dimacs),
-            "mtx" => Format::Declared(Declared::MatrixMarket),
+            Some(declared) => Format::Declared(declared),
             _ if foreign::konect_kind(text) == Some("sym") => Format::UndirectedRows,
             _ => Format::Rows,
         })
@@ -78,7 +77,7 @@ impl Format {
 }
 
 /// Gives the extension in lower case, looking past one for compression.
-fn extension(path: &str) -> String {
+pub(crate) fn extension(path: &str) -> String {
     let name = Encoding::strip_compression(path);
     name.rsplit_once('.').map_or("", |(_, extension)| extension).to_ascii_lowercase()
 }

@@ -96,11 +96,12 @@ pub(super) fn possible_delimiters(line: &[u8]) -> Vec<u8> {
     }
 }
 
-/// Whether `line` is text in which nothing resembles a number. A bad first edge must not pass for a header.
+/// Whether `line` is text in which nothing resembles a number or a null. A bad first edge must not pass for a header.
 pub(super) fn could_be_header(line: &[u8]) -> bool {
     let resembles_number = |word: &str| {
         word.trim_start_matches(['-', '+', '.']).starts_with(|first: char| first.is_ascii_digit())
             || word.parse::<f64>().is_ok()
+            || ["NA", "<NA>", "#N/A", "NULL", "null", "None", "\\N"].contains(&word)
     };
     as_text(line).is_some_and(|line| !line.split([' ', '\t', ',', ';', '"', '\'']).any(resembles_number))
 }

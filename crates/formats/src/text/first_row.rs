@@ -1,13 +1,23 @@
-//! Whether a first line of string ids, which has no well-known names, is certainly a row.
+//! What the rows below a file's first line show about that line.
 //!
-//! A line for which there is no such evidence is refused, and is never taken for a header. So two workers that
-//! see different numbers of rows below it cannot read the file in two ways.
+//! A line that they leave in doubt is refused, and is never taken for a header. So two workers that see different
+//! numbers of rows below it cannot read the file in two ways.
+//!
+//! Throughout, `first` holds the fields of that line, and `below` those of the rows that follow it.
 
 use std::net::IpAddr;
 
+use super::fields::could_be_header;
+use crate::reader::columns::Table;
 use crate::reader::names;
 
-/// `columns` are those that would hold ids, and `below` holds the fields of the rows that follow `first`.
+const DOMAINS: [&str; 5] = ["com", "org", "net", "edu", "gov"];
+
+pub(super) fn is_integer(field: &str) -> bool {
+    field.parse::<i128>().is_ok()
+}
+
+/// Whether a line of string ids, which has no well-known names, is certainly a row. `columns` would hold its ids.
 pub(super) fn is_row(first: &[&str], columns: &[usize], below: &[Vec<String>]) -> bool {
     let ids: Vec<&str> = columns.iter().filter_map(|&at| first.get(at).copied()).collect();
     // A header may be repeated where files were joined, so a copy of the line is no evidence.
@@ -20,7 +30,12 @@ pub(super) fn is_row(first: &[&str], columns: &[usize], below: &[Vec<String>]) -
         return !others.iter().any(|id| id.contains(char::is_alphabetic));
     }
     let occurs_again = |id: &&str| others.contains(id);
-    if ids.iter().all(occurs_again) || first.iter().any(|field| names_no_column(field)) {
+    // A year may well name a column of weights, as in `follower,followee,2019`.
+    let is_year = |field: &str| field.parse().is_ok_and(|year: u32| (1900..2100).contains(&year));
+    if ids.iter().all(occurs_again)
+        || ids.iter().any(|id| is_year(id) || is_host(id, &others))
+        || first.iter().any(|field| names_no_column(field) && !is_year(field))
+    {
         return true;
     }
     // `user1,user2` may well be a header, even above ids such as `user17`.
@@ -37,9 +52,8 @@ pub(super) fn is_row(first: &[&str], columns: &[usize], below: &[Vec<String>]) -
     ids.iter().any(|id| others.iter().any(|other| have_one_form(id, other)))
 }
 
-/// Nobody names a column by a number, a URL, a path, a mail or IP address, a host in a common domain or a hash.
+/// Nobody names a column by a number, a URL, a path, a mail or IP address, or a hash.
 fn names_no_column(field: &str) -> bool {
-    const COMMON_LABELS: [&str; 6] = ["com", "org", "net", "edu", "gov", "www"];
     let is_hash = field.len() >= 8
         && field.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
         && field.bytes().any(|byte| byte.is_ascii_digit());
@@ -48,8 +62,16 @@ fn names_no_column(field: &str) -> bool {
         || field.starts_with('/')
         || field.contains("://")
         || field.split_once('@').is_some_and(|(user, host)| !user.is_empty() && host.contains('.'))
-        || field.contains('.') && field.split('.').any(|label| COMMON_LABELS.contains(&label))
         || is_hash
+}
+
+/// Whether `id` is a host in a common domain. A reversed one, such as `org.example`, could also be a column such
+/// as `org.name`, so it counts only above `others` that are written so.
+fn is_host(id: &str, others: &[&str]) -> bool {
+    let is_reversed = |id: &str| id.split_once('.').is_some_and(|(first, _)| DOMAINS.contains(&first));
+    id.starts_with("www.")
+        || id.rsplit_once('.').is_some_and(|(_, last)| DOMAINS.contains(&last))
+        || is_reversed(id) && others.iter().any(|other| is_reversed(other))
 }
 
 /// Whether two strings differ only in their numbers, as `v17` and `v3` do, or are hosts in one top-level domain.
@@ -60,4 +82,72 @@ fn have_one_form(one: &str, other: &str) -> bool {
     let has_number = |text: &str| text.bytes().any(|byte| byte.is_ascii_digit());
     has_number(one) && has_number(other) && around_numbers(one).eq(around_numbers(other))
         || one.rsplit_once('.').zip(other.rsplit_once('.')).is_some_and(|(one, other)| one.1 == other.1)
+}
+
+/// Whether the line is one word in capitals above others of its length, as `ID` is among the codes of countries.
+pub(super) fn is_among_codes(first: &[&str], below: &[Vec<String>]) -> bool {
+    let is_code = |id: &str| id.len() == first[0].len() && id.bytes().all(|byte| byte.is_ascii_uppercase());
+    first.len() == 1 && is_code(first[0]) && !below.is_empty() && below.iter().all(|row| is_code(&row[0]))
+}
+
+/// Whether the second field occurs again, as the label of a component does.
+pub(super) fn has_a_label(first: &[&str], below: &[Vec<String>]) -> bool {
+    first.get(1).is_some_and(|label| first[0] == *label || below.iter().flatten().any(|field| field == label))
+}
+
+/// Whether three columns of whole numbers could be pandas' index, a source and a target. Without commas, which
+/// are pandas' default, a weighted path or star is the likelier reading.
+pub(super) fn may_start_with_an_index(first: &[&str], below: &[Vec<String>], has_commas: bool) -> bool {
+    let is_numbered = |(row, nth): (&Vec<String>, usize)| {
+        row.len() == 3 && row[0] == nth.to_string() && row.iter().all(|field| is_integer(field))
+    };
+    let is_constant = |at: usize| below.iter().all(|row| row[at] == first[at]);
+    matches!(first, ["0", source, target] if is_integer(source) && is_integer(target))
+        && !below.is_empty()
+        && below.iter().zip(1..).all(is_numbered)
+        && (has_commas || below.len() > 1 && first[1] != "1" && !is_constant(1) && !is_constant(2))
+}
+
+/// For vertices or initial values with a spare column. A comma may stand inside a number, pandas may have put its
+/// index first, or a list may have several vertices on each line.
+pub(super) fn may_have_ids_in_the_second_column(
+    first: &[&str],
+    below: &[Vec<String>],
+    delimiter: u8,
+    table: Table,
+) -> bool {
+    let counts_the_rows = first[0] == "0"
+        && !below.is_empty()
+        && below.iter().zip(1..).all(|(row, nth): (_, usize)| row[0] == nth.to_string());
+    let has_only_ids =
+        table == Table::Vertices && first.len() > 2 && first.iter().all(|field| is_integer(field));
+    first[..2].iter().all(|field| is_integer(field))
+        && (delimiter == b',' || delimiter != b' ' && counts_the_rows || has_only_ids)
+}
+
+/// Whether the line could be `N M` or `N N M`, above M edges among N vertices.
+pub(super) fn may_give_the_counts(first: &[&str], below: &[Vec<String>]) -> bool {
+    /// With fewer rows than these, the numbers could fit by chance.
+    const FEW_ROWS: usize = 5;
+    const MANY_ROWS: usize = 100;
+    let (vertices, edges) = match first {
+        [vertices, edges] => (vertices, edges),
+        [vertices, again, edges] if vertices == again => (vertices, edges),
+        _ => return false,
+    };
+    let (Ok(vertices), Ok(edges)) = (vertices.parse::<usize>(), edges.parse::<usize>()) else { return false };
+    let mut ids = below.iter().flat_map(|row| row.iter().take(2));
+    // A path that is listed backwards goes on from the second number.
+    let has_all = below.len() == edges && edges >= FEW_ROWS && below[0][0] != edges.to_string();
+    let has_some = (MANY_ROWS..edges).contains(&below.len()) && edges > vertices;
+    (has_all || has_some) && ids.all(|id| id.parse().is_ok_and(|id: usize| id <= vertices))
+}
+
+/// Whether any column but the `columns` of ids has a word above nothing but numbers, as `2019,2020,count` does.
+pub(super) fn has_a_word_above_numbers(first: &[&str], columns: &[usize], below: &[Vec<String>]) -> bool {
+    let holds_numbers =
+        |at: usize| below.iter().all(|row| row.get(at).is_some_and(|it| it.parse::<f64>().is_ok()));
+    let is_a_word = |field: &str| !field.is_empty() && could_be_header(field.as_bytes());
+    !below.is_empty()
+        && (0..first.len()).any(|at| !columns.contains(&at) && is_a_word(first[at]) && holds_numbers(at))
 }

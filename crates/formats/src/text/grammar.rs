@@ -71,6 +71,26 @@ pub(super) enum Problem {
     RepeatedHeader(String),
     #[error("{0:?} could be a comment or a row; with string ids, comments must come before the first row")]
     LateComment(String),
+    #[error(
+        "{0:?} could be a comment or a row; remove it if it is a comment, and if it is a row, quote its first \
+         cell or put a header above it"
+    )]
+    CommentOrRow(String),
+    #[error(
+        "{0:?} could be an edge or give the numbers of vertices and edges; pass --no-header if it is an edge, or \
+         else start it with #"
+    )]
+    Counts(String),
+    #[error(
+        "the line starts with a byte order mark, as if files were joined here; remove the mark and any header after \
+         it, or keep the files in a folder instead"
+    )]
+    LateByteOrderMark,
+    #[error(
+        "this is not text, for it has a zero byte; if the file is damaged, copy or write it again, and if an id \
+         holds such a byte, use Parquet"
+    )]
+    ZeroByte,
     #[error("{0:?} is not a number, as an initial value must be; correct or remove the line")]
     NotAValue(String),
     #[error(
@@ -95,13 +115,12 @@ pub(super) struct Grammar {
     pub(super) weights: Weights,
     /// How many fields a row may have. With any other number, its columns may have shifted.
     pub(super) widths: RangeInclusive<usize>,
-    /// The fields of the first line, if it is a header.
+    /// The names of the columns, from a header or a comment.
     pub(super) header: Option<Vec<String>>,
     table: Table,
     /// How many fields the first line has.
     first_width: usize,
-    /// Whether the columns have names, in a header or in a comment.
-    is_named: bool,
+    has_strings: bool,
     /// Whether text after the ids is an error, as it is most likely the rest of an id that holds the delimiter.
     refuses_further_text: bool,
 }
@@ -112,19 +131,29 @@ impl Grammar {
         dialect: Dialect,
         columns: Columns,
         first_width: usize,
-        is_named: bool,
         header: Option<Vec<String>>,
     ) -> Grammar {
         let Request { table, weights, .. } = *request;
-        let needed = table.needed_columns();
+        let (needed, is_named, has_strings) =
+            (table.needed_columns(), header.is_some(), request.ids == Ids::String);
+        let has_no_weights = request.names.len() == 2;
         let widths = match table {
             _ if !columns.are_leading() => first_width..=first_width,
+            // The third field of the first row may be the rest of an id that holds the delimiter.
+            Table::Edges if has_strings && has_no_weights && !is_named && dialect.delimiter != b'\t' => {
+                first_width..=first_width
+            }
             // An edge may lack its weight.
-            Table::Edges if first_width <= 3 => needed..=if is_named { first_width } else { 3 },
-            Table::Vertices | Table::InitialValues if !is_named => needed..=usize::MAX,
+            Table::Edges if first_width <= 3 => {
+                needed..=if is_named || has_no_weights { first_width } else { 3 }
+            }
+            // The label after a number may have any number of words.
+            Table::Vertices if !is_named && !has_strings && first_width > 1 && dialect.delimiter == b' ' => {
+                needed..=usize::MAX
+            }
             _ => first_width..=first_width,
         };
-        let refuses_further_text = request.ids == Ids::String && !is_named && request.names.is_empty();
+        let refuses_further_text = has_strings && !is_named && request.names.is_empty();
         Grammar {
             dialect,
             columns,
@@ -133,7 +162,7 @@ impl Grammar {
             header,
             table,
             first_width,
-            is_named,
+            has_strings,
             refuses_further_text,
         }
     }
@@ -144,6 +173,15 @@ impl Grammar {
         let id = |field: Option<Field>| field.map_or(Ok(0), |field| parse_id(field.text));
         rows.push_numbers(id(source)?, id(target)?, self.weight(weight)?);
         Ok(())
+    }
+
+    /// Whether a comment above the first row would be read as a row further down.
+    pub(super) fn could_be_a_row(&self, comment: &[u8]) -> bool {
+        if self.has_strings {
+            return self.dialect.delimiter != b' ' && self.wanted_fields(comment).is_ok();
+        }
+        let found = self.fields_with_numbers(comment);
+        matches!(found, Ok(Some([Some(source), ..])) if parse_id(source.text).is_ok())
     }
 
     /// As [`Self::wanted_fields`] where ids are numbers. A blank line or a comment gives `None`.
@@ -163,8 +201,8 @@ impl Grammar {
     /// Every column of [`Self::columns`] has its field, but a weight may be missing.
     #[inline]
     pub(super) fn wanted_fields<'a>(&self, line: &'a [u8]) -> Result<WantedFields<'a>, Problem> {
-        let mut dialect = self.dialect;
-        if dialect.delimiter == b' ' || dialect.delimiter == b'\t' && dialect.trims && !self.is_named {
+        let (mut dialect, is_named) = (self.dialect, self.header.is_some());
+        if dialect.delimiter == b' ' || dialect.delimiter == b'\t' && dialect.trims && !is_named {
             // Lists of numbers mix lines that have tabs with lines that have spaces.
             dialect.delimiter = if line.contains(&b'\t') { b'\t' } else { b' ' };
             if dialect != self.dialect && !dialect.trims {
@@ -187,7 +225,7 @@ impl Grammar {
             }
         })?;
         // A list without names may end its lines with a delimiter.
-        let width = if self.is_named { width } else { width.min(filled.max(*self.widths.end())) };
+        let width = if is_named { width } else { width.min(filled.max(*self.widths.end())) };
         // Between spaces, an empty field shows only as a wider gap.
         let may_hide_a_gap = dialect.delimiter == b' '
             && width < self.first_width
@@ -246,17 +284,30 @@ pub(super) fn checked_line(line: &[u8]) -> Result<&[u8], Problem> {
     }
     let line = line.strip_suffix(b"\r").unwrap_or(line);
     // In a file whose lines end in a bare CR, all edges but the first would pass for further columns.
-    if memchr::memchr(b'\r', line).is_some() {
-        return Err(Problem::CarriageReturn);
+    // A block of zeros, which a crash can leave in a file, joins two lines in the same way.
+    match memchr::memchr2(b'\r', 0, line).map(|at| line[at]) {
+        None => Ok(line),
+        Some(0) => Err(Problem::ZeroByte),
+        Some(_) => Err(Problem::CarriageReturn),
     }
-    Ok(line)
 }
 
 pub(super) fn is_comment(line: &[u8]) -> bool {
-    /// A spreadsheet writes these in place of an id that it could not compute.
-    const ERROR_VALUES: [&[u8]; 4] = [b"#N/A", b"#REF!", b"#VALUE!", b"#NAME?"];
     let line = &line[line.iter().take_while(|&&byte| byte == b' ').count()..];
-    matches!(line, [b'#' | b'%', ..]) && !ERROR_VALUES.iter().any(|value| line.starts_with(value))
+    matches!(line, [b'#' | b'%', ..]) && !starts_with_an_error_value(line)
+}
+
+/// A spreadsheet writes `#N/A`, `#DIV/0!` or their like in the user's language for an id that it could not compute,
+/// and `#####` for one that is too wide.
+fn starts_with_an_error_value(line: &[u8]) -> bool {
+    let (word, rest) =
+        line.split_at(line.iter().position(|byte| b"\t,; ".contains(byte)).unwrap_or(line.len()));
+    let [b'#', name @ ..] = word else { return false };
+    let is_before_a_number = matches!(rest, [b'\t' | b',' | b';', b'-' | b'0'..=b'9', ..]);
+    let is_in_capitals = name.iter().any(|&it| it.is_ascii_uppercase() || !it.is_ascii())
+        && !name.iter().any(u8::is_ascii_lowercase);
+    is_in_capitals && (is_before_a_number || matches!(name, b"N/A" | [.., b'!' | b'?']))
+        || is_before_a_number && name.starts_with(b"##")
 }
 
 pub(super) fn parse_id(field: &[u8]) -> Result<i128, Problem> {

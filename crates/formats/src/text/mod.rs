@@ -3,6 +3,7 @@
 //! A line belongs to the split that holds its first byte. Every split looks at the top of the file for
 //! a header, so all agree on where the rows begin and what their columns are.
 
+mod comments;
 pub(crate) mod declared;
 mod fastest;
 mod fields;

@@ -33,7 +33,7 @@ fn parse_common_line<'a>(text: &'a [u8], grammar: &Grammar, rows: &mut Rows) -> 
         } else if Some(width) == target_at {
             (target, rest) = id(rest)?;
         } else {
-            let end = rest.iter().position(|&byte| byte == delimiter || b"\t\n\r\"".contains(&byte))?;
+            let end = rest.iter().position(|&byte| byte == delimiter || b"\t\n\r\"\0".contains(&byte))?;
             if end == 0 && delimiter == b' ' {
                 return None;
             }

@@ -3,6 +3,7 @@
 //! Nearly any byte may be part of an id, so nothing is trimmed and comments can only come before the first
 //! row: ` a` and `#a` are two ids, and neither is `a`.
 
+use super::BYTE_ORDER_MARK;
 use super::fields::Field;
 use super::grammar::{Grammar, Problem, checked_line, excerpt};
 use crate::reader::batch::{NumberOf, Rows};
@@ -19,10 +20,13 @@ impl Grammar {
         if line.is_empty() {
             return Ok(());
         }
+        if line.starts_with(BYTE_ORDER_MARK) {
+            return Err(Problem::LateByteOrderMark);
+        }
         let [source, target, weight] = self.wanted_fields(line)?;
         if let Some(header) = &self.header
-            && source.is_some_and(|id| header.iter().any(|name| name.as_bytes() == id.text.trim_ascii()))
-            && self.dialect.names(line)?.iter().all(|field| header.contains(field))
+            && source.is_some_and(|id| is_among(id.text, header))
+            && self.dialect.names(line)?.iter().all(|field| is_among(field.as_bytes(), header))
         {
             return Err(Problem::RepeatedHeader(excerpt(line)));
         }
@@ -38,5 +42,15 @@ impl Grammar {
         };
         rows.push(source.map_or(Ok(0), id)?, target.map_or(Ok(0), id)?, self.weight(weight)?);
         Ok(())
+    }
+}
+
+/// Whether `field` is one of a header's names, which a comment may hold. Case counts if there is only one, since
+/// `ID` is a likely vertex below `id`.
+fn is_among(field: &[u8], header: &[String]) -> bool {
+    let bare = if let [b'#' | b'%', b' ', rest @ ..] = field { rest } else { field }.trim_ascii();
+    match header {
+        [name] => name.as_bytes() == bare,
+        _ => header.iter().any(|name| name.as_bytes().eq_ignore_ascii_case(bare)),
     }
 }

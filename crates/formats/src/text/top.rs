@@ -3,14 +3,16 @@
 use lockstep_protocol::Ids;
 
 use super::BYTE_ORDER_MARK;
+use super::comments::Comments;
 use super::fields::{Dialect, could_be_header, possible_delimiters};
-use super::first_row;
+use super::first_row::{self, is_integer};
 use super::grammar::{Grammar, Problem, checked_line, excerpt, is_comment};
 use super::lines::{Lines, Stop};
+use crate::file::encoding::Encoding;
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 
-/// How many rows are compared with a first line of string ids.
+/// How many rows are compared with the first line.
 const MOST_ROWS_BELOW: usize = 1000;
 
 /// Passes over what comes before the first row. `None` means that no row starts before `end`.
@@ -26,22 +28,29 @@ pub(super) fn read(
     // If the first column may hold text, then `#rust` may be the start of a row.
     let starts_with_number =
         request.ids != Ids::String && request.positions().is_none_or(|positions| positions.contains(&0));
-    let mut comment = None;
+    let mut comments = Comments::default();
     loop {
         let offset = lines.offset();
         let stop = |problem| Stop::Line { offset, problem };
-        let Some((_newline, line)) = lines.peek_line()?.split_last().filter(|_| offset < end) else {
-            return Ok(None);
+        let Some((_newline, line)) = lines.peek_line()?.split_last() else {
+            // Where a file has nothing but comments, these could still be its rows.
+            let could_be_a_row = |line: &[u8]| FirstLine { line, below: b"", url, request }.has_string_ids();
+            let at_the_top = |problem| Stop::Line { offset: 0, problem };
+            return comments.check_none(could_be_a_row).map(|()| None).map_err(at_the_top);
         };
+        if offset >= end {
+            return Ok(None);
+        }
         let line = checked_line(line).map_err(stop)?;
         if matches!(line, [b'#'] | [b'#' | b'%', b' ', ..]) || starts_with_number && is_comment(line) {
             let text = FirstLine { line: &line.trim_ascii_start()[1..], below: b"", url, request };
-            comment = text.names_in_comment().or(comment);
+            comments.add(line, text.names_in_comment());
         } else if !line.trim_ascii().is_empty() {
             let (line, text) = (&line.to_vec(), lines.peek_lines_before(u64::MAX)?);
             let below = text.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default();
-            let grammar = FirstLine { line, below, url, request }.grammar(comment).map_err(stop)?;
-            if grammar.header.is_some() {
+            let (grammar, is_header) =
+                FirstLine { line, below, url, request }.grammar(&comments).map_err(stop)?;
+            if is_header {
                 lines.skip_line()?;
             }
             return Ok(Some(grammar));
@@ -60,33 +69,34 @@ pub(super) struct FirstLine<'a> {
 }
 
 impl FirstLine<'_> {
-    /// `comment` holds the words of the last comment above the line that has the wanted names.
-    pub(super) fn grammar(&self, comment: Option<Vec<String>>) -> Result<Grammar, Problem> {
+    /// Also tells whether the line is a header. `comments` are those above it.
+    pub(super) fn grammar(&self, comments: &Comments) -> Result<(Grammar, bool), Problem> {
         let FirstLine { line, url, request, .. } = *self;
         let has_strings = request.ids == Ids::String;
         let mut dialect = self.dialect_of(line);
         // A quoted header shows that the file's writer quotes.
         let as_header = Dialect { quotes: dialect.quotes.or(Some(true)), ..dialect };
         let header = as_header.names(line).unwrap_or_default();
-        let in_comment = comment.as_ref().filter(|words| words.len() == header.len());
-        if self.is_header(&borrowed(&header), as_header, in_comment.is_some())? {
+        let in_comment = comments.header(header.len());
+        let below = self.below.split(|&byte| byte == b'\n').take(MOST_ROWS_BELOW);
+        let below = below.filter(|line| !line.trim_ascii().is_empty() && (has_strings || !is_comment(line)));
+        let below = Vec::from_iter(below.filter_map(|line| as_header.names(checked_line(line).ok()?).ok()));
+        if self.is_header(&borrowed(&header), &below, comments)? {
             let columns = request.by_name(url, &borrowed(&as_header.names(line)?)).map_err(|why| {
                 let is_a_guess =
                     !has_strings && request.header.is_none() && !request.is_named_by(&borrowed(&header));
                 if is_a_guess { Problem::UnknownHeader(why) } else { Problem::Columns(why) }
             })?;
             dialect = if dialect.names(line).is_ok() { dialect } else { as_header };
-            return Ok(Grammar::new(request, dialect, columns, header.len(), true, Some(header)));
+            return Ok((Grammar::new(request, dialect, columns, header.len(), Some(header)), true));
         }
 
         if has_strings {
             dialect.delimiter = self.delimiter_of_string_row(dialect.delimiter)?;
             dialect.quotes = self.quotes(dialect.delimiter);
-        } else if line.contains(&0) {
-            return Err(Problem::NotText);
         }
         let mut fields = dialect.names(line)?;
-        comment.iter().try_for_each(|words| self.check_comment(words, header.len()))?;
+        comments.check_columns(request, dialect, header.len())?;
         let columns = match in_comment {
             Some(names) => request.by_name(url, &borrowed(names)),
             None => {
@@ -95,11 +105,22 @@ impl FirstLine<'_> {
                     && fields.len() > 3
                     && fields.pop_if(|it| it.is_empty()).is_some()
                 {}
+                self.check_ids_are_first(&borrowed(&fields), &below)?;
                 request.by_position(url, fields.len())
             }
         };
         let columns = columns.map_err(|why| Problem::Columns(format!("in {:?}, {why}", excerpt(line))))?;
-        Ok(Grammar::new(request, dialect, columns, fields.len(), in_comment.is_some(), None))
+        let grammar = Grammar::new(request, dialect, columns, fields.len(), in_comment.map(Vec::from));
+        comments.check_none_is_a_row(&grammar)?;
+        Ok((grammar, false))
+    }
+
+    /// Whether the line could be a row of string ids, whatever its file's other lines are.
+    fn has_string_ids(&self) -> bool {
+        let dialect = self.dialect_of(self.line);
+        self.request.ids == Ids::String
+            && dialect.delimiter != b' '
+            && dialect.names(self.line).is_ok_and(|it| it.len() >= self.request.table.needed_columns())
     }
 
     fn is_named_csv(&self) -> bool {
@@ -132,68 +153,174 @@ impl FirstLine<'_> {
         (could_be_header(self.line) && self.request.is_named_by(&borrowed(&names))).then_some(names)
     }
 
-    /// A comment may be prose, as `format: src dst` is, so it can move the ids from the first columns only if
-    /// it has a well-known name for each column. If it has not, it is unclear which columns are meant.
-    fn check_comment(&self, words: &[String], width: usize) -> Result<(), Problem> {
-        let are_ids_first = match self.request.table {
-            Table::Edges => {
-                names::is_source(&words[0]) && words.get(1).is_some_and(|it| names::is_target(it))
+    /// Fails if the first row of a file without names leaves it open whether the ids are in its first columns.
+    fn check_ids_are_first(&self, fields: &[&str], below: &[Vec<String>]) -> Result<(), Problem> {
+        let Request { table, names: given, .. } = self.request;
+        let why = match table {
+            _ if !given.is_empty() || fields.len() <= table.needed_columns() => return Ok(()),
+            Table::Edges if first_row::may_start_with_an_index(fields, below, self.has_commas()) => {
+                "the first column counts the rows, so it could be the source or pandas' index"
             }
-            _ => names::is_id(&words[0]),
+            Table::Vertices | Table::InitialValues
+                if !names::is_named_as_a_part(self.url)
+                    && first_row::may_have_ids_in_the_second_column(
+                        fields,
+                        below,
+                        self.dialect_of(self.line).delimiter,
+                        *table,
+                    ) =>
+            {
+                "the second column could hold ids or the rest of a number, and no names say what it is"
+            }
+            _ => return Ok(()),
         };
-        let are_known = words.iter().all(|word| names::is_well_known(word));
-        // The comment is a list of columns if it has either a word for each column or only well-known words.
-        let is_in_doubt = are_known != (words.len() == width);
-        if is_in_doubt && !are_ids_first && self.request.names.is_empty() {
-            return Err(Problem::Columns(format!(
-                "the comment {words:?} above this line may or may not name its columns; pass {} with positions \
-                 from 1",
-                self.request.table.option()
-            )));
-        }
-        Ok(())
+        Err(Problem::Columns(format!(
+            "in {:?}, {why}; pass {} with positions from 1",
+            excerpt(self.line),
+            table.option()
+        )))
     }
 
+    fn has_commas(&self) -> bool {
+        b",;".contains(&self.dialect_of(self.line).delimiter)
+    }
+
+    /// The columns that would hold ids if the line were a row.
+    fn id_columns(&self) -> Vec<usize> {
+        let mut columns = self.request.positions().unwrap_or(vec![0, 1]);
+        columns.truncate(if self.request.table == Table::Edges { 2 } else { 1 });
+        columns
+    }
+
+    /// `below` holds the fields of the following rows.
     fn is_header(
         &self,
         fields: &[&str],
-        dialect: Dialect,
-        is_named_in_comment: bool,
+        below: &[Vec<String>],
+        comments: &Comments,
     ) -> Result<bool, Problem> {
         let request = self.request;
-        if let Some(is_header) = request.header {
-            return Ok(is_header);
+        let has_strings = request.ids == Ids::String;
+        let could_be_a_row = has_strings
+            || self.id_columns().iter().all(|&at| fields.get(at).is_some_and(|it| is_integer(it)));
+        let (is_named, is_named_in_comment) =
+            (request.is_named_by(fields), comments.header(fields.len()).is_some());
+        let doubt = |advice: &str| {
+            Err(Problem::Columns(format!(
+                "{:?} could be a header or the first row; {advice}",
+                excerpt(self.line)
+            )))
+        };
+        match request.header {
+            Some(false) => return Ok(false),
+            Some(true) if is_named || !could_be_a_row || comments.is_empty() => return Ok(true),
+            Some(true) if is_named_in_comment => return Ok(false),
+            Some(true) => {
+                return doubt(
+                    "--header could mean the comment above it, so pass --no-header if it is an edge, or else name \
+                     its columns in --columns, a number as name:0",
+                );
+            }
+            // The other inputs have no option for their headers.
+            None if request.table != Table::Edges && request.insists_on_positions() && could_be_a_row => {
+                return Ok(false);
+            }
+            None => {}
         }
-        if request.is_named_by(fields) {
-            return Ok(true);
+        if is_named {
+            let verdict =
+                if could_be_a_row { self.is_header_by_its_names(fields, below) } else { Some(true) };
+            return verdict.map_or_else(|| doubt(request.table.header_advice()), Ok);
+        }
+        if is_named_in_comment && could_be_a_row {
+            return Ok(false);
+        }
+        if self.may_be_pandas_header(fields, below, comments) {
+            return doubt(&format!(
+                "pandas writes it above columns without names, so {}",
+                request.table.header_advice()
+            ));
+        }
+        if request.table == Table::Edges && first_row::may_give_the_counts(fields, below) {
+            return Err(Problem::Counts(excerpt(self.line)));
+        }
+        let has_a_word = || first_row::has_a_word_above_numbers(fields, &self.id_columns(), below);
+        if !has_strings {
+            return match could_be_a_row && has_a_word() {
+                true => doubt(request.table.header_advice()),
+                false => Ok(could_be_header(self.line)),
+            };
+        }
+        if !request.names.is_empty() && (request.table == Table::Vertices || request.positions().is_none()) {
+            return Ok(request.gives_names());
+        }
+        if fields.is_empty() || first_row::is_row(fields, &self.id_columns(), below) && !has_a_word() {
+            return Ok(false);
+        }
+        doubt(match request.table {
+            Table::Edges => {
+                "pass --no-header if it is an edge, or else name its columns in --columns SOURCE,TARGET[,WEIGHT]"
+            }
+            _ => "pass --vertex-column 1 if it is a row, or else --vertex-column NAME",
+        })
+    }
+
+    /// For a line that has the wanted names, but could be read as a row too. `None` means that it is unclear.
+    fn is_header_by_its_names(&self, fields: &[&str], below: &[Vec<String>]) -> Option<bool> {
+        let request = self.request;
+        if request.gives_names() {
+            return Some(true);
         }
         if request.ids != Ids::String {
-            return Ok(could_be_header(self.line));
+            // In `17,node` the word is a label, unless there are ids below it.
+            let is_above_an_id =
+                |(name, cell): (&&str, &String)| names::is_well_known(name) && is_integer(cell);
+            let is_header = fields.iter().zip(below.first()?).any(is_above_an_id);
+            return (!is_header || request.names.is_empty()).then_some(is_header);
         }
-        if is_named_in_comment {
-            return Ok(false);
+        let is_a_part = request.table == Table::Vertices && names::is_named_as_a_part(self.url);
+        if fields.iter().any(|field| field.parse::<f64>().is_ok()) {
+            return is_a_part.then_some(false);
         }
-        if !request.names.is_empty() && request.table == Table::Vertices {
-            return Ok(request.positions().is_none());
+        let may_be_a_vertex = request.table == Table::Vertices
+            && (!request.names.is_empty()
+                || first_row::is_among_codes(fields, below)
+                || is_a_part && first_row::has_a_label(fields, below));
+        (!may_be_a_vertex).then_some(true)
+    }
+
+    /// pandas writes `0,1` above columns that have no names. With its default of commas that is always in doubt.
+    /// Lists with tabs or spaces often begin with that edge, so there it is in doubt only if it is out of place.
+    fn may_be_pandas_header(&self, fields: &[&str], below: &[Vec<String>], comments: &Comments) -> bool {
+        // Columns with names may have been added, as in `index,0,1` and `0,1,weight`.
+        let numbers = Vec::from_iter(fields.iter().filter(|field| !could_be_header(field.as_bytes())));
+        if numbers.len() < fields.len().clamp(1, 2)
+            || !numbers.iter().zip(0..).all(|(field, nth): (_, usize)| **field == nth.to_string())
+        {
+            return false;
         }
-        if !request.names.is_empty() && request.positions().is_none() {
-            return Ok(true);
+        // The index has an empty name, which between spaces shows only in the width of the rows.
+        if fields[0].is_empty()
+            || self.line.starts_with(b" ") && below.first().is_some_and(|row| row.len() > fields.len())
+        {
+            return true;
         }
-        let mut columns = request.positions().unwrap_or(vec![0, 1]);
-        columns.truncate(request.table.needed_columns());
-        let below = self.below.split(|&byte| byte == b'\n').take(MOST_ROWS_BELOW);
-        let below = below.filter_map(|line| dialect.names(checked_line(line).ok()?).ok());
-        if fields.is_empty() || first_row::is_row(fields, &columns, &Vec::from_iter(below)) {
-            return Ok(false);
-        }
-        Err(Problem::Columns(format!(
-            "{fields:?} could be a header or the first row; {}",
-            match request.table {
-                Table::Edges =>
-                    "pass --no-header if it is an edge, or else name its columns in --columns SOURCE,TARGET[,WEIGHT]",
-                _ => "pass --vertex-column 1 if it is a row, or else --vertex-column NAME",
+        let has_small_id = |row: &Vec<String>| row.iter().take(2).any(|id| id.len() == 1 && is_integer(id));
+        let is_out_of_place = |rows| !below.is_empty() && !below.iter().take(rows).any(has_small_id);
+        match self.request.table {
+            Table::Edges if names::is_named_as_a_part(self.url) => is_out_of_place(MOST_ROWS_BELOW),
+            _ if names::is_named_as_a_part(self.url) => false,
+            _ if fields.len() == 1 => {
+                self.is_named_csv() && below.first().is_some_and(|row| !["0", "1"].contains(&&*row[0]))
             }
-        )))
+            _ if self.has_commas() => true,
+            // Graphalytics names its lists of edges `NAME.e`.
+            _ => {
+                comments.is_empty()
+                    && !Encoding::strip_compression(self.url).ends_with(".e")
+                    && is_out_of_place(1)
+            }
+        }
     }
 
     /// A string id may hold any delimiter, so a row that has several kinds does not show which is the file's.

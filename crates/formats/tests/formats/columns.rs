@@ -230,3 +230,50 @@ fn a_listing_says_which_columns_it_took_and_gives_the_first_edge() {
         ]
     );
 }
+
+#[test]
+fn numbers_that_could_be_names_or_positions_are_refused() {
+    let folder = Folder::new();
+    folder.python("pq.write_table(pa.table({'0': [10], '1': [20], '2': [30], '3': [40]}), 'edges.parquet')");
+    let text = InputSpec { header: Some(true), ..folder.write("edges.csv", "0,1,2,3\n10,20,30,40\n") };
+    for input in [folder.input("edges.parquet"), text] {
+        let chosen = |names| with_columns(input.clone(), names);
+        let advice = ["--columns name:1,name:2", "--columns position:1,position:2"];
+        assert_bad_input(Listing::list(&chosen(&["1", "2"])), &advice);
+        assert_eq!(edges(&chosen(&["name:1", "name:2"])), [(20, 30, 1.0)]);
+        assert_eq!(edges(&chosen(&["position:1", "position:2"])), [(10, 20, 1.0)]);
+        assert_eq!(edges(&chosen(&["0", "1"])), [(10, 20, 1.0)]);
+    }
+    let (table, plain) = (Some(folder.input("edges.parquet").edges), folder.write("edges", "1 2\n"));
+    let vertices = InputSpec { vertices: table.clone(), vertex_column: Some("1".into()), ..plain.clone() };
+    assert_bad_input(Listing::list(&vertices), &["--vertex-column position:1"]);
+    assert_bad_input(Listing::list(&InputSpec { vertex_column: None, ..vertices }), &["--vertex-column ID"]);
+    let initial = InputSpec { initial: table, initial_columns: vec!["1".into(), "2".into()], ..plain };
+    assert_bad_input(Listing::list(&initial), &["--initial-columns position:1,position:2"]);
+    assert_eq!(
+        edges(&with_columns(folder.write("edges", "name:ID,b\n1,2\n"), &["b", "name:ID"])),
+        [(2, 1, 1.0)]
+    );
+}
+
+#[test]
+fn an_index_that_pandas_keeps_only_in_the_metadata_is_not_passed_over() {
+    let folder = Folder::new();
+    folder.python(
+        "import pandas as pd
+write = lambda name, index, **columns: pd.DataFrame(columns, pd.RangeIndex(1, name=index)).to_parquet(name)
+write('towns', 'id', population=[500])
+write('unclear', 'town', population=[500])
+write('numbered', 'row', id=[500])
+write('edges', 'row', src=[1], dst=[2])",
+    );
+    let vertices = |name, column: Option<&str>| {
+        let (vertices, vertex_column) = (Some(folder.input(name).edges), column.map(Into::into));
+        read(&InputSpec { vertices, vertex_column, ..folder.input("edges") }, Weights::Any, 1)
+            .map(|it| it.vertices)
+    };
+    assert_bad_input(vertices("towns", None), &["\"id\"", "index=True"]);
+    assert_bad_input(vertices("unclear", None), &["\"town\"", "--vertex-column"]);
+    assert_eq!(vertices("unclear", Some("population")), Ok(vec![500]));
+    assert_eq!(vertices("numbered", None), Ok(vec![500]));
+}

@@ -74,3 +74,23 @@ fn a_bad_line_is_numbered_in_the_decompressed_text() {
         assert_bad_input(read(&folder.write("edges", content), Weights::Any, 1), &["line 200001:"]);
     }
 }
+
+#[test]
+fn a_file_from_bgzip_that_ends_between_two_blocks_is_refused() {
+    let folder = Folder::new();
+    folder.python(
+        r#"
+import struct, zlib
+def block(text):
+    body = zlib.compress(text)[2:-4]
+    header = struct.pack("<4BI2BH2s2H", 31, 139, 8, 4, 0, 0, 255, 6, b"BC", 2, len(body) + 25)
+    return header + body + struct.pack("<2I", zlib.crc32(text), len(text))
+blocks = [block(b"1 2\n3 4"), block(b"0\n"), block(b"")]
+for count in 1, 2, 3: open(f"{count}.gz", "wb").write(b"".join(blocks[:count]))
+"#,
+    );
+    assert_eq!(edges(&folder.input("3.gz")), [(1, 2, 1.0), (3, 40, 1.0)]);
+    for name in ["1.gz", "2.gz"] {
+        assert_bad_input(read(&folder.input(name), Weights::Any, 1), &["truncated", "bgzip"]);
+    }
+}

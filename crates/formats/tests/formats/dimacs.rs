@@ -1,6 +1,8 @@
 //! Files of the 9th DIMACS challenge.
 
-use lockstep_formats::Weights;
+use std::ops::ControlFlow;
+
+use lockstep_formats::{Batch, Listing, Reader, Weights};
 
 use crate::support::{Folder, Graph, assert_bad_input, edges, gzip, read};
 
@@ -67,5 +69,36 @@ fn a_mistake_is_named_with_its_line() {
     ] {
         let input = folder.write("town.gr", ROADS.replace(old, new));
         assert_bad_input(read(&input, Weights::NonNegative, 3), &phrases);
+    }
+}
+
+#[test]
+fn no_split_lists_the_vertices_of_a_file_that_is_too_short_for_its_counts() {
+    let (folder, huge) = (Folder::new(), 10u64.pow(15));
+    let banner = "%%MatrixMarket matrix coordinate pattern general";
+    for text in [
+        format!("p sp {huge} {huge}\n{}", "a 1 2 3\n".repeat(100)),
+        format!("{banner}\n{huge} {huge} {huge}\n{}", "1 2\n".repeat(100)),
+    ] {
+        let input = folder.write("edges", text);
+        let listing = Listing::list(&input).unwrap();
+        let reader = Reader::new(&listing, &input, Weights::Any).unwrap();
+        for split in listing.splits(4) {
+            let outcome = reader.read(&split, &mut |batch| {
+                assert!(matches!(batch, Batch::Edges { .. }), "vertices are listed");
+                ControlFlow::Continue(())
+            });
+            assert_bad_input(outcome, &["declares 1000000000000000"]);
+        }
+    }
+}
+
+#[test]
+fn an_empty_file_beside_a_whole_one_counts_as_truncated() {
+    for name in ["b.gr", "b.MTX"] {
+        let folder = Folder::new();
+        folder.write("a.gr", ROADS);
+        folder.write(name, "");
+        assert_bad_input(Listing::list(&folder.input("")), &[name, "truncated"]);
     }
 }

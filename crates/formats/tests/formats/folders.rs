@@ -158,3 +158,36 @@ fn a_file_that_a_link_would_add_a_second_time_is_refused() {
         assert_eq!(edges(&folder.input("latest")).len(), 1);
     }
 }
+
+#[test]
+fn a_column_in_the_path_is_found_above_plain_folders_and_despite_positions() {
+    let folder = folder_of(&["links/src=5/2024/a.csv"]);
+    for url in ["links", "links/src=5", "links/src=5/2024", "links/*/*/*.csv"] {
+        assert_bad_input(Listing::list(&folder.input(url)), &["src=5", "only in the folder's name"]);
+    }
+    let links = |names| with_columns(folder.input("links"), names);
+    assert_bad_input(Listing::list(&links(&["1", "2"])), &["src=5", "position:1"]);
+    assert_eq!(edges(&links(&["position:1", "position:2"])).len(), 1);
+}
+
+#[test]
+fn a_transactional_hive_table_is_refused() {
+    for write in ["base_0000005", "delta_0000006_0000006_0000"] {
+        let folder = folder_of(&[&format!("day=1/{write}/000000_0")]);
+        assert_bad_input(Listing::list(&folder.input("")), &[write, "Hive"]);
+    }
+    assert_eq!(edges(&folder_of(&["base_20240101/a", "delta_20240101_20240102/a"]).input("")).len(), 2);
+}
+
+#[test]
+fn unfinished_output_of_spark_is_refused_between_its_tasks_and_from_its_partitions() {
+    let folder = folder_of(&["out/year=1/day=1/part-0.tsv", "out/other/a.tsv"]);
+    fs::create_dir_all(folder.input("out/_temporary/0").edges).unwrap();
+    let urls = ["", "out", "out/year=1", "out/year=1/day=1/*.tsv"];
+    for url in urls {
+        assert_bad_input(Listing::list(&folder.input(url)), &["out/_temporary", "_SUCCESS"]);
+    }
+    assert!(Listing::list(&folder.input("out/other")).is_ok());
+    folder.write("out/_SUCCESS", "");
+    assert!(urls.iter().all(|url| Listing::list(&folder.input(url)).is_ok()));
+}

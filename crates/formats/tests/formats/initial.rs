@@ -64,6 +64,9 @@ fn what_is_not_a_whole_set_of_ids_and_numbers_is_refused() {
         ("gap", b"1,,2\n", "line 1: \"\" is not a number"),
         ("tabs", b"1\t\t2\n", "line 1: \"\" is not a number"),
         ("unclear", b"id,age,height\n1,2,3\n", "--initial-columns"),
+        ("comma", b"4,1\n5,0,25\n", "line 2: \"5,0,25\" has 3 columns"),
+        ("indexed", b"0,7,0.5\n1,8,0.5\n", "--initial-columns"),
+        ("numbered", b"0,1\n7,0.5\n", "name:0,name:1"),
         ("a.gz", &gzip(b"1 2\n"), "plain text, or Parquet"),
         ("a.parquet", b"PAR1 and no more", "not a Parquet file"),
     ] {

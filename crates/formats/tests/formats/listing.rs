@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::ops::ControlFlow;
+use std::os::unix::fs::symlink;
+use std::process::Command;
 
 use lockstep_formats::{Listing, Reader, Weights};
 use lockstep_protocol::{InputSpec, OutputFormat};
@@ -94,5 +96,46 @@ fn a_change_in_the_middle_of_a_read_is_not_mistaken_for_damage() {
             ControlFlow::Continue(())
         });
         assert_bad_input(outcome, &["has changed"]);
+    }
+}
+
+#[test]
+fn a_glob_matches_what_it_would_in_a_shell() {
+    let folder = Folder::new();
+    let names =
+        ["a.csv", "b.csv.1", "day/c.csv", "run1/d.csv", "run[1]/e.csv", "to-a.tsv", "to-é.tsv", "to-éé.tsv"];
+    for (index, name) in names.iter().enumerate() {
+        folder.write(name, format!("{index} 0\n"));
+    }
+    for (url, expected) in [
+        ("*.csv{,.1}", &[0, 1][..]),
+        ("to-?.tsv", &[5, 6]),
+        ("to-??.tsv", &[7]),
+        ("to-[à-ü].tsv", &[6]),
+        ("to-[!a].tsv", &[6]),
+        ("*/", &[2, 3, 4]),
+        ("run[1]/*.csv", &[4]),
+        ("run[12]/*.csv", &[3]),
+    ] {
+        let found: Vec<u64> = edges(&folder.input(url)).iter().map(|edge| edge.0).collect();
+        assert_eq!(found, expected, "{url:?}");
+    }
+}
+
+#[test]
+fn a_named_pipe_among_the_files_is_refused() {
+    let folder = Folder::new();
+    folder.write("a.csv", "1 2\n");
+    assert!(Command::new("mkfifo").arg(folder.input("b.pipe").edges).status().unwrap().success());
+    assert_bad_input(Listing::list(&folder.input("")), &["b.pipe", "named pipe"]);
+    assert_eq!(edges(&folder.input("*.csv")).len(), 1);
+}
+
+#[test]
+fn a_loop_of_links_is_bad_input_and_no_outage() {
+    let folder = Folder::new();
+    symlink("loop", folder.input("loop").edges).unwrap();
+    for url in ["loop", "loop/a.csv", "loop/*.csv"] {
+        assert_bad_input(Listing::list(&folder.input(url)), &["loop", "link"]);
     }
 }

@@ -4,6 +4,7 @@ mod bvgraph;
 mod columns;
 mod compressed;
 mod dimacs;
+mod first_lines;
 mod folders;
 mod foreign;
 mod generated;

@@ -47,3 +47,24 @@ fn a_random_table_is_read_as_duckdb_and_pandas_read_it_or_refused() {
     println!("{read_without_options} of {tables} tables were read without options");
     assert!(2 * read_without_options > tables);
 }
+
+#[test]
+fn a_list_is_read_as_it_was_written_or_refused_with_or_without_a_header_or_an_index() {
+    let folder = Folder::new();
+    folder.python(include_str!("unnamed_tables.py"));
+    let text_of = |name: &str| fs::read_to_string(folder.input(name).edges).unwrap();
+    let listing = text_of("tables.tsv");
+    assert!(listing.lines().count() > 200);
+    for line in listing.lines() {
+        let [name, ids, has_header, columns, needs_no_option] = line.split('\t').collect::<Vec<_>>()[..]
+        else {
+            panic!("{line}")
+        };
+        let expected = Ok(Vec::from_iter(text_of(&format!("{name}.edges")).lines().map(String::from)));
+        let found = edges(folder.input(name), ids);
+        let may_be_refused = needs_no_option == "False" && matches!(found, Err(Error::BadInput(_)));
+        assert!(may_be_refused || found == expected, "{line}: {found:?}\n{}", text_of(name));
+        let told = with_columns(folder.input(name), &Vec::from_iter(columns.split(',')));
+        assert_eq!(edges(InputSpec { header: Some(has_header == "True"), ..told }, ids), expected, "{line}");
+    }
+}

@@ -51,13 +51,29 @@ fn parquet_ids_must_be_of_the_kind_that_the_job_says_and_not_null() {
     let folder = Folder::new();
     folder.python(
         r#"
-pl.DataFrame({"src": ["", "two\nlines"], "dst": ["x", "x"]}).write_parquet("strings.parquet")
+pl.DataFrame({"src": [" ", "two\nlines"], "dst": ["x", "x"]}).write_parquet("strings.parquet")
 pl.DataFrame({"src": ["x", None], "dst": ["x", "x"]}).write_parquet("null.parquet")
 pl.DataFrame({"src": ["x"], "dst": [1]}).write_parquet("mixed.parquet")
 "#,
     );
-    assert_eq!(edges(folder.input("strings.parquet")).unwrap(), ["|x|1", "two\nlines|x|1"]);
+    assert_eq!(edges(folder.input("strings.parquet")).unwrap(), [" |x|1", "two\nlines|x|1"]);
     assert_bad_input(read(&folder.input("strings.parquet"), Weights::Any, 1), &["pass --ids string"]);
     assert_bad_input(edges(folder.input("null.parquet")), &["row 2", "null"]);
     assert_bad_input(edges(folder.input("mixed.parquet")), &["\"dst\" does not hold strings"]);
+}
+
+#[test]
+fn an_empty_string_in_parquet_is_no_id() {
+    let folder = Folder::new();
+    folder.python(
+        r#"
+table = pa.table({"src": ["a", "b"], "dst": ["c", ""]})
+pq.write_table(table, "dictionary")
+for encoding in "PLAIN", "DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY":
+    pq.write_table(table, encoding, use_dictionary=False, column_encoding=encoding)
+"#,
+    );
+    for name in ["dictionary", "PLAIN", "DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"] {
+        assert_bad_input(edges(folder.input(name)), &["row 2", "\"dst\"", "empty"]);
+    }
 }

@@ -84,25 +84,37 @@ pub fn edges(input: &InputSpec) -> Vec<Edge> {
 
 /// Each edge as `source|target|weight`.
 pub fn string_edges(input: InputSpec) -> Result<Vec<String>> {
+    read_strings(input).map(|(edges, _)| edges)
+}
+
+pub fn string_vertices(input: InputSpec) -> Result<Vec<String>> {
+    read_strings(input).map(|(_, vertices)| vertices)
+}
+
+fn read_strings(input: InputSpec) -> Result<(Vec<String>, Vec<String>)> {
     let input = InputSpec { ids: Ids::String, ..input };
-    let (listing, strings, mut edges) = (Listing::list(&input)?, RefCell::new(Vec::new()), Vec::new());
+    let (listing, strings) = (Listing::list(&input)?, RefCell::new(Vec::new()));
+    let (mut edges, mut vertices) = (Vec::new(), Vec::new());
     let number_of = |id: &str| {
         strings.borrow_mut().push(id.to_owned());
         strings.borrow().len() as u64 - 1
     };
     for split in listing.splits(5) {
         Reader::new(&listing, &input, Weights::Any)?.read_strings(&split, &number_of, &mut |batch| {
-            let (Batch::Edges { sources, targets, weights }, strings) = (batch, strings.borrow()) else {
-                panic!("no vertices are listed")
-            };
-            for row in 0..sources.len() {
-                let [source, target] = [sources, targets].map(|ids| &strings[ids[row] as usize]);
-                edges.push(format!("{source}|{target}|{}", weights.get(row).unwrap_or(&1.0)));
+            let strings = strings.borrow();
+            match batch {
+                Batch::Vertices(ids) => vertices.extend(ids.iter().map(|&id| strings[id as usize].clone())),
+                Batch::Edges { sources, targets, weights } => {
+                    for row in 0..sources.len() {
+                        let [source, target] = [sources, targets].map(|ids| &strings[ids[row] as usize]);
+                        edges.push(format!("{source}|{target}|{}", weights.get(row).unwrap_or(&1.0)));
+                    }
+                }
             }
             ControlFlow::Continue(())
         })?;
     }
-    Ok(edges)
+    Ok((edges, vertices))
 }
 
 pub fn with_columns(input: InputSpec, names: &[&str]) -> InputSpec {

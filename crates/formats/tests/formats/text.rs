@@ -3,7 +3,7 @@
 use lockstep_formats::Weights;
 use lockstep_protocol::InputSpec;
 
-use crate::support::{Folder, assert_bad_input, edges, read, with_columns};
+use crate::support::{Folder, assert_bad_input, edges, read, string_edges, with_columns};
 
 #[test]
 fn every_dialect_gives_the_same_edges() {
@@ -139,7 +139,7 @@ fn weights_have_the_bits_that_the_standard_library_gives() {
 #[test]
 fn vertices_are_read_alike_whatever_is_said_of_the_edges() {
     let folder = Folder::new();
-    folder.write("vertices/a", "7\n# comment\n18446744073709551615\tname\n");
+    folder.write("vertices/a", "7\tlabel\n# comment\n18446744073709551615\tname\n");
     folder.write("vertices/b", "id,label\n9,x");
     let input = InputSpec {
         vertices: Some(folder.input("vertices").edges),
@@ -158,4 +158,35 @@ fn an_endless_line_is_refused_without_being_held() {
     let input = folder.write("edges", "1 2\n");
     std::fs::File::options().write(true).open(&input.edges).unwrap().set_len(1 << 40).unwrap();
     assert_bad_input(read(&input, Weights::Any, 1), &["line 2:", "longer than"]);
+}
+
+#[test]
+fn a_row_with_more_cells_than_the_first_is_refused() {
+    let folder = Folder::new();
+    let two = |text: &str| with_columns(folder.write("edges", text), &["1", "2"]);
+    let joined = two(&["1,9\n".repeat(50), "3,45,6\n".into(), "7,8\n".repeat(50)].concat());
+    assert_bad_input(read(&joined, Weights::Ignored, 1), &["line 51", "3 columns"]);
+    for text in ["/a,/b\n/maps/52.5,13.4,/c\n", "/maps/52.5,13.4,/c\n/a,/b\n", "/a /b\nNew York Boston\n"] {
+        assert_bad_input(string_edges(two(text)), &["line 2", "columns"]);
+    }
+    for (name, text) in [("v.csv", "5\n3,000\n"), ("v.txt", "4\n5 6 9\n"), ("v.txt", "4,a\n3,000,b\n5,c\n")] {
+        let input = InputSpec { vertices: Some(folder.write(name, text).edges), ..two("7,8\n") };
+        assert_bad_input(read(&input, Weights::Ignored, 1), &[name, "line 2", "columns"]);
+    }
+}
+
+#[test]
+fn a_zero_byte_is_refused_wherever_it_falls() {
+    let folder = Folder::new();
+    for (header, row) in [("", "10,20,0.5\n"), ("note,src,dst\n", "abc,10,20\n"), ("", "10,20\n#ab\n")] {
+        for place in 0..row.len() {
+            let mut text = [header, &row.repeat(100)].concat().into_bytes();
+            text[header.len() + 50 * row.len() + place..][..2 * row.len()].fill(0);
+            let input = folder.write("edges", text);
+            assert_bad_input(read(&input, Weights::Ignored, 1), &["zero byte"]);
+            if !header.is_empty() {
+                assert_bad_input(string_edges(with_columns(input, &["src", "dst"])), &["zero byte"]);
+            }
+        }
+    }
 }

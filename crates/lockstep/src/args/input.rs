@@ -18,13 +18,14 @@ pub struct InputArgs {
     #[arg(long, value_name = "KIND", value_parser = values::ids(), default_value = "number")]
     pub ids: Ids,
     /// Files of ids that are vertices even if they are in no edge
-    #[arg(long, value_name = "URL", value_parser = values::url)]
+    #[arg(long, value_name = "URL", value_parser = values::files_url)]
     vertices: Option<String>,
     /// Count each edge in the other direction too
     #[arg(long)]
     undirected: bool,
     /// The columns to read, by name or by position from 1. With two, every weight is 1 [default: well-known
-    /// names such as src, dst and weight, or the order of two or three columns that have no names]
+    /// names such as src, dst and weight, or the order of two or three columns that have no names]. Where
+    /// a number could be either, write name:1 or position:1
     #[arg(long, value_name = "SRC,DST[,WEIGHT]", value_parser = column_names)]
     columns: Option<ColumnNames>,
     /// The column of --vertices that holds the ids, by name or by position from 1

@@ -15,7 +15,7 @@ use crate::display;
 pub struct ParameterArgs {
     /// Start from these values, such as an earlier job's output, if the program takes any, as pagerank does: a
     /// file, folder or glob of ids and numbers, in Parquet or text
-    #[arg(long, value_name = "URL", value_parser = values::url)]
+    #[arg(long, value_name = "URL", value_parser = values::files_url)]
     initial: Option<String>,
     /// An option of the program's own. --NAME VALUE does the same, unless Lockstep has an option of that name
     #[arg(long = "param", value_name = "NAME=VALUE", value_parser = name_and_value)]

@@ -13,12 +13,18 @@ pub fn url(text: &str) -> Result<String, lockstep_store::Error> {
     lockstep_store::absolute_url(text)
 }
 
+/// A glob keeps its final slash, with which it matches only folders.
+pub fn files_url(text: &str) -> Result<String, lockstep_store::Error> {
+    let asks_for_folders = text.ends_with('/') && text.contains(lockstep_formats::GLOB_CHARACTERS);
+    Ok(url(text)? + if asks_for_folders { "/" } else { "" })
+}
+
 /// A recipe is spelled out in full, so that two spellings of one graph are the same input.
 pub fn input_url(text: &str) -> anyhow::Result<String> {
     let find_scale = |base: &str| anyhow::Ok(lockstep_formats::declared_scale(&url(base)?)?);
-    let Some(recipe) = Recipe::from_url_with(text, find_scale)? else { return Ok(url(text)?) };
+    let Some(recipe) = Recipe::from_url_with(text, find_scale)? else { return Ok(files_url(text)?) };
     let base = match recipe.base().clone() {
-        Base::Files { url: files, scale } => Base::Files { url: url(&files)?, scale },
+        Base::Files { url: files, scale } => Base::Files { url: files_url(&files)?, scale },
         generated => generated,
     };
     Ok(Recipe::new(base, recipe.copies())?.to_string())

@@ -1,10 +1,11 @@
 //! Listing the regular files under a directory, through symbolic links.
 //!
 //! A listing decides which edges a graph has, so what might be an input but cannot be described, such
-//! as a broken link, is an error and is never skipped. What is deleted during the walk is left out.
+//! as a broken link, is an error and is never skipped. A named pipe is listed as an empty file, for the
+//! caller to refuse. What is deleted during the walk is left out.
 
 use std::fs::{self, DirEntry, Metadata};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 
 use rustix::io::Errno;
@@ -46,7 +47,9 @@ impl Walk<'_> {
             let path = join(folder, &name);
             match metadata_of(Path::new(&join(self.root, &path)))? {
                 Some(metadata) if metadata.is_dir() => self.descend(&path, &metadata)?,
-                Some(metadata) if metadata.is_file() => self.objects.push(describe(path, &metadata)),
+                Some(metadata) if metadata.is_file() || metadata.file_type().is_fifo() => {
+                    self.objects.push(describe(path, &metadata));
+                }
                 _ => {}
             }
         }

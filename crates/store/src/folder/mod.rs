@@ -21,6 +21,7 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use rustix::fs::OFlags;
+use rustix::io::Errno;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::join;
@@ -289,6 +290,9 @@ fn io_error(action: &str, file: &Path, error: io::Error) -> Error {
         | ErrorKind::InvalidFilename
         | ErrorKind::InvalidInput
         | ErrorKind::Unsupported => Error::Refused(message),
+        _ if Errno::from_io_error(&error) == Some(Errno::LOOP) => {
+            Error::Refused(format!("{message}; mend the link or remove it"))
+        }
         _ => Error::Unavailable(message),
     }
 }

@@ -62,6 +62,11 @@ impl Input {
         self.reader.ids_seen()
     }
 
+    /// It covers every split that this member has spooled.
+    pub fn has_mirrored_entries(&self) -> bool {
+        self.reader.has_mirrored_entries()
+    }
+
     /// Fails if the `edges` of all splits' chunks together are not as many as the input declares.
     pub fn check_edge_count(&self, edges: u64) -> Result<()> {
         self.listing.check_edge_count(edges >> u32::from(self.both_ways)).map_err(failure::of_input)

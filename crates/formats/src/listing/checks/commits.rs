@@ -1,8 +1,8 @@
-//! Folders that Spark or Hadoop has not finished writing, as the markers of their commit protocols show.
+//! Folders that Spark, Hive or Hadoop has not finished writing, as the markers of their commit protocols show.
 
 use std::collections::BTreeSet;
 
-use lockstep_store::Object;
+use lockstep_store::{Object, Store, split_url};
 use serde::Deserialize;
 
 use super::{find, has_file_under, names_in, split_path};
@@ -11,28 +11,70 @@ use crate::{Error, Result};
 
 pub(super) fn check(set: &FileSet, all: &[Object]) -> Result<()> {
     check_hadoop(set, all)?;
+    check_hive(set)?;
     check_databricks(set, all)
+}
+
+/// A transactional Hive table has a folder `delta_FIRST_LAST` for each write and `base_LAST` for each compaction.
+/// Only its metastore knows which of them were aborted or replaced.
+fn check_hive(set: &FileSet) -> Result<()> {
+    let is_write_id = |word: &str| word.len() >= 7 && word.bytes().all(|byte| byte.is_ascii_digit());
+    let is_of_a_write = |name: &str| match name.split('_').collect::<Vec<_>>()[..] {
+        ["delta", first, last, ..] => is_write_id(first) && is_write_id(last) && first.starts_with('0'),
+        ["base", last, ..] => is_write_id(last) && last.starts_with('0'),
+        _ => false,
+    };
+    match set.files.iter().find(|file| split_path(&file.path).0.split('/').any(is_of_a_write)) {
+        Some(file) => Err(Error::BadInput(format!(
+            "{} lies in a transactional Hive table, which keeps rows that were replaced or never committed; read \
+             the table with Hive, and write plain Parquet outside it",
+            set.url_of(file)
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Hadoop's committer writes parts under `_temporary/ATTEMPT/`, moves them out one by one, and then writes
 /// `_SUCCESS`. A straggling task can leave files there even after that.
 fn check_hadoop(set: &FileSet, all: &[Object]) -> Result<()> {
-    for Object { path, .. } in all {
-        let Some((folder, name)) = names_in(path).find(|(_, name)| *name == "_temporary") else { continue };
-        let attempt = path[folder.len() + name.len()..].split('/').nth(1);
-        if attempt.is_some_and(|attempt| attempt.parse::<u32>().is_ok())
-            && find(all, &format!("{folder}_SUCCESS")).is_none()
-            && has_file_under(set, folder)
-        {
+    let root = open(&set.root)?;
+    // On a disk `_temporary` may hold only empty folders, which a listing does not show.
+    let searched = if root.is_local() { &set.files } else { all };
+    let under = searched.iter().flat_map(|file| names_in(&file.path));
+    let under = under
+        .filter(|&(folder, name)| root.is_local() || name == "_temporary" && has_file_under(set, folder));
+    let under = BTreeSet::from_iter(under.map(|(folder, _)| folder));
+    // The input may be one partition of the output.
+    let parent =
+        |url: &String| split_url(url).filter(|(_, name)| name.contains('=')).map(|(parent, _)| parent);
+    let above = std::iter::successors(Some(root.url().to_owned()), parent).skip(1);
+    for url in under.into_iter().map(|folder| set.url_at(folder)).chain(above) {
+        if is_unfinished(&open(&url)?).map_err(|error| Error::from_store(&url, error))? {
             return Err(Error::BadInput(format!(
-                "there are files in {} and no _SUCCESS beside it, so the job that writes there is running or \
-                 has failed, and parts may be missing; wait for that job or run it again, or remove _temporary \
+                "there is a folder {}/_temporary and no _SUCCESS beside it, so the job that writes there is running \
+                 or has failed, and parts may be missing; wait for that job or run it again, or remove _temporary \
                  if you know that the parts are complete",
-                set.url_at(&format!("{folder}_temporary"))
+                url.trim_end_matches('/')
             )));
         }
     }
     Ok(())
+}
+
+/// A folder that the user may not look into counts as finished.
+fn is_unfinished(folder: &Store) -> lockstep_store::Result<bool> {
+    const SAMPLED_NAMES: usize = 100;
+    let attempts = match folder.sample_names("_temporary", SAMPLED_NAMES) {
+        Err(lockstep_store::Error::Refused(_)) => return Ok(false),
+        names => names?,
+    };
+    if !attempts.iter().any(|attempt| attempt.parse::<u32>().is_ok()) {
+        return Ok(false);
+    }
+    match folder.head("_SUCCESS") {
+        Err(lockstep_store::Error::NotFound(_)) => Ok(true),
+        found => found.map(|_| false),
+    }
 }
 
 #[derive(Deserialize)]

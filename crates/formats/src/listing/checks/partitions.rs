@@ -8,23 +8,29 @@ use lockstep_protocol::{Ids, InputSpec};
 use super::{Role, split_path};
 use crate::file::InputFile;
 use crate::listing::find::{self, FileSet};
+use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 use crate::reader::opened::Opened;
-use crate::{Error, Result, recognise};
+use crate::{Error, Result, Weights, recognise};
 
 pub(super) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> {
-    let is_needed: fn(&str) -> bool = match role {
-        // The readers refuse a file that lacks a column which the user has named.
-        Role::Edges if !input.columns.is_empty() => return Ok(()),
-        Role::Edges => |key| names::is_source(key) || names::is_target(key) || names::is_weight(key),
-        Role::Vertices | Role::Initial => names::is_id,
+    let (table, is_needed): (_, fn(&str) -> bool) = match role {
+        Role::Edges => {
+            (Table::Edges, |key| names::is_source(key) || names::is_target(key) || names::is_weight(key))
+        }
+        Role::Vertices => (Table::Vertices, names::is_id),
+        Role::Initial => (Table::InitialValues, names::is_id),
     };
+    // The readers refuse a file that lacks a column which the user has named.
+    let request = Request::new(table, input, Weights::Ignored, None);
+    if request.gives_names() || request.insists_on_positions() {
+        return Ok(());
+    }
     // The partitions of one dataset have the same columns, so one file for each key is enough to look at.
     let mut found_in_a_file = Vec::new();
     for object in set.files.iter().filter(|file| file.bytes > 0) {
         let url = set.url_of(object);
-        let folders = split_path(&url).0.trim_end_matches('/').rsplit('/');
-        for (key, value) in folders.map_while(|folder| folder.split_once('=')) {
+        for (key, value) in split_path(&url).0.split('/').filter_map(|folder| folder.split_once('=')) {
             if !is_needed(key) {
                 continue;
             }
@@ -41,15 +47,11 @@ pub(super) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> 
                 is_glance: true,
             };
             if !has_column(&file, &column)? {
-                let alternative = match role {
-                    Role::Edges => {
-                        ", or, if it is no part of the graph, name the right columns with --columns"
-                    }
-                    Role::Vertices | Role::Initial => "",
-                };
                 return Err(Error::BadInput(format!(
                     "{url} has its column {key} only in the folder's name, {key}={value}, and Lockstep does not \
-                     read columns from paths; write the data without partitioning by {key}{alternative}"
+                     read columns from paths; write the data without partitioning by {key}, or, if it is no part of \
+                     the graph, pass {} with names, or with positions written as position:1",
+                    table.option()
                 )));
             }
             found_in_a_file.push(column);

@@ -39,7 +39,10 @@ pub(super) struct MatrixMarket {
 }
 
 impl MatrixMarket {
-    fn from_banner(line: &[u8], Wanted { weights, is_undirected }: Wanted) -> Result<MatrixMarket, Problem> {
+    fn from_banner(
+        line: &[u8],
+        Wanted { weights, is_undirected, .. }: Wanted,
+    ) -> Result<MatrixMarket, Problem> {
         if !is_banner(line) {
             let advice = "if this is a plain list of edges, rename it so that it does not end in .mtx";
             return Err(Problem::unexpected(BANNER, line, advice));

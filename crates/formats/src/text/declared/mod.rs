@@ -9,6 +9,7 @@ pub(crate) mod dimacs;
 pub(crate) mod matrix_market;
 
 use std::ops::{ControlFlow, Range};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use memchr::memchr;
 
@@ -19,10 +20,14 @@ use super::{BYTE_ORDER_MARK, explain, read_rows, skip_to};
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
 use crate::reader::batch::{BATCH_ROWS, Batch, Content, Rows, Sink, Weights};
+use crate::recognise::extension;
 use crate::{Error, Result};
 
 /// Beyond this many vertices that no entry can name, N is taken for a mistake: listing them might never end.
 const MOST_ISOLATED: u64 = 1 << 32;
+/// Two digits, a space and a newline.
+const LEAST_ENTRY_BYTES: u64 = 4;
+const COUNT_ADVICE: &str = "if it is truncated, copy it again, and if it was edited, correct that line";
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub(super) enum Problem {
@@ -53,10 +58,12 @@ impl Problem {
 
 /// What the job wants from the file.
 #[derive(Clone, Copy)]
-pub(crate) struct Wanted {
+pub(crate) struct Wanted<'a> {
     pub(crate) weights: Weights,
     /// Whether the job adds the reverse of every edge that it is given.
     pub(crate) is_undirected: bool,
+    /// Set if the file's entries are given with their mirror images.
+    pub(crate) has_mirrored: &'a AtomicBool,
 }
 
 /// The ends and the weight of one entry.
@@ -100,6 +107,14 @@ pub(crate) enum Declared {
 }
 
 impl Declared {
+    pub(crate) fn from_name(path: &str) -> Option<Declared> {
+        match extension(path).as_str() {
+            "gr" => Some(Declared::Dimacs),
+            "mtx" => Some(Declared::MatrixMarket),
+            _ => None,
+        }
+    }
+
     pub(crate) fn name(self) -> &'static str {
         match self {
             Declared::Dimacs => "DIMACS",
@@ -143,6 +158,15 @@ fn read<S: Syntax>(
         _ => (Lines::new(Stream::whole(file, encoding, first_bytes)?, 0, Vec::new()), 0..u64::MAX, u64::MAX),
     };
     let (syntax, sizes) = read_top::<S>(&mut lines, wanted)?;
+    wanted.has_mirrored.fetch_or(syntax.mirror_factor().is_some(), Ordering::Relaxed);
+    // The first split will find the count wrong, and the others must not list the vertices that go with it.
+    if range.start > 0 && sizes.entries > file.object.bytes / LEAST_ENTRY_BYTES {
+        let (url, declared, entries, size_line) = (&file.url, sizes.entries, S::ENTRIES, S::SIZE_LINE);
+        let why = format!(
+            "{url} is too short for its {entries}: its {size_line} declares {declared}; {COUNT_ADVICE}"
+        );
+        return Err(Error::BadInput(why).into());
+    }
     skip_to(&mut lines, file, &range)?;
     let Some(entries) = read_entries(&syntax, &sizes, &mut lines, range.end, sink)? else { return Ok(()) };
     if range.start == 0 {
@@ -276,8 +300,7 @@ fn check_count<S: Syntax>(found: u64, sizes: &Sizes, file: &InputFile) -> Result
         return Ok(());
     }
     Err(Error::BadInput(format!(
-        "{url} has {found} {entries}, but its {size_line} declares {declared}; if it is truncated, copy it \
-         again, and if it was edited, correct that line"
+        "{url} has {found} {entries}, but its {size_line} declares {declared}; {COUNT_ADVICE}"
     )))
 }
 

@@ -233,7 +233,7 @@ impl<'a> Window<'a> {
     fn end_of_third_field(self, target_end: usize, end: usize, grammar: &Grammar) -> Option<usize> {
         let (line, separator, within) = (self.line(), grammar.dialect.delimiter, (1 << end) - 1);
         let separators = bits_equal(line, separator) & within;
-        let mut unusual = bits_equal(line, b'\r') | bits_equal(line, b'"');
+        let mut unusual = bits_equal(line, b'\r') | bits_equal(line, b'"') | bits_equal(line, 0);
         if separator == b' ' {
             unusual |= bits_equal(line, b'\t') | separators & (separators | 1 << end) >> 1;
         }

@@ -46,7 +46,10 @@ fn grammars(delimiter: &str) -> Vec<Grammar> {
             let request = &Request::new(Table::Edges, &InputSpec::default(), weights, None);
             let line = first_line.replace(' ', delimiter);
             grammars.push(
-                FirstLine { line: line.as_bytes(), below: b"", url: "edges", request }.grammar(None).unwrap(),
+                FirstLine { line: line.as_bytes(), below: b"", url: "edges", request }
+                    .grammar(&Default::default())
+                    .unwrap()
+                    .0,
             );
         }
     }

@@ -58,3 +58,19 @@ fn the_columns_of_vertices_and_initial_values_can_be_chosen() {
     let outcome = site.lockstep(&format!("run {} --workers 1", job.replace(",3", ",height")));
     outcome.exited_with(0, &["the vertex is column 2", "the initial value is column 3 \"height\""]);
 }
+
+#[test]
+fn a_glob_keeps_its_final_slash_on_the_command_line() {
+    let site = Site::new();
+    for (name, text) in
+        [("links/day/a", "1 2\n"), ("links/b", "3 4\n"), ("pages/day/a", "5\n"), ("pages/b", "6\n")]
+    {
+        site.write(name, text);
+    }
+    site.lockstep(
+        "run wcc --input links/*/ --vertices pages/*/ --output out --workers 1 --report report.json",
+    )
+    .succeeded();
+    let report = site.report("report.json");
+    assert_eq!((report.vertices, report.edges), (3, 1));
+}

@@ -26,9 +26,10 @@ open("sources", "w").write(f"{number['a,b']},{number['日本']}")
 open("numbers.tsv", "w").writelines(f"{number[a]}\t{number[b]}\t{w}\n" for a, b, w in edges)
 open("numbers.txt", "w").writelines(f"{number[id]}\n" for id in listed)
 open("listed.txt", "w", encoding="utf-8").writelines(f"{id}\n" for id in listed)
-open("edges.tsv", "w", encoding="utf-8").writelines(["# a crawl\n"] + [f"{a}\t{b}\t{w}\n" for a, b, w in edges])
+# Text cannot hold a zero byte, so there the id has the next byte, which sorts alike.
+open("edges.tsv", "w", encoding="utf-8").writelines(["# a crawl\n"] + [f"{a}\t{b}\t{w}\n".replace("\0", "\1") for a, b, w in edges])
 frame = polars.DataFrame(edges, schema=["source", "target", "weight"], orient="row")
-frame.write_csv("edges.csv", line_terminator="\r\n")
+open("edges.csv", "wb").write(frame.write_csv(line_terminator="\r\n").replace("\0", "\1").encode())
 frame.cast({"target": polars.Categorical}).write_parquet("polars.parquet")
 pyarrow.parquet.write_table(frame.to_arrow(), "plain.parquet", use_dictionary=False, row_group_size=5000)
 polars.DataFrame({"id": listed}).write_parquet("listed.parquet")
@@ -36,8 +37,8 @@ polars.DataFrame({"id": listed}).write_parquet("listed.parquet")
 
 const COMPARE_OUTPUTS: &str = r#"
 import csv, json, pathlib, duckdb, polars, pyarrow.parquet
-ids = json.load(open("ids.json"))
 for case, id_column in enumerate([None, 2, 1, 1]):
+    ids = [id.replace("\0", "\1") if case < 2 else id for id in json.load(open("ids.json"))]
     numeric = polars.read_parquet(f"numbers-{case}").rows()
     expected = sorted([ids[it] if column in (0, id_column) else it for column, it in enumerate(row)] for row in numeric)
     parts, found = list(pathlib.Path(f"strings-{case}").glob("part-*")), []

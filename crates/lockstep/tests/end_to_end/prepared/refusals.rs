@@ -96,3 +96,23 @@ fn options_of_prepare_that_make_no_sense_are_wrong_usage() {
         site.lockstep(&format!("prepare --input edges --output out {options}")).exited_with(2, &[phrase]);
     }
 }
+
+#[test]
+fn the_mirrored_entries_of_a_prepared_matrix_are_not_doubled_again() {
+    let site = Site::new();
+    site.write("edges/a.tsv", graphs::random(500, 3_000).tsv());
+    site.write(
+        "edges/b.mtx",
+        "%%MatrixMarket matrix coordinate real symmetric\n3 3 3\n1 1 1\n2 1 1\n3 2 1\n",
+    );
+    let cluster = Cluster::start(&site, 2);
+    for (input, output) in [("edges", "once"), ("once", "twice"), ("edges --undirected", "undirected")] {
+        cluster.lockstep(&format!("prepare --input {input} --workers 2 --output {output}")).succeeded();
+    }
+    for prepared in ["once", "twice"] {
+        assert_fails(&cluster, &format!("checksum --undirected --input {prepared}"), &["symmetric matrix"]);
+    }
+    let job = cluster.submit("checksum --undirected --input undirected --output sums");
+    cluster.await_done(&job);
+    site.lockstep("verify checksum --undirected --input edges --output sums").succeeded();
+}

@@ -1,0 +1,22 @@
+# The header and the index that pandas writes by default were read as edges and vertices
+
+**Harm:** wrong answer. **Status:** fixed.
+
+**How it showed.** The header `0,1` became an edge and `0` a vertex. Without a header, the index became the source. Of a
+Parquet file whose index `id` was a range, another column was read as the vertices.
+
+**Cause.** Any first line with a number counted as a row, three unnamed columns were always source, target and weight,
+and pandas' metadata was not read.
+
+**Fix.** A first line that only numbers its columns is refused: always with commas, and with tabs or spaces if it is out
+of place above the next row. So is a first column that counts the rows. A named range index counts as a column, and is
+refused if it is chosen. Refusing every `0 1` was rejected, since many of SNAP's files begin so. What cannot be told
+from a row is listed in `docs/input.md`.
+
+**Test.** `what_pandas_writes_above_and_beside_unnamed_columns_is_refused`,
+`an_index_that_pandas_keeps_only_in_the_metadata_is_not_passed_over` and
+`a_list_is_read_as_it_was_written_or_refused_with_or_without_a_header_or_an_index`.
+`ordinary_lists_that_start_with_vertex_0_need_no_option` guards against refusing too much.
+
+**Cost.** A CSV without a header that really starts with the edge `0,1` needs `--no-header`. `docs/input.md` lists the
+other inputs that need an option.
