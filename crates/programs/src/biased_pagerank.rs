@@ -11,10 +11,14 @@ use std::collections::BTreeSet;
 
 use lockstep_program::{
     Column, Datum, Edges, Messages, NamedColumn, Output, Parameters, Precision, Program, Sum, Vertex,
-    VertexId, Weights, combine_all, fail,
+    VertexId, Weights, fail,
 };
 
 use crate::PageRank;
+
+/// A vertex sends its *share*, the rank for each unit of weight. With heavy edges that can be too small for a float,
+/// although what an edge carries is not. Such a share is sent multiplied by this, -2^1020, and its sign says so.
+const MAGNIFIED: f64 = -0.25 / f64::MIN_POSITIVE;
 
 /// PageRank that jumps only to some seeds. Every edge weighs 1.
 pub struct PersonalisedPageRank(Walk);
@@ -35,7 +39,9 @@ impl Program for PersonalisedPageRank {
 
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
-        *vertex.value = self.0.update(vertex, messages, *vertex.value, vertex.out_degree() as f64);
+        let out_degree = vertex.out_degree() as f64;
+        let share_of = |rank| rank / out_degree;
+        *vertex.value = self.0.update(vertex, messages, *vertex.value, out_degree, |_| 1.0, share_of);
     }
 
     fn required_vertices(&self) -> Vec<VertexId> {
@@ -74,18 +80,34 @@ impl Program for WeightedPageRank {
     #[inline(always)]
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
         if vertex.superstep() == 0 {
-            let sum = combine_all::<_, Sum<f64>>(vertex.edges().map(|edge| edge.weight));
+            let sum = compensated_sum(vertex.edges().map(|edge| edge.weight));
             if sum != 0.0 && !sum.is_normal() {
                 fail(format!("its out-edges weigh {sum:e} in all; rescale the weights"));
             }
             vertex.value.out_weight = sum;
         }
-        vertex.value.rank = self.0.update(vertex, messages, vertex.value.rank, vertex.value.out_weight);
+        let WeightedRank { rank, out_weight } = *vertex.value;
+        let least_weight = |vertex: &Vertex<Self>| {
+            vertex
+                .edges()
+                .map(|edge| edge.weight)
+                .filter(|&weight| weight > 0.0)
+                .fold(f64::INFINITY, f64::min)
+        };
+        let share_of = |rank: f64| match rank / out_weight {
+            ..f64::MIN_POSITIVE if rank > 0.0 => rank * MAGNIFIED / out_weight,
+            // Only an initial value can be so large.
+            f64::INFINITY => fail(format!(
+                "its initial value {rank:e} is too large for out-edges that weigh {out_weight:e} in all; rescale either"
+            )),
+            share => share,
+        };
+        vertex.value.rank = self.0.update(vertex, messages, rank, out_weight, least_weight, share_of);
     }
 
     #[inline]
     fn along_edge(&self, share: f64, weight: f64) -> f64 {
-        share * weight
+        share * weight * if share < 0.0 { 1.0 / MAGNIFIED } else { 1.0 }
     }
 
     fn required_vertices(&self) -> Vec<VertexId> {
@@ -99,6 +121,15 @@ impl Program for WeightedPageRank {
     fn supersteps(&self) -> Option<u64> {
         self.0.plain.supersteps()
     }
+}
+
+/// Kahan's summation. An error in an out-weight would create or destroy rank in every update.
+fn compensated_sum(terms: impl Iterator<Item = f64>) -> f64 {
+    let add = |(sum, excess): (f64, f64), term: f64| {
+        let next = sum + (term - excess);
+        (next, if next.is_finite() { (next - sum) - (term - excess) } else { 0.0 })
+    };
+    terms.fold((0.0, 0.0), add).0
 }
 
 type DanglingAndChange = (Sum<f64>, Sum<f64>);
@@ -117,7 +148,15 @@ impl Walk {
 
     /// Gives the vertex's next rank, and has passed it on.
     #[inline(always)]
-    fn update<P>(&self, vertex: &mut Vertex<P>, messages: Messages<P>, before: f64, out_weight: f64) -> f64
+    fn update<P>(
+        &self,
+        vertex: &mut Vertex<P>,
+        messages: Messages<P>,
+        before: f64,
+        out_weight: f64,
+        least_weight: impl FnOnce(&Vertex<P>) -> f64,
+        share_of: impl FnOnce(f64) -> f64,
+    ) -> f64
     where
         P: Program<Message = f64, Aggregator = DanglingAndChange>,
     {
@@ -132,12 +171,12 @@ impl Walk {
             seeds if self.seeds.contains(&vertex.id()) => 1.0 / seeds as f64,
             _ => 0.0,
         };
-        let scale = self.plain.scale(vertex.superstep(), change);
+        let scale = self.plain.scale(vertex, change, before, || least_weight(vertex) / out_weight);
         let rank = match vertex.superstep() {
             0 => self.plain.first_rank(vertex, preference),
-            _ => (1.0 - d) * preference + d * scale * (messages.combined() + dangling * preference),
+            _ => (1.0 - d) * preference + d * (scale * (messages.combined() + dangling * preference)),
         };
-        let (dangling, share) = if out_weight == 0.0 { (rank, 0.0) } else { (0.0, rank / out_weight) };
+        let (dangling, share) = if out_weight == 0.0 { (rank, 0.0) } else { (0.0, share_of(rank)) };
         vertex.aggregate((dangling, (rank - scale * before).abs()));
         if vertex.superstep() < iterations {
             // Even nothing, as a superstep in which all send is the cheapest.
@@ -175,5 +214,65 @@ impl Datum for WeightedRank {
 impl Output for WeightedRank {
     fn columns(values: &[Self]) -> Vec<NamedColumn> {
         vec![("value", Column::F64(values.iter().map(|value| value.rank).collect()))]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_program::Harness;
+
+    use super::*;
+
+    fn ranks(harness: Harness<WeightedPageRank>) -> Result<Vec<f64>, String> {
+        Ok(harness.run()?.values.values().map(|value| value.rank).collect())
+    }
+
+    /// Its ranks fall by about a hundredth at each step away from vertex 0.
+    fn path(weight: f64, options: &[(&str, &str)]) -> Harness<WeightedPageRank> {
+        let options = [&[("personalise", "0"), ("damping", "0.02"), ("iterations", "150")], options].concat();
+        let edges = (0..150).flat_map(|id| [(id, id + 1, weight), (id + 1, id, weight)]);
+        Harness::from_options(&options).unwrap().weighted_edges(edges)
+    }
+
+    #[track_caller]
+    fn assert_close(found: &[f64], expected: &[f64]) {
+        for (found, expected) in found.iter().zip(expected) {
+            assert!(
+                expected.is_normal() && (found / expected - 1.0).abs() < 1e-12,
+                "{found:e} for {expected:e}"
+            );
+        }
+    }
+
+    #[test]
+    fn ranks_do_not_depend_on_the_unit_of_the_weights() {
+        let expected = ranks(path(1.0, &[])).unwrap();
+        assert!(expected[150] < 1e-298);
+        for weight in [f64::MIN_POSITIVE, 1e-300, 1e18, 1e300, f64::MAX / 2.0] {
+            assert_close(&ranks(path(weight, &[])).unwrap(), &expected);
+        }
+    }
+
+    #[test]
+    fn initial_values_of_any_unit_give_the_right_ranks_or_fail_the_job() {
+        let from = |weight, unit: f64| {
+            let values = (0..=150).map(|id| (id, unit * 0.5f64.powi(id as i32 / 2)));
+            let options = [("initial", "given"), ("iterations", "1")];
+            ranks(path(weight, &options).initial(values.filter(|(_, value)| *value > 0.0)))
+        };
+        let expected = from(1.0, 1.0).unwrap();
+        for (weight, unit) in [(1e300, 1e-30), (1e18, 1e-270), (1.0, 1e300), (1e-300, 1e-200)] {
+            assert_close(&from(weight, unit).unwrap(), &expected);
+        }
+        assert!(from(1e-300, 1e10).unwrap_err().contains("rescale"));
+        assert!(from(1.0, 1e-300).unwrap_err().contains("too small to pass on"));
+    }
+
+    #[test]
+    fn no_rank_is_made_or_lost_by_an_error_in_an_out_weight() {
+        let star = (1..=4096).flat_map(|leaf| [(0, leaf, 0.99), (leaf, 0, 0.99)]);
+        let options = [("personalise", "0"), ("damping", "1"), ("iterations", "1")];
+        let ranks = ranks(Harness::from_options(&options).unwrap().weighted_edges(star)).unwrap();
+        assert!((ranks[1] * 4096.0 - 1.0).abs() < 1e-15, "{:e}", ranks[1] * 4096.0 - 1.0);
     }
 }

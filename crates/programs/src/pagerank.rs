@@ -3,6 +3,13 @@ use lockstep_program::{Messages, Parameters, Precision, Program, Sum, Vertex, fa
 /// This is half of the 1e-9 that each rank is promised to be within. The other half is left to arithmetic on floats.
 const ROUNDING_ERROR: f64 = 5e-10;
 
+/// The sum of an update's changes carries the rounding errors of all ranks, which are about 1e-16 together and depend
+/// on the workers. They would decide when a job with a lower tolerance stops.
+const LEAST_TOLERANCE: f64 = 1e-13;
+
+/// Scaling the initial ranks up by no more than this leaves what has underflowed far below the least normal float.
+const HARMLESS_SCALE: f64 = 1024.0;
+
 /// Ranks start at `1/N`. Each update gives a vertex
 /// `(1 - d)/N + d * (sum of rank/out-degree over its in-edges + dangling/N)`, where `dangling` is the
 /// rank of all vertices without out-edges. Ranks are never renormalised.
@@ -35,15 +42,32 @@ impl PageRank {
 
     /// What makes the ranks of the superstep before sum to 1. Values start at 0, so the `change` of superstep 0 is
     /// the sum of its ranks.
+    ///
+    /// The vertex has passed on the rank that it had `before`, of which no edge got less than `least_fraction`. That
+    /// fails the job if it has lost digits that scaling would make visible.
     #[inline(always)]
-    pub(crate) fn scale(&self, superstep: u64, change: f64) -> f64 {
-        if !self.starts_warm || superstep != 1 {
+    pub(crate) fn scale<P: Program>(
+        &self,
+        vertex: &Vertex<P>,
+        change: f64,
+        before: f64,
+        least_fraction: impl FnOnce() -> f64,
+    ) -> f64 {
+        if !self.starts_warm || vertex.superstep() != 1 {
             return 1.0;
         }
         if !change.is_normal() {
             fail(format!("the initial ranks sum to {change}, which cannot be scaled to 1"));
         }
-        1.0 / change
+        let scale = 1.0 / change;
+        // A dangling rank is spread over all vertices.
+        let least_part = || before * least_fraction().min(1.0 / vertex.vertex_count() as f64);
+        if scale > HARMLESS_SCALE && before > 0.0 && !least_part().is_normal() {
+            fail(format!(
+                "its initial value {before:e} is too small to pass on; scale the initial values to sum to 1"
+            ));
+        }
+        scale
     }
 }
 
@@ -67,8 +91,13 @@ impl Program for PageRank {
             return Err("--initial needs at least one iteration".into());
         }
         match tolerance.unwrap_or(0.0) {
-            tolerance @ 0.0.. => Ok(PageRank { iterations, damping, tolerance, starts_warm }),
-            tolerance => Err(format!("--tolerance {tolerance}: must be 0 or more")),
+            tolerance @ (0.0 | LEAST_TOLERANCE..) => {
+                Ok(PageRank { iterations, damping, tolerance, starts_warm })
+            }
+            tolerance => Err(format!(
+                "--tolerance {tolerance:?}: must be 0, or at least {LEAST_TOLERANCE:e}, below which rounding decides \
+                 when to stop; to go further, give --iterations instead"
+            )),
         }
     }
 
@@ -83,12 +112,12 @@ impl Program for PageRank {
             return vertex.vote_to_halt();
         }
         let (d, even_share) = (self.damping, 1.0 / vertex.vertex_count() as f64);
-        let scale = self.scale(vertex.superstep(), change);
+        let out_degree = vertex.out_degree() as f64;
+        let scale = self.scale(vertex, change, *vertex.value, || 1.0 / out_degree);
         let rank = match vertex.superstep() {
             0 => self.first_rank(vertex, even_share),
-            _ => (1.0 - d) * even_share + d * scale * (messages.combined() + dangling * even_share),
+            _ => (1.0 - d) * even_share + d * (scale * (messages.combined() + dangling * even_share)),
         };
-        let out_degree = vertex.out_degree() as f64;
         // This is `rank` without out-edges, and 0 with any. A branch would often be mispredicted.
         let dangling = rank * (1.0 - out_degree.min(1.0));
         vertex.aggregate((dangling, (rank - scale * *vertex.value).abs()));

@@ -14,20 +14,34 @@ use crate::graph::Graph;
 /// Kahan's summation, whose error does not grow with the number of terms. That of a plain sum over a
 /// hub's in-edges could use up the whole bound that the engine is held to.
 pub(crate) fn compensated_sum(terms: impl Iterator<Item = f64>) -> f64 {
-    let (mut sum, mut excess) = (0.0, 0.0);
-    for term in terms {
-        let corrected = term - excess;
-        let next = sum + corrected;
-        excess = (next - sum) - corrected;
-        sum = next;
-    }
-    sum
+    let mut total = Compensated::default();
+    terms.for_each(|term| total.add(term));
+    total.sum
 }
+
+#[derive(Clone, Copy, Default)]
+struct Compensated {
+    sum: f64,
+    excess: f64,
+}
+
+impl Compensated {
+    fn add(&mut self, term: f64) {
+        let corrected = term - self.excess;
+        let next = self.sum + corrected;
+        *self = Compensated { sum: next, excess: (next - self.sum) - corrected };
+    }
+}
+
+/// How far rounding may move the sum of an update's changes in a job. It is usually about 1e-16.
+const CHANGE_NOISE: f64 = 1e-14;
 
 /// Power iteration from the preferences `p`, which are even over the ascending `seeds` or else over all vertices:
 /// `(1 - d) * p + d * (sum of rank * weight / out-weight over in-edges + dangling rank * p)`, never renormalised.
 /// It ends early after the first update whose changes sum to less than `tolerance`.
 /// Any `initial` ranks take the place of `p` at the start, which is then scaled to sum to 1.
+///
+/// It also gives the *close calls*: the other updates after which rounding could rightly have stopped a job.
 pub(crate) fn pagerank(
     graph: &Graph,
     iterations: u64,
@@ -35,13 +49,14 @@ pub(crate) fn pagerank(
     tolerance: Option<f64>,
     seeds: Option<Vec<usize>>,
     initial: Option<Vec<Option<f64>>>,
-) -> Result<Vec<f64>, Error> {
+) -> Result<(Vec<f64>, Vec<u64>), Error> {
     let vertices = graph.vertices.len();
     let sources = Adjacency::read(graph, Direction::In)?;
-    let mut out_weights = vec![0.0; vertices];
+    let mut out_weights = vec![Compensated::default(); vertices];
     (0..vertices)
         .flat_map(|vertex| sources.weighted(vertex))
-        .for_each(|(source, weight)| out_weights[source] += weight);
+        .for_each(|(source, weight)| out_weights[source].add(weight));
+    let out_weights: Vec<f64> = out_weights.into_iter().map(|total| total.sum).collect();
     let dangling: Vec<usize> = (0..vertices).filter(|&vertex| out_weights[vertex] == 0.0).collect();
     let preference = |vertex: usize| match &seeds {
         Some(seeds) => f64::from(seeds.binary_search(&vertex).is_ok()) / seeds.len() as f64,
@@ -54,22 +69,35 @@ pub(crate) fn pagerank(
         let sum = compensated_sum(ranks.iter().copied());
         ranks.iter_mut().for_each(|rank| *rank /= sum);
     }
-    for _ in 0..iterations {
+    let (mut answer, mut close_calls) = (None, Vec::new());
+    for updates in 1..=iterations {
         let dangling_rank = compensated_sum(dangling.iter().map(|&vertex| ranks[vertex]));
         let share = |(rank, &weight): (&f64, &f64)| if weight > 0.0 { rank / weight } else { 0.0 };
         let shares: Vec<f64> = ranks.par_iter().zip(&out_weights).map(share).collect();
+        // A fraction of the out-weight is at most 1, so no magnitude of weights spoils this product.
+        let carried = |(source, weight): (usize, f64)| match graph.is_weighted && weight > 0.0 {
+            true => ranks[source] * (weight / out_weights[source]),
+            false => shares[source] * weight,
+        };
         let update = |vertex| {
-            let linked_rank =
-                compensated_sum(sources.weighted(vertex).map(|(source, weight)| shares[source] * weight));
+            let linked_rank = compensated_sum(sources.weighted(vertex).map(carried));
             (1.0 - damping + damping * dangling_rank) * preference(vertex) + damping * linked_rank
         };
-        let before = std::mem::replace(&mut ranks, (0..vertices).into_par_iter().map(update).collect());
-        let changes = ranks.iter().zip(&before).map(|(new, old)| (new - old).abs());
-        if tolerance.is_some_and(|tolerance| compensated_sum(changes) < tolerance) {
+        let next = (0..vertices).into_par_iter().map(update).collect();
+        let before = std::mem::replace(&mut ranks, next);
+        let Some(tolerance) = tolerance.filter(|&tolerance| tolerance > 0.0) else { continue };
+        let change = compensated_sum(ranks.iter().zip(&before).map(|(new, old)| (new - old).abs()));
+        let stops_below = |limit| change < limit || updates == iterations;
+        if answer.is_none() && stops_below(tolerance) {
+            answer = Some(ranks.clone());
+        } else if stops_below(tolerance + CHANGE_NOISE) {
+            close_calls.push(updates);
+        }
+        if change < tolerance - CHANGE_NOISE {
             break;
         }
     }
-    Ok(ranks)
+    Ok((answer.unwrap_or(ranks), close_calls))
 }
 
 /// Dijkstra's algorithm. Rounded addition is monotonic, so it finds the least rounded sum too.

@@ -12,19 +12,23 @@ pub(crate) struct Answer {
     pub edges: u64,
     /// By index. Of a float, its bits.
     pub values: Vec<u64>,
+    /// The other numbers of updates after which PageRank with a tolerance may rightly stop.
+    pub close_calls: Vec<u64>,
 }
 
 impl Answer {
     /// An input that `is_generated` may be of any size, so it is made again for each pass if that will do.
     pub fn compute(program: &Program, input: &InputSpec, is_generated: bool) -> Result<Answer, Error> {
         let graph = Graph::read(input, program.weights())?;
+        let mut close_calls = Vec::new();
         let values = match *program {
             Program::PageRank { iterations, damping, tolerance, ref bias } => {
                 let seeds = bias.seeds.as_ref().map(|seeds| graph.indices_of_sources(seeds)).transpose()?;
                 let initial = initial::read(input, &graph)?;
-                bytemuck::cast_vec(algorithms::pagerank(
-                    &graph, iterations, damping, tolerance, seeds, initial,
-                )?)
+                let ranks;
+                (ranks, close_calls) =
+                    algorithms::pagerank(&graph, iterations, damping, tolerance, seeds, initial)?;
+                bytemuck::cast_vec(ranks)
             }
             Program::Sssp { ref sources, .. } => {
                 bytemuck::cast_vec(algorithms::sssp(&graph, &graph.indices_of_sources(sources)?)?)
@@ -38,6 +42,6 @@ impl Answer {
             }
             Program::Checksum { iterations } => algorithms::checksum(&graph, iterations)?,
         };
-        Ok(Answer { vertices: graph.vertices, edges: graph.edges, values })
+        Ok(Answer { vertices: graph.vertices, edges: graph.edges, values, close_calls })
     }
 }

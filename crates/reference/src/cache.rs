@@ -1,24 +1,25 @@
 //! Answers kept in a folder, so that many outputs can be checked for the price of one reference run.
 //!
 //! An answer is a checksummed bundle. Its name is a hash of the program, the input's options and the
-//! versions of the input's files, so one that is out of date is never found.
+//! contents of the input's files, so one that is out of date is never found.
 
-use lockstep_formats::{Listing, Signedness};
+use lockstep_formats::Signedness;
 use lockstep_protocol::InputSpec;
 use lockstep_store::bundle::{BundleReader, BundleWriter};
 use lockstep_store::outputs::check_outside;
 use lockstep_store::{Pace, Store};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Error;
 use crate::answer::Answer;
 use crate::program::Program;
 use crate::vertices::Vertices;
+use crate::{Error, contents};
 
 const EDGES_KEY: u64 = 0;
 const VERTICES_KEY: u64 = 1;
 const VALUES_KEY: u64 = 2;
 const SIGNED_KEY: u64 = 3;
+const CLOSE_CALLS_KEY: u64 = 4;
 const PIECE_NUMBERS: usize = 1 << 20;
 
 pub(crate) fn get_or_compute(
@@ -27,14 +28,17 @@ pub(crate) fn get_or_compute(
     input: &InputSpec,
     compute: impl FnOnce() -> Result<Answer, Error>,
 ) -> Result<Answer, Error> {
-    let question = (env!("CARGO_PKG_VERSION"), format!("{program:?}"), input, Listing::list(input)?);
+    let contents = contents::hash(input)?;
+    let question = (env!("CARGO_PKG_VERSION"), format!("{program:?}"), input, contents);
     let name = format!("answer-{:032x}", xxh3_128(&postcard::to_stdvec(&question).expect("plain data")));
     let folder = Store::open(cache_url)?;
     match read(&folder, &name) {
         Err(lockstep_store::Error::NotFound(_) | lockstep_store::Error::Corrupt(_)) => {
             check_outside("the cache", cache_url)?;
             let answer = compute()?;
-            write(&folder, &name, &answer)?;
+            if contents::hash(input)? == contents {
+                write(&folder, &name, &answer)?;
+            }
             Ok(answer)
         }
         found => Ok(found?),
@@ -50,6 +54,7 @@ fn write(folder: &Store, name: &str, answer: &Answer) -> lockstep_store::Result<
         (VERTICES_KEY, words),
         (VALUES_KEY, &answer.values),
         (SIGNED_KEY, &[is_signed.into()]),
+        (CLOSE_CALLS_KEY, &answer.close_calls),
     ] {
         numbers
             .chunks(PIECE_NUMBERS)
@@ -68,5 +73,6 @@ fn read(folder: &Store, name: &str) -> lockstep_store::Result<Answer> {
     };
     let signedness = if numbers(SIGNED_KEY, 1)? == [1] { Signedness::Signed } else { Signedness::Unsigned };
     let vertices = Vertices::from_words(numbers(VERTICES_KEY, 0)?.as_chunks().0.to_vec(), signedness);
-    Ok(Answer { edges: numbers(EDGES_KEY, 1)?[0], values: numbers(VALUES_KEY, vertices.len())?, vertices })
+    let (edges, close_calls) = (numbers(EDGES_KEY, 1)?[0], numbers(CLOSE_CALLS_KEY, 0)?);
+    Ok(Answer { edges, values: numbers(VALUES_KEY, vertices.len())?, vertices, close_calls })
 }

@@ -25,6 +25,7 @@ mod answer;
 mod cache;
 mod compare;
 mod conditions;
+mod contents;
 mod dictionary;
 mod graph;
 mod initial;
@@ -48,6 +49,9 @@ use crate::output::Parts;
 pub use crate::output::{Output, Values, read_output};
 use crate::program::{Bias, Program};
 pub use crate::shares::{ShareSummary, combine_shares, verify_share};
+
+/// Each costs a reference run. There are more only if the changes have stopped falling, and then the ranks have too.
+const MOST_CLOSE_CALLS: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Verified {
@@ -95,14 +99,36 @@ pub fn verify(
     cache_url: Option<&str>,
 ) -> Result<Verified, Error> {
     let (program, parts) = open(program, input, output_url)?;
-    let expected = expect(&program, input, cache_url)?;
-    let verified = compare::output(&parts, &expected)?;
+    let verified = judge(&program, input, cache_url, |expected| compare::output(&parts, expected))?;
     // Many trees may be right, so there is no one answer to compare predecessors with.
     if program.has_predecessors() {
-        drop(expected);
         conditions::check(&program, input, &parts, Effort::USUAL)?;
     }
     Ok(verified)
+}
+
+/// Gives the verdict of `check` on the program's answer. If a tolerance left a close call, the ranks after that number
+/// of updates are right too.
+fn judge<T>(
+    program: &Program,
+    input: &InputSpec,
+    cache_url: Option<&str>,
+    check: impl Fn(&Expected) -> Result<T, Error>,
+) -> Result<T, Error> {
+    let mut expected = expect(program, input, cache_url)?;
+    let (verdict, close_calls) = (check(&expected), std::mem::take(&mut expected.answer.close_calls));
+    drop(expected);
+    if let (Err(Error::Wrong(_)), Program::PageRank { damping, bias, .. }) = (&verdict, program) {
+        for iterations in close_calls.into_iter().take(MOST_CLOSE_CALLS) {
+            let stopped =
+                Program::PageRank { iterations, damping: *damping, tolerance: None, bias: bias.clone() };
+            match check(&expect(&stopped, input, cache_url)?) {
+                Err(Error::Wrong(_)) => {}
+                verdict => return verdict,
+            }
+        }
+    }
+    verdict
 }
 
 fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Result<Expected, Error> {

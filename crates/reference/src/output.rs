@@ -1,7 +1,7 @@
 //! Reads a job's output folder, and refuses one that is incomplete or has anything else in it.
 
 use lockstep_formats::{self as formats, Share, Signedness};
-use lockstep_store::Store;
+use lockstep_store::{Object, Store};
 use rayon::prelude::*;
 
 use crate::Error;
@@ -90,7 +90,7 @@ pub fn read_output(output_url: &str) -> Result<Output, Error> {
 /// The parts of a complete output.
 pub(crate) struct Parts {
     folder: Store,
-    paths: Vec<String>,
+    files: Vec<Object>,
     /// If ids are strings: all of them, and which columns hold some.
     strings: Option<(Dictionary, &'static [usize])>,
 }
@@ -98,18 +98,21 @@ pub(crate) struct Parts {
 impl Parts {
     pub fn list(output_url: &str) -> Result<Parts, Error> {
         let folder = Store::open(output_url)?;
-        let (markers, parts): (Vec<_>, Vec<_>) =
+        let (markers, mut files): (Vec<_>, Vec<_>) =
             folder.list("")?.into_iter().partition(|object| object.path == "_SUCCESS");
         match markers.first() {
             None => return Err(Error::Wrong(format!("{output_url} has no _SUCCESS"))),
             Some(marker) if marker.bytes > 0 => return Err(Error::Wrong("_SUCCESS is not empty".into())),
             Some(_) => {}
         }
-        let mut paths: Vec<String> = parts.into_iter().map(|part| part.path).collect();
-        paths.sort_unstable();
-        match paths.iter().find(|path| !path.starts_with("part-") || path.contains('/')) {
+        files.sort_unstable_by(|one, other| one.path.cmp(&other.path));
+        match files
+            .iter()
+            .map(|file| &file.path)
+            .find(|path| !path.starts_with("part-") || path.contains('/'))
+        {
             Some(path) => Err(Error::Wrong(format!("{path} does not belong in an output folder"))),
-            None => Ok(Parts { folder, paths, strings: None }),
+            None => Ok(Parts { folder, files, strings: None }),
         }
     }
 
@@ -117,12 +120,12 @@ impl Parts {
         Parts { strings: Some((dictionary, id_columns)), ..self }
     }
 
-    pub fn paths(&self) -> &[String] {
-        &self.paths
+    pub fn files(&self) -> &[Object] {
+        &self.files
     }
 
     pub fn only(self, share: Share) -> Parts {
-        Parts { paths: self.paths[share.of(self.paths.len())].to_vec(), ..self }
+        Parts { files: self.files[share.of(self.files.len())].to_vec(), ..self }
     }
 
     /// Hands each part to `take`, holding only a few at a time.
@@ -130,7 +133,7 @@ impl Parts {
         let readers =
             rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().max(LEAST_READERS));
         readers.build().expect("threads can be started").install(|| {
-            self.paths.par_iter().with_max_len(1).map(|path| take(read_part(self, path)?)).collect()
+            self.files.par_iter().with_max_len(1).map(|file| take(read_part(self, &file.path)?)).collect()
         })
     }
 }

@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::algorithms::compensated_sum;
-use crate::compare::check_rank_sum;
-use crate::{Error, Verified};
+use crate::compare::{Expected, check_rank_sum};
+use crate::output::Parts;
+use crate::{Error, Verified, contents};
 
 /// The hash of a multiset of places. It is written as text, since many readers of JSON round large numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -75,7 +76,7 @@ pub struct ShareSummary {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Check {
     shares: u32,
-    /// A hash of the program, the input's options, the output's URL and the names of all its parts.
+    /// A hash of the program, the input's options and contents, the output's URL, and the versions of all its parts.
     fingerprint: String,
     graph_vertices: u64,
     graph_edges: u64,
@@ -96,11 +97,22 @@ pub fn verify_share(
         let why = "predecessors can be checked only against the whole output; verify without --share";
         return Err(Error::BadProgram(why.into()));
     }
-    let question = (format!("{program:?}"), input, output_url, parts.paths());
+    let question = (format!("{program:?}"), input, contents::hash(input)?, output_url, parts.files());
     let fingerprint = format!("{:032x}", xxh3_128(&postcard::to_stdvec(&question).expect("plain data")));
 
-    let expected = crate::expect(&program, input, cache_url)?;
-    let findings = expected.check_parts(&parts.only(share), None)?;
+    let parts = parts.only(share);
+    crate::judge(&program, input, cache_url, |expected| {
+        summarise(expected, &parts, share, fingerprint.clone())
+    })
+}
+
+fn summarise(
+    expected: &Expected,
+    parts: &Parts,
+    share: Share,
+    fingerprint: String,
+) -> Result<ShareSummary, Error> {
+    let findings = expected.check_parts(parts, None)?;
     findings.check_values()?;
     let (graph_vertices, graph_edges) = (expected.vertices(), expected.edges());
     let own_places = share.of(graph_vertices as usize).into_par_iter();
@@ -142,7 +154,8 @@ fn common_check(summaries: &[ShareSummary]) -> Result<&Check, Error> {
     let first = summaries.first().ok_or_else(|| Error::BadShares("there are no summaries".into()))?;
     if let Some(other) = summaries.iter().find(|summary| summary.check != first.check) {
         return Err(Error::BadShares(format!(
-            "shares {}/{} and {}/{} belong to different checks; give each the same program, input, output and N",
+            "shares {}/{} and {}/{} belong to different checks; give each the same program, input, output and N, \
+             and check all again if the input or the output has changed",
             first.share, first.check.shares, other.share, other.check.shares
         )));
     }

@@ -134,11 +134,13 @@ fn a_kept_answer_serves_any_number_of_copies_until_the_base_changes() {
     };
     check(1, &[0, 1]).unwrap();
 
-    // The same version of the file, by its size and time, but with other ranks if it were computed again.
-    let modified = fs::metadata(&base).unwrap().modified().unwrap();
-    fs::write(&base, "0 1\n1 1\n").unwrap();
-    fs::File::open(&base).unwrap().set_modified(modified).unwrap();
+    // An answer that was computed again would be written again, and so have a new time.
+    let kept =
+        || Vec::from_iter(fs::read_dir(case.url("cache")).unwrap().map(|answer| answer.unwrap().path()));
+    fs::File::open(&kept()[0]).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     assert_eq!(check(2, &[0, 1, 1 << 40, (1 << 40) + 1]).unwrap().edges, 4);
+    let times = kept().into_iter().map(|answer| fs::metadata(answer).unwrap().modified().unwrap());
+    assert_eq!(Vec::from_iter(times), [std::time::UNIX_EPOCH]);
 
     fs::write(&base, "0 10\n10 0\n").unwrap();
     assert_wrong(check(1, &[0, 1]), "1 is not a vertex");

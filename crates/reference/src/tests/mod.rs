@@ -43,6 +43,17 @@ impl Case {
         path.to_str().unwrap().into()
     }
 
+    /// The file keeps its modification time.
+    fn write_in_disguise(&self, name: &str, content: &str) {
+        let modified = fs::metadata(self.url(name)).unwrap().modified().unwrap();
+        fs::File::options()
+            .write(true)
+            .open(self.write(name, content))
+            .unwrap()
+            .set_modified(modified)
+            .unwrap();
+    }
+
     fn url(&self, name: &str) -> String {
         self.folder.path().join(name).to_str().unwrap().into()
     }
@@ -79,6 +90,50 @@ fn pagerank_stops_after_the_first_update_that_changes_less_than_the_tolerance() 
     // The updates change the ranks by 1/4, 1/16, 1/64...
     Case::new("pagerank damping=0.5 tolerance=0.25", "1 2\n").verify_rows("1 0.40625; 2 0.59375").unwrap();
     Case::new("pagerank damping=0.5 tolerance=0.26", "1 2\n").verify_rows("1 0.375; 2 0.625").unwrap();
+}
+
+#[test]
+fn ranks_may_be_those_of_either_update_only_if_rounding_could_decide_between_them() {
+    let (first, second, third) = ("1 0.375; 2 0.625", "1 0.40625; 2 0.59375", "1 0.3984375; 2 0.6015625");
+    for tolerance in [0.25 - 1e-15, 0.25 + 1e-15] {
+        let case = Case::new(&format!("pagerank damping=0.5 tolerance={tolerance}"), "1 2\n");
+        let with_cache = |rows| {
+            case.write_rows(rows);
+            verify(&case.program, &case.input, &case.url("out"), Some(&case.url("cache")))
+        };
+        assert_wrong(with_cache(third), "differ");
+        with_cache(first).and(with_cache(second)).unwrap();
+    }
+    assert_wrong(
+        Case::new("pagerank damping=0.5 tolerance=0.249999999999", "1 2\n").verify_rows(first),
+        "differ",
+    );
+    assert_wrong(
+        Case::new("pagerank damping=0.5 tolerance=0.250000000001", "1 2\n").verify_rows(second),
+        "differ",
+    );
+}
+
+#[test]
+fn weighted_ranks_are_right_for_heavy_edges_and_for_very_many() {
+    let program = "pagerank weighted=true personalise=1 damping=1e-30 iterations=2";
+    let case = Case::new(program, "1 2 1e300\n2 3 1e300\n3 1 1e300\n");
+    case.verify_rows("1 1; 2 1e-30; 3 1e-60").unwrap();
+    assert_wrong(case.verify_rows("1 1; 2 1e-30; 3 0"), "vertex 3");
+
+    let program = "pagerank weighted=true personalise=1 damping=1 iterations=1";
+    let verified = Case::new(program, &"1 2 0.7\n".repeat(100_000)).verify_rows("1 0; 2 1").unwrap();
+    assert!(verified.worst_relative_error < 1e-15, "{verified:?}");
+}
+
+#[test]
+fn a_cached_answer_is_not_used_for_other_edges_of_the_same_size_and_time() {
+    let case = Case::new("sssp source=1", "1 2 5\n");
+    case.write_rows("1 0; 2 5");
+    let with_cache = || verify(&case.program, &case.input, &case.url("out"), Some(&case.url("cache")));
+    with_cache().unwrap();
+    case.write_in_disguise("edges.txt", "1 2 7\n");
+    assert_wrong(with_cache(), "vertex 2");
 }
 
 #[test]

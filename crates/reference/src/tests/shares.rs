@@ -96,3 +96,17 @@ fn predecessors_are_not_checked_in_shares() {
     case.write_rows("1 0 1; 2 1 2");
     assert!(matches!(case.summaries(1), Err(Error::BadProgram(_))));
 }
+
+#[test]
+fn a_summary_of_an_earlier_input_or_output_gives_no_verdict() {
+    let case = Case::new("sssp source=1", "1 2 5\n1 2 6\n");
+    case.write_rows("1 0; 2 5");
+    let changes: [&dyn Fn(); 2] =
+        [&|| case.write_in_disguise("edges.txt", "1 2 5\n1 2 7\n"), &|| case.write_rows("1 0.0; 2 5.0")];
+    for change in changes {
+        let earlier = case.summaries(2).unwrap().remove(0);
+        change();
+        let error = combine_shares(&[earlier, case.summaries(2).unwrap().remove(1)]).unwrap_err();
+        assert!(matches!(&error, Error::BadShares(text) if text.contains("different checks")), "{error}");
+    }
+}

@@ -15,6 +15,7 @@ fn wrong_usage_exits_with_2_and_names_the_mistake() {
         ("checksum --damping 0.5", "damping"),
         ("pagerank --damping 1.5", "damping"),
         ("pagerank --iterations many", "many"),
+        ("pagerank --tolerance 1e-15", "at least 1e-13"),
         ("pagerank --param weighted=no", "true or false"),
         ("sssp --source 1 --param predecessors=0", "true or false"),
         ("pagerank --weighted --param weighted=false", "disagree"),
