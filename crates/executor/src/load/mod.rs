@@ -23,7 +23,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use lockstep_engine::{KnownVertices, Plan, Result};
+use lockstep_engine::{Error, KnownVertices, Plan, Result};
 use lockstep_graph::{Demand, Names, Partition};
 use lockstep_program::Weights;
 use lockstep_protocol::{Activity, InputWeights, JobSetup, Layout, PartitionId};
@@ -274,6 +274,9 @@ pub fn agree_on_plan(
     let working_bytes = budget.admit_built(assignment, survey, partitions.iter().map(|(_, it)| &**it))?;
     let (cuts, owners) = (survey.cuts.clone(), assignment.plan.owners.to_vec());
     let mesh = &assignment.mesh;
+    // A member that has missed an attempt may have its graph from an earlier reading of the input than the others.
+    mesh.all_reduce(Some(survey.input_digest), |one, other| one.filter(|_| one == other))?
+        .ok_or_else(Error::input_changed)?;
     let mut plan = match purpose {
         Purpose::Supersteps { by_slot } => {
             Plan::agree(mesh, cuts, owners, partitions, by_slot, working_bytes)?
