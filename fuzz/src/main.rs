@@ -8,6 +8,7 @@
 mod cluster;
 mod control;
 mod handshake;
+mod hostile;
 mod inputs;
 mod mesh;
 mod parquet;
@@ -51,6 +52,7 @@ const TARGETS: &[Target] = &[
     Target { name: "parquet", seeds: parquet::seeds, run: parquet::read },
     Target { name: "webgraph", seeds: inputs::webgraph_seeds, run: inputs::webgraph },
     Target { name: "generated", seeds: inputs::generated_seeds, run: inputs::generated },
+    Target { name: "hostile", seeds: hostile::seeds, run: hostile::read },
 ];
 
 /// Without a known one, the binary lists them.

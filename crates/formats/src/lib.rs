@@ -27,6 +27,7 @@ mod recognise;
 mod text;
 
 pub use error::{Error, Result};
+pub use file::input_bytes_read;
 pub use id_type::{IdType, IdsSeen, Integer};
 pub use initial::{InitialReader, InitialSplit};
 pub use listing::find::{GLOB_CHARACTERS, would_include};

@@ -46,7 +46,7 @@ pub(crate) type Head = hyper::http::request::Parts;
 
 pub(crate) trait Routes: Send + Sync + 'static {
     /// Sees only requests that the guard has let in.
-    fn respond(&self, head: &Head) -> impl Future<Output = Response> + Send;
+    fn respond(&self, head: &Head, has_token: bool) -> impl Future<Output = Response> + Send;
 }
 
 /// Serves for as long as the process lives. `routes` is called where it can start tasks and timers.
@@ -138,7 +138,7 @@ impl<R: Routes> Server<R> {
             return refusal.into();
         }
         if is_probe(head) {
-            return self.routes.respond(head).await;
+            return self.routes.respond(head, self.guard.has_token(head)).await;
         }
         let Ok(_place) = self.room.try_acquire() else {
             return respond::error(
@@ -147,7 +147,7 @@ impl<R: Routes> Server<R> {
             );
         };
         self.turns.lock().await.tick().await;
-        self.routes.respond(head).await
+        self.routes.respond(head, self.guard.has_token(head)).await
     }
 
     /// Meanwhile other newcomers wait in the kernel, in order, and take no descriptor.

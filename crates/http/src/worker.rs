@@ -37,7 +37,7 @@ pub fn serve_worker(
 struct WorkerRoutes(Probe<WorkerHealth>);
 
 impl Routes for WorkerRoutes {
-    async fn respond(&self, head: &Head) -> Response {
+    async fn respond(&self, head: &Head, _: bool) -> Response {
         let show: fn(&WorkerHealth) -> Response = match head.uri.path() {
             "/healthz" => |health| respond::json(StatusCode::OK, &json!({"following": health.following})),
             "/metrics" => metrics::of_worker,

@@ -75,6 +75,7 @@ pub fn main<P: Program>() -> ExitCode {
         Command::Worker(args) => serve::worker(args, own_build::of_users_binary()),
         Command::Execute => execute::<P>(),
         Command::Sweep => local::sweep(),
+        Command::Inspect => lockstep_node::inspect().map_err(Into::into),
         Command::Protocol => display::result(own_build::of_users_binary().source),
     })
 }
@@ -92,7 +93,7 @@ enum Command<P: Program> {
     Wait(WaitArgs),
     /// Stop a job and free its output folder
     Cancel(CancelArgs),
-    // `run` makes its cluster of these four.
+    // `run` makes its cluster of these five.
     #[command(hide = true)]
     Coordinator(CoordinatorArgs),
     #[command(hide = true)]
@@ -101,6 +102,8 @@ enum Command<P: Program> {
     Execute,
     #[command(hide = true)]
     Sweep,
+    #[command(hide = true)]
+    Inspect,
     /// Print the hash of Lockstep's source, for a worker that is about to run this binary
     #[command(hide = true)]
     Protocol,

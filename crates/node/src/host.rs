@@ -38,8 +38,35 @@ pub(crate) fn own_usage() -> Usage {
     Usage { cpu_seconds: cpu_time.as_secs_f64(), peak_memory_bytes: own_peak_memory_bytes() }
 }
 
+/// Something in it changes whenever the process gets anywhere.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct ChildUsage {
+    pub memory_bytes: u64,
+    pub cpu_time: Duration,
+    /// How often its first thread has begun to wait.
+    waits: u64,
+}
+
+pub(crate) fn usage_of(pid: u32) -> Option<ChildUsage> {
+    const CLOCK_TICK_MILLIS: u64 = 10;
+    let [stat, status] =
+        ["stat", "status"].map(|name| fs::read_to_string(format!("/proc/{pid}/{name}")).ok());
+    let (stat, status) = stat.zip(status)?;
+    // These are the fields 14 and 15, the time in user mode and in the kernel. The third follows the command's name.
+    let times = stat.rsplit(')').next()?.split_whitespace().skip(14 - 3).take(2);
+    let ticks: u64 = times.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+    Some(ChildUsage {
+        memory_bytes: number_after(&status, "VmRSS:")? << 10,
+        cpu_time: Duration::from_millis(ticks * CLOCK_TICK_MILLIS),
+        waits: number_after(&status, "voluntary_ctxt_switches:").unwrap_or(0),
+    })
+}
+
 fn kibibytes_in(path: &str, label: &str) -> Option<u64> {
-    let text = fs::read_to_string(path).ok()?;
+    number_after(&fs::read_to_string(path).ok()?, label)
+}
+
+fn number_after(text: &str, label: &str) -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
 }
 

@@ -9,7 +9,8 @@
 //! | `client` | Finding the leader, and calling it |
 //! | `event_loop` | The loop between a machine and its driver |
 //! | `connection`, `http` | The process's two ports |
-//! | `operations`, `host`, `notice` | Stores and inputs, what Linux tells, and SIGTERM |
+//! | `operations`, `host`, `notice` | Stores, what Linux tells, and SIGTERM |
+//! | `inspector` | The child process that looks at a job's input for a coordinator |
 //! | `own_program` | Starting children that run the same code as their parent |
 
 mod client;
@@ -19,6 +20,7 @@ mod error;
 mod event_loop;
 mod host;
 mod http;
+mod inspector;
 mod notice;
 mod operations;
 pub mod own_program;
@@ -29,5 +31,6 @@ pub use coordinator::{CoordinatorOptions, serve_coordinator};
 pub use error::Error;
 pub use host::machine_memory_bytes;
 pub use http::read_token;
+pub use inspector::inspect;
 pub use lockstep_control::describe;
 pub use worker::{WorkerOptions, serve_worker};

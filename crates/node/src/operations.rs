@@ -2,16 +2,17 @@
 //! The machines bound how many they have in flight.
 
 use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
-use lockstep_formats::Listing;
 use lockstep_security::Secret;
 use lockstep_store::{Error, Store, cluster, outputs};
 use parking_lot::Mutex;
 
+use crate::inspector::{self, Question};
 use crate::{connection, host};
 
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -53,7 +54,7 @@ impl Operations {
 
     pub fn start(&self, operation: Operation, answer: impl Fn(Outcome) + Clone + Send + 'static) {
         let (operations, deliver) = (self.clone(), answer.clone());
-        let perform = move || deliver(operations.perform(operation));
+        let perform = move || deliver(answering_panics(|| operations.perform(operation)));
         if let Err(error) = thread::Builder::new().name("operation".to_owned()).spawn(perform) {
             answer(Err(Error::Unavailable(format!("cannot start a thread: {error}"))));
         }
@@ -88,23 +89,9 @@ impl Operations {
     fn perform(&self, operation: Operation) -> Outcome {
         match operation {
             Operation::Store { url, path, call } => call_store(&self.store(&url)?, &path, call),
-            Operation::ListInput(input) => {
-                let listing = Listing::list(&input).map_err(input_error)?;
-                Ok(Answer::Input {
-                    listing: listing.to_bytes().into(),
-                    files: listing.files(),
-                    estimated_edges: listing.estimated_edges(),
-                    prepared: listing.prepared_graph(),
-                    reading: listing.reading().into(),
-                })
-            }
-            Operation::FindInput(input) => {
-                lockstep_formats::find_files(&input).map(Answer::Objects).map_err(input_error)
-            }
-            Operation::CheckInput(bytes) => {
-                let listing = Listing::from_bytes(&bytes).map_err(input_error)?;
-                listing.check_unchanged().map(|()| Answer::Done).map_err(input_error)
-            }
+            Operation::ListInput(input) => inspector::ask(Question::List(input)),
+            Operation::FindInput(input) => inspector::ask(Question::Find(input)),
+            Operation::CheckInput(listing) => inspector::ask(Question::Check(listing.into())),
             Operation::CheckOutputFolder(url) => {
                 outputs::check_folder(&self.store(&url)?).map(|()| Answer::Done)
             }
@@ -136,9 +123,20 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
     Ok(Answer::Done)
 }
 
-fn input_error(error: lockstep_formats::Error) -> Error {
-    match error {
-        lockstep_formats::Error::BadInput(reason) => Error::Refused(reason),
-        lockstep_formats::Error::Unavailable(reason) => Error::Unavailable(reason),
+/// A machine waits for every answer, so a panic must give one too. Like an outage, it leaves open whether a write has
+/// happened.
+fn answering_panics(perform: impl FnOnce() -> Outcome) -> Outcome {
+    catch_unwind(AssertUnwindSafe(perform)).unwrap_or_else(|_| {
+        Err(Error::Unavailable("a call to the storage has panicked; the process's log says where".to_owned()))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_operation_that_panics_is_answered() {
+        assert!(matches!(answering_panics(|| panic!("a library's fault")), Err(Error::Unavailable(_))));
     }
 }

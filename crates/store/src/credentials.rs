@@ -27,10 +27,16 @@ static SECRETS: LazyLock<Vec<String>> = LazyLock::new(|| {
 pub fn mask_credentials(text: &str) -> String {
     let text = SECRETS.iter().fold(text.to_owned(), |text, secret| text.replace(secret, MASK));
     let (mut safe, mut rest) = (String::with_capacity(text.len()), text.as_str());
+    // How much of the text follows the present word. A word may hold very many URLs, so its end is sought only once.
+    let mut beyond_word = usize::MAX;
     while let Some((before, after)) = rest.split_once("://") {
         safe += before;
         let is_http = safe.ends_with("http") || safe.ends_with("https");
-        let end = after.find(|it: char| it.is_whitespace() || "\\\"".contains(it)).unwrap_or(after.len());
+        if beyond_word > after.len() {
+            beyond_word =
+                after.trim_start_matches(|it: char| !it.is_whitespace() && !"\\\"".contains(it)).len();
+        }
+        let end = after.len() - beyond_word;
         // In a list of URLs the next one starts within this one. Within a query, it is a parameter's value.
         let is_in_query = |next: usize| after[..next].split_once('?').is_some_and(|(_, it)| it.contains('='));
         let end = after[..end].find("://").filter(|&next| !is_in_query(next)).unwrap_or(end);
@@ -91,6 +97,13 @@ mod tests {
         ] {
             assert_eq!(mask_credentials(text), masked);
         }
+    }
+
+    /// In quadratic time this would take hours.
+    #[test]
+    fn a_word_of_a_million_urls_is_masked() {
+        let word = "a://".repeat(1 << 20);
+        assert!(mask_credentials(&format!("{word}b:c@d {word}")) == format!("{word}***@d {word}"));
     }
 
     #[test]

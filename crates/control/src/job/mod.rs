@@ -33,7 +33,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Term, Work, WorkerInfo,
+    Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Term, Work, WorkerInfo, abridged,
 };
 
 use self::admission::{Admission, Preparation};
@@ -429,5 +429,5 @@ impl Job {
 }
 
 fn failure(reason: String) -> JobEvent {
-    JobEvent::Stopping { state: JobState::Failed, reason: Some(reason) }
+    JobEvent::Stopping { state: JobState::Failed, reason: Some(abridged(reason)) }
 }

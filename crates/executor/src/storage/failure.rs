@@ -1,7 +1,7 @@
 //! What the errors of the store and of the input mean for an attempt.
 
 use lockstep_engine::Error;
-use lockstep_protocol::Trouble;
+use lockstep_protocol::{Trouble, abridged};
 
 pub fn of_store(error: lockstep_store::Error) -> Error {
     match error {
@@ -32,7 +32,7 @@ pub fn damaged(what: impl ToString) -> Error {
 
 pub fn of_input(error: lockstep_formats::Error) -> Error {
     match error {
-        lockstep_formats::Error::BadInput(why) => Error::fatal(why),
+        lockstep_formats::Error::BadInput(why) => Error::fatal(abridged(why)),
         lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why),
     }
 }

@@ -5,6 +5,8 @@ pub(crate) mod panics;
 
 use std::fmt::Display;
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use lockstep_store::{Object, Store};
 
@@ -19,6 +21,13 @@ pub(crate) const BUCKET_READ_BYTES: u64 = 8 << 20;
 const BUCKET_GRAIN_BYTES: u64 = 2 << 20;
 /// For reads of which only the first line or so is wanted.
 pub(crate) const GLANCE_BYTES: u64 = 8 << 10;
+
+static BYTES_READ: AtomicU64 = AtomicU64::new(0);
+
+/// How much this process has read of input files.
+pub fn input_bytes_read() -> u64 {
+    BYTES_READ.load(Relaxed)
+}
 
 #[derive(Clone)]
 pub(crate) struct InputFile {
@@ -39,6 +48,7 @@ impl InputFile {
         self.store
             .read_range(&self.object, range.clone(), into)
             .map_err(|error| Error::from_store(&self.url, error))?;
+        BYTES_READ.fetch_add(range.end - range.start, Relaxed);
         Ok(range.end - range.start)
     }
 

@@ -14,7 +14,7 @@ use crate::reader::batch::{Batch, Content, Weights};
 use crate::reader::columns::{Choice, Table};
 use crate::{Error, InitialReader, Reader, Result};
 
-/// The first edge goes into every status, so very long string ids are cut short.
+/// The first edge and the names of the columns go into every status, so very long ones are cut short.
 const MOST_SHOWN_CHARACTERS: usize = 200;
 
 /// An input has no choice if it is not a table, or if none of its files has a header or a row.
@@ -53,7 +53,11 @@ impl Look {
         ];
         let columns =
             choices.into_iter().filter_map(|(choice, table)| Some(choice.as_ref()?.describe(table)));
-        Reading { columns: columns.flatten().collect(), first_edge: self.first_edge.clone() }
+        let mut columns: Vec<_> = columns.flatten().collect();
+        for name in columns.iter_mut().filter_map(|column| column.name.as_mut()) {
+            *name = name.chars().take(MOST_SHOWN_CHARACTERS).collect();
+        }
+        Reading { columns, first_edge: self.first_edge.clone() }
     }
 }
 

@@ -13,7 +13,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 
 use crate::file::damaged;
 use crate::file::encoding::Encoding;
-use crate::parquet::{CheckedPages, Number, guarded};
+use crate::parquet::{CheckedPages, Number, check_nesting, guarded};
 use crate::reader::batch::{BATCH_ROWS, NumberOf};
 use crate::{Error, Result};
 
@@ -86,6 +86,7 @@ fn read_parquet(
     strings: Option<StringIds>,
     chosen: Option<[usize; 2]>,
 ) -> Result<Part, ParquetError> {
+    check_nesting(&bytes)?;
     let file = SerializedFileReader::new(bytes)?;
     let not_a_part = || ParquetError::General("its columns are not an id and values".to_owned());
     let heads = file.metadata().file_metadata().schema_descr().columns();

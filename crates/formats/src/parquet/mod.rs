@@ -7,6 +7,7 @@ mod column;
 mod encodings;
 mod group;
 mod guard;
+mod nesting;
 mod numbers;
 mod pages;
 mod schema;
@@ -20,6 +21,7 @@ use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMe
 
 use self::group::Group;
 pub(crate) use self::guard::guarded;
+pub(crate) use self::nesting::check_nesting;
 pub(crate) use self::numbers::{Number, integer_of};
 pub(crate) use self::pages::CheckedPages;
 use self::schema::{IdKind, choose_columns, choose_fields, column_names, leaf};
@@ -49,6 +51,7 @@ impl Footer {
         let window = Window::new(file.clone(), first_bytes.clone());
         let metadata = window.guarded(|| {
             window.prefetch(file.object.bytes.saturating_sub(TAIL_BYTES)..file.object.bytes)?;
+            check_nesting(&window)?;
             ParquetMetaDataReader::new().parse_and_finish(&window)
         })?;
         Ok(Footer { metadata, first_bytes })

@@ -339,7 +339,9 @@ fn why_not_an_id(field: &[u8]) -> Problem {
     }
 }
 
+/// It ends at the first byte that is not UTF-8. A file that is no text may be a key, and reasons go into logs.
 pub(super) fn excerpt(text: &[u8]) -> String {
-    let shown = String::from_utf8_lossy(&text[..text.len().min(MAX_EXCERPT_BYTES)]);
-    if text.len() > MAX_EXCERPT_BYTES { format!("{shown}…") } else { shown.into_owned() }
+    let shown =
+        text[..text.len().min(MAX_EXCERPT_BYTES)].utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    if shown.len() < text.len() { format!("{shown}…") } else { shown.to_owned() }
 }

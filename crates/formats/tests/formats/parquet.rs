@@ -194,3 +194,33 @@ for version in '12':
         assert_bad_input(rows(&format!("{name}-damaged")), &["counts more values than it can hold"]);
     }
 }
+
+#[test]
+fn a_field_of_a_false_type_cannot_hide_a_deep_schema() {
+    let files = [100_000, 1].map(|depth| lockstep_testkit::nested_parquet(depth, "g", 1));
+    let [deep, flat] = files.each_ref().map(|file| &file[6..file.len() - 8]);
+    // The version claims to be bytes. The library takes their length for the version, and goes on to the deep schema.
+    let version = [0x18, deep.len() as u8 | 128, (deep.len() >> 7) as u8 | 128, (deep.len() >> 14) as u8];
+    let footer = [&version[..], deep, flat].concat();
+    let file = [b"PAR1", &footer[..], &(footer.len() as u32).to_le_bytes(), b"PAR1"].concat();
+    let folder = Folder::new();
+    assert_bad_input(read(&folder.write("a.parquet", file), Weights::Any, 1), &["schema cannot be decoded"]);
+}
+
+#[test]
+fn columns_of_every_logical_type_and_of_ordinary_depth_may_lie_beside_the_edges() {
+    let folder = Folder::new();
+    folder.python(
+        r#"
+rows = duckdb.sql("""select 1 src, 2 dst, 1.5::decimal(9, 2) a, time '01:02' b, timestamp_ns '2020-01-01' c,
+    date '2020-01-01' d, 3::utinyint e, 'text' f, '{}'::json g, uuid() h, [{'i': map {1: [2]}}] i, interval 1 day j""")
+rows.write_parquet('duckdb.parquet')
+table = pq.read_table('duckdb.parquet').append_column('k', pa.nulls(1)).append_column('l', pa.nulls(1, pa.float16()))
+pq.write_table(table, 'arrow.parquet')
+pl.from_arrow(table.drop_columns(['g', 'h', 'j', 'l'])).write_parquet('polars.parquet')
+"#,
+    );
+    for name in ["duckdb.parquet", "arrow.parquet", "polars.parquet"] {
+        assert_eq!(read(&folder.input(name), Weights::Ignored, 1).unwrap().edges, [(1, 2, 1.0)], "{name}");
+    }
+}

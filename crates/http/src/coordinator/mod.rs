@@ -1,5 +1,6 @@
 //! A coordinator's routes. A standby has the same ones, and names the leader where it has no answer.
 
+mod discretion;
 mod overview;
 mod questions;
 #[cfg(test)]
@@ -72,7 +73,7 @@ struct CoordinatorRoutes {
 }
 
 impl Routes for CoordinatorRoutes {
-    async fn respond(&self, head: &Head) -> Response {
+    async fn respond(&self, head: &Head, has_token: bool) -> Response {
         let path = head.uri.path();
         let job = |id: &str| JobId(id.to_owned());
         match path.split('/').skip(1).collect::<Vec<_>>()[..] {
@@ -80,11 +81,11 @@ impl Routes for CoordinatorRoutes {
             ["api", "jobs", _, "cancel"] => respond::only("POST"),
             _ if !respond::is_reading(head) => respond::only("GET, HEAD"),
             [""] | ["jobs", _] => self.page(path).await,
-            ["jobs", id, "charts"] => self.charts(job(id), head.uri.query()).await,
+            ["jobs", id, "charts"] => self.charts(job(id), head.uri.query(), has_token).await,
             ["assets", name] if let Some(asset) = lockstep_page::asset(name) => file(asset),
-            ["api", "cluster"] => self.read(Request::Cluster).await,
-            ["api", "jobs", id] => self.read(Request::Status(job(id))).await,
-            ["api", "jobs", id, "history"] => self.read(Request::History(job(id))).await,
+            ["api", "cluster"] => self.read(Request::Cluster, has_token).await,
+            ["api", "jobs", id] => self.read(Request::Status(job(id)), has_token).await,
+            ["api", "jobs", id, "history"] => self.read(Request::History(job(id)), has_token).await,
             ["metrics"] => self.metrics().await,
             ["healthz"] => self.health(StatusCode::OK).await,
             ["healthz", "leader"] => self.health(StatusCode::SERVICE_UNAVAILABLE).await,
@@ -107,7 +108,7 @@ impl CoordinatorRoutes {
     }
 
     async fn metrics(&self) -> Response {
-        match self.questions.ask(Request::Cluster).await.as_ref().map(|told| &told.reply) {
+        match self.questions.ask(Request::Cluster, false).await.as_ref().map(|told| &told.reply) {
             Some(Reply::Cluster { status, in_doubt }) => metrics::of_leader(status, *in_doubt),
             Some(_) => metrics::of_standby(self.coordinator.usage()),
             None => respond::no_answer(),
@@ -125,19 +126,21 @@ impl CoordinatorRoutes {
         }
     }
 
-    async fn charts(&self, job: JobId, query: Option<&str>) -> Response {
+    async fn charts(&self, job: JobId, query: Option<&str>, has_token: bool) -> Response {
         let Some(width_px) = query.and_then(|query| query.strip_prefix("width=")?.parse().ok()) else {
             return respond::error(StatusCode::BAD_REQUEST, "charts need their width, as in ?width=1200");
         };
-        let Some(told) = self.questions.ask(Request::History(job)).await else { return respond::no_answer() };
+        let Some(told) = self.questions.ask(Request::History(job), has_token).await else {
+            return respond::no_answer();
+        };
         match &told.reply {
             Reply::History { history, .. } => respond::json(StatusCode::OK, &Charts::draw(history, width_px)),
             _ => self.tell(&told).await,
         }
     }
 
-    async fn read(&self, request: Request) -> Response {
-        match self.questions.ask(request).await {
+    async fn read(&self, request: Request, has_token: bool) -> Response {
+        match self.questions.ask(request, has_token).await {
             Some(told) => self.tell(&told).await,
             None => respond::no_answer(),
         }
@@ -151,7 +154,7 @@ impl CoordinatorRoutes {
                 respond::error(StatusCode::CONFLICT, &message)
             }
             Some(Reply::Refused(reason)) => respond::error(StatusCode::CONFLICT, &reason),
-            Some(reply) => self.tell(&Told { reply, json: Default::default() }).await,
+            Some(reply) => self.tell(&Told::new(reply)).await,
             None => respond::no_answer(),
         }
     }

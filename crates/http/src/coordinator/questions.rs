@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use super::Coordinator;
+use super::discretion::without_content;
 use crate::answer::{PATIENCE, await_answer};
 use crate::server::pace;
 
@@ -24,6 +25,14 @@ const JOB_GAP: Duration = Duration::from_millis(10);
 pub(super) struct Told {
     pub reply: Reply,
     pub json: OnceLock<Bytes>,
+    /// The same for readers without the token.
+    discreet: OnceLock<Arc<Told>>,
+}
+
+impl Told {
+    pub fn new(reply: Reply) -> Told {
+        Told { reply, json: OnceLock::new(), discreet: OnceLock::new() }
+    }
 }
 
 pub(super) struct Questions {
@@ -42,9 +51,11 @@ impl Questions {
     }
 
     /// Gives `None` if the machine does not answer in time.
-    pub async fn ask(&self, request: Request) -> Option<Arc<Told>> {
+    pub async fn ask(&self, request: Request, has_token: bool) -> Option<Arc<Told>> {
         let queue = if request == Request::Cluster { &self.about_cluster } else { &self.about_jobs };
-        queue.join(request).await.ok()
+        let told = queue.join(request).await.ok()?;
+        let discreet = || Arc::new(Told::new(without_content(told.reply.clone())));
+        Some(if has_token { told.clone() } else { told.discreet.get_or_init(discreet).clone() })
     }
 }
 
@@ -90,7 +101,7 @@ impl Queue {
 
 async fn put(coordinator: Arc<dyn Coordinator>, request: Request, readers: Vec<Reader>) {
     if let Some(reply) = await_answer(PATIENCE, |answer| coordinator.call(request, answer)).await {
-        let told = Arc::new(Told { reply, json: OnceLock::new() });
+        let told = Arc::new(Told::new(reply));
         readers.into_iter().for_each(|reader| drop(reader.send(told.clone())));
     }
 }

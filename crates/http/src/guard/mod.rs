@@ -59,6 +59,10 @@ impl Guard {
         Guard { token, is_on_loopback: bound.to_canonical().is_loopback() }
     }
 
+    pub fn has_token(&self, head: &Head) -> bool {
+        header(head, "authorization").is_some_and(|offered| self.token.is_in(offered))
+    }
+
     pub fn admit(&self, head: &Head) -> Result<(), Refusal> {
         let is_reading = respond::is_reading(head);
         if is_probe(head) {
@@ -66,9 +70,7 @@ impl Guard {
         } else if is_cross_site(head) && !(is_reading && header(head, "sec-fetch-dest") == Some("document")) {
             // All that another site may do is to link here.
             Err(Refusal::CrossSite)
-        } else if (is_reading && self.is_on_loopback && is_from_this_machine(head))
-            || header(head, "authorization").is_some_and(|offered| self.token.is_in(offered))
-        {
+        } else if (is_reading && self.is_on_loopback && is_from_this_machine(head)) || self.has_token(head) {
             Ok(())
         } else {
             Err(Refusal::NoToken)

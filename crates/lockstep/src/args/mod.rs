@@ -79,6 +79,9 @@ pub enum Command {
     /// Make a temporary folder, print its path, and remove it once standard input closes
     #[command(hide = true)]
     Sweep,
+    /// Look at a job's input for the coordinator that started this process
+    #[command(hide = true)]
+    Inspect,
 }
 
 #[derive(Args)]

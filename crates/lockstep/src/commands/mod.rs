@@ -46,6 +46,7 @@ pub fn command() -> ExitCode {
         Command::Completions(args) => completions::print(args),
         Command::Execute => return builtin::execute(),
         Command::Sweep => local::sweep(),
+        Command::Inspect => lockstep_node::inspect().map_err(Into::into),
     };
     exit_code(outcome)
 }

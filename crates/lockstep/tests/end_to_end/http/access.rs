@@ -71,3 +71,25 @@ fn off_loopback_all_but_the_probes_need_the_token_which_is_in_no_log() {
     }
     assert!(!(cluster.coordinators[0].log() + &cluster.workers["w0"].log()).contains(&token));
 }
+
+#[test]
+fn without_the_token_nothing_is_shown_of_a_file_that_a_job_has_read() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 1);
+    site.write("private", "source,hunter2\nann,hunter2\n");
+    site.write("edges/a.csv", "1,2\n");
+    std::os::unix::fs::symlink(site.path("private"), site.path("edges/b.csv")).unwrap();
+    site.write("words", "ann\thunter2\n");
+    for (job, options) in [("failed", "edges"), ("edge", "words --ids string --no-header")] {
+        cluster.submit(&format!("wcc --input {options} --output {job} --job-id {job}"));
+        cluster.await_status(job, |status| status.state.has_ended());
+    }
+    let stranger = Caller::of(&cluster.coordinators[0]);
+    let owner = stranger.with_token_of(&cluster);
+    for path in ["/api/jobs/failed", "/api/jobs/failed/history", "/api/jobs/edge", "/api/cluster"] {
+        assert!(owner.get(path).json(200).to_string().contains("hunter2"), "{path}");
+        assert!(!stranger.get(path).json(200).to_string().contains("hunter2"), "{path}");
+    }
+    assert!(stranger.get("/api/jobs/failed").body.contains("edges/b.csv"));
+    assert!(!stranger.get("/jobs/failed/charts?width=800").json(200).to_string().contains("hunter2"));
+}

@@ -1,0 +1,68 @@
+//! A file that was made to do harm fails its own job, and no process of the cluster notices more than that.
+
+use lockstep_protocol::JobState;
+use lockstep_testkit::nested_parquet;
+use rustix::process::kill_process;
+
+use crate::support::storage_rig::{FOLDER, INPUT, in_each_case};
+use crate::support::{Cluster, Signal, Site, graphs};
+
+/// Gives the reason.
+#[track_caller]
+fn assert_fails(cluster: &Cluster, job: &str) -> String {
+    let job = cluster.submit(&format!("{job} --output out"));
+    let status = cluster.await_status(&job, |status| status.state.has_ended());
+    assert_eq!((status.state, status.attempt.0), (JobState::Failed, 1), "{status:?}");
+    status.reason.unwrap()
+}
+
+#[test]
+fn a_parquet_schema_that_is_too_deep_or_too_large_fails_its_job_wherever_it_is_met() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 2);
+    site.write("edges.csv", "src,dst\n1,2\n");
+    // The coordinator looks at the first file alone, so only a worker meets the second.
+    site.write("second/a.csv", "src,dst\n1,2\n");
+    for file in [nested_parquet(20_000, "group", 1), nested_parquet(1, &"long".repeat(25_000), 20_000)] {
+        site.write("second/b.parquet", file);
+        for job in ["second/b.parquet", "second", "edges.csv --initial second/b.parquet"] {
+            let reason = assert_fails(&cluster, &format!("pagerank --input {job}"));
+            assert!(reason.contains("b.parquet") && reason.contains("nested too deeply"), "{reason}");
+        }
+    }
+    site.write("second/b.parquet", nested_parquet(50, "group", 3));
+    cluster.check("wcc --input second", "--workers 2");
+}
+
+/// No known file crashes a decoder, so the test sends the signal that a stack overflow ends with.
+#[test]
+fn a_crash_in_listing_an_input_fails_only_that_job_and_a_kill_fails_none() {
+    in_each_case([Signal::ABORT, Signal::KILL].map(|signal| (FOLDER, signal)), |rig, signal| {
+        rig.start("", 1);
+        rig.release_brake();
+        rig.coordinator_tap.hold_reads(INPUT);
+        let job = rig.submit("");
+        rig.coordinator_tap.await_struck(INPUT);
+        kill_process(rig.cluster.site.processes_running("inspect")[0].pid, signal).unwrap();
+        rig.coordinator_tap.heal();
+        if signal == Signal::ABORT {
+            rig.assert_ends_without_output(&job, JobState::Failed, &[INPUT, "crashed"]);
+            let next = rig.submit_as("next", "out", "");
+            rig.finish(&next);
+        } else {
+            rig.finish(&job);
+        }
+    });
+}
+
+#[test]
+fn a_header_of_a_megabyte_gives_a_short_reason_or_a_short_name() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 1);
+    let name = "a://".repeat(250_000);
+    site.write("unclear.csv.gz", graphs::gzip(&format!("{name},b,c\n1,2,3\n")));
+    let reason = assert_fails(&cluster, "wcc --input unclear.csv.gz");
+    assert!(reason.len() <= 8 << 10 && reason.contains("--columns"), "{} bytes", reason.len());
+    let report = cluster.check("wcc --input unclear.csv.gz --columns 1,2 --header", "");
+    assert_eq!(report.reading.columns[0].name.as_deref(), Some(&name[..200]));
+}

@@ -1,0 +1,110 @@
+//! Looks at a job's input in a child process, the *inspector*.
+//!
+//! Invariant: a coordinator runs no decoder of users' files itself. Whatever a file makes a decoder do, be it a stack
+//! overflow, a huge allocation or an endless loop, ends only the inspector, and becomes an error for that one job.
+
+mod watch;
+
+use std::io;
+use std::thread;
+use std::time::Duration;
+
+use lockstep_control::io::{Answer, Outcome};
+use lockstep_formats::{Listing, find_files, input_bytes_read};
+use lockstep_protocol::{InputSpec, PreparedGraph, Reading, abridged, channel};
+use lockstep_store::{Error, Object};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::{Deserialize, Serialize};
+
+use self::watch::{Fault, Limits};
+use crate::own_program;
+
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+/// The operations `ListInput`, `FindInput` and `CheckInput`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Question {
+    List(InputSpec),
+    Find(InputSpec),
+    Check(Vec<u8>),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Report {
+    /// It has read so many bytes, and goes on.
+    Read(u64),
+    Done(Finding),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Finding {
+    Listed {
+        listing: Vec<u8>,
+        files: Vec<Object>,
+        estimated_edges: u64,
+        prepared: Option<PreparedGraph>,
+        reading: Box<Reading>,
+    },
+    Found(Vec<Object>),
+    Unchanged,
+    Bad(String),
+    Unavailable(String),
+}
+
+pub(crate) fn ask(question: Question) -> Outcome {
+    let mut command = own_program::command();
+    command.arg("inspect");
+    let finding = watch::run(command, channel::encode(&question), Limits::usual());
+    match (finding, &question) {
+        (Ok(Finding::Listed { listing, files, estimated_edges, prepared, reading }), _) => {
+            Ok(Answer::Input { listing: listing.into(), files, estimated_edges, prepared, reading })
+        }
+        (Ok(Finding::Found(files)), _) => Ok(Answer::Objects(files)),
+        (Ok(Finding::Unchanged), _) => Ok(Answer::Done),
+        (Ok(Finding::Bad(why)), _) => Err(Error::Refused(why)),
+        (Ok(Finding::Unavailable(why)), _) => Err(Error::Unavailable(why)),
+        (Err(Fault::Lasting(deed)), Question::List(input)) => Err(Error::Refused(format!(
+            "the process that lists the input {} and reads its first rows {deed}; a file there is damaged or was \
+             made to do harm, or there are too many",
+            input.edges
+        ))),
+        // A job that has done all its work is not given up for what has appeared beside its input.
+        (Err(Fault::Lasting(deed) | Fault::Passing(deed)), _) => {
+            Err(Error::Unavailable(format!("the process that lists the input {deed}")))
+        }
+    }
+}
+
+/// The body of an inspector. It answers the question on standard input.
+pub fn inspect() -> io::Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    // If the machine runs out of memory, let it be this process that goes.
+    let _not_allowed = std::fs::write("/proc/self/oom_score_adj", "1000");
+    let question = channel::receive(io::stdin())?;
+    let tell = |report| channel::send(io::stdout().lock(), &report);
+    thread::Builder::new().spawn(move || {
+        while tell(Report::Read(input_bytes_read())).is_ok() {
+            thread::sleep(REPORT_EVERY);
+        }
+        // The coordinator ended before the signal was asked for.
+        std::process::exit(1)
+    })?;
+    tell(Report::Done(answer(question).unwrap_or_else(|error| match error {
+        lockstep_formats::Error::BadInput(why) => Finding::Bad(abridged(why)),
+        lockstep_formats::Error::Unavailable(why) => Finding::Unavailable(abridged(why)),
+    })))
+}
+
+fn answer(question: Question) -> lockstep_formats::Result<Finding> {
+    match question {
+        Question::List(input) => Listing::list(&input).map(|listing| Finding::Listed {
+            listing: listing.to_bytes(),
+            files: listing.files(),
+            estimated_edges: listing.estimated_edges(),
+            prepared: listing.prepared_graph(),
+            reading: listing.reading().into(),
+        }),
+        Question::Find(input) => find_files(&input).map(Finding::Found),
+        Question::Check(bytes) => Listing::from_bytes(&bytes)?.check_unchanged().map(|()| Finding::Unchanged),
+    }
+}
