@@ -99,26 +99,33 @@ pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -
     // Only now is it certain that no earlier holder is still publishing.
     output.check_empty(&io).await?;
     output.make_staging(&io, key).await?;
-    rehearse(&io, &output, key).await.map_err(|error| {
-        Error::Refused(format!(
-            "the output {} cannot be published: {error}; a disk must have hard links, and a bucket must allow \
-             copies and deletions",
-            output.url
-        ))
-    })
+    let trouble = match rehearse(&io, &output, key).await {
+        Ok(true) => return Ok(()),
+        Ok(false) => "its storage does not list files under that name; choose another".to_owned(),
+        Err(error) => {
+            format!("{error}; a disk must have hard links, and a bucket must allow copies and deletions")
+        }
+    };
+    Err(Error::Refused(format!("the output {} cannot be published: {trouble}", output.url)))
 }
 
 /// Tries in the staging folder what the commit will need, so that no work is done for an output that cannot take it.
-async fn rehearse(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+/// Gives whether a listing has shown the trial copy.
+async fn rehearse(io: &Io, output: &Output, key: JobKey) -> Result<bool, Error> {
     let staging = io.store(&output.staging_url(key));
-    let [original, copy] = [io.nonce(), io.nonce()].map(|nonce| format!("trial-{nonce:016x}"));
+    let original = format!("trial-{:016x}", io.nonce());
+    // Some servers change certain names, or keep them for themselves, so the copy goes to a namesake of the output.
+    let folder = format!("trial-{:016x}/{}", io.nonce(), output.name);
+    let copy = format!("{folder}/copy");
     io.persist(|| staging.put(&original, Vec::new())).await?;
     io.persist(|| staging.publish(&original, copy.clone())).await?;
+    let is_listed = io.persist(|| staging.list(&folder)).await?.iter().any(|file| file.path == copy);
     io.persist(|| async {
         let [first, second] = [&original, &copy].map(|name| staging.delete(name));
-        first.await.and(second.await).map(drop)
+        first.await.and(second.await)
     })
-    .await
+    .await?;
+    Ok(is_listed)
 }
 
 /// Makes the staging folder again whenever somebody has deleted it. The claim beside it shows that its disk is there.

@@ -153,3 +153,16 @@ fn folders_that_a_stranger_has_made_for_an_output_in_a_public_place_are_refused(
         fs::remove_dir_all(site.path("public")).unwrap();
     }
 }
+
+#[test]
+fn an_output_whose_name_the_bucket_changes_or_hides_is_refused_before_the_job_starts() {
+    in_each([BUCKET], |rig| {
+        rig.start("", 1);
+        for name in ["a\\b", ".uploads", "a.versions"] {
+            let job = rig.cluster.submit(&rig.question(name));
+            let status = rig.cluster.await_status(&job, |status| status.state.has_ended());
+            assert_eq!((status.state, status.superstep), (JobState::Failed, 0), "{name}");
+            assert!(status.reason.unwrap().contains("cannot be published"), "{name}");
+        }
+    });
+}
