@@ -16,7 +16,7 @@ from a row is listed in `docs/input.md`.
 **Test.** `what_pandas_writes_above_and_beside_unnamed_columns_is_refused`,
 `an_index_that_pandas_keeps_only_in_the_metadata_is_not_passed_over` and
 `a_list_is_read_as_it_was_written_or_refused_with_or_without_a_header_or_an_index`.
-`ordinary_lists_that_start_with_vertex_0_need_no_option` guards against refusing too much.
+`ordinary_lists_need_no_option_whatever_they_start_with` guards against refusing too much.
 
 **Cost.** A CSV without a header that really starts with the edge `0,1` needs `--no-header`. `docs/input.md` lists the
 other inputs that need an option.

@@ -127,9 +127,9 @@ pub(super) fn may_have_ids_in_the_second_column(
 
 /// Whether the line could be `N M` or `N N M`, above M edges among N vertices.
 pub(super) fn may_give_the_counts(first: &[&str], below: &[Vec<String>]) -> bool {
-    /// With fewer rows than these, the numbers could fit by chance.
+    /// With fewer rows, the numbers could fit by chance. That is much less likely if the second exceeds every id.
     const FEW_ROWS: usize = 5;
-    const MANY_ROWS: usize = 100;
+    const MANY_ROWS: usize = 50;
     let (vertices, edges) = match first {
         [vertices, edges] => (vertices, edges),
         [vertices, again, edges] if vertices == again => (vertices, edges),
@@ -137,8 +137,9 @@ pub(super) fn may_give_the_counts(first: &[&str], below: &[Vec<String>]) -> bool
     };
     let (Ok(vertices), Ok(edges)) = (vertices.parse::<usize>(), edges.parse::<usize>()) else { return false };
     let mut ids = below.iter().flat_map(|row| row.iter().take(2));
+    let least_rows = if edges > vertices { FEW_ROWS } else { MANY_ROWS };
     // A path that is listed backwards goes on from the second number.
-    let has_all = below.len() == edges && edges >= FEW_ROWS && below[0][0] != edges.to_string();
+    let has_all = below.len() == edges && edges >= least_rows && below[0][0] != edges.to_string();
     let has_some = (MANY_ROWS..edges).contains(&below.len()) && edges > vertices;
     (has_all || has_some) && ids.all(|id| id.parse().is_ok_and(|id: usize| id <= vertices))
 }

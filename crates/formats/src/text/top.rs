@@ -241,7 +241,10 @@ impl FirstLine<'_> {
                 request.table.header_advice()
             ));
         }
-        if request.table == Table::Edges && first_row::may_give_the_counts(fields, below) {
+        if request.table == Table::Edges
+            && !names::is_named_as_a_part(self.url)
+            && first_row::may_give_the_counts(fields, below)
+        {
             return Err(Problem::Counts(excerpt(self.line)));
         }
         let has_a_word = || first_row::has_a_word_above_numbers(fields, &self.id_columns(), below);

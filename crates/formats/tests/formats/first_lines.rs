@@ -77,13 +77,14 @@ fn what_pandas_writes_above_and_beside_unnamed_columns_is_refused() {
 }
 
 #[test]
-fn ordinary_lists_that_start_with_vertex_0_need_no_option() {
+fn ordinary_lists_need_no_option_whatever_they_start_with() {
     let folder = Folder::new();
     for (name, text) in [
         ("email.txt", "0 1\n2 3\n2 4\n"),
         ("snap.txt", "# Nodes: 4 Edges: 2\n0\t1\n100\t200\n"),
         ("graphalytics.e", "0 1\n100 200\n"),
         ("generated/part-00000.csv", "0,1\n100,200\n1,0\n"),
+        ("small.tsv", "7\t5\n1\t2\n3\t4\n6\t7\n2\t5\n1\t6\n"),
         ("path.tsv", "0\t1\t2\n1\t2\t5\n2\t3\t4\n"),
         ("star.tsv", "0\t9\t2\n1\t9\t5\n2\t9\t4\n"),
         ("weighted.csv", "0,7,0.5\n1,8,2.0\n"),
@@ -178,7 +179,7 @@ fn a_row_or_a_header_is_not_taken_for_a_comment() {
 #[test]
 fn a_first_line_that_may_give_the_counts_is_refused() {
     let folder = Folder::new();
-    for (vertices, count) in [(9, 6), (1_000, 20_000)] {
+    for (vertices, count) in [(5, 6), (90, 60), (1_000, 20_000)] {
         let rows = String::from_iter((0..count).map(|row| format!("{} {}\n", row * 7 % vertices, row % 5)));
         for counts in [format!("{vertices} {count}"), format!("{vertices} {vertices} {count}")] {
             let input = folder.write("edges", format!("{counts}\n{rows}"));
