@@ -36,6 +36,10 @@ impl Error {
         )
     }
 
+    pub fn refused(reason: impl ToString) -> Error {
+        Error::Trouble(Trouble::Refused(reason.to_string()))
+    }
+
     /// For what unwinds outside any vertex's call. A program's combiner and `along_edge` run there too.
     pub fn unwound(place: &str, payload: &(dyn Any + Send)) -> Error {
         Error::fatal(match payload.downcast_ref() {

@@ -207,6 +207,16 @@ pub struct Footprint {
     pub partition_bytes: u64,
 }
 
+impl Footprint {
+    /// What a thread reads, routes, plans, merges or encodes with. The fixed bytes include this for each thread.
+    pub const THREAD_BYTES: u64 = 8 << 20;
+
+    /// Gives how many of its `threads` a worker uses: no more than leave most of its memory to the graph.
+    pub fn threads_used(memory_bytes: u64, threads: u32) -> u64 {
+        (memory_bytes / (8 * Self::THREAD_BYTES)).clamp(1, threads.into())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CheckpointPart {
     /// It is of an earlier attempt if this one has carried its upload on.
@@ -235,6 +245,11 @@ pub enum Trouble {
     OutOfMemory(Footprint),
     /// This machine cannot do its part: its scratch disk is full, say. Go on without it.
     Unfit(String),
-    /// The executor died, or message counts did not reconcile. Roll back, but not for ever.
+    /// The executor died, or message counts did not reconcile. Roll back, and go on without the member if it recurs.
     Broken(String),
+    /// Storage or the system denies this member something that others may be allowed. Go on without it, and fail the job
+    /// if they are denied too.
+    Refused(String),
+    /// As `Refused`, for the input at this URL. Fail the job at once if the coordinator cannot read that either.
+    Unreadable { url: String, why: String },
 }

@@ -15,12 +15,12 @@ macro_rules! sightings {
 
 sightings! {
     // Faults.
-    WorkerKilled, CoordinatorKilled, ExecutorKilled, EverythingKilled, KilledInStorm, PowerLost,
+    WorkerKilled, CoordinatorKilled, ExecutorKilled, WorkerUnfit, EverythingKilled, KilledInStorm, PowerLost,
     WorkerGivenNotice, CoordinatorGivenNotice, EverythingGivenNotice, KilledWhileLeaving,
     WorkerPaused, CoordinatorPaused, WokeIntoNextJob,
-    CutOff, PartlyCutOff, ConnectionsReset, FrameGarbled,
+    CutOff, PartlyCutOff, NetworkDown, ConnectionsReset, FrameGarbled,
     WorkerCutOffForGood, WorkerCutFromStoresForGood, LinksCutForGood, LeaderCutOffForGood,
-    StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, WriteSucceededWithError, WriteLandedLate,
+    StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, WorkerRefused, WriteSucceededWithError, WriteLandedLate,
     SavedFileDamaged, StagedPartSpoilt, ScratchFull, InputChanged, FaultsPassed,
     // Faults that aim at copies and moves.
     MachineLost, OwnerAndHoldersKilled, AllWorkersKilled, CopyDamaged, WorkerSlowed, MachineGivenNotice, WorkerStartedLate,

@@ -36,6 +36,9 @@ struct Options {
     /// Only silence one member, which must be noticed soon if nobody hears it, and otherwise cost no attempt
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections"])]
     silence: bool,
+    /// Only take the whole network down for a while, which must not cost the checkpoint on the peers
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "peers", "silence"])]
+    outage: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         Options { bad_control_connections: true, .. } => Scale::BadControlConnections,
         Options { peers: true, .. } => Scale::Peers,
         Options { silence: true, .. } => Scale::Silence,
+        Options { outage: true, .. } => Scale::Outage,
         _ => Scale::Small,
     };
     let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };

@@ -31,6 +31,8 @@ pub enum Scale {
     BadControlConnections,
     /// One longer job on up to twelve workers, with faults that aim at its copies and its moves.
     Peers,
+    /// As peers, but the only fault is an outage of the whole network.
+    Outage,
     /// One job on nine workers, of which one falls silent in some way.
     Silence,
     /// One job on this many workers, through each of the faults that a large cluster expects.
@@ -84,6 +86,8 @@ pub enum Theme {
     Peers,
     /// Workers join, are given notice and slow down, but none fails, so no superstep may be run twice.
     Moves,
+    /// The network goes away and comes back. No worker fails, so the checkpoint on the peers may not be lost.
+    Outage,
     /// See [`Scale::Wide`]. What the cluster asks of the coordinator and the store is bounded.
     Wide,
 }
@@ -146,6 +150,7 @@ impl Scenario {
             Scale::Overlapping => Scenario::overlapping(dice),
             Scale::BadControlConnections => Scenario::bad_control_connections(dice),
             Scale::Peers => Scenario::peers(dice),
+            Scale::Outage => Scenario { theme: Theme::Outage, ..Scenario::peers(dice) },
             Scale::Silence => {
                 let mut scenario = Scenario::wide(dice, 9, &[dice.pick(&[1, 2, 9])]);
                 scenario.jobs[0].spec.exchange = Some(dice.pick(&[Exchange::Direct, Exchange::Relayed]));
@@ -300,6 +305,8 @@ impl Scenario {
             if scenario.theme == Theme::Calm {
                 // A job must outlast the failure timeout for a stall to matter.
                 scenario.jobs.iter_mut().for_each(|job| job.superstep_time = scenario.failure_timeout / 2);
+                // A member whose links all stall together with its control connection is rightly given up.
+                scenario.links.are_faulty = false;
                 return Scenario { has_bad_control_connections: true, ..scenario };
             }
         }

@@ -119,6 +119,16 @@ fn a_member_that_nobody_hears_is_given_up_soon_and_other_silences_cost_no_attemp
     assert!(summary.coverage.count(Seen::Rollback) > 0 && summary.coverage.count(Seen::Done) > 0);
 }
 
+#[test]
+fn an_outage_of_the_whole_network_never_costs_the_checkpoint_on_the_peers() {
+    let summary = run_all(0..300, Scale::Outage);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(
+        summary.coverage.count(Seen::NetworkDown) > 0 && summary.coverage.count(Seen::ResumedFromPeers) > 0
+    );
+}
+
 /// The bounds are in `src/checks/load.rs`, and what each fault may cost in `src/faults/wide.rs`.
 #[test]
 fn two_thousand_workers_come_through_their_faults_without_flooding_the_coordinator_or_the_store() {

@@ -146,7 +146,7 @@ impl Leader {
             membership,
             free: free.collect(),
             ahead: None,
-            older_is_paused: false,
+            older_needs_workers: false,
             log_obstacle: log.obstacle(),
             store_transfers: self.permits.limit() as u32,
             store_contact: self.io.now() - self.doubted_at,
@@ -180,7 +180,10 @@ impl Leader {
         membership.direct(
             only,
             self.in_doubt,
-            |worker| attempts().find_map(|attempt| attempt.duty(worker, |wish| self.permits.held_for(wish))),
+            |worker| {
+                let as_member = attempts().find_map(|it| it.duty(worker, |wish| self.permits.held_for(wish)));
+                as_member.or_else(|| self.jobs.iter().find_map(|job| job.duty_as_reserve(worker)))
+            },
             |worker| attempts().find_map(|attempt| attempt.assignment(worker)),
             outbox,
         );

@@ -73,14 +73,19 @@ impl Preparation {
             }
         };
         let membership = context.membership;
+        let present = membership.joined().count() as u32;
         let stopped_for = |gap| !membership.expects_anyone() && membership.arrivals_have_stopped(gap);
         let build = context.config.build;
         let cluster = Cluster {
             free: context.free.iter().filter(|worker| worker.build == build).count() as u32,
             of_other_builds: membership.joined().filter(|worker| worker.build != build).count() as u32,
-            present: membership.joined().count() as u32,
+            present,
             most: membership.most_workers(),
-            is_steady: stopped_for(ARRIVAL_GAP),
+            is_steady: stopped_for(if present < membership.most_workers() {
+                SHORTFALL_GRACE
+            } else {
+                ARRIVAL_GAP
+            }),
             is_complete: stopped_for(SHORTFALL_GRACE) && self.io.has_reached(self.since + SHORTFALL_GRACE),
         };
         let wait = |reason| Admission::Wait { reason, keeps_its_turn: true };
@@ -124,7 +129,7 @@ struct Cluster {
     /// These are among those present.
     of_other_builds: u32,
     most: u32,
-    /// None has arrived just now.
+    /// None has arrived just now or, if the cluster has had more, for as long as those may take to come back.
     is_steady: bool,
     /// None has arrived for so long that no more are likely to.
     is_complete: bool,

@@ -81,6 +81,14 @@ pub(super) async fn check_unchanged(io: Io, store_url: String, listing_path: Str
     io.persist(|| io.start(Operation::CheckInput(listing.clone()))).await.map(drop)
 }
 
+/// Whether this coordinator finds the file or folder missing, or may not read it.
+pub(super) async fn is_unreadable(io: Io, url: String) -> bool {
+    let Some((folder, name)) = url.rsplit_once('/') else { return false };
+    let store = io.store(if folder.is_empty() { "/" } else { folder });
+    io.persist(|| store.peek(name, 1)).await.is_err()
+        && !io.persist(|| store.sample_names(name, 1)).await.is_ok_and(|names| !names.is_empty())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

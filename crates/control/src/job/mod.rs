@@ -33,7 +33,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Term, Work, WorkerInfo, abridged,
+    Duty, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Term, Work, WorkerInfo,
+    abridged,
 };
 
 use self::admission::{Admission, Preparation};
@@ -44,16 +45,19 @@ use self::health::{Health, Monitor};
 use self::history::Historian;
 use self::moves::{Mover, Step};
 use self::pace::Pace;
-use self::staffing::{Prospects, Staffing, Vacancies};
+use self::staffing::{Prospects, Reserves, Staffing, Vacancies};
 use self::status::{Holdup, Meter, Narrator, Unsaved};
 use crate::coordinator::Config;
-use crate::coordinator::membership::Membership;
+use crate::coordinator::membership::{Membership, WAVE_GAP};
 use crate::io::Io;
 use crate::ledger::{Entry, JobEvent, JobRecord, Roster, Stage};
 use crate::output::Output;
 
 /// Yielding costs a job what its members hold in memory, so restarting workers get this long to return.
 const YIELD_AFTER_TIMEOUTS: u32 = 4;
+
+/// That time may have passed in an outage, so it must also be this long since the last worker has returned.
+const YIELD_AFTER_ARRIVAL_TIMEOUTS: u32 = 2;
 
 /// What jobs share in one step. Each job in turn takes from it.
 pub(crate) struct Context<'a> {
@@ -63,8 +67,8 @@ pub(crate) struct Context<'a> {
     pub free: Vec<&'a WorkerInfo>,
     /// An older job that may want the free workers, so that no queued job may have them.
     pub ahead: Option<JobId>,
-    /// Whether an older job is paused, so that no other paused job may keep its workers for long.
-    pub older_is_paused: bool,
+    /// Whether an older job could resume with the workers of others, so that no paused job may keep its own for long.
+    pub older_needs_workers: bool,
     pub log_obstacle: Option<String>,
     /// For how long the store has answered this coordinator without a break.
     pub store_contact: Duration,
@@ -97,6 +101,7 @@ pub(crate) struct Job {
     holdup: Holdup,
     unsaved: Unsaved,
     vacancies: Vacancies,
+    reserves: Reserves,
     pacer: Pacer,
     sweeper: Sweeper,
     precommit: Option<Precommit>,
@@ -124,6 +129,7 @@ impl Job {
             holdup: Holdup::default(),
             unsaved: Unsaved::default(),
             vacancies: Vacancies::default(),
+            reserves: Reserves::default(),
             pacer: Pacer::default(),
             sweeper: Sweeper::default(),
             precommit: None,
@@ -146,6 +152,10 @@ impl Job {
     /// `None` while the job wants no executors.
     pub fn live_attempt(&self) -> Option<&LiveAttempt> {
         self.attempt.as_ref().filter(|_| self.keeps_workers)
+    }
+
+    pub fn duty_as_reserve(&self, worker: Incarnation) -> Option<Duty> {
+        self.reserves.duty(worker, self.key).filter(|_| self.keeps_workers)
     }
 
     pub fn status(&self, membership: &Membership) -> JobStatus {
@@ -255,6 +265,10 @@ impl Job {
         if !is_inherited {
             self.narrator.tell_attempt(record);
         }
+        if let Some(over) = &self.attempt {
+            self.vacancies.end_attempt(over);
+            self.reserves.end_attempt(over, record);
+        }
         self.retire_attempt(context.membership);
         let attempt = LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited);
         let is_move = logged.moved.is_some();
@@ -265,7 +279,6 @@ impl Job {
         self.monitor.begin_attempt(&logged.seats);
         self.holdup = Holdup::default();
         self.pacer.begin_attempt(is_move);
-        self.vacancies = Vacancies::default();
         self.precommit = None;
     }
 
@@ -300,6 +313,7 @@ impl Job {
     fn step_attempt(&mut self, record: &JobRecord, context: &mut Context) -> Vec<JobEvent> {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         self.meter.observe(record, attempt, context.membership);
+        self.reserves.release_if_needless(record, attempt);
         if let Some(progress) = attempt.furthest() {
             self.pace.observe(self.io.now(), progress.superstep);
         }
@@ -398,8 +412,15 @@ impl Job {
     ) -> Option<JobEvent> {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
         let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
-        match self.vacancies.fill(&self.io, &Prospects { record, attempt, bars, footprint, context }) {
-            Staffing::Ready(roster) => {
+        let prospects = Prospects { record, attempt, bars, footprint, context };
+        let staffing = self.vacancies.fill(&self.io, &prospects, &self.reserves, (&self.meter, &self.pace));
+        let needs_only_busy_workers =
+            matches!(staffing, Staffing::Pause(_)) && prospects.needs_only_busy_workers();
+        if let Staffing::FallBack(_) = staffing {
+            self.meter.fall_back(attempt);
+        }
+        match staffing {
+            Staffing::Ready(roster) | Staffing::FallBack(roster) => {
                 context.take_workers(&roster);
                 // The job then shows as paused, and a member that only we have lost must not keep it going.
                 if context.log_obstacle.is_some() {
@@ -408,14 +429,29 @@ impl Job {
                 self.meter.show_recovery(record, attempt, reason.clone());
                 Some(JobEvent::Attempt { roster, reason: Some(reason) })
             }
+            Staffing::Wait(need) => {
+                context.ahead.get_or_insert_with(|| self.id.clone());
+                match attempt.is_halted() {
+                    true => self.meter.show(JobState::Paused, Some(format!("{reason}; {need}"))),
+                    false => self.meter.show_recovery(record, attempt, format!("{reason}; {need}")),
+                }
+                None
+            }
             Staffing::Pause(need) => {
                 attempt.halt();
                 self.meter.show(JobState::Paused, Some(format!("{reason}; {need}")));
-                let is_in_the_way = std::mem::replace(&mut context.older_is_paused, true)
+                // Workers return one by one, and each alone may be enough for a job in the queue.
+                let (membership, timeout) = (context.membership, context.config.failure_timeout);
+                let are_returning = record.started().build == context.config.build
+                    && !membership.arrivals_have_stopped(WAVE_GAP);
+                if needs_only_busy_workers || are_returning {
+                    context.ahead.get_or_insert_with(|| self.id.clone());
+                }
+                let is_in_the_way = context.older_needs_workers
                     && self.keeps_workers
-                    && self
-                        .vacancies
-                        .have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * context.config.failure_timeout);
+                    && self.vacancies.have_lasted(&self.io, YIELD_AFTER_TIMEOUTS * timeout)
+                    && membership.arrivals_have_stopped(YIELD_AFTER_ARRIVAL_TIMEOUTS * timeout);
+                context.older_needs_workers |= needs_only_busy_workers;
                 // If no member hears the order to halt, a leader that reaches them can carry the attempt on.
                 let is_heard = attempt.ranks().any(|rank| !attempt.is_lost(rank, context.membership));
                 match record.paused_for() {

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use lockstep_protocol::{
-    Attempt, Build, Checkpoint, CheckpointId, CoordinatorId, Footprint, JobId, JobKey, JobSpec, JobState,
-    JobStatus, Part, PreparedGraph, Rank, Reading, SavedFile, SubmissionKey, Term, WorkerInfo,
+    Attempt, Build, Checkpoint, CheckpointId, CoordinatorId, Exchange, Footprint, JobId, JobKey, JobSpec,
+    JobState, JobStatus, Part, PreparedGraph, Rank, Reading, SavedFile, SubmissionKey, Term, WorkerInfo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -140,8 +140,14 @@ pub struct Tally {
     pub status: JobStatus,
     /// Whether the job has reached its first superstep.
     pub loaded: bool,
-    /// The largest that any member has reported.
+    /// The largest that any member has reported, less what its threads beyond the first take.
     pub footprint: Option<Footprint>,
+    /// A footprint that fitted the members when they last computed, and the exchange that they then had.
+    #[serde(default)]
+    pub fitted: Option<(Footprint, Exchange)>,
+    /// The exchange that attempts keep to, because another has needed too much memory.
+    #[serde(default)]
+    pub exchange: Option<Exchange>,
     /// The newest that the status counts.
     pub counted_checkpoint: Option<CheckpointId>,
     /// What a committed job shows until its end, if it was halted there before all turned out to have finished.

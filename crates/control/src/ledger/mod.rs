@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, CoordinatorId, JobId, JobKey, JobSpec, JobState, JobStatus, Phases,
-    Rank, SavedFile, SubmissionKey, Term,
+    Attempt, Checkpoint, CheckpointId, CoordinatorId, Exchange, JobId, JobKey, JobSpec, JobState, JobStatus,
+    Phases, Rank, SavedFile, SubmissionKey, Term,
 };
 
 pub use self::entry::*;
@@ -87,6 +87,8 @@ pub struct Plan {
     pub restore: Option<Checkpoint>,
     /// The superstep from which they are expected to resume.
     pub expected_superstep: u64,
+    /// Set if the job has had to fall back to this exchange.
+    pub exchange: Option<Exchange>,
 }
 
 #[derive(Debug)]
@@ -294,6 +296,7 @@ impl JobRecord {
             owners: roster.owners,
             graph: self.graph.clone(),
             restore: self.checkpoints.last().cloned(),
+            exchange: self.tally.exchange,
         };
         self.last_attempt = plan.attempt;
         let kept = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));

@@ -3,8 +3,9 @@
 //! A worker decides nothing about a job. Without a leader it lets its executor carry on, so that losing
 //! a coordinator costs no work; the attempt's number keeps that harmless if the job has moved on.
 //!
-//! A worker that is given notice begins no other attempt. It exits as soon as its job has let it go or can
-//! gain nothing from it, and within [`GRACE`] whatever happens.
+//! A worker that is given notice starts no executor. The one that it has may still be named in another attempt, and hands
+//! over from there. The worker exits as soon as its job has let it go or can gain nothing from it, and within [`GRACE`]
+//! whatever happens.
 
 mod contact;
 mod coordinators;
@@ -138,11 +139,8 @@ impl Worker {
             post.leave(&mut self.outbox);
             self.coordinators.report_soon();
         }
-        if self.noticed_at.is_some() {
-            if directive.assignment.zip(self.post.as_ref()).is_some_and(|(next, post)| post.precedes(&next)) {
-                return self.leave("its job has moved on");
-            }
-        } else if let Some(assignment) = directive.assignment {
+        let may_begin = self.noticed_at.is_none() || self.post.as_ref().is_some_and(|post| !post.is_over());
+        if let Some(assignment) = directive.assignment.filter(|_| may_begin) {
             let post = self.post.get_or_insert_with(|| Post::new(&self.io, &assignment.setup));
             post.begin(assignment, &self.resources, &mut self.outbox);
             self.coordinators.report_soon();

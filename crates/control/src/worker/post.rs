@@ -93,7 +93,7 @@ impl Post {
         self.work.progress.attempt >= next.member_since
     }
 
-    pub fn precedes(&self, next: &Assignment) -> bool {
+    fn precedes(&self, next: &Assignment) -> bool {
         self.work.progress.attempt < next.plan.attempt
     }
 

@@ -3,11 +3,14 @@
 mod admission;
 mod checkpoints;
 mod connections;
+mod culprits;
 mod handover;
 mod history;
 mod leadership;
 mod log_faults;
+mod memory;
 mod moves;
+mod outages;
 mod output;
 mod recovery;
 mod restores;

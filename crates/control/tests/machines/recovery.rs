@@ -374,7 +374,7 @@ fn crashes_fail_a_job_only_when_it_makes_no_progress_between_them() {
     for superstep in (1..=8).chain([8; 4]) {
         assert_eq!(world.status().state, Running);
         world.advance_to(superstep);
-        world.kill_executor(1);
+        world.kill_executor(world.owner_of_last_partition());
         world.run(MOMENT);
     }
     world.assert_job(Failed, 12, "its executor crashed");

@@ -57,7 +57,7 @@ fn give(
             credentials,
         };
         let Err(error) = exec(binary, &succession);
-        Err(Error::fatal(format!("the program cannot start on a worker: {error}")))
+        Err(Error::refused(format!("the program cannot start on a worker: {error}")))
     })
 }
 

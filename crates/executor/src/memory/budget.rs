@@ -20,8 +20,7 @@ use crate::member::Assignment;
 const MIB: u64 = 1 << 20;
 /// The worker, the executor's code, the least buffers of the mesh, the queues of the store, and about 2 MiB for TLS.
 const BASE_BYTES: u64 = 32 * MIB;
-/// What a thread reads, routes, plans, merges or encodes with.
-const THREAD_BYTES: u64 = 8 * MIB;
+const THREAD_BYTES: u64 = Footprint::THREAD_BYTES;
 /// What a thread holds while it reads from a bucket: a request's worth of each column, and its pages.
 const BUCKET_READER_BYTES: u64 = 32 * MIB;
 /// With fewer, 100 ms to the first byte leave a core's 100 MB/s idle.
@@ -45,9 +44,8 @@ const REQUEST_MERGING_BYTES: u64 = 72;
 /// Every worker keeps each hub's id and its place in an index, and handles its degree and its message.
 const HUB_BYTES: u64 = 96;
 
-/// No more than leave most of the memory to the graph.
 pub fn threads(resources: &Resources) -> u64 {
-    (resources.memory_bytes / (8 * THREAD_BYTES)).clamp(1, resources.threads.into())
+    Footprint::threads_used(resources.memory_bytes, resources.threads)
 }
 
 #[derive(Clone, Copy, Default)]

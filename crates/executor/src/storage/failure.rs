@@ -5,7 +5,7 @@ use lockstep_protocol::{Trouble, abridged};
 
 pub fn of_store(error: lockstep_store::Error) -> Error {
     match error {
-        lockstep_store::Error::Refused(_) => Error::fatal(error),
+        lockstep_store::Error::Refused(_) => Error::refused(error),
         _ => Error::Unavailable(error.to_string()),
     }
 }
@@ -33,6 +33,9 @@ pub fn damaged(what: impl ToString) -> Error {
 pub fn of_input(error: lockstep_formats::Error) -> Error {
     match error {
         lockstep_formats::Error::BadInput(why) => Error::fatal(abridged(why)),
+        lockstep_formats::Error::Inaccessible { url, why } => {
+            Error::Trouble(Trouble::Unreadable { url, why })
+        }
         lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why),
     }
 }

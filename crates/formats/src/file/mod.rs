@@ -47,7 +47,7 @@ impl InputFile {
         }
         self.store
             .read_range(&self.object, range.clone(), into)
-            .map_err(|error| Error::from_store(&self.url, error))?;
+            .map_err(|error| Error::from_read(&self.url, error))?;
         BYTES_READ.fetch_add(range.end - range.start, Relaxed);
         Ok(range.end - range.start)
     }

@@ -180,13 +180,13 @@ fn label(graph_id: &str, name: &str) -> String {
 }
 
 fn failure(url: &str, error: lockstep_store::Error) -> Error {
+    let why = format!("the prepared graph {url} is damaged or has changed: {error}; {ADVICE}");
     match error {
         lockstep_store::Error::Unavailable(_) | lockstep_store::Error::Refused(_) => {
-            Error::from_store(url, error)
+            Error::from_read(url, error)
         }
-        _ => {
-            Error::BadInput(format!("the prepared graph {url} is damaged or has changed: {error}; {ADVICE}"))
-        }
+        lockstep_store::Error::NotFound(_) => Error::Inaccessible { url: url.to_owned(), why },
+        _ => Error::BadInput(why),
     }
 }
 

@@ -124,7 +124,7 @@ pub fn with_columns(input: InputSpec, names: &[&str]) -> InputSpec {
 #[track_caller]
 pub fn assert_bad_input<T>(outcome: Result<T>, phrases: &[&str]) {
     match outcome {
-        Err(Error::BadInput(message)) => {
+        Err(Error::BadInput(message) | Error::Inaccessible { why: message, .. }) => {
             assert!(
                 phrases.iter().all(|phrase| message.contains(phrase)),
                 "{message:?} lacks one of {phrases:?}"

@@ -33,7 +33,7 @@ impl Rebuild {
             Trouble::OutOfMemory(footprint) if self.is_optional || is_overflow(footprint) => {
                 "it ran out of memory".to_owned()
             }
-            Trouble::Fatal(why) if self.is_optional => why,
+            Trouble::Fatal(why) | Trouble::Unreadable { why, .. } if self.is_optional => why,
             trouble => return trouble,
         };
         kept.has_failed_to_rebuild = true;

@@ -50,7 +50,14 @@ fn excuse(world: &World, job: &JobFacts, reason: &str) -> Option<Seen> {
         .map(|it| world.times_seen(it))
         .iter()
         .sum::<u64>();
-    let lacks_memory = !fits(job, memories(world, job)) || lacks_absentees(world, job);
+    let has_loaded =
+        !job.stored_supersteps.is_empty() || job.attempts.iter().any(|it| !it.on_peers.is_empty());
+    let lacks_memory = !has_loaded && (!fits(job, memories(world, job)) || lacks_absentees(world, job));
+    // One worker's word fails a job only if there was never another to try.
+    let culprits =
+        world.checks.crashed.borrow().len() + (breakdowns - world.times_seen(Seen::ExecutorKilled)) as usize;
+    let has_followed = culprits > 1 || job.start.as_ref().is_some_and(|start| start.workers == 1);
+    let is_refused_twice = world.checks.refused.borrow().len() > 1;
     let excuses = [
         ("has changed", world.storage.get(input).is_some(), Seen::FailedOnChangedInput),
         (
@@ -61,7 +68,8 @@ fn excuse(world: &World, job: &JobFacts, reason: &str) -> Option<Seen> {
         ("the output", scenario.has_rival(job.index), Seen::LostRaceForOutput),
         ("does not fit in memory", lacks_memory, Seen::FailedForMemory),
         ("has never had more than", scenario.theme != Theme::Calm, Seen::FailedForWorkers),
-        ("broke down without progress", breakdowns >= 5, Seen::FailedOnBreakdowns),
+        ("broke down without progress", breakdowns >= 5 && has_followed, Seen::FailedOnBreakdowns),
+        ("is read-only", is_refused_twice || !has_loaded, Seen::WorkerRefused),
     ];
     excuses.into_iter().find(|(words, holds, _)| *holds && reason.contains(words)).map(|(_, _, seen)| seen)
 }

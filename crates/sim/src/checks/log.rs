@@ -182,6 +182,9 @@ fn check_roster(job: &JobFacts, spec: &JobSpec, roster: &Roster) -> Verdict {
     let members = roster.seats.len() as u32;
     let workers = spec.workers.unwrap_or(start.workers);
     let least = spec.min_workers.unwrap_or(workers.div_ceil(2));
+    // A job that has not said how many workers it wants may take more for their memory.
+    let is_tight = roster.seats.iter().any(|seat| seat.worker.memory_bytes < AMPLE_MEMORY_BYTES);
+    let workers = if spec.workers.is_none() && is_tight { start.partitions } else { workers };
     ensure!(
         (least..=workers).contains(&members),
         "an attempt has {members} members, not {least} to {workers}"

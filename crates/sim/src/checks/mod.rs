@@ -40,7 +40,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_control::ledger::{Commit, Roster, Start};
+use lockstep_control::ledger::{Commit, Roster, Seat, Start};
 use lockstep_protocol::{
     Attempt, AttemptPlan, Checkpoint, CheckpointId, Incarnation, JobKey, JobState, Rank, SavedFile,
 };
@@ -56,7 +56,7 @@ use crate::coverage::Seen;
 use crate::executor::Holdings;
 use crate::graph::{File, Vertex};
 use crate::scenario::{OUTPUTS, STORES};
-use crate::world::{Process, World};
+use crate::world::{Host, Process, World};
 
 type Verdict = Result<(), String>;
 
@@ -74,6 +74,9 @@ pub struct Checks {
     pub damaged: RefCell<BTreeSet<String>>,
     /// A frame is garbled when it is sent, which may be long after the other faults.
     pub garbled_at: RefCell<Vec<Duration>>,
+    /// The workers that have had an executor killed, and those that a store has refused.
+    pub crashed: RefCell<BTreeSet<Host>>,
+    pub refused: RefCell<BTreeSet<Host>>,
     /// The jobs that a client has asked to cancel.
     pub cancelled: RefCell<BTreeSet<usize>>,
     /// The workers that a job may lose to partitions that never heal.
@@ -256,7 +259,8 @@ fn needed_files_stay(world: &World, path: &str, bytes: Option<&[u8]>) -> Verdict
     Ok(())
 }
 
-/// An executor runs only what is in the log, and only if the job has not gone on without it since it started.
+/// An executor runs only what is in the log, and only if the job has not gone on without it since it started. The
+/// exception is one that the log has recalled beside a member of all the attempts that it missed.
 pub fn attempt_begun(
     executor: &Process,
     holdings: &Rc<Holdings>,
@@ -288,9 +292,20 @@ fn check_beginning(
     };
     let worker = logged.roster.seats[rank.index()].worker.incarnation;
     if let Some(missed) = earlier.iter().rposition(|attempt| !attempt.has_member(worker)) {
-        let mut before = earlier[..missed].iter().flat_map(|attempt| attempt.participants.values());
+        let took_part =
+            |attempt: &AttemptFacts| attempt.participants.values().any(|it| it.process == member.process);
+        let is_recalled = |last: usize| {
+            let is_witness = |seat: &Seat| {
+                earlier[last + 1..=missed].iter().all(|it| it.has_member(seat.worker.incarnation))
+            };
+            let recalled_in = &earlier.get(missed + 1).unwrap_or(logged).roster;
+            logged.roster.seats[rank.index()].since.0 as usize <= last + 1
+                && recalled_in.seats.iter().any(is_witness)
+        };
+        // It may have been a member of later attempts than the last that it began.
+        let last_as_member = earlier[..missed].iter().rposition(|attempt| attempt.has_member(worker));
         ensure!(
-            before.all(|it| it.process != member.process),
+            !earlier[..missed].iter().any(took_part) || last_as_member.is_some_and(is_recalled),
             "with its state from before attempt {}, which it missed",
             missed + 1
         );

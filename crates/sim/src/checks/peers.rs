@@ -10,6 +10,7 @@ use lockstep_protocol::{Attempt, CheckpointId, JobKey, JobStatus, PartitionId, P
 use super::{AttemptFacts, Checks, JobFacts, Verdict, judge, moves};
 use crate::coverage::Seen;
 use crate::executor::Holdings;
+use crate::scenario::Theme;
 use crate::world::{Dice, Host, Process, World};
 
 /// An executor that has begun an attempt.
@@ -177,6 +178,10 @@ fn check_resumption(
         ensure!(
             is_excused || !copied_in.can_fail_together(&lost),
             "{copied:?} was complete, and only {lost:?} are lost"
+        );
+        ensure!(
+            is_excused || world.scenario.theme != Theme::Outage,
+            "{copied:?} was complete, and no worker has failed"
         );
         world.see(Seen::PeerCheckpointLost);
     } else if lost.len() > 1 && checkpoint != attempt.restore && copied_in.can_fail_together(&lost) {

@@ -176,7 +176,10 @@ impl Executor {
         let read = async || {
             let listing =
                 storage::get(process, &resources.store_url, &job.listing).await.map_err(of_store)?;
-            storage::perform(process, Operation::CheckInput(listing)).await.map_err(of_store)
+            storage::perform(process, Operation::CheckInput(listing)).await.map_err(|error| match error {
+                StoreError::Refused(change) => Error::Trouble(Trouble::Fatal(change)),
+                error => of_store(error),
+            })
         };
         assignment.retry(Need::Essential, read).await.map(drop)
     }
@@ -283,7 +286,7 @@ impl Executor {
 
 pub fn of_store(error: StoreError) -> Error {
     match error {
-        StoreError::Refused(reason) => Error::Trouble(Trouble::Fatal(reason)),
+        StoreError::Refused(reason) => Error::Trouble(Trouble::Refused(reason)),
         _ => Error::Unavailable(error.to_string()),
     }
 }

@@ -139,7 +139,8 @@ impl Listener {
             let silent_peers = self.current.as_ref().and_then(|current| current.silent_peers());
             self.worker.send(Progress { silent_peers, ..line.member.borrow_mut().take_report() });
             // The real one repeats itself ten times a second, which would take most of a run's time.
-            let is_frequent = line.process.world.scenario.has_one_silence;
+            let scenario = &line.process.world.scenario;
+            let is_frequent = scenario.has_one_silence || scenario.has_bad_control_connections;
             let pause = if is_frequent { REPORT_EVERY } else { line.job.failure_timeout / 5 };
             line.report_by.set(line.process.now() + pause);
             line.process.has_reached(line.report_by.get());

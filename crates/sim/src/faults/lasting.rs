@@ -1,5 +1,6 @@
 //! Faults that a job must finish in spite of, since they outlast it.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use super::{MOMENTS, Saboteur, await_moment};
@@ -71,9 +72,26 @@ impl Saboteur {
         if to_spare > 0 && self.world().scenario.jobs.len() == 1 && self.dice().one_in(6) {
             return self.cut_from_stores(first);
         }
-        for nth in 0..to_spare.min(self.dice().among(1..=3)) {
-            self.cast_out((first + nth) % workers);
-        }
+        let outcasts = (0..to_spare.min(self.dice().among(1..=3))).map(|nth| (first + nth) % workers);
+        let links =
+            Vec::from_iter(outcasts.flat_map(|it| self.cast_out(it).into_iter().map(move |peer| [it, peer])));
+        let allowed = &self.world().checks.evictions_allowed;
+        allowed.set(allowed.get() + self.size_of_faulty_machine(&links));
+    }
+
+    /// The links of several outcasts may happen to meet at one machine. Three or more of them, at several of its workers,
+    /// cannot be told from a fault of that machine. Each link is an outcast and a peer.
+    fn size_of_faulty_machine(&self, links: &[[usize; 2]]) -> usize {
+        let machines = &self.world().scenario.clusters[0].worker_machines;
+        let seems_faulty = |&&machine: &&usize| {
+            let is_on_it = |worker: &&usize| machines[**worker] == machine;
+            let crossing =
+                Vec::from_iter(links.iter().filter(|link| link.iter().filter(is_on_it).count() == 1));
+            let ends = BTreeSet::from_iter(crossing.iter().copied().flatten().filter(is_on_it));
+            crossing.len() >= 3 && ends.len() > 1 && crossing.iter().any(|link| link[0] != crossing[0][0])
+        };
+        let size = |machine: &usize| machines.iter().filter(|it| *it == machine).count();
+        machines.iter().filter(seems_faulty).map(size).max().unwrap_or(0)
     }
 
     /// A standby has all that the leader lacks.
@@ -95,8 +113,8 @@ impl Saboteur {
         world.checks.evictions_allowed.set(1);
     }
 
-    /// The other workers are left whole, so this is the only one that a job has to do without.
-    fn cast_out(&self, worker: usize) {
+    /// The other workers are left whole, so this is the only one that a job has to do without. Returns those that it has lost.
+    fn cast_out(&self, worker: usize) -> Vec<usize> {
         let (world, dice, outcast) = (self.world(), self.dice(), &self.workers()[worker]);
         let others = self.workers().iter().map(|it| it.host).filter(|host| *host != outcast.host);
         let others: Vec<_> = others.collect();
@@ -110,6 +128,7 @@ impl Saboteur {
         self.cut(&self.links(outcast.host, lost.iter().copied()));
         // Either end of the first broken link may be blamed, but after a second the culprit is plain.
         world.checks.evictions_allowed.update(|allowed| allowed + lost.len().min(2));
+        Vec::from_iter((0..self.workers().len()).filter(|&peer| lost.contains(&self.workers()[peer].host)))
     }
 
     /// No attempt computes for even half as long as the job takes.

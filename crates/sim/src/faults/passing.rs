@@ -8,7 +8,7 @@ use crate::coverage::Seen;
 use crate::node::{Node, Role};
 use crate::scenario::{INPUTS, OUTPUTS, STORES};
 use crate::world::storage::{Ailment, Symptom};
-use crate::world::{Host, Process, seconds};
+use crate::world::{Host, Process, millis, seconds};
 
 impl Saboteur {
     pub(super) async fn passing_fault(&self) {
@@ -18,7 +18,7 @@ impl Saboteur {
 
     pub(super) async fn any_passing_fault(&self) {
         let (world, dice) = (self.world(), self.dice());
-        match dice.among(1..=48) {
+        match dice.among(1..=52) {
             1..=7 => self.kill(vec![self.victim()]).await,
             8..=9 => self.kill(vec![self.victim(), self.worker(), self.worker()]).await,
             10 => {
@@ -36,6 +36,9 @@ impl Saboteur {
             39 => self.fill_scratch().await,
             40..=46 => self.give_notice().await,
             47 => self.spoil_parts().await,
+            48 => self.keep_killing_one_workers_executors().await,
+            49 => self.refuse_one_worker().await,
+            50..=51 => self.take_network_down(&self.nodes, self.duration()).await,
             _ => self.change_input(),
         }
     }
@@ -84,6 +87,51 @@ impl Saboteur {
         self.process.trace(format_args!("heals {links:?}"));
         links.iter().for_each(|&(from, to)| world.network.heal(from, to));
         world.wake_all();
+    }
+
+    /// No packet gets through between these nodes. They come back one by one, within half a failure timeout.
+    pub(super) async fn take_network_down(&self, nodes: &[Rc<Node>], duration: Duration) {
+        let (world, dice) = (self.world(), self.dice());
+        world.see(Seen::NetworkDown);
+        let mut down = Vec::from_iter(nodes.iter().map(|node| node.host));
+        let pairs = down.iter().flat_map(|&from| down.iter().map(move |&to| (from, to)));
+        let mut links = Vec::from_iter(pairs.filter(|(from, to)| from != to));
+        self.cut(&links);
+        self.process.sleep(duration).await;
+        let longest_gap = dice.at_any_scale(world.scenario.failure_timeout / 2) / nodes.len() as u32;
+        while !down.is_empty() {
+            down.swap_remove(dice.among(0..=down.len() - 1));
+            let healed = links.extract_if(.., |(from, to)| !down.contains(from) && !down.contains(to));
+            healed.for_each(|(from, to)| world.network.heal(from, to));
+            world.wake_all();
+            self.process.sleep(longest_gap).await;
+        }
+    }
+
+    async fn keep_killing_one_workers_executors(&self) {
+        let (world, victim) = (self.world(), self.worker());
+        world.see(Seen::WorkerUnfit);
+        let end = world.now() + self.duration();
+        while world.now() < end {
+            self.kill_executor(&victim);
+            self.process.sleep(millis(20)).await;
+        }
+    }
+
+    pub(super) fn kill_executor(&self, worker: &Node) {
+        if let Some(executor) = worker.executor() {
+            self.world().see(Seen::ExecutorKilled);
+            self.world().checks.crashed.borrow_mut().insert(worker.host);
+            executor.kill();
+        }
+    }
+
+    async fn refuse_one_worker(&self) {
+        let (world, host) = (self.world(), self.worker().host);
+        world.see(Seen::WorkerRefused);
+        world.checks.refused.borrow_mut().insert(host);
+        self.afflict(Ailment { symptom: Symptom::ReadOnly, prefix: "/", host: Some(host) }, self.duration())
+            .await;
     }
 
     fn reset_connections(&self) {
@@ -142,9 +190,8 @@ impl Saboteur {
     /// Once, or in each of several attempts before it gets anywhere.
     async fn crash_executors(&self) {
         for _ in 0..self.dice().pick(&[1, 1, 8]) {
-            if let Some(executor) = self.workers().iter().find_map(|worker| worker.executor()) {
-                self.world().see(Seen::ExecutorKilled);
-                executor.kill();
+            if let Some(worker) = self.workers().iter().find(|worker| worker.executor().is_some()) {
+                self.kill_executor(worker);
             }
             self.world().await_seeing(&self.process, Seen::Rollback, seconds(1)).await;
             self.process

@@ -55,6 +55,16 @@ impl Saboteur {
         }
     }
 
+    /// Either all nodes are cut off from each other, or only the workers are, which still reach their coordinator.
+    pub(super) async fn cause_outage(&self) {
+        let (dice, timeout) = (self.dice(), self.world().scenario.failure_timeout);
+        self.await_running().await;
+        match dice.one_in(3) {
+            true => self.take_network_down(self.workers(), dice.up_to(2 * timeout)).await,
+            false => self.take_network_down(&self.nodes, dice.up_to(dice.pick(&[2, 8]) * timeout)).await,
+        }
+    }
+
     /// Waits until the job computes, and for some of its supersteps.
     async fn await_running(&self) {
         if self.world().times_seen(Seen::Superstep) == 0 {
@@ -100,10 +110,7 @@ impl Saboteur {
     async fn interrupt_uploads(&self) {
         for _ in 0..4 {
             self.world().await_seeing(&self.process, Seen::CheckpointFileSaved, seconds(5)).await;
-            if let Some(executor) = self.worker().executor() {
-                self.world().see(Seen::ExecutorKilled);
-                executor.kill();
-            }
+            self.kill_executor(&self.worker());
             self.world().await_seeing(&self.process, Seen::Rollback, seconds(5)).await;
         }
     }

@@ -105,10 +105,10 @@ impl Driver {
                 }
                 Action::Close(id) => drop(self.coordinators.remove(&id)),
                 Action::Perform(id, operation) => self.answers.ask(&process, id, operation),
-                Action::StartExecutor(id) => self.start_executor(id),
-                Action::Instruct(_, ToExecutor::Begin(..)) if self.notice.is_taken() => process
+                Action::StartExecutor(_) if self.notice.is_taken() => process
                     .world
-                    .conclude(Err(format!("{} begins an attempt after its notice", process.name))),
+                    .conclude(Err(format!("{} starts an executor after its notice", process.name))),
+                Action::StartExecutor(id) => self.start_executor(id),
                 Action::Leave => return process.kill(),
                 Action::Instruct(id, instruction) => {
                     if self.notice.is_taken()

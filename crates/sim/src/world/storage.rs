@@ -43,6 +43,8 @@ pub enum Symptom {
     /// One operation in this many fails, before or after taking effect.
     Flaky(usize),
     Full,
+    /// The caller has no right to write.
+    ReadOnly,
 }
 
 #[derive(Default)]
@@ -156,7 +158,10 @@ impl Request {
             }
             Symptom::Full if self.needs_room() => {}
             Symptom::Flaky(odds) if world.dice.one_in(odds) => self.fail_in_doubt().await,
-            Symptom::Full | Symptom::Flaky(_) => return self.apply().await,
+            Symptom::ReadOnly if self.needs_room() => {
+                return Err(Error::Refused(format!("{prefix} is read-only")));
+            }
+            Symptom::Full | Symptom::ReadOnly | Symptom::Flaky(_) => return self.apply().await,
         }
         failure
     }

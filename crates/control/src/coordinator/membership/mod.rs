@@ -68,6 +68,8 @@ pub(crate) struct Membership {
     /// Any worker of an absentee's name ends the wait for it. Several may share a name, since a paused job still lists
     /// its dead members after their successors have joined other jobs.
     expected: BTreeMap<Incarnation, Absentee>,
+    /// The workers whose ports have lately been found closed, and when.
+    dead: BTreeMap<Incarnation, Tick>,
     /// Until then, going by the last of them to arrive, those that are expected may still be coming in.
     returns_end: Tick,
     last_arrival: Tick,
@@ -120,6 +122,7 @@ impl Membership {
             by_name: BTreeMap::new(),
             by_incarnation: FxHashMap::default(),
             expected: BTreeMap::new(),
+            dead: BTreeMap::new(),
             returns_end: io.now(),
             last_arrival: io.now(),
             wave_began: io.now(),
@@ -256,6 +259,10 @@ impl Membership {
         contact.is_some_and(|contact| contact.given_up_at.is_some())
     }
 
+    pub fn has_just_died(&self, worker: Incarnation) -> bool {
+        self.dead.contains_key(&worker)
+    }
+
     /// Takes a worker for lost until it speaks again.
     pub fn give_up(&mut self, worker: Incarnation) {
         self.expected.remove(&worker);
@@ -282,9 +289,11 @@ impl Membership {
         self.forget_old_refusals();
         // Of many workers, some always have a slow answer from the store.
         let extended = |deadline: Tick| self.returns_end.clamp(deadline, deadline + self.failure_timeout);
-        self.expected.retain(|_, absentee| {
+        self.dead.retain(|_, found_at| self.io.now() - *found_at < self.failure_timeout);
+        self.expected.retain(|&worker, absentee| {
             let has_disconnected = absentee.probe.is_some();
             let why = if absentee.probe.as_mut().and_then(Task::poll).is_some() {
+                self.dead.insert(worker, self.io.now());
                 "its connection and its port closed"
             } else if self.io.has_reached(extended(absentee.deadline)) {
                 "its connection closed, and it did not connect again"
@@ -385,7 +394,7 @@ impl Membership {
 }
 
 /// A dying process closes its sockets one after another, so a port that answers is probed again.
-async fn await_closed_port(io: Io, address: String) {
+pub(crate) async fn await_closed_port(io: Io, address: String) {
     let mut pause = FIRST_PROBE_PAUSE;
     while !io.is_gone(Operation::ProbeAddress(address.clone())).await {
         io.sleep(pause).await;

@@ -101,7 +101,7 @@ impl LiveAttempt {
                 logged.plan.clone(),
                 &logged.seats,
                 start.estimated_edges,
-                record.spec.exchange,
+                record.spec.exchange.or(logged.plan.exchange),
             ),
             seats: logged.seats.clone(),
             ranks: logged.seats.iter().map(|seat| seat.worker.incarnation).zip((0..).map(Rank)).collect(),
@@ -346,6 +346,13 @@ impl LiveAttempt {
         self.troubles().any(|(_, trouble)| matches!(trouble, Trouble::OutOfMemory(_)))
     }
 
+    /// Gives the superstep in which a member ran out of memory, if it had got beyond loading.
+    pub(super) fn outgrew_memory_in(&self) -> Option<u64> {
+        let mut computing =
+            self.reports().map(|(_, work)| &work.progress).filter(|it| it.phase >= Phase::Running);
+        computing.find(|it| matches!(it.trouble, Some(Trouble::OutOfMemory(_)))).map(|it| it.superstep)
+    }
+
     /// Whether another leader began this attempt, and some member has yet to report to us.
     pub(super) fn is_being_taken_over(&self) -> bool {
         self.is_inherited && self.heard.iter().any(Option::is_none)
@@ -377,7 +384,29 @@ impl LiveAttempt {
 
     /// Whether it is certain that no partition has lost both its owner and its holder.
     pub(super) fn has_all_copies(&self, membership: &Membership) -> bool {
-        let is_lost = |rank: &Rank| self.is_lost(*rank, membership);
+        self.has_all_copies_without(|rank| self.is_lost(rank, membership))
+    }
+
+    /// Whether the members may have a newer checkpoint than the store has, and may lose it without those that are gone.
+    pub(super) fn risks_checkpoint_without(
+        &self,
+        record: &JobRecord,
+        is_gone: impl Fn(Rank) -> bool,
+    ) -> bool {
+        // Members that are past a barrier may have taken one since they last reported.
+        if self.furthest().is_some_and(|it| it.superstep > 0) || self.peer_checkpoint().is_some() {
+            return record.spec.checkpoint_every != Some(0) && !self.has_all_copies_without(is_gone);
+        }
+        let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);
+        // Until the members have made their copies again, any of them may have the only one of some partition.
+        let logged = record.attempt.as_ref().map_or(0, |logged| logged.first_superstep());
+        let is_ahead = self.resumed_superstep().unwrap_or(logged) > stored;
+        let is_unknown = self.is_inherited && self.reports().next().is_none() && record.tally.loaded;
+        (is_ahead || is_unknown) && self.ranks().any(is_gone)
+    }
+
+    fn has_all_copies_without(&self, is_gone: impl Fn(Rank) -> bool) -> bool {
+        let is_lost = |rank: &Rank| is_gone(*rank);
         let mut lost = self.ranks().filter(is_lost);
         if self.peer_checkpoint() != self.resumed_superstep() {
             return !lost.any(|owner| self.holders(owner).iter().any(is_lost));

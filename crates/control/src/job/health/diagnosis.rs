@@ -7,26 +7,28 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{Incarnation, Trouble};
+use lockstep_protocol::{Footprint, Trouble};
 
 use super::backoff::Backoff;
+use super::culprits::{Culprits, Kind, Ruling};
 use super::evidence::Evidence;
 use super::handover::Handover;
 use super::links::BrokenLinks;
 use super::silence::Silences;
 use super::slow_links::SlowLinks;
 use super::store_silence::StoreSilence;
-use super::{Health, Verdict};
+use super::{Eviction, Health, Verdict};
 use crate::Tick;
-use crate::io::Io;
-use crate::job::staffing::Bars;
-use crate::job::{Context, LiveAttempt};
+use crate::io::{Io, Task};
+use crate::job::staffing::{Bars, Prospects};
+use crate::job::{Context, LiveAttempt, input};
 use crate::ledger::JobRecord;
 
 /// Lets workers that were killed together be noticed together.
 const SETTLE: Duration = Duration::from_millis(2);
 
-/// The same, when the last verdict proved too hasty, and for a broken link's far end to be found dead.
+/// The same, when the last verdict proved too hasty, for a broken link's far end to be found dead, and for
+/// a refusal to prove general.
 const LONG_SETTLE: Duration = Duration::from_millis(100);
 
 /// The more members there are, the more a hasty attempt costs, and the longer a wave of losses takes.
@@ -34,8 +36,6 @@ const WAVE_GAP_PER_MEMBER: Duration = Duration::from_micros(500);
 
 /// Traffic stops, and with it the evidence of slowness, up to two failure timeouts before a broken link is judged.
 const SUSPICION_TIMEOUTS: u32 = 3;
-
-const MOST_BREAKDOWNS_WITHOUT_PROGRESS: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Diagnosis {
@@ -46,16 +46,18 @@ pub(super) struct Diagnosis {
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
     /// This and the next are since the frontier last moved.
-    breakdowns: u32,
+    breakdowns: Culprits,
     links: BrokenLinks,
+    /// Members compute on until an upload is refused, so these are since the last checkpoint in the store.
+    refusals: Culprits,
+    /// A worker's complaint about an input file in this attempt, and the coordinator's own try of that file.
+    second_opinion: Option<(String, Task<bool>)>,
     store_silence: StoreSilence,
-    /// The workers that have had a part rejected. One that has another is taken to have a bad mount.
-    spoilers: Vec<Incarnation>,
 }
 
 impl Diagnosis {
     pub fn begin_attempt(&mut self) {
-        (self.failing_since, self.losses, self.verdict) = Default::default();
+        (self.failing_since, self.losses, self.verdict, self.second_opinion) = Default::default();
     }
 
     pub fn examine(
@@ -65,13 +67,16 @@ impl Diagnosis {
         attempt: &LiveAttempt,
         (handover, slow_links, silences): (Handover, &SlowLinks, &Silences),
         (bars, backoff): (&mut Bars, &mut Backoff),
-        context: &Context,
+        (context, footprint): (&Context, Option<Footprint>),
     ) -> Health {
         self.note_progress(record, attempt);
         if let Some((rank, Trouble::Fatal(reason))) =
             attempt.troubles().find(|(_, it)| matches!(it, Trouble::Fatal(_)))
         {
             return Health::Hopeless(format!("{reason} (on worker {})", attempt.name(rank)));
+        }
+        if let Some(reason) = self.confirm_unreadable_input(io, attempt) {
+            return Health::Hopeless(reason);
         }
         if let Some(verdict) = &self.verdict {
             return verdict.clone();
@@ -93,23 +98,41 @@ impl Diagnosis {
             return Health::Failing(reason);
         }
         let mut verdicts = vec![Verdict { evictions: evidence.unfit.clone(), ..Verdict::default() }];
-        if let Some((rank, why)) = attempt.rejected() {
-            let worker = attempt.worker(*rank).incarnation;
-            if self.spoilers.contains(&worker) {
-                verdicts[0].evictions.push((*rank, format!("keeps losing the parts that it writes: {why}")));
-            }
-            self.spoilers.push(worker);
-        }
-        if links_persist {
-            let slow_machines = slow_links.recent_suspects(io.now(), timeout * SUSPICION_TIMEOUTS);
+        let slow_machines = slow_links.recent_suspects(io.now(), timeout * SUSPICION_TIMEOUTS);
+        let was_outage = silences.was_shared(io.now(), timeout);
+        if links_persist
+            && !self.links.are_excused(&evidence.links, &slow_machines, (record, attempt), was_outage)
+        {
             verdicts.extend(self.links.blame(&evidence.links, &slow_machines, attempt, bars));
             backoff.count_eviction(io.now(), None);
         } else if evidence.only_links {
             backoff.count_relapse();
         }
         verdicts.iter().for_each(|verdict| verdict.impose(bars, attempt, io.now(), timeout));
-        let verdict = self.count_setback(&evidence, attempt, reason);
-        self.verdict.insert(verdict).clone()
+        if evidence.only_links {
+            self.links.count(&evidence.links, attempt);
+        }
+
+        let has_loaded = record.tally.loaded || self.frontier != (None, None);
+        for (kind, culprits, troubled) in [
+            (Kind::Refusal, &mut self.refusals, &evidence.refusals),
+            (Kind::Breakdown, &mut self.breakdowns, &evidence.breakdowns),
+        ] {
+            let prospects = Prospects { record, attempt, bars, footprint, context };
+            match culprits.judge(kind, troubled, &prospects, has_loaded) {
+                Ruling::Evict(evictions) => {
+                    Verdict { evictions, ..Verdict::default() }.impose(bars, attempt, io.now(), timeout)
+                }
+                Ruling::Swap(pairs) => {
+                    bars.swaps.extend(pairs.iter().map(|pair| pair.map(|it| attempt.worker(it).incarnation)))
+                }
+                Ruling::Fail(attempts) => {
+                    let reason = explain_failure(kind, &troubled[0], attempts, attempt);
+                    return self.verdict.insert(Health::Hopeless(reason)).clone();
+                }
+            }
+        }
+        self.verdict.insert(Health::Over(reason)).clone()
     }
 
     /// For an attempt that has no symptom.
@@ -117,10 +140,25 @@ impl Diagnosis {
         self.verdict = Some(Health::Over(reason));
     }
 
+    /// Gives a member's complaint about an input file, once the coordinator has found that it cannot read that either.
+    fn confirm_unreadable_input(&mut self, io: &Io, attempt: &LiveAttempt) -> Option<String> {
+        let try_file = |(rank, trouble): (_, &Trouble)| {
+            let Trouble::Unreadable { url, why } = trouble else { return None };
+            let trial = Task::start(io, |io| input::is_unreadable(io, url.clone()));
+            Some((format!("{why} (on worker {})", attempt.name(rank)), trial))
+        };
+        self.second_opinion = self.second_opinion.take().or_else(|| attempt.troubles().find_map(try_file));
+        let (complaint, trial) = self.second_opinion.as_mut()?;
+        trial.poll()?.then(|| complaint.clone())
+    }
+
     fn note_progress(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         let reached = attempt.furthest().map(|progress| progress.superstep);
         let saved = record.newest_checkpoint().map(|id| id.superstep);
         let frontier = (reached.max(self.frontier.0), saved.max(self.frontier.1));
+        if frontier.1 != self.frontier.1 {
+            self.refusals = Culprits::default();
+        }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
             (self.breakdowns, self.links) = Default::default();
         }
@@ -147,26 +185,22 @@ impl Diagnosis {
             timeout / 5
         } else if is_aftershock {
             (self.losses.1 - since + wave_gap).min(timeout)
-        } else if evidence.only_links {
+        } else if evidence.only_links || !evidence.refusals.is_empty() {
             LONG_SETTLE
         } else {
             SETTLE
         };
         since + patience
     }
+}
 
-    fn count_setback(&mut self, evidence: &Evidence, attempt: &LiveAttempt, reason: String) -> Health {
-        if evidence.only_links {
-            self.links.count(&evidence.links, attempt);
-        }
-        self.breakdowns += u32::from(evidence.has_breakdown);
-        if self.breakdowns >= MOST_BREAKDOWNS_WITHOUT_PROGRESS {
-            return Health::Hopeless(format!(
-                "{} attempts broke down without progress: {reason}; look in that worker's log, and if its \
-                 machine ran out of memory, lower its --memory",
-                self.breakdowns
-            ));
-        }
-        Health::Over(reason)
+fn explain_failure(kind: Kind, (rank, what): &Eviction, attempts: u32, attempt: &LiveAttempt) -> String {
+    let reason = format!("worker {} {what}", attempt.name(*rank));
+    match kind {
+        Kind::Refusal => reason,
+        Kind::Breakdown => format!(
+            "{attempts} attempts broke down without progress: {reason}; look in that worker's log, and if its \
+             machine ran out of memory, lower its --memory"
+        ),
     }
 }

@@ -18,7 +18,8 @@ pub(super) struct Evidence {
     /// The first trouble that a member has with itself rather than with a peer.
     own_trouble: Option<String>,
     pub unfit: Vec<Eviction>,
-    pub has_breakdown: bool,
+    pub breakdowns: Vec<Eviction>,
+    pub refusals: Vec<Eviction>,
     pub links: Vec<Complaint>,
     /// Whether there are broken links and nothing else to explain them.
     pub only_links: bool,
@@ -44,12 +45,19 @@ impl Evidence {
         if let Some((rank, progress)) = attempt.unreconciled() {
             let (sent, received) = (progress.totals.messages_sent, progress.totals.messages_received);
             let mismatch = format!("{sent} messages were sent, but {received} received");
-            evidence.add_trouble(attempt, rank, &Trouble::Broken(mismatch));
+            evidence.add_trouble(attempt, rank, &Trouble::Broken(mismatch.clone()));
+            // The counts are the whole job's, so they tell against no member more than another.
+            evidence.breakdowns =
+                attempt.ranks().map(|rank| (rank, format!("broke down: {mismatch}"))).collect();
         }
         let rejection =
             |(rank, why): &(Rank, String)| format!("worker {} wrote a part, but {why}", attempt.name(*rank));
         if let Some(flaw) = attempt.rejected().map(rejection).or_else(|| attempt.shortfall()) {
-            evidence.has_breakdown = true;
+            // Only a rejected part tells against one member more than the others.
+            let is_suspect = |rank: &Rank| attempt.rejected().is_none_or(|(writer, _)| writer == rank);
+            evidence
+                .breakdowns
+                .extend(attempt.ranks().filter(is_suspect).map(|rank| (rank, format!("broke down: {flaw}"))));
             evidence.own_trouble.get_or_insert(flaw);
         }
         for (rank, seat) in attempt.ranks().zip(attempt.seats()) {
@@ -76,26 +84,31 @@ impl Evidence {
     }
 
     fn add_trouble(&mut self, attempt: &LiveAttempt, rank: Rank, trouble: &Trouble) {
+        let mut has_broken_down = false;
         let what = match trouble {
             Trouble::Unreachable(peer) if peer.index() < attempt.seats().len() => {
                 return self.links.push((rank, *peer));
             }
             Trouble::Unreachable(peer) => {
-                self.has_breakdown = true;
+                has_broken_down = true;
                 format!("complains of rank {peer}, which does not exist")
             }
             Trouble::Fatal(why) | Trouble::Broken(why) => {
-                self.has_breakdown = true;
+                has_broken_down = true;
                 format!("broke down: {why}")
             }
+            Trouble::Refused(why) | Trouble::Unreadable { why, .. } => {
+                self.refusals.push((rank, format!("was refused: {why}")));
+                format!("was refused: {why}")
+            }
             Trouble::CheckpointDamaged(why) => {
-                self.has_breakdown |= attempt.plan().restore.is_none();
+                has_broken_down = attempt.plan().restore.is_none();
                 format!("found the checkpoint damaged: {why}")
             }
             Trouble::OutOfMemory(footprint) => {
                 let held = attempt.plan().owners.iter().filter(|owner| **owner == rank).count() as u32;
                 // If by its own figures it has room, no other placement follows from them.
-                self.has_breakdown |= needed_bytes(*footprint, held) <= attempt.worker(rank).memory_bytes;
+                has_broken_down = needed_bytes(*footprint, held) <= attempt.worker(rank).memory_bytes;
                 format!("has too little memory for {held} partitions")
             }
             Trouble::Unfit(why) => {
@@ -104,6 +117,7 @@ impl Evidence {
             }
         };
         self.own_trouble.get_or_insert_with(|| format!("worker {} {what}", attempt.name(rank)));
+        self.breakdowns.extend(has_broken_down.then_some((rank, what)));
     }
 
     /// The most telling thing that is wrong, if anything is.

@@ -4,8 +4,8 @@
 //!
 //! Otherwise the job is about to pause. It then goes on until a checkpoint in the store holds all that was computed
 //! before the notice or, past the last superstep, until their parts are written. What is computed meanwhile is lost if
-//! that fails. So it waits only if it expects to gain, and for no longer than a rollback at the notice would have set
-//! it back.
+//! that fails. So it waits for a checkpoint only if it expects to gain, and for no longer than a rollback at the notice
+//! would have set it back.
 
 use std::time::Duration;
 
@@ -53,12 +53,17 @@ impl Handover {
             *self = Handover::Waiting { since: io.now(), supersteps: status.superstep, is_by_move: false };
         }
         let Handover::Waiting { since, supersteps, .. } = *self else { return };
-        // An attempt that a move has begun is about to compute, whereas any other may load for long.
-        let is_under_way = attempt.furthest().is_some() || record.moved_at().is_some();
+        // An attempt that a move has begun is about to compute, whereas any other may load for long. That is still
+        // worth waiting for if the leavers may have the only copies of a checkpoint.
+        let is_under_way = attempt.furthest().is_some()
+            || record.moved_at().is_some()
+            || attempt.risks_checkpoint_without(record, |rank| leavers.contains(&rank));
         let has_barrier_ahead = is_under_way && attempt.furthest_phase() <= Phase::Running;
         let is_by_move = has_barrier_ahead && prospects.can_move_without(&leavers);
         let superstep_time = attempt.furthest().and_then(mean_superstep).or(pace.usual()).unwrap_or_default();
         let patience = match attempt.furthest() {
+            // There is no rollback at all if they finish.
+            Some(progress) if progress.phase >= Phase::Halted => LONGEST_WAIT,
             Some(progress) if !is_by_move => {
                 patience_to_save(record, progress, status, supersteps, superstep_time)
             }
@@ -106,10 +111,6 @@ fn patience_to_save(
         Duration::from_micros(timing.activity_micros[..Activity::Supersteps as usize].iter().sum());
     let saved = record.newest_checkpoint().map(|id| id.superstep);
     let redo_time = superstep_time.mul_f64(supersteps.saturating_sub(saved.unwrap_or(0)) as f64);
-    if progress.phase >= Phase::Halted {
-        // There is no rollback at all if they finish.
-        return LONGEST_WAIT.min(start_time + redo_time);
-    }
     // Until the first checkpoint, the loading is at stake too. That may have been an earlier attempt's.
     let load_time = start_time.max(Duration::from_secs_f64(status.seconds.load));
     let at_stake = if saved.is_some() { redo_time } else { load_time + redo_time };

@@ -13,6 +13,7 @@ use super::vertex_cover::vertex_cover;
 use super::{Verdict, loss};
 use crate::job::LiveAttempt;
 use crate::job::staffing::Bars;
+use crate::ledger::JobRecord;
 
 const MOST_RETRIES: u32 = 2;
 
@@ -23,7 +24,7 @@ const MOST_COINCIDING_LINKS: usize = 2;
 pub(super) type Complaint = (Rank, Rank);
 
 /// Those that have ended attempts since the job last advanced.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct BrokenLinks {
     retries: u32,
     broken: BTreeSet<[Incarnation; 2]>,
@@ -46,6 +47,23 @@ impl BrokenLinks {
     pub fn count(&mut self, complaints: &[Complaint], attempt: &LiveAttempt) {
         self.retries += 1;
         self.broken.extend(complaints.iter().map(|&link| ends(attempt, link)));
+    }
+
+    /// Whether the same members should try again, even if their links have had their chance. That is so if the links broke
+    /// in an outage that most members shared, or if the evictions could cost the checkpoint on the peers.
+    pub fn are_excused(
+        &self,
+        complaints: &[Complaint],
+        slow_machines: &[Machine],
+        (record, attempt): (&JobRecord, &LiveAttempt),
+        follow_an_outage: bool,
+    ) -> bool {
+        let risks_checkpoint = || {
+            let verdicts = self.clone().blame(complaints, slow_machines, attempt, &mut Bars::default());
+            let evicted = BTreeSet::from_iter(verdicts.iter().flat_map(|it| &it.evictions).map(|it| it.0));
+            attempt.risks_checkpoint_without(record, |rank| evicted.contains(&rank))
+        };
+        self.retries < MOST_RETRIES && (follow_an_outage || risks_checkpoint())
     }
 
     /// A link that was reset may well work at the next try. One that was silent has had its chance.
@@ -135,6 +153,8 @@ impl BrokenLinks {
 
 /// How many witnesses make this complaint, and how many could. They are machines, and the complaint is of a machine,
 /// if the link crosses the network and a third machine can bear it out. Otherwise they are workers.
+///
+/// A member complains only of a peer that it is waiting for, so one that merely misses the same peer is a witness too.
 fn witnesses(
     (reporter, named): Complaint,
     complaints: &[Complaint],
@@ -142,10 +162,16 @@ fn witnesses(
 ) -> (usize, usize) {
     let machine = |rank: Rank| attempt.machines()[rank.index()];
     let machines = attempt.machine_count();
+    let missed = attempt.reports().flat_map(|(rank, work)| {
+        let silent_peers = work.progress.silent_peers.iter().flatten();
+        silent_peers.filter(|&&peer| peer == named).map(move |&peer| (rank, peer))
+    });
+    let links = complaints.iter().copied().chain(missed);
     if machines <= 2 || machine(reporter) == machine(named) {
-        return (complaints.iter().filter(|link| link.1 == named).count(), attempt.seats().len() - 1);
+        let alike = links.filter(|link| link.1 == named);
+        return (BTreeSet::from_iter(alike).len(), attempt.seats().len() - 1);
     }
-    let alike = complaints.iter().filter(|link| machine(link.1) == machine(named));
+    let alike = links.filter(|link| machine(link.1) == machine(named));
     (BTreeSet::from_iter(alike.map(|link| machine(link.0))).len(), machines - 1)
 }
 

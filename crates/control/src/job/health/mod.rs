@@ -2,7 +2,8 @@
 //!
 //! | A member | Is found by | Its attempt ends | Evicted |
 //! |---|---|---|---|
-//! | Is lost, or its executor dies | `evidence` | By the `diagnosis` | No |
+//! | Is lost | `evidence` | By the `diagnosis` | No |
+//! | Breaks down, or is refused by storage | `culprits` | By the `diagnosis` | Unless the fault is the job's |
 //! | Is frozen or cut off, by its peers' word | `silence` | As if it were lost, if the job can spare it | No |
 //! | Has been given notice | `handover` | By a move, or else by the `diagnosis` | No |
 //! | Says that its machine is unfit | `evidence` | By the `diagnosis` | Yes |
@@ -20,6 +21,7 @@
 mod backoff;
 mod checkup;
 pub(super) mod cost;
+mod culprits;
 mod diagnosis;
 mod evidence;
 mod handover;
@@ -143,6 +145,7 @@ impl Monitor {
         self.evicted = None;
         self.slow_links.begin_attempt();
         self.stranded.begin_attempt();
+        self.bars.swaps.clear();
         seats.iter().for_each(|seat| self.bars.lift(seat.worker.incarnation, &seat.worker.machine));
     }
 
@@ -183,7 +186,14 @@ impl Monitor {
                 self.silences.examine(&self.io, &Prospects { record, attempt, bars, footprint, context });
                 let sanctions = (&mut self.bars, &mut self.backoff);
                 let observations = (self.handover, &self.slow_links, &self.silences);
-                self.diagnosis.examine(&self.io, record, attempt, observations, sanctions, context)
+                self.diagnosis.examine(
+                    &self.io,
+                    record,
+                    attempt,
+                    observations,
+                    sanctions,
+                    (context, footprint),
+                )
             }
         }
     }

@@ -11,7 +11,8 @@
 //! | Some peer still hears it, or none can tell | The failure timeout, by the `membership` |
 //!
 //! As in an accrual failure detector, the suspicion timeout grows with the silences that have lately ended by
-//! themselves, so a machine that is short of processor time or loses packets is given longer.
+//! themselves, so a machine that is short of processor time or loses packets is given longer. A silence that most
+//! members have shared counts for all of them, since some are always the last to come back from an outage.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -42,6 +43,9 @@ pub(super) struct Silences {
     has_suspects: bool,
     by_machine: BTreeMap<String, RecentMaximum>,
     false_alarms: RecentMaximum,
+    /// The silences that most members have shared, and when the last of them that was of note went on.
+    shared: RecentMaximum,
+    shared_at: Option<Tick>,
     /// The workers that were given up less than a failure timeout ago, and when their reports were due.
     absent: Vec<(WorkerInfo, Tick)>,
     /// The leader has yet to pass these on to the membership.
@@ -64,6 +68,11 @@ impl Silences {
 
     pub fn has_suspects(&self) -> bool {
         self.has_suspects
+    }
+
+    /// Whether most members were silent so lately that the links which are now found broken may have broken then.
+    pub fn was_shared(&self, now: Tick, failure_timeout: Duration) -> bool {
+        self.shared_at.is_some_and(|at| now - at < failure_timeout)
     }
 
     pub fn take_given_up(&mut self) -> Vec<Incarnation> {
@@ -126,6 +135,7 @@ impl Silences {
         let config = prospects.context.config;
         let on_machine = self.by_machine.get(&worker.machine).map_or(Duration::ZERO, |it| it.get(now));
         let learned = (on_machine * MARGIN).max(self.false_alarms.get(now) * FALSE_ALARM_MARGIN);
+        let learned = learned.max(self.shared.get(now) * MARGIN);
         learned.max(config.suspicion_timeout).min(config.failure_timeout)
     }
 
@@ -138,6 +148,12 @@ impl Silences {
             (!overdue.is_zero() && !attempt.is_lost(rank, context.membership)).then_some((rank, overdue))
         };
         let before = std::mem::replace(&mut self.overdue, attempt.ranks().filter_map(overdue).collect());
+        let mut longest_first = Vec::from_iter(self.overdue.values().copied());
+        longest_first.sort_unstable_by(|a, b| b.cmp(a));
+        if let Some(&shared) = longest_first.get(attempt.seats().len() / 2) {
+            self.shared.note(now, shared, context.config.failure_timeout * MEMORY_TIMEOUTS);
+            self.shared_at = self.shared_at.max((shared > context.config.failure_timeout / 2).then_some(now));
+        }
         for (rank, lasted) in before {
             // Each report of a worker whose executor is silent dates that silence a little differently.
             let has_ended = self.overdue.get(&rank).is_none_or(|&overdue| overdue < lasted / 2);

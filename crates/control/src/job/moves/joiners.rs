@@ -48,7 +48,7 @@ impl Joiners {
         cost: Duration,
     ) -> Option<(Vec<WorkerInfo>, Vec<u32>)> {
         let Prospects { record, attempt, bars, context, .. } = *prospects;
-        let vacancies = record.started().workers as usize - attempt.seats().len();
+        let vacancies = (record.started().workers as usize).saturating_sub(attempt.seats().len());
         if vacancies == 0 || context.ahead.is_some() {
             return None;
         }

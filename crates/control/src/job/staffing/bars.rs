@@ -23,6 +23,8 @@ pub(crate) struct Bars {
     standing: BTreeMap<Incarnation, Bar>,
     machines: BTreeMap<String, Bar>,
     evictions: BTreeMap<Incarnation, u32>,
+    /// These pairs of members change ranks in the next attempt, because the job cannot do without the suspect in each.
+    pub swaps: Vec<[Incarnation; 2]>,
 }
 
 impl Bars {

@@ -1,43 +1,43 @@
 //! Who the members of the next attempt are, or what the job lacks.
 //!
 //! A `team` is made of survivors and spares, less those under `bars`, and `placement` deals the partitions to
-//! it. If there can be none, `shortage` says why, and whether waiting may help.
+//! it. If there can be none, `shortage` says why, and whether waiting may help. `vacancies` says when the team is to be
+//! taken, and `reserves` are former members that still have their part of a checkpoint.
 
 mod bars;
 mod placement;
+mod reserves;
 mod shortage;
 mod team;
+mod vacancies;
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use lockstep_protocol::{Attempt, Footprint, Rank, WorkerInfo};
 
 pub(super) use self::bars::Bars;
-pub(super) use self::placement::needed_bytes;
+pub(super) use self::placement::{cut_to_fit, more_threads_bytes, needed_bytes};
+pub(super) use self::reserves::Reserves;
 use self::shortage::Shortage;
 use self::team::Team;
+pub(super) use self::vacancies::Vacancies;
 use super::{Context, LiveAttempt};
-use crate::Tick;
 use crate::coordinator::membership::Standing;
-use crate::io::Io;
 use crate::ledger::{JobRecord, Roster, Seat, Start};
-
-/// When workers trickle back, a job that could go on short-handed waits until none has come for this long.
-const TRICKLE_GAP: Duration = Duration::from_secs(2);
-
-/// How long a job that is too large for the workers in sight waits for others that the cluster has had.
-const ABSENTEE_PATIENCE: Duration = Duration::from_secs(60);
 
 pub(super) enum Staffing {
     Ready(Roster),
+    /// As `Ready`, but the attempt is to have the footprint and the exchange with which the members last computed.
+    FallBack(Roster),
+    /// The job could go on, but does better to wait for this.
+    Wait(String),
     /// With what the job needs.
     Pause(String),
     Impossible(String),
 }
 
 pub(super) fn first_roster(start: &Start, free: &[&WorkerInfo]) -> Roster {
-    let Ok(team) = team::assemble(start, None, &[], free.to_vec(), |_| true) else {
+    let Ok(team) = team::assemble((start, false), None, &[], free.to_vec(), |_| true) else {
         unreachable!("admission has counted the workers, and nothing is known of the job's memory")
     };
     let seat =
@@ -82,7 +82,7 @@ impl<'a> Prospects<'a> {
 
     /// Gives the most partitions that a move may leave a worker with. A move is optional, so it leaves some slack.
     pub fn room_of(&self, worker: &WorkerInfo) -> u32 {
-        placement::capacity(self.footprint, worker.memory_bytes / 10 * 9)
+        placement::capacity(self.footprint, placement::usable_bytes(worker) - worker.memory_bytes / 10)
     }
 
     /// Gives a worker's seat in the next attempt.
@@ -106,58 +106,39 @@ impl<'a> Prospects<'a> {
         self.team(|worker| !is_unwanted(worker) && self.bars.on(worker).is_none()).is_ok()
     }
 
+    /// Whether a next attempt could begin if other jobs gave their workers up.
+    pub fn needs_only_busy_workers(&self) -> bool {
+        let membership = self.context.membership;
+        let is_own = |worker: &WorkerInfo| {
+            !self.record.seats().is_empty() && self.attempt.rank_of(worker.incarnation).is_some()
+        };
+        let others =
+            membership.joined().filter(|it| !is_own(it) && membership.standing(it) != Standing::Leaving);
+        self.team_from(others.collect(), |worker| self.bars.on(worker).is_none()).is_ok()
+    }
+
+    /// A job that has not said how many workers it wants may have all of the cluster's.
+    fn may_grow(&self) -> bool {
+        self.record.spec.workers.is_none()
+    }
+
     fn team(&self, is_eligible: impl Fn(&WorkerInfo) -> bool) -> Result<Team<'a>, Shortage> {
+        self.team_from(self.context.free.clone(), is_eligible)
+    }
+
+    fn team_from(
+        &self,
+        spares: Vec<&'a WorkerInfo>,
+        is_eligible: impl Fn(&WorkerInfo) -> bool,
+    ) -> Result<Team<'a>, Shortage> {
         let old_ranks = team::old_ranks(self.record, self.attempt, self.context);
         team::assemble(
-            self.record.started(),
+            (self.record.started(), self.may_grow()),
             self.footprint,
             &old_ranks,
-            self.context.free.clone(),
+            spares,
             is_eligible,
         )
-    }
-}
-
-/// The search for the members that will replace one attempt's.
-#[derive(Default)]
-pub(super) struct Vacancies {
-    paused_since: Option<Tick>,
-}
-
-impl Vacancies {
-    pub fn have_lasted(&self, io: &Io, duration: Duration) -> bool {
-        self.paused_since.is_some_and(|since| io.has_reached(since + duration))
-    }
-
-    pub fn fill(&mut self, io: &Io, prospects: &Prospects) -> Staffing {
-        let Prospects { record, attempt, bars, context, .. } = *prospects;
-        let has_served_its_bar =
-            |worker: &WorkerInfo| bars.on(worker).is_none_or(|bar| io.has_reached(bar.until));
-        let unbarred = prospects.team(|worker| bars.on(worker).is_none());
-        let team = match unbarred.or_else(|_| prospects.team(has_served_its_bar)) {
-            Ok(team) => team,
-            Err(shortage) => {
-                self.paused_since.get_or_insert(io.now());
-                return shortage.explain(prospects, !self.have_lasted(io, ABSENTEE_PATIENCE));
-            }
-        };
-
-        let (have, want) = (team.len(), record.started().workers as usize);
-        let is_trickling = (self.paused_since.is_some() || attempt.is_being_taken_over())
-            && !context.membership.arrivals_have_stopped(TRICKLE_GAP);
-        if have < want && is_trickling {
-            return Staffing::Pause(format!(
-                "{have} of {want} workers are back; waiting a moment for the rest"
-            ));
-        }
-        // A pause needs no diagnosis, which would have waited for the members to find a new leader.
-        let is_expected = |seat: &Seat| context.membership.standing(&seat.worker) == Standing::Expected;
-        if record.paused_for().is_some() && record.seats().iter().any(is_expected) {
-            return Staffing::Pause(
-                "some members have yet to find this coordinator; waiting a moment for the rest".into(),
-            );
-        }
-        Staffing::Ready(prospects.roster(&team))
     }
 }
 

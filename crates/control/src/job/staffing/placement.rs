@@ -6,8 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use lockstep_protocol::{Footprint, PartitionId, Rank};
+use lockstep_protocol::{Footprint, PartitionId, Rank, WorkerInfo};
 
+use crate::job::LiveAttempt;
 use crate::ledger::Start;
 
 /// A member of the attempt that is being planned.
@@ -23,6 +24,28 @@ pub(super) struct Candidate {
 
 pub(crate) fn needed_bytes(footprint: Footprint, partitions: u32) -> u64 {
     footprint.fixed_bytes.saturating_add(footprint.partition_bytes.saturating_mul(partitions.into()))
+}
+
+/// A job's footprint is that on one thread, since workers differ in their threads. This gives what the others take.
+pub(crate) fn more_threads_bytes(worker: &WorkerInfo) -> u64 {
+    (Footprint::threads_used(worker.memory_bytes, worker.threads) - 1) * Footprint::THREAD_BYTES
+}
+
+/// Gives the memory that a worker has for the job's footprint.
+pub(super) fn usable_bytes(worker: &WorkerInfo) -> u64 {
+    worker.memory_bytes - more_threads_bytes(worker)
+}
+
+/// The largest footprint takes each figure from whichever member and stage needed the most. This lowers it until every
+/// member of an attempt that has computed has room for what it held.
+pub(crate) fn cut_to_fit(mut footprint: Footprint, attempt: &LiveAttempt) -> Footprint {
+    for (seat, held) in attempt.seats().iter().zip(attempt.partition_counts()) {
+        let (memory_bytes, held) = (usable_bytes(&seat.worker), u64::from(held.max(1)));
+        footprint.fixed_bytes = footprint.fixed_bytes.min(memory_bytes.saturating_sub(held));
+        footprint.partition_bytes =
+            footprint.partition_bytes.min((memory_bytes - footprint.fixed_bytes) / held);
+    }
+    footprint
 }
 
 pub(super) fn capacity(footprint: Option<Footprint>, memory_bytes: u64) -> u32 {

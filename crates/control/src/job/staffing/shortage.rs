@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use lockstep_protocol::Footprint;
+use lockstep_protocol::{Footprint, WorkerInfo};
 
-use super::placement::{are_enough, capacity, needed_bytes};
+use super::placement::{are_enough, capacity, needed_bytes, usable_bytes};
 use super::{Prospects, Staffing};
 use crate::job::{Context, LiveAttempt};
 use crate::ledger::Start;
@@ -23,7 +23,8 @@ pub(super) enum Shortage {
 }
 
 impl Shortage {
-    pub fn explain(self, prospects: &Prospects, is_patient: bool) -> Staffing {
+    /// A job that `is_too_large` fails if no team of the cluster's workers has the memory for it.
+    pub fn explain(self, prospects: &Prospects, is_too_large: bool, is_patient: bool) -> Staffing {
         let Prospects { record, attempt, bars, context, .. } = *prospects;
         let start = record.started();
         let need = match self {
@@ -34,17 +35,18 @@ impl Shortage {
                 )
             }
             Shortage::Memory { footprint, room } => {
-                let mut memories = known_memories(start, attempt, context);
+                let mut known = known_workers(start, attempt, context);
                 // One that is restarting, or has yet to find a new leader, may be larger than all of these.
                 let membership = context.membership;
                 let awaits_absentees = is_patient
-                    && (memories.len() < membership.most_workers() as usize
+                    && (known.len() < membership.most_workers() as usize
                         || !membership.arrivals_have_stopped(beat_interval(context.config.failure_timeout)));
                 // The best team that the job could hope for, if those that it lacks are as large as the largest.
-                memories.resize(start.workers as usize, memories[0]);
-                let need = memory_need(start, footprint, memories[0]);
-                let capacities = memories.iter().map(|bytes| capacity(Some(footprint), *bytes));
-                if attempt.ran_out_of_memory() && !are_enough(start, capacities) && !awaits_absentees {
+                let most = if prospects.may_grow() { known.len().min(start.partitions as usize) } else { 0 };
+                known.resize(most.max(start.workers as usize), known[0]);
+                let need = memory_need(start, footprint, known[0]);
+                let capacities = known.iter().map(|worker| capacity(Some(footprint), usable_bytes(worker)));
+                if is_too_large && !are_enough(start, capacities) && !awaits_absentees {
                     // Each stage of loading knows more than the last, and the first to find no room ends it.
                     return Staffing::Impossible(format!(
                         "the graph does not fit in memory: it needs {need}; that is the least, so allow half as much again"
@@ -76,22 +78,28 @@ impl Shortage {
 }
 
 /// Largest first. Busy workers and lost members count.
-fn known_memories(start: &Start, attempt: &LiveAttempt, context: &Context) -> Vec<u64> {
+fn known_workers<'a>(start: &Start, attempt: &'a LiveAttempt, context: &Context<'a>) -> Vec<&'a WorkerInfo> {
     let known = attempt.seats().iter().map(|seat| &seat.worker).chain(context.membership.joined());
     let known = known.filter(|worker| worker.build == start.build);
-    let by_name: BTreeMap<_, _> = known.map(|worker| (&worker.name, worker.memory_bytes)).collect();
-    let mut memories: Vec<u64> = by_name.into_values().collect();
-    memories.sort_by_key(|bytes| Reverse(*bytes));
-    memories
+    let by_name: BTreeMap<_, _> = known.map(|worker| (&worker.name, worker)).collect();
+    let mut workers = Vec::from_iter(by_name.into_values());
+    workers.sort_by_key(|worker| Reverse(usable_bytes(worker)));
+    workers
 }
 
-fn memory_need(start: &Start, footprint: Footprint, memory_bytes: u64) -> String {
+fn memory_need(start: &Start, footprint: Footprint, largest: &WorkerInfo) -> String {
     let mebibytes = |bytes: u64| bytes.div_ceil(1 << 20);
-    let each = mebibytes(needed_bytes(footprint, start.partitions.div_ceil(start.workers)));
+    let usable = needed_bytes(footprint, start.partitions.div_ceil(start.workers));
+    // A worker with more memory uses more of its threads.
+    let mut enough = WorkerInfo { memory_bytes: usable, ..largest.clone() };
+    while usable_bytes(&enough) < usable && enough.memory_bytes < u64::MAX {
+        enough.memory_bytes = enough.memory_bytes.saturating_add(usable - usable_bytes(&enough));
+    }
+    let each = mebibytes(enough.memory_bytes);
     let more_memory = format!("{} workers with --memory {each}MiB", start.workers);
-    let capacity = capacity(Some(footprint), memory_bytes);
+    let capacity = capacity(Some(footprint), usable_bytes(largest));
     match start.partitions.div_ceil(capacity.max(1)).max(start.min_workers) {
         workers if capacity == 0 || workers == start.workers => more_memory,
-        workers => format!("{more_memory}, or about {workers} with {}MiB", mebibytes(memory_bytes)),
+        workers => format!("{more_memory}, or about {workers} with {}MiB", mebibytes(largest.memory_bytes)),
     }
 }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_protocol::{Footprint, PartitionId, Rank, WorkerInfo};
 
-use super::placement::{self, Candidate, are_enough, capacity};
+use super::placement::{self, Candidate, are_enough, capacity, usable_bytes};
 use super::shortage::Shortage;
 use crate::coordinator::membership::Standing;
 use crate::job::{Context, LiveAttempt};
@@ -57,8 +57,9 @@ pub(super) fn old_ranks<'a>(
 /// In the order of the new ranks.
 pub(super) type Team<'a> = Vec<(&'a WorkerInfo, Candidate)>;
 
+/// A job that `may_grow` gets more workers than it began with, if it needs their memory.
 pub(super) fn assemble<'a>(
-    start: &Start,
+    (start, may_grow): (&Start, bool),
     footprint: Option<Footprint>,
     old_ranks: &[OldRank<'a>],
     mut spares: Vec<&'a WorkerInfo>,
@@ -66,9 +67,14 @@ pub(super) fn assemble<'a>(
 ) -> Result<Team<'a>, Shortage> {
     let candidate = |worker: &WorkerInfo, old: Option<&OldRank>| {
         let held = old.map_or(Vec::new(), |old| old.partitions.clone());
-        let is_proven = old.is_some_and(|old| old.did_fit && worker.memory_bytes >= old.worker.memory_bytes);
+        let is_proven =
+            old.is_some_and(|old| old.did_fit && usable_bytes(worker) >= usable_bytes(old.worker));
         let proven = if is_proven { held.len() as u32 } else { 0 };
-        Candidate { held, copies: Vec::new(), capacity: capacity(footprint, worker.memory_bytes).max(proven) }
+        Candidate {
+            held,
+            copies: Vec::new(),
+            capacity: capacity(footprint, usable_bytes(worker)).max(proven),
+        }
     };
     spares.retain(|spare| spare.build == start.build && is_eligible(spare));
     let mut namesakes: BTreeMap<&str, &WorkerInfo> =
@@ -89,12 +95,19 @@ pub(super) fn assemble<'a>(
     let mut staffed = Vec::from_iter(old_ranks.iter().zip(keepers).map(staff));
     note_copies(old_ranks, &mut staffed);
     let mut team = close_ranks(staffed.into_iter());
-    let newcomers = take_newcomers(&mut spares, start.workers as usize - team.len());
+    let newcomers = take_newcomers(&mut spares, (start.workers as usize).saturating_sub(team.len()));
     team.extend(newcomers.into_iter().map(|worker| (worker, candidate(worker, None))));
     if team.len() < start.min_workers as usize {
         return Err(Shortage::Workers { have: team.len() });
     }
 
+    while may_grow
+        && team.len() < start.partitions as usize
+        && !are_enough(start, team.iter().map(|(_, candidate)| candidate.capacity))
+        && let Some(spare) = spares.pop_front()
+    {
+        team.push((spare, candidate(spare, None)));
+    }
     trade_up(start, footprint, &mut team, spares)?;
     let mut team = close_ranks(team.into_iter().map(|member| (member.1.capacity > 0).then_some(member)));
     if team.len() == start.workers as usize {
@@ -189,7 +202,7 @@ fn trade_up<'a>(
     while !are_enough(start, team.iter().map(|(_, candidate)| candidate.capacity)) {
         let (worker, smallest) =
             team.iter_mut().min_by_key(|(_, candidate)| candidate.capacity).expect("not empty");
-        match spares.pop_front().map(|spare| (spare, capacity(footprint, spare.memory_bytes))) {
+        match spares.pop_front().map(|spare| (spare, capacity(footprint, usable_bytes(spare)))) {
             Some((spare, capacity)) if capacity > smallest.capacity => {
                 (*worker, smallest.capacity) = (spare, capacity)
             }

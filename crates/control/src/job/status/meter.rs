@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Checkpoint, CheckupStatus, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases, Trouble, seconds,
+    Checkpoint, CheckupStatus, Exchange, Footprint, JobState, JobStatus, MemberStatus, Phase, Phases,
+    Trouble, seconds,
 };
 
 use super::narrator;
@@ -14,6 +15,7 @@ use crate::Tick;
 use crate::coordinator::membership::Membership;
 use crate::io::Io;
 use crate::job::LiveAttempt;
+use crate::job::staffing::{cut_to_fit, more_threads_bytes};
 use crate::ledger::{JobEvent, JobRecord, Stage, Tally};
 
 pub(crate) struct Meter {
@@ -57,6 +59,23 @@ impl Meter {
 
     pub fn footprint(&self) -> Option<Footprint> {
         self.tally.footprint
+    }
+
+    pub fn has_loaded(&self) -> bool {
+        self.tally.loaded
+    }
+
+    pub fn fitted(&self) -> Option<(Footprint, Exchange)> {
+        self.tally.fitted
+    }
+
+    /// Forgets what the attempts since the members last computed have needed, and goes back to their exchange.
+    pub fn fall_back(&mut self, attempt: &LiveAttempt) {
+        if let Some((footprint, exchange)) = self.tally.fitted {
+            self.tally.footprint = Some(footprint);
+            self.tally.exchange =
+                (exchange != attempt.routes().exchange()).then_some(exchange).or(self.tally.exchange);
+        }
     }
 
     pub fn span(&self) -> tracing::Span {
@@ -166,7 +185,15 @@ impl Meter {
                 Some(Trouble::OutOfMemory(footprint)) => Some(footprint),
                 _ => progress.own.footprint,
             };
+            let footprint = footprint.map(|it| Footprint {
+                fixed_bytes: it.fixed_bytes.saturating_sub(more_threads_bytes(attempt.worker(rank))),
+                ..it
+            });
             self.tally.footprint = self.tally.footprint.into_iter().chain(footprint).reduce(larger);
+        }
+        if attempt.furthest().is_some() && !attempt.ran_out_of_memory() {
+            self.tally.fitted =
+                self.tally.footprint.map(|it| (cut_to_fit(it, attempt), attempt.routes().exchange()));
         }
         self.has_halted = attempt.furthest_phase() >= Phase::Halted;
         self.is_publishing = attempt.common_phase() == Phase::Finished;

@@ -111,6 +111,21 @@ impl World {
         addresses.values().map(|address| address.replace("worker ", "w")).collect()
     }
 
+    pub fn owner_of_last_partition(&self) -> usize {
+        let plan = self.plan();
+        let is_owner =
+            |it: &Executor| it.progress.attempt == plan.attempt && Some(&it.rank) == plan.owners.last();
+        *self.executors.iter().find(|(_, it)| is_owner(it)).expect("each partition has an owner").0
+    }
+
+    /// The members of the newest attempt reach this superstep, and copy it to their peers.
+    pub fn checkpoint_on_peers(&mut self, superstep: u64) {
+        for executor in self.executors.values_mut() {
+            (executor.progress.phase, executor.progress.peer_checkpoint) = (Phase::Running, Some(superstep));
+        }
+        self.advance_to(superstep);
+    }
+
     pub fn complain(&mut self, worker: usize, trouble: Trouble) {
         self.executor(worker).progress.trouble = Some(trouble);
     }

@@ -245,7 +245,9 @@ fn names(attempt: &LiveAttempt, ranks: &[Rank]) -> Vec<String> {
 
 fn what_of(trouble: &Trouble) -> String {
     match trouble {
-        Trouble::Fatal(what) | Trouble::Broken(what) | Trouble::Unfit(what) => what.clone(),
+        Trouble::Fatal(what) | Trouble::Broken(what) | Trouble::Unfit(what) | Trouble::Refused(what) => {
+            what.clone()
+        }
         other => format!("{other:?}"),
     }
 }

@@ -1,0 +1,134 @@
+//! Whether a breakdown or a refusal is the fault of the worker that had it, or of the job.
+//!
+//! One report cannot tell, so the worker's partitions go elsewhere: it is evicted, or it changes ranks with another
+//! member if the job cannot spare it. The job fails only if the trouble follows it to other sites. A site is a machine,
+//! or a worker if all of them share one machine.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lockstep_protocol::{Rank, WorkerInfo};
+
+use super::Eviction;
+use crate::job::staffing::Prospects;
+
+const MOST_BREAKDOWNS: u32 = 5;
+
+/// Several machines may lose a mount together, and are then found one in each attempt.
+const MOST_REFUSALS: u32 = 8;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    /// The first may be chance, so it takes two to convict a worker.
+    Breakdown,
+    Refusal,
+}
+
+pub(super) enum Ruling {
+    /// The job goes on, without these members. There may be none.
+    Evict(Vec<Eviction>),
+    /// Each of these pairs of members changes ranks.
+    Swap(Vec<[Rank; 2]>),
+    /// The job must fail, after so many attempts.
+    Fail(u32),
+}
+
+/// The workers that have had one kind of trouble since the job last advanced.
+#[derive(Default)]
+pub(super) struct Culprits {
+    /// By name.
+    records: BTreeMap<String, Record>,
+    /// The attempts that have ended this way. A refusal counts only if it is a worker's first.
+    attempts: u32,
+}
+
+#[derive(Default)]
+struct Record {
+    machine: String,
+    is_convicted: bool,
+    has_swapped: bool,
+}
+
+impl Culprits {
+    /// This is called once for each attempt that is over, with the members that have had this kind of trouble in it.
+    pub fn judge(
+        &mut self,
+        kind: Kind,
+        troubled: &[Eviction],
+        prospects: &Prospects,
+        has_loaded: bool,
+    ) -> Ruling {
+        if troubled.is_empty() {
+            return Ruling::Evict(Vec::new());
+        }
+        let Prospects { record, attempt, context, .. } = *prospects;
+        let convicts = self.convict(kind, troubled, prospects);
+        let ranks = Vec::from_iter(convicts.iter().map(|&(rank, _)| rank));
+        let can_spare = prospects.can_spare(&ranks);
+
+        let spares = prospects.newcomers(usize::MAX, &|_| true);
+        let workers = || attempt.seats().iter().map(|seat| &seat.worker).chain(&spares);
+        let machines = workers().map(|it| &it.machine).chain(self.records.values().map(|it| &it.machine));
+        let is_one_machine = BTreeSet::from_iter(machines).len() == 1;
+        let site = |name: &String, machine: &String| if is_one_machine { name } else { machine }.clone();
+        let sites = |is_wanted: fn(&Record) -> bool| {
+            let records = self.records.iter().filter(|(_, it)| is_wanted(it));
+            BTreeSet::from_iter(records.map(|(name, it)| site(name, &it.machine)))
+        };
+        let (struck, convicted) = (sites(|_| true), sites(|it| it.is_convicted));
+        let is_untried = |worker: &WorkerInfo| !convicted.contains(&site(&worker.name, &worker.machine));
+        let partners = Vec::from_iter(attempt.ranks().filter(|&rank| is_untried(attempt.worker(rank))));
+
+        // The job waits for a second site if one may come. A crash must still end a job that asked for one worker.
+        let may_get_second_site = context.config.ephemeral.is_none()
+            && (kind == Kind::Refusal || attempt.seats().len() < record.started().workers as usize);
+        let can_try_elsewhere = !partners.is_empty()
+            || (can_spare && spares.iter().any(is_untried))
+            || (convicted.len() == 1 && may_get_second_site);
+        let is_hopeless = match kind {
+            Kind::Breakdown => {
+                let has_followed = convicted.len() >= 2 && struck.len() >= 3;
+                self.attempts >= MOST_BREAKDOWNS && (has_followed || !can_try_elsewhere)
+            }
+            Kind::Refusal => {
+                let untried = workers().filter(|it| is_untried(it)).map(|it| site(&it.name, &it.machine));
+                let is_general = convicted.len() > BTreeSet::from_iter(untried).len();
+                let has_followed = convicted.len() >= 2 && (is_general || self.attempts >= MOST_REFUSALS);
+                has_followed || !can_try_elsewhere || !(has_loaded || can_spare)
+            }
+        };
+        if is_hopeless {
+            return Ruling::Fail(self.attempts);
+        }
+        if !can_spare {
+            let swaps = self.swap(&ranks, &partners, prospects);
+            if !swaps.is_empty() {
+                return Ruling::Swap(swaps);
+            }
+        }
+        Ruling::Evict(if can_try_elsewhere { convicts } else { Vec::new() })
+    }
+
+    /// Returns those of the troubled members whose trouble is no chance.
+    fn convict(&mut self, kind: Kind, troubled: &[Eviction], prospects: &Prospects) -> Vec<Eviction> {
+        let known = self.records.len();
+        let mut convicts = Vec::from_iter(BTreeMap::from_iter(troubled.iter().cloned()));
+        convicts.retain(|&(rank, _)| {
+            let WorkerInfo { name, machine, .. } = prospects.attempt.worker(rank);
+            let is_convicted = kind == Kind::Refusal || self.records.contains_key(name);
+            let record = self.records.entry(name.clone()).or_default();
+            (record.machine, record.is_convicted) = (machine.clone(), is_convicted);
+            is_convicted
+        });
+        self.attempts += u32::from(kind == Kind::Breakdown || self.records.len() > known);
+        convicts
+    }
+
+    /// A worker that has changed ranks and had the same trouble again is at fault itself, so each does that once.
+    fn swap(&mut self, convicts: &[Rank], partners: &[Rank], prospects: &Prospects) -> Vec<[Rank; 2]> {
+        let is_first_time = |&rank: &Rank| {
+            let record = self.records.get_mut(prospects.attempt.name(rank));
+            record.is_some_and(|it| !std::mem::replace(&mut it.has_swapped, true))
+        };
+        partners.iter().zip(convicts.iter().copied().filter(is_first_time)).map(|(&a, b)| [a, b]).collect()
+    }
+}

@@ -1,0 +1,205 @@
+//! When the members of an attempt that is over are replaced.
+//!
+//! A job takes the first team that it can get, unless waiting a little would give it a larger one, or would save the
+//! checkpoint on the peers. Every such wait is bounded.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lockstep_protocol::{Exchange, Incarnation, WorkerInfo};
+
+use super::shortage::Shortage;
+use super::team::Team;
+use super::{Prospects, Reserves, Staffing};
+use crate::Tick;
+use crate::coordinator::membership::{Standing, await_closed_port};
+use crate::io::{Io, Task};
+use crate::job::LiveAttempt;
+use crate::job::pace::Pace;
+use crate::job::status::Meter;
+use crate::ledger::Roster;
+
+/// When workers trickle back, a job that could go on short-handed waits until none has come for this long.
+const TRICKLE_GAP: Duration = Duration::from_secs(2);
+
+/// How long a job that is too large for the workers in sight waits for others that the cluster has had.
+const ABSENTEE_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Silent members that hold the checkpoint are waited for as long as losing it would cost, within these numbers of
+/// failure timeouts.
+const LEAST_HOLDER_TIMEOUTS: u32 = 2;
+const MOST_HOLDER_TIMEOUTS: u32 = 12;
+
+#[derive(Default)]
+pub(crate) struct Vacancies {
+    paused_since: Option<Tick>,
+    /// Since when there has been a team that lacks holders of the checkpoint.
+    lacks_holders_since: Option<Tick>,
+    /// Each of these ends when that worker proves to be dead.
+    probes: BTreeMap<Incarnation, Task<()>>,
+    /// The members and the exchange of each attempt that has run out of memory since the members last computed.
+    misfits: Vec<(BTreeSet<Incarnation>, Exchange)>,
+    /// The names of those members.
+    fitted: BTreeSet<String>,
+}
+
+impl Vacancies {
+    pub fn end_attempt(&mut self, attempt: &LiveAttempt) {
+        self.note_fit(attempt);
+        (self.paused_since, self.lacks_holders_since, self.probes) = Default::default();
+    }
+
+    pub fn have_lasted(&self, io: &Io, duration: Duration) -> bool {
+        self.paused_since.is_some_and(|since| io.has_reached(since + duration))
+    }
+
+    pub fn fill(
+        &mut self,
+        io: &Io,
+        prospects: &Prospects,
+        reserves: &Reserves,
+        (meter, pace): (&Meter, &Pace),
+    ) -> Staffing {
+        let Prospects { record, attempt, bars, context, .. } = *prospects;
+        self.note_fit(attempt);
+        let (team, ready): (_, fn(Roster) -> Staffing) = match best_team(io, prospects, |_| true) {
+            Ok(team) => (team, Staffing::Ready),
+            Err(shortage) => match self.fall_back(io, prospects, meter) {
+                Some(team) => (team, Staffing::FallBack),
+                None => {
+                    self.paused_since.get_or_insert(io.now());
+                    self.lacks_holders_since = None;
+                    let is_patient = !self.have_lasted(io, ABSENTEE_PATIENCE);
+                    return shortage.explain(prospects, is_too_large(prospects, meter), is_patient);
+                }
+            },
+        };
+
+        let (have, want) = (team.len(), record.started().workers as usize);
+        let is_trickling = (self.paused_since.is_some() || attempt.is_being_taken_over())
+            && !context.membership.arrivals_have_stopped(TRICKLE_GAP);
+        if have < want && is_trickling {
+            return Staffing::Pause(format!(
+                "{have} of {want} workers are back; waiting a moment for the rest"
+            ));
+        }
+        // A pause needs no diagnosis, which would have waited for the members to find a new leader.
+        let is_expected = |worker| context.membership.standing(worker) == Standing::Expected;
+        if record.paused_for().is_some() && record.seats().iter().any(|seat| is_expected(&seat.worker)) {
+            return Staffing::Pause(
+                "some members have yet to find this coordinator; waiting a moment for the rest".into(),
+            );
+        }
+
+        let mut roster = prospects.roster(&team);
+        // A team that shrinks deals partitions anew anyway.
+        for pair in bars.swaps.iter().filter(|_| have >= attempt.seats().len()) {
+            let position = |worker| roster.seats.iter().position(|seat| seat.worker.incarnation == worker);
+            if let [Some(a), Some(b)] = pair.map(position) {
+                roster.seats.swap(a, b);
+            }
+        }
+        reserves.recall(&mut roster, prospects);
+        match self.awaited_holder(io, prospects, reserves, &roster, stake(prospects, meter, pace)) {
+            Some(name) => Staffing::Wait(format!(
+                "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"
+            )),
+            None => ready(roster),
+        }
+    }
+
+    fn note_fit(&mut self, attempt: &LiveAttempt) {
+        let workers = || attempt.seats().iter().map(|seat| &seat.worker);
+        if attempt.ran_out_of_memory() {
+            let misfit = (workers().map(|it| it.incarnation).collect(), attempt.routes().exchange());
+            self.misfits.retain(|earlier| *earlier != misfit);
+            self.misfits.push(misfit);
+        } else if attempt.furthest().is_some() {
+            (self.misfits, self.fitted) = (Vec::new(), workers().map(|it| it.name.clone()).collect());
+        }
+    }
+
+    /// What an attempt needs depends on its members' machines, and on where its partitions come from. So a team that fits
+    /// the footprint with which the members last computed is tried once, and those very workers are tried first.
+    fn fall_back<'a>(&self, io: &Io, prospects: &Prospects<'a>, meter: &Meter) -> Option<Team<'a>> {
+        if self.misfits.is_empty() {
+            return None;
+        }
+        let (footprint, exchange) =
+            meter.fitted().filter(|_| prospects.attempt.outgrew_memory_in().is_none())?;
+        let prospects = Prospects { footprint: Some(footprint), ..*prospects };
+        let is_untried = |team: &Team| {
+            !self.misfits.contains(&(team.iter().map(|(worker, _)| worker.incarnation).collect(), exchange))
+        };
+        let as_before = best_team(io, &prospects, |worker| self.fitted.contains(&worker.name));
+        as_before
+            .ok()
+            .filter(is_untried)
+            .or_else(|| best_team(io, &prospects, |_| true).ok().filter(is_untried))
+    }
+
+    /// Names a silent worker without which the roster may lose the checkpoint on the peers, while it is worth waiting for.
+    fn awaited_holder(
+        &mut self,
+        io: &Io,
+        prospects: &Prospects,
+        reserves: &Reserves,
+        roster: &Roster,
+        stake: Duration,
+    ) -> Option<String> {
+        let Prospects { record, attempt, context, .. } = *prospects;
+        let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
+        let is_left_out = |rank| !seated.contains(&attempt.worker(rank).incarnation);
+        if !attempt.risks_checkpoint_without(record, is_left_out) {
+            self.lacks_holders_since = None;
+            return None;
+        }
+        // A worker that has been succeeded by another of its name is dead.
+        let present = BTreeSet::from_iter(context.membership.joined().map(|worker| &worker.name));
+        let holders = record.seats().iter().map(|seat| &seat.worker).chain(reserves.workers());
+        let silent = Vec::from_iter(
+            holders
+                .filter(|worker| {
+                    !present.contains(&worker.name) && !context.membership.has_just_died(worker.incarnation)
+                })
+                .filter(|worker| {
+                    let probe = || Task::start(io, |io| await_closed_port(io, worker.address.clone()));
+                    self.probes.entry(worker.incarnation).or_insert_with(probe).poll().is_none()
+                }),
+        );
+        let (since, timeout) =
+            (*self.lacks_holders_since.get_or_insert(io.now()), context.config.failure_timeout);
+        let patience = stake.clamp(timeout * LEAST_HOLDER_TIMEOUTS, timeout * MOST_HOLDER_TIMEOUTS);
+        silent.first().filter(|_| !io.has_reached(since + patience)).map(|worker| worker.name.clone())
+    }
+}
+
+/// Evicted workers are taken only if they have served their time, and there is no team without them.
+fn best_team<'a>(
+    io: &Io,
+    prospects: &Prospects<'a>,
+    is_wanted: impl Fn(&WorkerInfo) -> bool,
+) -> Result<Team<'a>, Shortage> {
+    let has_served =
+        |worker: &WorkerInfo| prospects.bars.on(worker).is_none_or(|bar| io.has_reached(bar.until));
+    let unbarred = prospects.team(|worker| is_wanted(worker) && prospects.bars.on(worker).is_none());
+    unbarred.or_else(|_| prospects.team(|worker| is_wanted(worker) && has_served(worker)))
+}
+
+/// Whether the job has run out of memory, and has never shown that it fits. One that has waits for more memory, unless
+/// its own supersteps have outgrown a cluster that exists only for it.
+fn is_too_large(prospects: &Prospects, meter: &Meter) -> bool {
+    let Prospects { record, attempt, context, .. } = *prospects;
+    match attempt.outgrew_memory_in() {
+        Some(superstep) => superstep == 0 || context.config.ephemeral.is_some(),
+        None => attempt.ran_out_of_memory() && !meter.has_loaded() && record.checkpoints.is_empty(),
+    }
+}
+
+/// Gives the time that going back to the store's checkpoint would cost.
+fn stake(prospects: &Prospects, meter: &Meter, pace: &Pace) -> Duration {
+    let (status, stored) = (meter.counters(), prospects.record.newest_checkpoint().map(|id| id.superstep));
+    let supersteps = status.superstep.saturating_sub(stored.unwrap_or(0));
+    let loading = Duration::from_secs_f64(if stored.is_none() { status.seconds.load } else { 0.0 });
+    loading + pace.usual().unwrap_or_default().mul_f64(supersteps as f64)
+}

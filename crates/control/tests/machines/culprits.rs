@@ -1,0 +1,109 @@
+//! One worker's trouble costs that worker, and trouble that follows the job fails it.
+
+use lockstep_protocol::JobState::{Failed, Paused, Running};
+use lockstep_protocol::{JobSpec, Trouble};
+
+use crate::world::*;
+
+/// Kills each executor that these workers start, for a minute.
+fn keep_crashing(world: &mut World, workers: &[usize]) {
+    for _ in 0..150 {
+        let started = workers.iter().filter(|worker| world.executors.contains_key(worker));
+        Vec::from_iter(started).into_iter().for_each(|&worker| world.kill_executor(worker));
+        world.run(MOMENT);
+    }
+}
+
+fn refusal() -> Trouble {
+    Trouble::Refused("read-only file system".into())
+}
+
+#[test]
+fn workers_whose_executors_keep_dying_are_replaced() {
+    let mut world = World::running(5, spec("out", 3));
+    keep_crashing(&mut world, &[1, 3]);
+    world.assert_job(Running, 5, "");
+    assert_eq!(world.member_names(), ["w0", "w4", "w2"]);
+}
+
+#[test]
+fn a_job_that_cannot_spare_a_worker_whose_executors_keep_dying_pauses_and_keeps_its_checkpoint() {
+    let mut world = World::running(3, JobSpec { min_workers: Some(3), ..spec("out", 3) });
+    world.checkpoint(7);
+    keep_crashing(&mut world, &[1]);
+    let status = world.status();
+    assert!(status.state == Paused && status.reason.unwrap().contains("worker w1 broke down"));
+    world.add_worker();
+    world.run(MOMENT);
+    assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (Running, 7));
+}
+
+#[test]
+fn a_crash_that_follows_a_partition_fails_the_job_in_a_few_attempts_on_any_cluster() {
+    for (machines, workers, min_workers) in
+        [(1, 1, 1), (1, 4, 2), (1, 4, 4), (2, 2, 2), (2, 6, 3), (8, 8, 4), (8, 8, 8)]
+    {
+        let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", workers) };
+        let mut world = World::on_machines(machines, workers as usize, spec);
+        while !world.executors.is_empty() {
+            world.kill_executor(world.owner_of_last_partition());
+            world.run(MOMENT);
+        }
+        // It takes more if the partition first goes to another worker of the same machine.
+        let attempts = if (machines, workers) == (2, 6) { 8 } else { 5 };
+        world.assert_job(Failed, attempts, "attempts broke down without progress");
+    }
+}
+
+#[test]
+fn workers_that_storage_refuses_are_replaced_while_they_are_a_minority() {
+    let mut world = World::running(10, spec("out", 7));
+    world.checkpoint(7);
+    for worker in 0..3 {
+        world.complain(worker, refusal());
+        world.run(MOMENT);
+    }
+    world.assert_job(Running, 4, "");
+    assert_eq!(world.member_names()[..3], ["w7", "w8", "w9"]);
+}
+
+#[test]
+fn the_only_worker_of_a_job_is_refused_without_failing_it() {
+    let mut world = World::running(1, spec("out", 1));
+    world.checkpoint(7);
+    world.complain(0, refusal());
+    world.run(MOMENT);
+    world.assert_job(Paused, 1, "read-only file system");
+}
+
+#[test]
+fn a_refusal_of_all_members_fails_the_job_at_once_and_one_that_follows_a_file_soon() {
+    let mut world = World::running(4, spec("out", 4));
+    (0..4).for_each(|worker| world.complain(worker, refusal()));
+    world.run(MOMENT);
+    world.assert_job(Failed, 1, "read-only file system");
+
+    for (workers, min_workers, attempts) in [(4, 4, 3), (30, 15, 8)] {
+        let mut world = World::running(
+            workers,
+            JobSpec { min_workers: Some(min_workers), ..spec("out", workers as u32) },
+        );
+        for superstep in 1..=attempts {
+            world.advance_to(superstep.into());
+            world.complain(world.owner_of_last_partition(), refusal());
+            world.run(MOMENT);
+        }
+        world.assert_job(Failed, attempts, "read-only file system");
+    }
+}
+
+#[test]
+fn an_input_file_that_a_worker_cannot_read_fails_the_job_only_if_the_coordinator_cannot_either() {
+    for (is_there, state, attempt) in [(true, Running, 2), (false, Failed, 1)] {
+        let mut world = World::running(4, spec("out", 4));
+        world.storage.objects.extend(is_there.then(|| ("/edges/0".into(), "1 2".into())));
+        world.complain(1, Trouble::Unreadable { url: "/edges/0".into(), why: "it has vanished".into() });
+        world.run(MOMENT);
+        world.assert_job(state, attempt, if is_there { "" } else { "it has vanished (on worker w1)" });
+    }
+}

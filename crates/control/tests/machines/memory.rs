@@ -1,0 +1,90 @@
+//! A job is failed for memory only if it has never loaded, and the whole cluster could not hold it.
+
+use lockstep_protocol::JobState::{Paused, Queued, Running};
+use lockstep_protocol::{Exchange, Footprint, JobSpec, Phase, Trouble};
+
+use crate::world::*;
+
+/// Workers have 100 MiB, and 16 partitions each.
+fn footprint(fixed_mebibytes: u64, partition_mebibytes: u64) -> Footprint {
+    Footprint { fixed_bytes: fixed_mebibytes << 20, partition_bytes: partition_mebibytes << 20 }
+}
+
+/// Four members on four machines have no memory to spare. The next attempt has the spare, which is on this machine, and
+/// runs out of memory.
+fn outgrown_with_spare_on(machine: &str) -> World {
+    let mut world = World::running(4, spec("out", 4));
+    world.add_worker_with(|config| config.machine = machine.into());
+    world.executors.values_mut().for_each(|executor| executor.progress.own.footprint = Some(footprint(0, 6)));
+    // The largest footprint then has more than any member needs.
+    world.executor(1).progress.own.footprint = Some(footprint(8, 5));
+    world.checkpoint(5);
+    world.begins_by_loading = true;
+    world.kill_worker(2);
+    world.run(MOMENT);
+    world.complain(0, Trouble::OutOfMemory(footprint(0, 7)));
+    world
+}
+
+#[test]
+fn a_job_whose_new_exchange_needs_too_much_memory_goes_back_to_the_one_that_fitted() {
+    let mut world = outgrown_with_spare_on("machine-0");
+    assert_eq!(world.status().exchange, Some(Exchange::Relayed));
+    world.run(MOMENT);
+    assert_eq!((world.plan().attempt.0, world.status().exchange), (3, Some(Exchange::Direct)));
+    world.kill_coordinator(0);
+    world.add_coordinator();
+    world.run(2 * TIMEOUT);
+    assert_eq!((world.plan().attempt.0, world.status().exchange), (3, Some(Exchange::Direct)));
+}
+
+#[test]
+fn a_job_that_has_loaded_pauses_for_memory_and_tries_its_first_workers_again_when_they_are_back() {
+    let mut world = outgrown_with_spare_on("machine-4");
+    world.run(200 * SECOND);
+    world.assert_job(Paused, 2, "the workers left have memory for");
+    world.begins_by_loading = false;
+    world.add_worker_with(|config| config.name = "w2".into());
+    world.run(MOMENT);
+    world.assert_job(Running, 3, "");
+    assert_eq!(world.plan().restore.unwrap().id.superstep, 5);
+    assert!(world.status().workers.iter().any(|member| member.name == "w2"));
+}
+
+#[test]
+fn the_threads_of_a_large_worker_do_not_count_against_small_ones() {
+    let mut world = World::with_workers(3);
+    let large = world.add_worker_with(|config| (config.threads, config.memory_bytes) = (32, 4 << 30));
+    world.submit("job", spec("out", 4));
+    world.executor(large).progress.own.footprint = Some(footprint(32 * 8, 1));
+    world.run(MOMENT);
+    world.kill_worker(large);
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
+}
+
+#[test]
+fn a_job_for_the_whole_cluster_waits_for_workers_that_come_back_seconds_apart() {
+    let mut world = World::with_workers(4);
+    (0..4).for_each(|worker| world.kill_worker(worker));
+    world.submit("job", JobSpec { workers: None, ..spec("out", 0) });
+    for _ in 0..4 {
+        world.assert_job(Queued, 1, "");
+        world.add_worker();
+        world.run(2 * SECOND);
+    }
+    assert_eq!(world.status().workers.len(), 4);
+}
+
+#[test]
+fn a_job_for_the_whole_cluster_takes_the_latecomers_whose_memory_it_needs() {
+    let mut world = World::with_workers(1);
+    world.submit("job", JobSpec { workers: None, ..spec("out", 0) });
+    (0..3).for_each(|_| world.add_worker());
+    world.run(2 * SECOND);
+    world.executor(0).progress.phase = Phase::Loading;
+    world.complain(0, Trouble::OutOfMemory(footprint(0, 15)));
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
+    assert_eq!(world.plan().members, 3);
+}

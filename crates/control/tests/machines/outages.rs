@@ -1,0 +1,185 @@
+//! Workers that are silent, evicted or leaving may have the only copies of the newest checkpoint.
+
+use std::time::Duration;
+
+use lockstep_protocol::JobState::{Done, Queued, Recovering, Running};
+use lockstep_protocol::{CheckpointId, JobSpec, Phase, Rank, Trouble};
+
+use crate::world::*;
+
+fn set_silent(world: &mut World, workers: impl IntoIterator<Item = usize>, is_silent: bool) {
+    workers.into_iter().for_each(|worker| world.workers[worker].is_frozen = is_silent);
+}
+
+fn with_copies(workers: usize, members: u32) -> World {
+    let mut world = World::running(workers, spec("out", members));
+    world.checkpoint_on_peers(50);
+    world
+}
+
+fn executor_ids(world: &World) -> Vec<(usize, u64)> {
+    world.executors.iter().map(|(&worker, executor)| (worker, executor.id.0)).collect()
+}
+
+#[test]
+fn spares_do_not_replace_members_that_come_back_from_an_outage_a_little_later() {
+    let mut world = with_copies(12, 8);
+    let before = executor_ids(&world);
+    set_silent(&mut world, 0..12, true);
+    world.run(7 * SECOND);
+    set_silent(&mut world, 3..12, false);
+    world.run(4 * SECOND);
+    set_silent(&mut world, 0..3, false);
+    world.run(SECOND);
+    world.assert_job(Running, 2, "");
+    assert_eq!(executor_ids(&world), before);
+}
+
+#[test]
+fn silent_holders_are_waited_for_only_a_while_and_dead_ones_not_at_all() {
+    let mut world = with_copies(6, 4);
+    set_silent(&mut world, 0..2, true);
+    world.run(3 * TIMEOUT - SECOND);
+    world.assert_job(Recovering, 1, "waiting a moment for worker w0");
+    world.run(2 * SECOND);
+    world.assert_job(Running, 2, "");
+
+    let mut world = with_copies(6, 4);
+    (0..2).for_each(|worker| world.kill_worker(worker));
+    world.run(MOMENT);
+    world.assert_job(Running, 2, "");
+}
+
+#[test]
+fn a_silence_that_all_members_have_shared_accuses_none_of_the_last_to_come_back() {
+    let mut world = with_copies(9, 9);
+    let accuse = |world: &mut World, late: &[Rank]| {
+        world.executors.values_mut().for_each(|it| it.progress.silent_peers = Some(late.to_vec()));
+    };
+    accuse(&mut world, &[]);
+    world.run(MOMENT);
+    set_silent(&mut world, 0..9, true);
+    world.run(2 * SECOND);
+    accuse(&mut world, &[Rank(0), Rank(1), Rank(2)]);
+    set_silent(&mut world, 3..9, false);
+    world.run(Duration::from_millis(1500));
+    accuse(&mut world, &[]);
+    set_silent(&mut world, 0..3, false);
+    world.run(SECOND);
+    world.assert_job(Running, 1, "");
+}
+
+#[test]
+fn links_that_all_break_together_are_tried_again_before_evictions_cost_the_checkpoint() {
+    let mut world = with_copies(8, 8);
+    world.run(TIMEOUT);
+    (0..8).for_each(|worker| world.complain(worker, Trouble::Unreachable(Rank(worker as u32 ^ 1))));
+    world.run(2 * SECOND);
+    world.assert_job(Running, 2, "");
+    assert_eq!(world.plan().members, 8);
+}
+
+#[test]
+fn a_younger_job_does_not_yield_to_an_older_one_as_an_outage_ends() {
+    let mut world = World::running(8, spec("out", 4));
+    world.submit("younger", spec("younger", 4));
+    world.checkpoint_on_peers(50);
+    let before = executor_ids(&world);
+    set_silent(&mut world, 0..8, true);
+    world.run(28 * SECOND);
+    for worker in [4, 0, 5, 6, 7, 1, 2, 3] {
+        set_silent(&mut world, [worker], false);
+        world.run(SECOND);
+    }
+    assert_eq!([world.status().state, world.status_of("younger").state], [Running; 2]);
+    assert_eq!(executor_ids(&world), before);
+}
+
+#[test]
+fn workers_that_return_for_a_paused_job_do_not_go_to_the_queue_behind_it() {
+    let mut world = World::running(4, spec("out", 4));
+    world.submit("small", spec("small", 1));
+    (0..4).for_each(|worker| world.kill_worker(worker));
+    world.run(2 * TIMEOUT);
+    for _ in 0..4 {
+        world.add_worker();
+        world.run(SECOND);
+    }
+    assert_eq!((world.status().workers.len(), world.status_of("small").state), (4, Queued));
+}
+
+#[test]
+fn a_paused_job_that_the_cluster_cannot_staff_holds_no_other_up() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
+    world.submit("small", spec("small", 1));
+    (0..4).for_each(|worker| world.kill_worker(worker));
+    world.add_worker();
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.status_of("small").state, Running);
+}
+
+#[test]
+fn a_member_that_others_miss_too_goes_although_only_one_was_waiting_for_it() {
+    let mut world = with_copies(8, 8);
+    world.run(TIMEOUT);
+    (0..7).for_each(|worker| world.executor(worker).progress.silent_peers = Some(vec![Rank(7)]));
+    world.complain(3, Trouble::Unreachable(Rank(7)));
+    world.run(2 * SECOND);
+    assert_eq!(world.member_names(), ["w0", "w1", "w2", "w3", "w4", "w5", "w6"]);
+}
+
+#[test]
+fn a_worker_that_was_evicted_for_anothers_fault_comes_back_with_what_it_held() {
+    let mut world = with_copies(9, 8);
+    let (executor, plan) = (world.executor(3).id, world.plan());
+    world.begins_by_loading = true;
+    world.last_stop = Some(CheckpointId { attempt: plan.attempt, superstep: 50 });
+    world.run(TIMEOUT);
+    world.complain(3, Trouble::Unreachable(Rank(7)));
+    world.run(2 * SECOND);
+    assert!(world.executor(3).orders.halt && world.executor(3).progress.attempt == plan.attempt);
+    world.add_worker_with(|config| config.name = "another spare".into());
+    for _ in 0..2 {
+        world.run(TIMEOUT);
+        [0, 1, 2, 4, 5].into_iter().for_each(|worker| world.complain(worker, Trouble::Unreachable(Rank(7))));
+        world.run(2 * SECOND);
+        if world.executor(3).progress.attempt > plan.attempt {
+            break;
+        }
+        world.executors.values_mut().for_each(|it| it.progress.resumed_superstep = Some(50));
+    }
+    assert_eq!((world.executor(3).id, world.executor(3).progress.attempt), (executor, world.plan().attempt));
+    assert!(world.executors.contains_key(&7));
+    world.checkpoint_on_peers(50);
+    assert!(!world.executors.contains_key(&7), "it is let go once the copies have been made again");
+}
+
+#[test]
+fn a_worker_whose_notice_comes_as_a_move_is_logged_leaves_by_a_second_move() {
+    let mut world = with_copies(4, 4);
+    world.delay_directives(2, |world| {
+        world.give_notice(1);
+        world.ignores_stops = true;
+        world.run(MOMENT);
+        world.executor(2).orders = world.executor(0).orders;
+        world.ignores_stops = false;
+        world.run(MOMENT);
+        assert_eq!(world.status().moves, 1);
+        world.give_notice(2);
+        world.run(MOMENT / 8);
+    });
+    world.run(2 * SECOND);
+    let status = world.status();
+    assert_eq!((status.attempt.0, status.moves, status.workers.len()), (1, 2, 2));
+}
+
+#[test]
+fn a_worker_that_gets_notice_while_the_job_writes_may_finish_its_parts() {
+    let mut world = World::running(4, spec("out", 4));
+    world.checkpoint(50);
+    world.executors.values_mut().for_each(|executor| executor.progress.phase = Phase::Writing);
+    world.give_notice(1);
+    world.run(10 * SECOND);
+    world.finish();
+    world.assert_job(Done, 1, "");
+}

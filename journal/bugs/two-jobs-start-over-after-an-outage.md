@@ -1,0 +1,15 @@
+# With two jobs in a cluster, an outage of over 20 s started them over
+
+**Harm:** starting over. **Status:** fixed.
+
+**How it showed.** As soon as the first worker of the younger job was heard again, that job gave all its workers up to the older,
+which lacked only its own.
+
+**Cause.** A job yielded once its pause had lasted four failure timeouts, outage included, to any older job that was paused.
+
+**Fix.** It yields only when no worker has arrived for two failure timeouts, and only if the older job could resume with the
+workers of others.
+
+**Test.** `a_younger_job_does_not_yield_to_an_older_one_as_an_outage_ends`
+
+**Cost.** None.
