@@ -110,18 +110,18 @@ def column(values: Any) -> pa.Array | pa.ChunkedArray:
         raise ValueError("it has masked entries; drop those rows, or give them values with `filled`")
     if isinstance(values, Mapping | Set | str):
         raise ValueError(f"a column is a list or an array, and not a {type(values).__name__}")
-    if isinstance(values, numpy.ndarray) and values.dtype.kind == "m":
-        return _with_nan_for_null(pa.array(values))
     if isinstance(values, numpy.ndarray) and values.dtype.kind in "US" and values.size:
         # Arrow would cut each of NumPy's strings at its first NUL.
         values = values.tolist()
     if isinstance(values, Iterator):
         values = list(values)
     try:
-        return pa.array(values)
+        array = pa.array(values)
     except OverflowError:
         # Arrow takes Python's integers for signed, but ids go up to 2^64 - 1.
         return pa.array(values, pa.uint64())
+    # Arrow makes a null of NumPy's NaT.
+    return _with_nan_for_null(array) if pa.types.is_duration(array.type) else array
 
 
 def _pandas_column(values: Any) -> pa.Array | pa.ChunkedArray:
@@ -244,7 +244,8 @@ def _fields_by_name(row: Any) -> Mapping[Any, Any] | None:
         or getattr(getattr(row, "dtype", None), "names", None)
     )
     if is_a(row, "pandas", "Series"):
-        names = list(row.index)
+        # One that is labelled by numbers could as well be a column, as an array could.
+        names = list(row.index) if any(isinstance(it, str) for it in row.index) else None
     elif names is None and hasattr(row, "keys"):
         names = list(row.keys())
     if names is None:

@@ -261,7 +261,7 @@ def test_the_corners_of_the_language_mean_what_they_do_in_python(tmp_path):
     [
         (lambda case, _: Case(0, x=(case.id * 2**100 * 2.0**-170) % 1), "OverflowError"),
         (lambda case, _: Case(0, n=(case.n << 200) >> 199), "OverflowError"),
-        (lambda case, _: Case(0, n=sum(1 for _ in range(0, 2**127 - 1, -case.n * 2**126))), "OverflowError"),
+        (lambda case, _: Case(0, any(i < 0 for i in range(0, 2**127 - 1, 2**126))), "OverflowError"),
         (lambda case, _: Case(0, Pair(case.x) == Pair(case.x)), "ValueError: two NaNs"),
         (lambda case, _: Case(0, case.x in (1, case.x)), "ValueError: two NaNs"),
     ],
