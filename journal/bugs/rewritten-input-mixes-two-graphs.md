@@ -13,7 +13,8 @@ is left. After the first load, each member reads again those splits whose file h
 a hint, so a file that is linked, or replaced by an equal one, fails nothing. A job that reads nothing after such a replacement
 gives the answer for the version that it read.
 
-**Test.** `a_rebuild_from_other_edges_fails_the_job_although_the_size_and_time_are_the_same` and
+**Test.** `initial_values_that_are_replaced_in_disguise_while_they_are_read_fail_the_job`, since `--initial` is checked likewise;
+`a_rebuild_from_other_edges_fails_the_job_although_the_size_and_time_are_the_same` and
 `a_file_that_is_replaced_in_disguise_while_loading_fails_the_job_unless_it_is_equal`.
 
 **Cost.** Loading hashes 16 or 24 bytes an edge, and a rebuild takes one more round. The saved survey and a checkpoint's header

@@ -14,7 +14,7 @@ use crate::listing::find::{self, FileSet};
 use crate::output::read_parquet_part;
 use crate::parquet::Footer;
 use crate::reader::columns::{Choice, Request, Table};
-use crate::{Error, IdType, Listing, Part, Result, Values, Weights, text};
+use crate::{Error, IdType, Listing, Part, Result, Stamp, Values, Weights, text};
 
 const TEXT_SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
 
@@ -60,6 +60,20 @@ impl InitialReader {
             splits.extend((0..*bytes).step_by(step.max(1) as usize).map(split));
         }
         splits
+    }
+
+    /// As [`Listing::stamp`].
+    pub fn stamp(&self, split: &InitialSplit) -> Option<Stamp> {
+        Stamp::of(&self.set.url_of(&self.set.files[split.file]))
+    }
+
+    /// The most rows that a split of Parquet can give, however few its bytes. For text this gives 0.
+    pub fn declared_rows(&self, split: &InitialSplit) -> Result<u64> {
+        if Encoding::from_name(&self.set.files[split.file].path) != Encoding::Parquet {
+            return Ok(0);
+        }
+        let (file, first_bytes, _) = self.open(split.file)?;
+        Ok(Footer::read(&file, first_bytes)?.rows())
     }
 
     /// Gives the rows whose ids a graph with these `ids` could have.

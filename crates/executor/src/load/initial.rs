@@ -11,6 +11,8 @@ use lockstep_formats::{IdType, InitialReader, InitialSplit};
 use lockstep_program::Number;
 use lockstep_protocol::JobSetup;
 use lockstep_store::Store;
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::read::{read_listing, splits_for};
 use crate::member::{Assignment, Need};
@@ -20,6 +22,10 @@ use crate::storage::failure;
 
 /// A split's bytes, its columns and its rows, for each byte that it has in its file.
 const READING_BYTES: u64 = 8;
+/// The same for each row, which is more if the file compresses well.
+const ROW_BYTES: u64 = 64;
+/// No machine has room for more, and the sums of the budget cannot overflow.
+const MOST_COUNTED_ROWS: u64 = 1 << 40;
 
 /// All members call this together.
 pub fn read(
@@ -41,11 +47,28 @@ pub fn read(
     let has_room = |bytes| asker.has_room(bytes);
     let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
     let read_split = |split: usize| {
-        post.admit(costs[split] * READING_BYTES)?;
-        Ok(assignment
-            .retry(Need::Essential, || reader.read(&splits[split], ids).map_err(failure::of_input))?)
+        let (split, stamp) = (&splits[split], reader.stamp(&splits[split]));
+        let rows =
+            assignment.retry(Need::Essential, || reader.declared_rows(split).map_err(failure::of_input))?;
+        post.admit((split.bytes() * READING_BYTES).max(rows.min(MOST_COUNTED_ROWS) * ROW_BYTES))?;
+        let rows =
+            assignment.retry(Need::Essential, || reader.read(split, ids).map_err(failure::of_input))?;
+        Ok::<_, Stop>((stamp, rows))
     };
-    let joined = join(&post, plan, url, own, read_split);
+    let first_reads = Mutex::new(Vec::new());
+    let read_first = |split| {
+        let (stamp, rows) = read_split(split)?;
+        first_reads.lock().push((split, stamp, digest_of(&rows)));
+        Ok(rows)
+    };
+    // All members have read their splits by then. If none has changed since, they are of one version of the files.
+    let check_unchanged = |(split, stamp, digest)| {
+        let is_touched = reader.stamp(&splits[split]).is_some_and(|now| Some(now) != stamp);
+        let has_changed = is_touched && digest_of(&read_split(split)?.1) != digest;
+        if has_changed { Err(Error::input_changed().into()) } else { Ok(()) }
+    };
+    let joined = join(&post, plan, url, own, read_first)
+        .and_then(|values| post.map(first_reads.into_inner(), check_unchanged).map(|_| values));
     memory::free_eagerly();
     joined.map_err(|stop| match stop {
         Stop::Failed(error) => error,
@@ -97,6 +120,11 @@ fn join(
 
 /// An id, the kind of its number, and that number's bits.
 type Record = [u64; 3];
+
+fn digest_of(rows: &[(u64, Number)]) -> u64 {
+    let hash = |&(id, number): &(u64, Number)| xxh3_64(bytemuck::cast_slice(&to_record(id, number)));
+    rows.iter().map(hash).fold(0, u64::wrapping_add)
+}
 
 fn to_record(id: u64, number: Number) -> Record {
     match number {

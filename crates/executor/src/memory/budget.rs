@@ -221,6 +221,10 @@ impl Budget {
         self.room_for(assignment, bytes).map_err(|need| Error::Trouble(Trouble::OutOfMemory(need)))
     }
 
+    pub fn limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
     /// As [`Self::admit_more`], when every thread may be about to take as much.
     pub fn admit_on_each_thread(&self, assignment: &Assignment, bytes: u64) -> Result<()> {
         self.admit_more(assignment, bytes * self.threads)

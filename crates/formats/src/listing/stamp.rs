@@ -10,6 +10,13 @@ use super::{Listing, Split};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp(u64, i64, i64);
 
+impl Stamp {
+    pub(crate) fn of(url: &str) -> Option<Stamp> {
+        let file = url.starts_with('/').then(|| fs::metadata(url))?.ok()?;
+        Some(Stamp(file.ino(), file.ctime(), file.ctime_nsec()))
+    }
+}
+
 impl Listing {
     /// Gives `None` if the split's file is gone, or needs no stamp because it has an ETag or is a prepared graph's.
     pub fn stamp(&self, split: &Split) -> Option<Stamp> {
@@ -17,7 +24,6 @@ impl Listing {
             Some((_, set)) => set.url_of(&set.files[split.file]),
             None => self.bv_graph()?.sets[0].url.clone(),
         };
-        let file = url.starts_with('/').then(|| fs::metadata(url))?.ok()?;
-        Some(Stamp(file.ino(), file.ctime(), file.ctime_nsec()))
+        Stamp::of(&url)
     }
 }

@@ -135,17 +135,20 @@ fn signedness_of(mut ids: impl Iterator<Item = i128>) -> Signedness {
 
 fn read_column<T: DataType>(file: &impl FileReader, index: usize) -> Result<Vec<T::T>, ParquetError> {
     let (mut values, mut levels) = (Vec::new(), Vec::new());
+    let rows = file.metadata().file_metadata().num_rows();
     for group in 0..file.num_row_groups() {
         let group = file.get_row_group(group)?;
         let pages = CheckedPages::new(group.get_column_page_reader(index)?, group.metadata(), index);
         let column = get_column_reader(group.metadata().column(index).column_descr_ptr(), pages);
         let mut column = get_typed_column_reader::<T>(column);
-        while column.read_records(BATCH_ROWS, Some(&mut levels), None, &mut values)?.0 > 0 {
+        while values.len() as i64 <= rows
+            && column.read_records(BATCH_ROWS, Some(&mut levels), None, &mut values)?.0 > 0
+        {
             levels.clear();
         }
     }
-    if values.len() as i64 != file.metadata().file_metadata().num_rows() {
-        return Err(ParquetError::General("a column has nulls or too few rows".to_owned()));
+    if values.len() as i64 != rows {
+        return Err(ParquetError::General("a column has nulls, or too few or too many rows".to_owned()));
     }
     Ok(values)
 }

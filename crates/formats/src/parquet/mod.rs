@@ -57,6 +57,10 @@ impl Footer {
         Ok(Footer { metadata, first_bytes })
     }
 
+    pub(crate) fn rows(&self) -> u64 {
+        self.metadata.file_metadata().num_rows().try_into().unwrap_or(0)
+    }
+
     pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {
         self.metadata.file_metadata().schema().get_fields().iter().map(|field| field.name())
     }
@@ -80,6 +84,7 @@ pub(crate) fn read(
     Footer { metadata, first_bytes }: &Footer,
     split: &Split,
     request: &Request,
+    most_page_bytes: Option<u64>,
     strings: Option<NumberOf<'_>>,
     sink: &mut Sink<'_>,
 ) -> Result<()> {
@@ -102,7 +107,7 @@ pub(crate) fn read(
         .map(|(group, bounds)| (group, bounds[0], wanted.start.max(bounds[0])..wanted.end.min(bounds[1])))
         .filter(|(_, _, rows)| !rows.is_empty());
     let end = window.guarded(|| Ok(groups.clone().map(|(group, ..)| chosen.bytes_in(group).end).max()))?;
-    let window = window.ending_at(end.unwrap_or(0));
+    let window = window.ending_at(end.unwrap_or(0)).with_page_limit(most_page_bytes);
     for (metadata, first_row, rows) in groups {
         let group = Group { window: &window, metadata, first_row };
         if group.read(&chosen, rows, request, sink)?.is_break() {

@@ -11,15 +11,21 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::guarded;
+use super::nesting::unpacked_page_bytes;
 use crate::Error;
 use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
+
+/// A page's header gives its size within so many bytes.
+const PAGE_SIZE_WITHIN_BYTES: u64 = 16;
 
 #[derive(Clone)]
 pub(super) struct Window {
     shared: Arc<Shared>,
     /// Nothing from here on is read.
     end: u64,
+    /// If this is set, each cursor starts at the header of a page, which may ask for no more than this.
+    most_page_bytes: Option<u64>,
     /// The latest read, and where it started.
     held: Arc<Mutex<(u64, Bytes)>>,
 }
@@ -34,13 +40,38 @@ impl Window {
     /// Begins by holding a prefix of the file.
     pub(super) fn new(file: InputFile, first_bytes: Bytes) -> Window {
         let (end, held) = (file.object.bytes, Arc::new(Mutex::new((0, first_bytes))));
-        Window { shared: Arc::new(Shared { file, failure: OnceLock::new() }), end, held }
+        Window {
+            shared: Arc::new(Shared { file, failure: OnceLock::new() }),
+            end,
+            most_page_bytes: None,
+            held,
+        }
     }
 
     /// Another window on the same file, which begins by holding what this one holds.
     pub(super) fn ending_at(&self, end: u64) -> Window {
         let held = Arc::new(Mutex::new(self.held.lock().clone()));
-        Window { shared: self.shared.clone(), end: end.min(self.end), held }
+        Window { shared: self.shared.clone(), end: end.min(self.end), held, ..*self }
+    }
+
+    pub(super) fn with_page_limit(self, most_page_bytes: Option<u64>) -> Window {
+        Window { most_page_bytes, ..self }
+    }
+
+    /// The library would unpack the page before anything else could refuse it.
+    fn check_page(&self, start: u64) -> Result<()> {
+        let Some(most_bytes) = self.most_page_bytes else { return Ok(()) };
+        let header = self.at_least(start, PAGE_SIZE_WITHIN_BYTES.min(self.end.saturating_sub(start)))?;
+        let Some(bytes) = unpacked_page_bytes(&header).filter(|&bytes| bytes > most_bytes) else {
+            return Ok(());
+        };
+        let refusal = Error::BadInput(format!(
+            "{} has a page of {} MiB, which is more than a worker's memory; write it with smaller pages or row \
+             groups, or raise --memory",
+            self.url(),
+            bytes >> 20
+        ));
+        Err(ParquetError::General(self.shared.failure.get_or_init(|| refusal).to_string()))
     }
 
     /// Reads `range` at once if it is small, for the windows that are made from this one to share. Small
@@ -115,7 +146,7 @@ impl ChunkReader for Window {
     type T = Cursor;
 
     fn get_read(&self, start: u64) -> Result<Cursor> {
-        Ok(Cursor { window: self.clone(), ready: Bytes::new(), next: start })
+        Ok(Cursor { window: self.clone(), ready: Bytes::new(), next: start, has_begun: false })
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
@@ -129,10 +160,15 @@ pub(super) struct Cursor {
     ready: Bytes,
     /// The offset of the byte after `ready`.
     next: u64,
+    has_begun: bool,
 }
 
 impl Read for Cursor {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        // The library also makes cursors that it never reads, and those need not be at a header.
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.window.check_page(self.next)?;
+        }
         if self.ready.is_empty() && !into.is_empty() {
             self.ready = self.window.at_least(self.next, 1)?;
             self.next += self.ready.len() as u64;

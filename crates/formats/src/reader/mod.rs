@@ -37,6 +37,7 @@ pub struct Reader {
     has_mirrored: AtomicBool,
     /// Whether the caller will stop after the first batch.
     pub(crate) is_glance: bool,
+    most_page_bytes: Option<u64>,
 }
 
 enum EdgeSource {
@@ -91,7 +92,13 @@ impl Reader {
                 .is_some_and(prepared::Folder::has_mirrored_entries)
                 .into(),
             is_glance: false,
+            most_page_bytes: None,
         })
+    }
+
+    /// Makes it refuse a page of Parquet that alone would take more than this.
+    pub fn within_memory(self, bytes: u64) -> Reader {
+        Reader { most_page_bytes: Some(bytes), ..self }
     }
 
     /// Whether reads wait for a network, so that it pays to read more splits at once than there are cores.
@@ -195,7 +202,9 @@ impl Reader {
             _ => recent.open(split.file, &file)?,
         };
         let (encoding, format, first_bytes) = match &*opened {
-            Opened::Parquet(footer) => return parquet::read(file, footer, split, request, strings, sink),
+            Opened::Parquet(footer) => {
+                return parquet::read(file, footer, split, request, self.most_page_bytes, strings, sink);
+            }
             Opened::Text { encoding, format, first_bytes } => (*encoding, *format, first_bytes.clone()),
         };
         format.check_use(&file.url, split.content, &self.input)?;

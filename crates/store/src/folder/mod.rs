@@ -118,9 +118,8 @@ impl Backend for Folder {
 
     fn peek(&self, path: &str, most_bytes: u64) -> Result<Bytes> {
         self.head(path)?;
-        // The name may have become a pipe's since.
         let (file, mut start) = (self.file(path), Vec::new());
-        let opened = File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&file);
+        let opened = open_without_waiting(&file);
         let read = opened.and_then(|it| it.take(most_bytes).read_to_end(&mut start));
         read.map(|_| start.into()).map_err(|error| read_error(&file, error))
     }
@@ -128,7 +127,7 @@ impl Backend for Folder {
     fn read_range(&self, object: &Object, range: Range<u64>, into: &mut Vec<u8>) -> Result<()> {
         let path = self.file(&object.path);
         let failed = |error| self.read_error(&path, error);
-        let file = File::open(&path).map_err(failed)?;
+        let file = open_without_waiting(&path).map_err(failed)?;
         let outcome = append_range(&file, range, into);
         // Looking afterwards also catches a change in the middle of the read.
         if version(&file.metadata().map_err(failed)?) != object.version {
@@ -221,6 +220,11 @@ impl Backend for Folder {
             outcome => settle_removal(&directory, outcome),
         }
     }
+}
+
+/// The name may have become a pipe's since it was listed, and opening that would wait for a writer.
+fn open_without_waiting(file: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(file)
 }
 
 /// Reads straight into the vector's spare capacity, which the caller has reserved.

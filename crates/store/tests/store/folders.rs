@@ -193,3 +193,13 @@ fn a_private_folder_is_refused_if_every_user_can_write_to_it() {
     set_mode("outer/own/key", 0o666).unwrap();
     store.check_trusted("outer/own/key").unwrap();
 }
+
+#[test]
+fn a_file_that_has_become_a_pipe_has_changed_and_is_not_waited_for() {
+    let (folder, store) = folder();
+    store.put("edges", "1 2".into()).unwrap();
+    let (listed, path) = (store.head("edges").unwrap(), folder.path().join("edges"));
+    fs::remove_file(&path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    assert_fails!(store.read_range(&listed, 0..3, &mut Vec::new()), Changed);
+}

@@ -36,10 +36,17 @@ pub struct Input {
 
 impl Input {
     /// With `both_ways`, each edge comes with a reversed copy.
-    pub fn open(store: &Store, job: &JobSetup, weights: Weights, both_ways: bool) -> Result<Input> {
+    pub fn open(
+        store: &Store,
+        job: &JobSetup,
+        weights: Weights,
+        both_ways: bool,
+        budget: &Budget,
+    ) -> Result<Input> {
         let listing = read_listing(store, job)?;
+        let reader = Reader::new(&listing, &job.spec.input, weights).map_err(failure::of_input)?;
         Ok(Input {
-            reader: Reader::new(&listing, &job.spec.input, weights).map_err(failure::of_input)?,
+            reader: reader.within_memory(budget.limit_bytes()),
             splits: listing.splits(job.partitions as usize),
             both_ways,
             first_reads: Mutex::default(),

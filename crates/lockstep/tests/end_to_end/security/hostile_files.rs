@@ -5,7 +5,7 @@ use lockstep_testkit::nested_parquet;
 use rustix::process::kill_process;
 
 use crate::support::storage_rig::{FOLDER, INPUT, in_each_case};
-use crate::support::{Cluster, Signal, Site, graphs};
+use crate::support::{Cluster, Process, Signal, Site, graphs};
 
 /// Gives the reason.
 #[track_caller]
@@ -65,4 +65,31 @@ fn a_header_of_a_megabyte_gives_a_short_reason_or_a_short_name() {
     assert!(reason.len() <= 8 << 10 && reason.contains("--columns"), "{} bytes", reason.len());
     let report = cluster.check("wcc --input unclear.csv.gz --columns 1,2 --header", "");
     assert_eq!(report.reading.columns[0].name.as_deref(), Some(&name[..200]));
+}
+
+#[test]
+fn a_small_file_that_unpacks_to_more_than_a_workers_memory_fails_its_job_within_that_memory() {
+    const LIMIT_MIB: u64 = 96;
+    let site = Site::new();
+    let cluster =
+        Cluster::new(&site, "store").with_processes(1, &format!("--threads 1 --memory {LIMIT_MIB}MiB"));
+    site.write("edges/a.csv", "src,dst\n1,2\n");
+    let mut python = site.program(lockstep_testkit::python());
+    python.arg("-c").arg(
+        "import pyarrow as pa, pyarrow.parquet as pq
+zeros = pa.repeat(0, 16 << 20)
+pq.write_table(pa.table({'id': zeros, 'value': zeros}), 'ranks.parquet')
+one_page = dict(row_group_size=len(zeros), data_page_size=1 << 30, max_rows_per_page=len(zeros), use_dictionary=False)
+pq.write_table(pa.table({'src': zeros, 'dst': zeros}), 'edges/b.parquet', compression='zstd', **one_page)",
+    );
+    Process::spawn(python).finish().succeeded();
+    for (job, phrase) in
+        [("edges", "b.parquet has a page of 128 MiB"), ("edges/a.csv --initial ranks.parquet", "memory")]
+    {
+        let job = cluster.submit(&format!("pagerank --input {job} --output out"));
+        let status = cluster.await_status(&job, |status| status.state.has_ended());
+        assert!(status.reason.as_ref().is_some_and(|reason| reason.contains(phrase)), "{status:?}");
+        assert!(status.workers.iter().all(|it| it.peak_memory_bytes <= LIMIT_MIB << 20), "{status:?}");
+    }
+    cluster.check("wcc --input edges/a.csv", "");
 }

@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use lockstep_protocol::JobState;
 
 use super::damage::{Damage, Loss, damage, lose, start_and_freeze};
+use crate::support::Storage;
 use crate::support::storage_rig::*;
 
 /// Keeps the size, and leaves a sound file.
@@ -14,9 +15,9 @@ fn change_one_edge(rig: &StorageRig) {
     rig.volume.put(INPUT, text.into()).unwrap();
 }
 
-/// Replaces the input by a file of the same size and modification time.
-fn replace_in_disguise(rig: &StorageRig, change: impl Fn(&str) -> String) {
-    let (path, draft) = (rig.cluster.site.path("volume").join(INPUT), rig.cluster.site.path("draft"));
+/// Replaces a file of the volume by one of the same size and modification time.
+fn replace_in_disguise(rig: &StorageRig, name: &str, change: impl Fn(&str) -> String) {
+    let (path, draft) = (rig.cluster.site.path("volume").join(name), rig.cluster.site.path("draft"));
     fs::write(&draft, change(&fs::read_to_string(&path).unwrap())).unwrap();
     let modified = fs::metadata(&path).unwrap().modified().unwrap();
     File::options().write(true).open(&draft).unwrap().set_modified(modified).unwrap();
@@ -39,7 +40,7 @@ fn a_rebuild_from_other_edges_fails_the_job_although_the_size_and_time_are_the_s
         let (job, _) = start_and_freeze(rig);
         // With everything lost, only the checkpoint is left to tell what was read.
         rig.volume.delete_folder("store/jobs/job/graph").unwrap();
-        replace_in_disguise(rig, reverse_edges);
+        replace_in_disguise(rig, INPUT, reverse_edges);
         lose(rig, &job, loss);
         rig.worker_tap.reset();
         rig.release_brake();
@@ -57,13 +58,31 @@ fn a_file_that_is_replaced_in_disguise_while_loading_fails_the_job_unless_it_is_
         rig.release_brake();
         let job = rig.submit("--workers 2");
         job.statuses.until(|status| status.input_bytes_read > 0);
-        replace_in_disguise(rig, |text| if is_equal { text.to_owned() } else { reverse_edges(text) });
+        replace_in_disguise(rig, INPUT, |text| if is_equal { text.to_owned() } else { reverse_edges(text) });
         late.heal();
         if is_equal {
             rig.finish(&job);
         } else {
             rig.assert_ends_without_output(&job, JobState::Failed, &["changed since the job first read it"]);
         }
+    });
+}
+
+#[test]
+fn initial_values_that_are_replaced_in_disguise_while_they_are_read_fail_the_job() {
+    in_each([(Storage::Folder, "pagerank")], |rig| {
+        rig.volume.put("ranks/a.tsv", "1\t5\n".into()).unwrap();
+        rig.volume.put("ranks/b.tsv", "2\t5\n".into()).unwrap();
+        rig.start("", 1);
+        rig.worker_tap.hold_reads("ranks/b.tsv");
+        let job = rig.submit(&format!("--initial {}/ranks", rig.volume.url()));
+        // The worker has one thread, so it has read the first file.
+        rig.worker_tap.await_struck("ranks/b.tsv");
+        for name in ["ranks/a.tsv", "ranks/b.tsv"] {
+            replace_in_disguise(rig, name, |text| text.replace('5', "7"));
+        }
+        rig.worker_tap.heal();
+        rig.assert_ends_without_output(&job, JobState::Failed, &["changed since the job first read it"]);
     });
 }
 
