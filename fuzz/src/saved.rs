@@ -159,8 +159,10 @@ pub fn prepared_seeds() -> Seeds {
         is_undirected: false,
         weights: InputWeights::NonNegative,
     };
-    draft.write_manifest(graph, lockstep_formats::IdsSeen::default().decide().unwrap(), files).unwrap();
-    vec![join(PREPARED_FILES.map(|name| fs::read(folder.url(&draft.path_of(name))).unwrap()))]
+    draft
+        .write_manifest(graph, lockstep_formats::IdsSeen::default().decide().unwrap(), false, files)
+        .unwrap();
+    vec![join(PREPARED_FILES.map(|name| fs::read(folder.url(&format!("{}/{name}", draft.folder))).unwrap()))]
 }
 
 /// Each piece is one of the folder's files.
