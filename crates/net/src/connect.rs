@@ -113,14 +113,14 @@ fn connect(mesh: &Shared, to: Rank, timeout: Duration) -> io::Result<Connection>
     let mut addresses = mesh.options.addresses[&to].to_socket_addrs()?;
     let connected = addresses.find_map(|address| TcpStream::connect_timeout(&address, timeout).ok());
     let socket = connected.ok_or(ErrorKind::NotConnected)?;
-    Ok(Handshake::as_client(&mesh.options.identity, socket)?.complete(timeout)?)
+    Ok(Handshake::as_client(&mesh.identity(), socket)?.complete(timeout)?)
 }
 
 fn dial(mesh: &Shared, index: usize, timeout: Duration) -> io::Result<()> {
     let peer = &mesh.transport.peers[index];
     let connection = connect(mesh, peer.rank, timeout)?;
     let number = peer.dialler.lock().next_number();
-    let stream = connection.call(&mesh.options.identity, hello(mesh, peer.rank, number), timeout)?;
+    let stream = connection.call(&mesh.identity(), hello(mesh, peer.rank, number), timeout)?;
     await_welcome(&stream)?;
     // The old connection may have recovered meanwhile, or the peer may have made a new one.
     if !mesh.transport.needs_connection(index) {
@@ -143,7 +143,7 @@ pub(crate) fn answer(mesh: &Shared, call: Call, socket: TcpStream) -> io::Result
         // The socket closes as this process becomes the other program, and so the peer calls that at once.
         mesh.interrupt.wait(options.failure_timeout);
     } else if mesh.is_wanted() && mesh.transport.peers[index].dialler.lock().would_accept(number) {
-        let stream = Stream::answer(&options.identity, call, socket, options.failure_timeout)?;
+        let stream = Stream::answer(&mesh.identity(), call, socket, options.failure_timeout)?;
         welcome(&stream)?;
         await_welcome(&stream)?;
         mesh.install(index, number, stream)?;

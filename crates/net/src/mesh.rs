@@ -48,6 +48,8 @@ pub struct Mesh(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
     pub options: MeshOptions,
+    /// This is the identity in the options until the cluster's secret is replaced.
+    identity: Mutex<Identity>,
     pub interrupt: Interrupt,
     pub routes: Routes,
     /// Ascending.
@@ -98,6 +100,7 @@ impl Mesh {
             redials: AtomicUsize::new(0),
             background: OnceLock::new(),
             is_background_idle: AtomicBool::new(false),
+            identity: Mutex::new(options.identity.clone()),
             options,
             interrupt,
             changing: Mutex::new(()),
@@ -119,6 +122,11 @@ impl Mesh {
     pub fn accept(&self, call: Call, socket: TcpStream) {
         let shared = self.0.clone();
         let _dropped = thread::Builder::new().spawn(move || connect::answer(&shared, call, socket));
+    }
+
+    /// Makes all later connections with another identity.
+    pub fn set_identity(&self, identity: Identity) {
+        *self.0.identity.lock() = identity;
     }
 
     /// Takes a link that was made elsewhere, as by a fuzzer that plays the peer.
@@ -285,6 +293,10 @@ impl Shared {
         self.options.failure_timeout / TICKS_TO_FAILURE
     }
 
+    pub fn identity(&self) -> Identity {
+        self.identity.lock().clone()
+    }
+
     pub fn timers(&self) -> Timers {
         Timers { failure_timeout: self.options.failure_timeout }
     }
@@ -314,8 +326,12 @@ impl Shared {
     }
 
     pub fn install(&self, index: usize, number: u64, stream: Stream) -> io::Result<()> {
+        let is_first = !self.summary(index).is_linked.load(Ordering::Relaxed);
         self.transport.install(index, number, stream)?;
-        self.announce();
+        // A replacement must not prolong the wait for a link that is missing.
+        if is_first {
+            self.announce();
+        }
         Ok(())
     }
 

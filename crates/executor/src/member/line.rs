@@ -215,7 +215,9 @@ impl Line {
             let mut state = self.state.lock();
             match (message, socket) {
                 (ToExecutor::Credentials(credentials), _) => {
-                    state.identity = Some(Identity::new(credentials))
+                    let identity = Identity::new(credentials);
+                    state.current.iter().for_each(|current| current.mesh.set_identity(identity.clone()));
+                    state.identity = Some(identity);
                 }
                 (ToExecutor::Begin(plan, rank), _) => self.begin(&mut state, job, plan, rank),
                 (ToExecutor::Orders(orders), _) => state.member.handle_orders(orders),

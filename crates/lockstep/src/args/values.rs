@@ -1,5 +1,6 @@
 //! How single values are written on the command line.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -64,11 +65,17 @@ impl std::fmt::Display for FailureTimeout {
     }
 }
 
+/// Executors report every 100 ms, so a much shorter timeout than this would take every one of them for frozen.
+const FAILURE_TIMEOUTS: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_hours(24);
+
 /// Parses one time, or a range such as `1s..5s`. The interval between workers' pings follows from the end of the range, and
 /// a missed ping takes about a fifth of that to notice. A range therefore may not begin any earlier.
 pub fn failure_timeout(text: &str) -> Result<FailureTimeout, &'static str> {
     let (least, most) = text.split_once("..").unwrap_or((text, text));
     let (least, most) = (duration(least)?, duration(most)?);
+    if !FAILURE_TIMEOUTS.contains(&most) {
+        return Err("expected a timeout of at least 500ms and at most 24h");
+    }
     (most / 5..=most)
         .contains(&least)
         .then_some(FailureTimeout { least, most })

@@ -39,6 +39,20 @@ use crate::frame::{Header, Path};
 /// lets handshakes through but not data, as one does that drops large packets.
 const MOST_USELESS_CONNECTIONS: u32 = 3;
 
+/// Each time that a connection is replaced while a record is still arriving on it, records get this many times as long.
+const RECORD_TIMEOUT_GROWTH: u32 = 8;
+
+/// On top of its timeouts a connection is given this many round trips, which TCP may need to repair a loss.
+const ROUND_TRIPS_TO_REPAIR: u32 = 4;
+
+/// What the kernel knows of a connection. It sees the packets of a record that cannot be read yet.
+#[derive(Clone, Copy, Debug)]
+pub struct Pulse {
+    /// For how long no packet with data has arrived.
+    pub quiet_for: Duration,
+    pub round_trip: Duration,
+}
+
 /// A connection that does not block. Each call fails with [`ErrorKind::WouldBlock`] if it can do nothing now.
 pub trait Wire {
     /// Adds up to `most_bytes` to `buffer`, and returns their number, which is 0 at the end of the connection.
@@ -80,6 +94,11 @@ impl Timers {
     pub fn stall_timeout(self) -> Duration {
         self.failure_timeout / 10
     }
+
+    /// This applies instead of [`Timers::stall_timeout`] when nothing shows that the path is to blame.
+    fn long_stall_timeout(self) -> Duration {
+        self.failure_timeout / 4
+    }
 }
 
 pub struct Link {
@@ -95,7 +114,12 @@ pub struct Link {
     /// The last header that was sent on this connection, with the end of the last whole frame at that time.
     told: Option<(Segment, u64)>,
     ping_due_at: Duration,
+    /// When a byte last arrived, whether or not it could be read yet.
     heard_at: Duration,
+    /// How much longer than usual an answer may take, because the path's round trip is long.
+    allowance: Duration,
+    /// For how long bytes may keep arriving without completing a record. A record whose length was damaged does that.
+    record_timeout: Duration,
     reply_due_at: Option<Duration>,
     is_pinging: bool,
     /// Since when this end has expected bytes from the peer, and none has come.
@@ -129,6 +153,8 @@ impl Link {
             told: None,
             ping_due_at: now + timers.ping_interval(),
             heard_at: now,
+            allowance: Duration::ZERO,
+            record_timeout: timers.long_stall_timeout(),
             reply_due_at: None,
             is_pinging: false,
             unanswered_since: None,
@@ -162,6 +188,10 @@ impl Link {
     /// Moves the link to a new connection. The one before must not be read or written again.
     pub fn reconnect(&mut self, now: Duration) {
         self.measure(now);
+        let was_arriving = now.saturating_sub(self.heard_at) < self.timers.long_stall_timeout();
+        if was_arriving && self.unanswered_for(now) > self.record_timeout {
+            self.record_timeout = self.record_timeout.saturating_mul(RECORD_TIMEOUT_GROWTH);
+        }
         self.outgoing.rewind();
         self.incoming.reconnect();
         (self.told, self.unanswered_since) = (None, None);
@@ -218,6 +248,20 @@ impl Link {
         }
         self.update_timers(now);
         result
+    }
+
+    /// Takes the pulse of a connection on which an answer is late. Bytes that are arriving are answered, so that their
+    /// sender knows that they do.
+    pub fn feel(&mut self, now: Duration, pulse: impl FnOnce() -> Option<Pulse>) {
+        if self.unanswered_for(now) <= 2 * self.timers.reply_delay() {
+            return;
+        }
+        let Some(Pulse { quiet_for, round_trip }) = pulse() else { return };
+        self.allowance = round_trip * ROUND_TRIPS_TO_REPAIR;
+        if now > self.heard_at + quiet_for {
+            self.heard_at = now - quiet_for;
+            self.reply_due_at.get_or_insert(now);
+        }
     }
 
     fn is_possible(&self, segment: Segment) -> bool {
@@ -352,7 +396,7 @@ impl Link {
         self.wanted > self.incoming.received || outgoing > self.acknowledge_bytes
     }
 
-    /// Returns for how long this connection has owed an answer and given no byte.
+    /// Returns for how long this connection has owed an answer and given no byte that could be read.
     pub fn unanswered_for(&self, now: Duration) -> Duration {
         self.unanswered_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
     }
@@ -361,13 +405,15 @@ impl Link {
     /// the kernel has bytes that the peer's kernel has not acknowledged. Otherwise the peer may only be too busy to
     /// answer, and it gets more time, because handshakes would add to its load.
     ///
-    /// A slow connection is silent too until a whole record has crossed it, and a replacement must begin that record
-    /// again. So a replacement that has carried nothing yet also gets the longer time. It gets no more than that, so
-    /// that several replacements which really stall still fit into the failure timeout.
+    /// A replacement that has carried nothing yet also gets the longer time. It gets no more than that, so that several
+    /// replacements which stall still fit into the failure timeout.
     pub fn is_in_doubt(&self, now: Duration, is_path_suspect: impl FnOnce() -> bool) -> bool {
-        let (silence, stall_timeout) = (self.unanswered_for(now), self.timers.stall_timeout());
+        let overdue = self.unanswered_for(now).saturating_sub(self.allowance);
+        let silence = overdue.min(now.saturating_sub(self.heard_at + self.allowance));
         let is_proven = self.useless_connections.is_none();
-        silence > stall_timeout * 5 / 2 || (silence > stall_timeout && is_proven && is_path_suspect())
+        overdue > self.record_timeout
+            || silence > self.timers.long_stall_timeout()
+            || (silence > self.timers.stall_timeout() && is_proven && is_path_suspect())
     }
 
     /// Returns when [`Link::write`] will have a ping or an acknowledgement to send, if nothing happens before.
@@ -382,7 +428,7 @@ impl Link {
 
     /// Returns whether new connections have failed to help for the whole failure timeout.
     pub fn is_unreachable(&self, now: Duration) -> bool {
-        let is_overdue = |since: Duration| now > since + self.timers.failure_timeout;
+        let is_overdue = |since: Duration| now > since + self.timers.failure_timeout + self.allowance;
         is_overdue(self.heard_at)
             || self
                 .useless_connections

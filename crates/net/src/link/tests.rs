@@ -224,15 +224,24 @@ fn a_path_that_carries_only_small_packets_is_given_up_although_each_connection_a
 }
 
 #[test]
-fn a_path_whose_first_record_takes_two_stall_timeouts_is_not_redialled_for_ever() {
-    let crossing = TIMERS.stall_timeout() * 2;
+fn a_path_whose_first_record_takes_many_stall_timeouts_is_not_redialled_for_ever() {
+    let arriving = Pulse { quiet_for: Duration::ZERO, round_trip: Duration::ZERO };
+    [3, 10, 100].into_iter().for_each(|stall_timeouts| cross_slowly(stall_timeouts, Some(arriving)));
+    cross_slowly(2, None);
+}
+
+/// Sends a frame whose record needs this long on each new connection. `pulse` is what the receiver's kernel says meanwhile.
+fn cross_slowly(stall_timeouts: u32, pulse: Option<Pulse>) {
+    let crossing = TIMERS.stall_timeout() * stall_timeouts;
     let (mut links, mut ends) = ([link(), link()], connection());
     let (mut now, mut connected_at) = (Duration::ZERO, Duration::ZERO);
     (0..3).for_each(|_| exchange(&mut links, &mut ends, now));
     links[0].push(now, HEADER, PATH, Arc::new(vec![1; 2000]));
     while !links[1].has_frame() {
         now += TIMERS.reply_delay();
+        links[1].feel(now, || pulse);
         assert!(!links.iter().any(|link| link.is_unreachable(now)), "the link was given up");
+        assert!(now < 3 * crossing, "the record has not crossed");
         // Only the sender's kernel has bytes that are not acknowledged.
         if links[0].is_in_doubt(now, || true) || links[1].is_in_doubt(now, || false) {
             (ends, connected_at) = (connection(), now);
@@ -243,8 +252,20 @@ fn a_path_whose_first_record_takes_two_stall_timeouts_is_not_redialled_for_ever(
         }
         if now >= connected_at + crossing {
             exchange(&mut links, &mut ends, now);
+        } else if pulse.is_some() {
+            links[0].read(now, &mut ends[0]).unwrap();
         }
     }
+}
+
+#[test]
+fn a_path_with_a_long_round_trip_is_given_time_to_repair_a_loss_and_is_then_given_up() {
+    let (mut link, [mut end, _]) = (link(), connection());
+    let round_trip = TIMERS.failure_timeout;
+    link.write(Duration::ZERO, &mut end).unwrap();
+    link.feel(round_trip, || Some(Pulse { quiet_for: round_trip, round_trip }));
+    assert!(!link.is_in_doubt(3 * round_trip, || true) && !link.is_unreachable(3 * round_trip));
+    assert!(link.is_in_doubt(6 * round_trip, || true) && link.is_unreachable(6 * round_trip));
 }
 
 #[test]

@@ -21,6 +21,8 @@ enum Fault {
     FlipABit,
     /// The bytes are held until the connection has been replaced, and then delivered.
     Delay,
+    /// Nothing is struck, but a record takes longer to cross than a silent connection is given.
+    Crawl,
 }
 
 struct Proxy {
@@ -59,8 +61,10 @@ impl Proxy {
 
     /// Both directions share the count of bytes carried, and the flag that the connection has been struck.
     fn carry(&self, mut from: &TcpStream, mut to: &TcpStream, shared: &Mutex<(usize, bool)>) {
-        let mut buffer = vec![0; 1 << 16];
+        let crawls = matches!(self.fault, Fault::Crawl);
+        let mut buffer = vec![0; if crawls { 250 } else { 1 << 16 }];
         while let Ok(bytes @ 1..) = from.read(&mut buffer) {
+            thread::sleep(TIMEOUT / 200 * u32::from(crawls));
             let strikes = {
                 let ((carried, is_struck), mut counts) = (&mut *shared.lock(), self.state.lock());
                 counts.used += usize::from((*carried..*carried + bytes).contains(&HANDSHAKE_BYTES));
@@ -79,7 +83,7 @@ impl Proxy {
                         thread::sleep(Duration::from_millis(1));
                     }
                 }
-                None => {}
+                Some(Fault::Crawl) | None => {}
             }
             if to.write_all(&buffer[..bytes]).is_err() {
                 break;
@@ -166,5 +170,59 @@ fn rounds_go_on_unharmed_when_connections_fail_within_a_frame_again_and_again() 
             scope.spawn(move || run(fault, Tls::Never, 2, Direct));
             scope.spawn(move || run(fault, Tls::Always, 4, Relayed));
         }
+    });
+}
+
+#[test]
+fn a_frame_crosses_a_link_on_which_a_record_takes_longer_than_a_stall() {
+    thread::scope(|scope| {
+        for tls in [Tls::Never, Tls::Always] {
+            scope.spawn(move || {
+                let proxy = Arc::new(Proxy { fault: Fault::Crawl, links: 1, state: Mutex::default() });
+                let meshes = meshes_behind(&proxy, tls, 2, Direct);
+                let swap_notes = |mesh: &Mesh| {
+                    mesh.wait_until_linked().unwrap();
+                    assert_eq!(mesh.all_gather(vec![7u8; 16_000]).map(|notes| notes.len()), Ok(2));
+                };
+                thread::scope(|scope| meshes.iter().for_each(|mesh| _ = scope.spawn(|| swap_notes(mesh))));
+            });
+        }
+    });
+}
+
+#[test]
+fn connections_that_keep_being_replaced_do_not_prolong_the_wait_for_a_missing_link() {
+    const MOST_CALLS: usize = 300;
+    let (timeout, identity) = (Duration::from_secs(1), Identity::of(&Secret::random(), Tls::Auto));
+    let [listener, absent] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let addresses = [&listener, &listener, &absent].map(|it| it.local_addr().unwrap().to_string());
+    let start = |rank| {
+        Mesh::start(MeshOptions {
+            job: JobKey(0),
+            attempt: Attempt(1),
+            rank: Rank(rank),
+            machines: [0; 3].into(),
+            addresses: (0..).map(Rank).zip(addresses.clone()).collect(),
+            rows: 1,
+            failure_timeout: timeout,
+            identity: identity.clone(),
+            is_ready: true,
+            replaces_connections: true,
+        })
+    };
+    let meshes = [0, 1].map(|rank| start(rank).unwrap());
+    let answer_and_hang_up = |socket| {
+        let connection = Handshake::as_server(&identity, socket).ok()?.complete(timeout).ok()?;
+        let (call, socket) = connection.take_call(timeout).ok()?;
+        meshes[call.hello.to.index()].accept(call, socket.try_clone().ok()?);
+        thread::sleep(timeout / 10);
+        socket.shutdown(Shutdown::Both).ok()
+    };
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| meshes[0].wait_until_linked());
+        let calls = listener.incoming().flatten().take(MOST_CALLS).take_while(|_| !waiting.is_finished());
+        let calls = calls.map(answer_and_hang_up).count();
+        assert!(matches!(waiting.join().unwrap(), Err(Error::Unreachable(_))));
+        assert!(calls < MOST_CALLS, "the wait outlasted {calls} replacements");
     });
 }

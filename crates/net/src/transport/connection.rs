@@ -7,12 +7,13 @@
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::TcpStream;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use lockstep_protocol::Packets;
 use lockstep_security::Stream;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::link::Wire;
+use crate::link::{Pulse, Wire};
 
 /// A record begins with the length of its content and a checksum, whose seed is the record's number.
 const RECORD_HEADER_BYTES: usize = 12;
@@ -21,6 +22,8 @@ pub(super) const MOST_RECORD_BYTES: usize = 64 << 10;
 pub(super) struct Connection {
     stream: Stream,
     records: Option<Box<Records>>,
+    /// How many packets had arrived out of order when the pulse was last taken.
+    unordered_packets: u32,
 }
 
 #[derive(Default)]
@@ -40,7 +43,7 @@ impl Connection {
         stream.socket().set_nonblocking(true)?;
         let records = Records { content_bytes: buffer_bytes.min(MOST_RECORD_BYTES), ..Records::default() };
         let records = stream.is_unprotected().then(|| Box::new(records));
-        Ok(Connection { stream: stream.with_buffers(buffer_bytes), records })
+        Ok(Connection { stream: stream.with_buffers(buffer_bytes), records, unordered_packets: 0 })
     }
 
     pub fn socket(&self) -> &TcpStream {
@@ -56,19 +59,36 @@ impl Connection {
         result != 0 || bytes > 0
     }
 
-    /// Returns the kernel's counts for this connection. A kernel that lacks them leaves them at 0.
+    /// Returns `None` if the kernel does not tell.
+    pub fn pulse(&mut self) -> Option<Pulse> {
+        let info = Some(self.kernel_figures()).filter(|info| info.tcpi_state != 0)?;
+        // The kernel dates only the packets that arrive in order.
+        let unordered_before = std::mem::replace(&mut self.unordered_packets, info.tcpi_rcv_ooopack);
+        let quiet_millis =
+            if unordered_before == info.tcpi_rcv_ooopack { info.tcpi_last_data_recv } else { 0 };
+        Some(Pulse {
+            quiet_for: Duration::from_millis(quiet_millis.into()),
+            round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+        })
+    }
+
     pub fn packets(&self) -> Packets {
+        let info = self.kernel_figures();
+        Packets {
+            sent: info.tcpi_data_segs_out.into(),
+            retransmitted: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).into(),
+        }
+    }
+
+    /// A kernel that lacks some of the figures leaves them at 0.
+    fn kernel_figures(&self) -> libc::tcp_info {
         let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
         // SAFETY: the structure consists of integers, so zeros are valid, and the call writes at most `length` bytes.
-        let info = unsafe {
+        unsafe {
             let mut info: libc::tcp_info = std::mem::zeroed();
             let (socket, place) = (self.socket().as_raw_fd(), (&raw mut info).cast());
             libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &mut length);
             info
-        };
-        Packets {
-            sent: info.tcpi_data_segs_out.into(),
-            retransmitted: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).into(),
         }
     }
 }

@@ -327,6 +327,7 @@ impl Transport {
         for index in (first..first + self.peers.len()).map(|index| index % self.peers.len()) {
             let dial = || redial(index).then(|| self.last_dialled.store(index, Relaxed)).is_some();
             self.with_state_if_free(index, |state, now| {
+                state.link.feel(now, || state.connection.as_mut()?.pulse());
                 self.write(index, state, now);
                 let is_in_doubt = state.is_in_doubt(self.clock.polled_at());
                 self.peers[index].dialler.lock().tick(now, self.timers, is_in_doubt, dial);

@@ -84,13 +84,18 @@ impl WorkerDriver {
         }
     }
 
-    fn instruct(&self, id: ExecutorId, message: ToExecutor) {
-        let Some(executor) = self.executors.get(&id) else { return };
+    fn instruct(&mut self, id: ExecutorId, message: ToExecutor) {
         if let ToExecutor::Begin(..) = message {
-            let identity = self.keyring.known().expect("a coordinator has been met");
-            executor.send(ToExecutor::Credentials(identity.credentials().clone()), None);
+            self.update_credentials(id);
         }
-        executor.send(message, None);
+        self.executors.get(&id).inspect(|executor| executor.send(message, None));
+    }
+
+    /// An executor needs the present secret to begin an attempt, and to replace a connection at any time after that.
+    fn update_credentials(&mut self, id: ExecutorId) {
+        if let Some(executor) = self.executors.get_mut(&id) {
+            executor.entrust(self.keyring.known().expect("a coordinator has been met").credentials());
+        }
     }
 
     fn start_executor(&mut self, id: ExecutorId) {
@@ -130,8 +135,10 @@ impl Driver<Worker> for WorkerDriver {
                 None
             }
             Input::Event(event) => {
-                if let Event::Closed(id) = event {
-                    self.outlets.close(id);
+                match event {
+                    Event::Closed(id) => self.outlets.close(id),
+                    Event::Progress(id, _) => self.update_credentials(id),
+                    _ => {}
                 }
                 Some(event)
             }

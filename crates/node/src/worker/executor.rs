@@ -11,7 +11,7 @@ use std::process::{Child, ExitStatus};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 
-use lockstep_protocol::{Progress, ToExecutor, channel};
+use lockstep_protocol::{Credentials, Progress, ToExecutor, channel};
 use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
@@ -22,6 +22,8 @@ pub(super) struct Executor {
     /// Taken by the thread that reaps it, so that no signal can go to a pid that is another's by then.
     child: Arc<Mutex<Option<Child>>>,
     outlet: Sender<(ToExecutor, Option<OwnedFd>)>,
+    /// The credentials that it was last sent.
+    credentials: Option<Credentials>,
 }
 
 impl Executor {
@@ -42,7 +44,8 @@ impl Executor {
             })
         };
         let (outlet, outgoing) = mpsc::channel();
-        let executor = Executor { child: Arc::new(Mutex::new(Some(command.spawn()?))), outlet };
+        let executor =
+            Executor { child: Arc::new(Mutex::new(Some(command.spawn()?))), outlet, credentials: None };
 
         let child = executor.child.clone();
         spawn("from-executor", move || {
@@ -62,6 +65,14 @@ impl Executor {
             outgoing.iter().try_for_each(send).ok();
         })?;
         Ok(executor)
+    }
+
+    /// Sends the credentials unless it has them already.
+    pub fn entrust(&mut self, credentials: &Credentials) {
+        if self.credentials.as_ref() != Some(credentials) {
+            self.credentials = Some(credentials.clone());
+            self.send(ToExecutor::Credentials(credentials.clone()), None);
+        }
     }
 
     pub fn send(&self, message: ToExecutor, socket: Option<OwnedFd>) {

@@ -41,6 +41,8 @@ fn wrong_usage_exits_with_2_and_names_the_mistake() {
         ("worker --store store --threads 0", "--threads"),
         ("coordinator --store store --failure-timeout 5", "30s"),
         ("coordinator --store store --failure-timeout 1s..1m", "a fifth"),
+        ("run wcc --input in --output out --failure-timeout 50ms", "at least 500ms"),
+        ("coordinator --store store --failure-timeout 100000000000y", "at most 24h"),
         ("generate tree --output out", "power-law"),
         ("generate web --output out --scale 99", "scale"),
         ("generate road --output out --directory-links 5", "web"),

@@ -6,8 +6,9 @@ use std::path::Path;
 
 use lockstep_protocol::{JobState, Tls};
 use lockstep_security::{Identity, Secret};
+use lockstep_testkit::Proxy;
 
-use crate::support::{Cluster, ENDLESS, Process, Site, eventually, graphs};
+use crate::support::{Cluster, ENDLESS, Process, Site, eventually, graphs, private_address};
 
 fn site() -> Site {
     let site = Site::new();
@@ -134,4 +135,29 @@ fn a_job_outlasts_a_new_secret_and_then_links_to_a_worker_that_never_had_the_old
     cluster.await_workers(2);
     cluster.add_worker("w1", "--threads 1");
     cluster.await_status(&job, |status| status.attempt > before.attempt && status.state == JobState::Running);
+}
+
+#[test]
+fn a_connection_that_closes_after_the_secret_was_replaced_costs_no_rollback() {
+    let site = site();
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_coordinator("--failure-timeout 10s");
+    let fronts = ["w0", "w1"].map(|name| {
+        let address = private_address();
+        let front = Proxy::to(address);
+        cluster.add_worker(name, &format!("--threads 1 --listen {address} --advertise {}", front.address()));
+        front
+    });
+    cluster.await_workers(2);
+    let job = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output out --workers 2 --repeatable"));
+    let before = cluster.await_status(&job, |status| status.superstep > 0);
+    cluster.coordinators.clear();
+    fs::remove_file(site.path("store/secret")).unwrap();
+    cluster.add_coordinator("--failure-timeout 10s");
+    cluster.workers.values().for_each(|worker| worker.await_log("the store has a new secret"));
+    let replacements = || cluster.workers["w0"].log().matches("replaced the connection").count();
+    let earlier = replacements();
+    fronts.iter().for_each(Proxy::cut);
+    let after = cluster.await_status(&job, |it| it.attempt > before.attempt || replacements() > earlier);
+    assert_eq!(after.attempt, before.attempt);
 }
