@@ -19,15 +19,20 @@ if (($# < 2)); then
 fi
 store=$1
 shift
-[[ " $* " == *" --job-id"[\ =]* ]] || set -- "$@" --job-id "slurm-$SLURM_JOB_ID"
+job= previous=
+for word; do
+    [[ $previous != --job-id && $word != --job-id=* ]] || job=${word#--job-id=}
+    previous=$word
+done
+[[ $job ]] || set -- "$@" --job-id "${job:=slurm-$SLURM_JOB_ID}"
 read -ra coordinator_options <<<"${LOCKSTEP_COORDINATOR_OPTIONS:-}"
 
 # A step for each process, because Slurm cannot start one task of a step again.
 keep_running() {
-    local name=$1 node=$2 pause_seconds=1
-    shift 2
+    local name=$1 pause_seconds=1
+    shift
     while true; do
-        srun --job-name="$name" --nodelist="$node" --nodes=1 --ntasks=1 --whole --overlap --export=ALL \
+        srun --job-name="$name" --nodes=1 --ntasks=1 --whole --overlap --export=ALL \
             --mpi=none --input=none --quiet "$@"
         sleep $pause_seconds
         pause_seconds=$((pause_seconds < 32 ? 2 * pause_seconds : 60))
@@ -40,6 +45,30 @@ worker() {
     local mebibytes=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_ON_NODE))}
     ((mebibytes == 0)) || set -- "$@" --memory $((mebibytes * 9 / 10))MiB
     exec lockstep worker --name "$SLURMD_NODENAME" --machine "$SLURMD_NODENAME" --threads "$SLURM_CPUS_ON_NODE" "$@"
+}
+
+# Runs on another node than this script, and outlives it. With --no-kill, Slurm only takes a dead node out of the
+# allocation, even if it ran the script, and nothing would then restart a task or end the batch job.
+watch_script() {
+    while sleep 5; do
+        requeue_without_node "$1"
+    done
+}
+
+# Succeeds if the node has left the allocation of a batch job that is still running.
+requeue_without_node() {
+    local nodes
+    nodes=$(squeue --jobs="$SLURM_JOB_ID" --states=running --noheader --format=%N) && [[ $nodes ]] &&
+        nodes=$(scontrol show hostnames "$nodes") && ! grep -qxF "$1" <<<"$nodes" && scontrol requeue "$SLURM_JOB_ID"
+}
+
+# Slurm runs no script for a batch job that is cancelled while it waits after a requeue, so its job is cancelled here.
+cancel_abandoned_jobs() {
+    local batch_jobs id
+    batch_jobs=$(squeue --all --noheader --format=slurm-%A) || return
+    for id in $(lockstep status --store "$store" | awk '$1 ~ /^slurm-[0-9]+$/ && !/ s +(done|failed|cancelled)/ { print $1 }'); do
+        grep -qxF "$id" <<<"$batch_jobs" || [[ $id == "$job" ]] || lockstep cancel "$id" --store "$store"
+    done
 }
 
 # A job takes the workers that are there when it starts, so late ones are given a minute.
@@ -55,6 +84,7 @@ await_workers() {
 # It is ending the coordinators too, so cancelling, which frees the output folder, takes one more.
 cancel_unless_requeued() {
     local restarts
+    requeue_without_node "$SLURMD_NODENAME" && return
     if restarts=$(squeue --jobs="$SLURM_JOB_ID" --states=all --noheader --Format=RestartCnt) &&
         ((restarts == ${SLURM_RESTART_COUNT:-0})); then
         lockstep coordinator --store "$store" &
@@ -63,21 +93,27 @@ cancel_unless_requeued() {
 }
 
 trap 'trap "" TERM; kill 0' EXIT
+trap 'cancel_unless_requeued; exit 1' TERM
 mapfile -t nodes < <(sinfo --Node --nodes="$SLURM_JOB_NODELIST" --partition="$SLURM_JOB_PARTITION" \
     --noheader --format='%N %o')
 for entry in "${nodes[0]}" "${nodes[-1]}"; do
     read -r node address <<<"$entry"
-    keep_running coordinator "$node" lockstep coordinator "${coordinator_options[@]}" \
+    keep_running coordinator --nodelist="$node" lockstep coordinator "${coordinator_options[@]}" \
         --store "$store" --listen 0.0.0.0:0 --advertise "$address" &
 done
+if ((${#nodes[@]} > 1)); then
+    keep_running watcher --exclude="$SLURMD_NODENAME" --output=/dev/null --error=/dev/null \
+        bash -c "$(declare -f watch_script requeue_without_node); watch_script $SLURMD_NODENAME" &
+fi
+cancel_abandoned_jobs
 for entry in "${nodes[@]}"; do
     read -r node address <<<"$entry"
-    keep_running worker "$node" bash -c "$(declare -f worker); worker \"\$@\"" worker \
+    keep_running worker --nodelist="$node" bash -c "$(declare -f worker); worker \"\$@\"" worker \
         --store "$store" --listen 0.0.0.0:0 --advertise "$address" &
 done
 
 await_workers
-job=$(lockstep submit --store "$store" "$@") || exit
+lockstep submit --store "$store" "$@" >/dev/null || exit
 trap : TERM
 lockstep wait "$job" --store "$store" &
 wait $!

@@ -124,6 +124,50 @@ def test_a_requeued_batch_job_resumes_from_its_checkpoint(slurm, tmp_path):
     assert "Restarts=1" in slurm("scontrol", "show", "job", batch.id)
 
 
+def test_the_loss_of_the_node_that_runs_the_script_requeues_the_batch_job(slurm, tmp_path):
+    batch = Batch(slurm, tmp_path, *LONG_JOB, *SAVED, allocation=("--nodes=3", "--mem=1000"))
+    batch.await_checkpoint()
+    # Its step daemons are stopped, so that Slurm learns nothing from that node, as after a power cut.
+    on_node = [pid for pid, (_, settings) in batch.processes().items() if "SLURMD_NODENAME=n1" in settings]
+    daemons = step_daemons_of(on_node)
+    send(signal.SIGSTOP, [*daemons, *on_node])
+    try:
+        send(signal.SIGKILL, on_node)
+        slurm("scontrol", "update", "NodeName=n1", "State=DOWN", "Reason=test")
+        eventually("it is requeued", lambda: "Restarts=1" in slurm("scontrol", "show", "job", batch.id))
+        send(signal.SIGKILL, daemons)
+        assert batch.assert_recovered()["supersteps_redone"] < CHECKPOINT_SUPERSTEPS
+    finally:
+        send(signal.SIGKILL, daemons)
+        slurm("scontrol", "update", "NodeName=n1", "State=RESUME")
+
+
+def step_daemons_of(pids):
+    found = set()
+    for pid in pids:
+        with suppress(OSError):
+            parent = Path(f"/proc/{pid}/status").read_text().partition("PPid:")[2].split()[0]
+            if Path(f"/proc/{parent}/comm").read_text().startswith("slurmstepd"):
+                found.add(int(parent))
+    return found
+
+
+def send(number, pids):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def test_the_next_batch_job_cancels_a_job_whose_batch_job_was_cancelled_while_it_waited(slurm, tmp_path):
+    abandoned = Batch(slurm, tmp_path, *ENDLESS_JOB)
+    abandoned.await_checkpoint()
+    slurm("scontrol", "requeuehold", abandoned.id)
+    eventually("it waits", lambda: slurm("squeue", "-h", "-j", abandoned.id, "-o", "%T").strip() == "PENDING")
+    slurm("scancel", abandoned.id)
+    assert Batch(slurm, tmp_path, "wcc", *GRAPH).end() == ("COMPLETED", 0)
+    assert abandoned.last_status()["state"] == "cancelled"
+
+
 @pytest.mark.parametrize(
     "allocation",
     [("--cpus-per-task=2", "--mem=1000"), ("--cpus-per-task=2", "--mem-per-cpu=500")],

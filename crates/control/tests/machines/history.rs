@@ -82,6 +82,27 @@ fn a_history_tells_of_a_rollback_and_is_the_same_from_a_coordinator_that_never_s
 }
 
 #[test]
+fn a_rollback_begins_at_the_furthest_superstep_that_was_reported_before_it_was_logged() {
+    let mut world = World::running(4, spec("out", 3));
+    world.advance_to(2);
+    world.checkpoint(2);
+    world.advance_to(3);
+    world.hanging_prefix = Some("log/");
+    world.kill_worker(0);
+    world.run(SECOND / 2);
+    world.advance_to(6);
+    world.answer_late();
+    world.run(SECOND);
+    world.finish();
+    let past = history(&mut world);
+    let [rollback] = events(&past, Rollback)[..] else { panic!("{past:#?}") };
+    assert_eq!(
+        (rollback.superstep, rollback.to_superstep, world.status().supersteps_redone),
+        (6, Some(2), 4)
+    );
+}
+
+#[test]
 fn a_new_leader_goes_on_from_the_saved_history_and_repeats_none_of_it() {
     let mut world = rolled_back();
     world.run(SAVED);

@@ -59,7 +59,7 @@ impl LocalCluster {
         let (mut signals, raise_signal) = (Signals::new([SIGINT, SIGTERM])?, raise.clone());
         thread::spawn(move || signals.forever().for_each(|_| raise_signal(Alarm::Interrupted)));
 
-        let (folder, lifeline) = sweeper::temporary_folder()?;
+        let (folder, sweeper) = sweeper::temporary_folder()?;
         let mut coordinator_options = plan.coordinator_options;
         let store_url = plan.store_url.unwrap_or_else(|| {
             coordinator_options.push("--ephemeral".into());
@@ -72,7 +72,7 @@ impl LocalCluster {
             worker_options: share_machine(plan.resources, plan.workers).to_words(),
             quiet: plan.quiet,
         };
-        Ok(LocalCluster { supervisor: Supervisor::start(lineup, lifeline, raise)?, store_url, folder })
+        Ok(LocalCluster { supervisor: Supervisor::start(lineup, sweeper, raise)?, store_url, folder })
     }
 
     pub fn store_url(&self) -> &str {

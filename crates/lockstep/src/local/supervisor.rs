@@ -10,7 +10,7 @@ use std::io::{self, PipeWriter};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread;
 
 use anyhow::Result;
 use lockstep_node::own_program;
@@ -19,6 +19,7 @@ use rustix::io::Errno;
 use rustix::process::{self, Pid, Signal, WaitOptions};
 
 use super::Alarm;
+use super::sweeper::Sweeper;
 use crate::logging;
 
 /// With two more for each worker. Past that, something is killing whatever is started.
@@ -32,10 +33,10 @@ pub struct Lineup {
     pub quiet: bool,
 }
 
-/// A process can have only one, since it reaps every child. Dropping it waits until there are none.
+/// A process can have only one, since it reaps every child. Dropping it waits for the processes of the cluster, but
+/// not for children that this process has inherited, such as a `tee` that reads its output.
 pub struct Supervisor {
     family: Arc<Mutex<Family>>,
-    reaper: Option<JoinHandle<()>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -49,6 +50,8 @@ struct Family {
     /// `None` once the cluster is stopping.
     lifeline: Option<PipeWriter>,
     living: HashMap<Pid, (Role, String)>,
+    /// The leader of every process group that has been started, living or not.
+    groups: Vec<Pid>,
     workers_started: u32,
     restarts_left: u32,
     raise: Box<dyn Fn(Alarm) + Send>,
@@ -59,7 +62,7 @@ impl Supervisor {
     /// that started it.
     pub fn start(
         lineup: Lineup,
-        lifeline: PipeWriter,
+        sweeper: Sweeper,
         raise: impl Fn(Alarm) + Send + 'static,
     ) -> Result<Supervisor> {
         // Orphaned executors become our children, so that we can wait for them too.
@@ -67,8 +70,9 @@ impl Supervisor {
         let workers = lineup.workers;
         let family = Arc::new(Mutex::new(Family {
             lineup,
-            lifeline: Some(lifeline),
+            lifeline: Some(sweeper.lifeline),
             living: HashMap::new(),
+            groups: vec![sweeper.pid],
             workers_started: 0,
             restarts_left: BASE_RESTARTS.saturating_add(workers.saturating_mul(2)),
             raise: Box::new(raise),
@@ -78,7 +82,8 @@ impl Supervisor {
         (0..workers).all(|_| starting.start(Role::Worker));
         drop(starting);
         let reaped = family.clone();
-        Ok(Supervisor { family, reaper: Some(thread::spawn(move || reap(&reaped))) })
+        thread::spawn(move || reap(&reaped));
+        Ok(Supervisor { family })
     }
 
     pub fn has_coordinator(&self) -> bool {
@@ -96,14 +101,15 @@ impl Drop for Supervisor {
         let mut family = self.family.lock();
         family.lifeline = None;
         family.living.drain().for_each(|(leader, _)| kill_group(leader));
-        drop(family);
-        let _ = self.reaper.take().map(JoinHandle::join);
+        for &group in &family.groups {
+            while matches!(process::waitpgid(group, WaitOptions::empty()), Ok(_) | Err(Errno::INTR)) {}
+        }
     }
 }
 
-/// Returns when no child is left. The sweeper is one, so that is not before the lifeline is closed.
+/// Returns once the cluster is stopping.
 fn reap(family: &Mutex<Family>) {
-    loop {
+    while family.lock().lifeline.is_some() {
         match process::wait(WaitOptions::empty()) {
             Ok(Some((pid, status))) => family.lock().bury(pid, ExitStatus::from_raw(status.as_raw())),
             Ok(None) | Err(Errno::INTR) => {}
@@ -171,7 +177,10 @@ impl Family {
         }
         let lifeline = self.lifeline.as_ref().expect("a stopping cluster has no child to replace");
         match spawn_dependant(command, lifeline) {
-            Ok(pid) => self.living.insert(pid, (role, name)).is_none(),
+            Ok(pid) => {
+                self.groups.push(pid);
+                self.living.insert(pid, (role, name)).is_none()
+            }
             Err(error) => {
                 (self.raise)(Alarm::Broken(format!("cannot start {name}: {error}")));
                 false

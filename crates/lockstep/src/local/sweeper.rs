@@ -14,20 +14,27 @@ use std::process::Stdio;
 use anyhow::{Context, Result};
 use lockstep_node::own_program;
 use rayon::prelude::*;
+use rustix::process::Pid;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::display;
 
-/// Returns the folder's URL and its lifeline.
-pub fn temporary_folder() -> Result<(String, PipeWriter)> {
+pub struct Sweeper {
+    pub pid: Pid,
+    pub lifeline: PipeWriter,
+}
+
+/// Returns the folder's URL and its sweeper.
+pub fn temporary_folder() -> Result<(String, Sweeper)> {
     let (pipe, lifeline) = io::pipe()?;
     // Its own process group spares it a SIGKILL that is sent to the whole of ours.
     let sweeper =
         own_program::command().arg("sweep").stdin(pipe).stdout(Stdio::piped()).process_group(0).spawn()?;
+    let pid = Pid::from_child(&sweeper);
     let mut answer = BufReader::new(sweeper.stdout.expect("it was piped")).lines();
     let path = answer.next().context("there is no temporary folder; set TMPDIR to a place for one")??;
-    Ok((lockstep_store::absolute_url(&path)?, lifeline))
+    Ok((lockstep_store::absolute_url(&path)?, Sweeper { pid, lifeline }))
 }
 
 /// The body of the sweeper. Children hold the lifeline as their standard output, so whatever they

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::{Attempt, Exchange, JobKey, Rank, Tls};
@@ -206,6 +206,7 @@ fn a_peer_that_falls_silent_is_named() {
 #[test]
 fn a_relay_that_waits_for_a_silent_member_is_not_blamed_for_it() {
     clear_and_encrypted(|tls| {
+        let returned = AtomicU64::new(0);
         let passed = on_each(tls, (4, Relayed), Duration::from_secs(1), |mesh| {
             match mesh.rank() {
                 Rank(3) => mesh.abandon(),
@@ -214,13 +215,20 @@ fn a_relay_that_waits_for_a_silent_member_is_not_blamed_for_it() {
                     return thread::scope(|scope| {
                         let waiting = scope.spawn(|| mesh.barrier());
                         thread::sleep(Duration::from_secs(3));
+                        // The others' clocks stand still while they wait for a core, so they may need longer.
+                        let deadline = Instant::now() + Duration::from_secs(60);
+                        while returned.load(Ordering::SeqCst) < 3 && Instant::now() < deadline {
+                            thread::sleep(Duration::from_millis(10));
+                        }
                         mesh.abandon();
                         waiting.join().unwrap()
                     });
                 }
                 _ => {}
             }
-            mesh.barrier()
+            let passed = mesh.barrier();
+            returned.fetch_add(1, Ordering::SeqCst);
+            passed
         });
         let silent = || Err(Error::Unreachable(Rank(3)));
         assert_eq!(passed, [Err(Error::Interrupted), silent(), silent(), Err(Error::Interrupted)]);

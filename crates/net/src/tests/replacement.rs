@@ -200,6 +200,7 @@ fn connections_that_keep_being_replaced_do_not_prolong_the_wait_for_a_missing_li
         Mesh::start(MeshOptions {
             job: JobKey(0),
             attempt: Attempt(1),
+            author: Default::default(),
             rank: Rank(rank),
             machines: [0; 3].into(),
             addresses: (0..).map(Rank).zip(addresses.clone()).collect(),

@@ -52,7 +52,8 @@ fn is_known(events: &[HistoryEvent], event: &HistoryEvent) -> bool {
     match event.kind {
         EventKind::State => alike.next().is_some_and(|last| last.state == event.state),
         EventKind::Takeover => false,
-        EventKind::Checkpoint | EventKind::Rollback | EventKind::Move => {
+        EventKind::Rollback => alike.any(|other| other.attempt == event.attempt),
+        EventKind::Checkpoint | EventKind::Move => {
             alike.any(|other| (other.attempt, other.superstep) == (event.attempt, event.superstep))
         }
     }

@@ -78,7 +78,7 @@ impl Historian {
             ending_since: None,
             has_news: false,
         };
-        historian.note_log(record);
+        historian.note_log(record, None);
         historian
     }
 
@@ -136,7 +136,7 @@ impl Historian {
         if std::mem::take(&mut self.has_takeover_to_note) {
             self.note(HistoryEvent { kind: EventKind::Takeover, ..now.clone() });
         }
-        self.note_log(record);
+        self.note_log(record, meter.superstep_at_rollback());
         if let Some((attempt, superstep)) = attempt
             .and_then(|it| Some((it.shown(), it.resumed_superstep()?)))
             .filter(|_| record.moved_at().is_none())
@@ -149,7 +149,7 @@ impl Historian {
     }
 
     /// The log has the time of these, so a new leader can add the last ones if its predecessor did not save them.
-    fn note_log(&mut self, record: &JobRecord) {
+    fn note_log(&mut self, record: &JobRecord, rolled_back_from: Option<u64>) {
         let Some(logged) = &record.attempt else { return };
         let newest = record.newest_checkpoint().filter(|&id| Some(id) > self.noted_checkpoint);
         self.noted_checkpoint = self.noted_checkpoint.max(newest);
@@ -166,7 +166,7 @@ impl Historian {
             kind: if moved_at.is_some() { EventKind::Move } else { EventKind::Rollback },
             at_seconds: logged.began_after.as_secs_f64(),
             attempt: attempt.1,
-            superstep: moved_at.unwrap_or(logged.superstep_before),
+            superstep: moved_at.or(rolled_back_from).unwrap_or(logged.superstep_before),
             state: None,
             reason: logged.reason.clone(),
             to_superstep: moved_at.is_none().then(|| logged.first_superstep()),

@@ -30,6 +30,9 @@ pub(crate) struct Meter {
     halted_superstep: Option<u64>,
     /// Where the job stood when this leader began the present attempt, or 0 if another leader began it.
     superstep_at_move: u64,
+    /// Where the job stood when the last rollback took effect, if this leader saw that. Reports
+    /// keep coming while an entry is on its way, so this may be further than the log says.
+    superstep_at_rollback: Option<u64>,
     /// The last superstep is behind, so time counts as writing even while the state is `running`.
     has_halted: bool,
     /// All parts are durable.
@@ -47,6 +50,7 @@ impl Meter {
             obstacle: None,
             halted_superstep: record.tally.halted_superstep,
             superstep_at_move: 0,
+            superstep_at_rollback: None,
             has_halted: false,
             is_publishing: false,
             since_barrier: [0.0; 2],
@@ -76,6 +80,10 @@ impl Meter {
             self.tally.exchange =
                 (exchange != attempt.routes().exchange()).then_some(exchange).or(self.tally.exchange);
         }
+    }
+
+    pub fn superstep_at_rollback(&self) -> Option<u64> {
+        self.superstep_at_rollback
     }
 
     pub fn span(&self) -> tracing::Span {
@@ -117,6 +125,7 @@ impl Meter {
             status.attempt = shown;
             let reached = std::mem::replace(&mut status.superstep, logged.first_superstep());
             self.tally.rolled_back_from.get_or_insert(reached);
+            self.superstep_at_rollback = Some(reached);
             if !self.tally.has_peer_checkpoints || logged.moved.is_some() {
                 self.count_rollback(logged.first_superstep());
             }

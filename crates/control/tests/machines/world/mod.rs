@@ -44,8 +44,9 @@ pub struct World {
     /// Coordinators that workers cannot reach, and ones that cannot reach any store.
     pub cut_from_workers: Vec<usize>,
     pub cut_from_stores: Vec<usize>,
-    /// Operations on paths that start with this are never answered.
+    /// Operations on paths that start with this are not answered, unless [`World::answer_late`] is called.
     pub hanging_prefix: Option<&'static str>,
+    hanging: Vec<(usize, OperationId, Operation)>,
     /// A worker that hears nothing from coordinators for now, and what it has yet to hear.
     delayed: Option<(usize, Vec<worker::Event>)>,
     /// Coordinator 0 freezes just before its operation of this number, counted from when this is set.
@@ -142,6 +143,14 @@ impl World {
         self.wake_coordinator(index);
     }
 
+    /// Performs the operations that have been hanging, and lets no more hang.
+    pub fn answer_late(&mut self) {
+        self.hanging_prefix = None;
+        for (index, id, operation) in std::mem::take(&mut self.hanging) {
+            self.perform_for_coordinator(index, id, operation);
+        }
+    }
+
     /// What coordinators send to this worker during `meanwhile` arrives only after it.
     pub fn delay_directives(&mut self, worker: usize, meanwhile: impl FnOnce(&mut World)) {
         self.delayed = Some((worker, Vec::new()));
@@ -230,8 +239,10 @@ impl World {
 
     fn perform_for_coordinator(&mut self, index: usize, id: OperationId, operation: Operation) {
         let outcome = match operation {
-            Operation::Store { path, .. } if self.hanging_prefix.is_some_and(|it| path.starts_with(it)) => {
-                return;
+            Operation::Store { ref path, .. }
+                if self.hanging_prefix.is_some_and(|it| path.starts_with(it)) =>
+            {
+                return self.hanging.push((index, id, operation));
             }
             Operation::ProbeAddress(address) => Ok(Answer::Gone(match address.strip_prefix("worker ") {
                 Some(worker) => self.workers[index_at(worker)].is_dead,

@@ -146,6 +146,33 @@ fn run_restarts_a_killed_coordinator() {
     site.lockstep(&format!("verify {LONG_JOB}")).succeeded();
 }
 
+/// Starts `lockstep run` in place of a shell that has first run `prelude`.
+fn run_after(site: &Site, prelude: &str, job: &str) -> Process {
+    let mut command = site.program("bash");
+    command.args([
+        "-c",
+        &format!("{prelude}; exec \"$0\" run {job} --workers 3"),
+        env!("CARGO_BIN_EXE_lockstep"),
+    ]);
+    Process::spawn(command)
+}
+
+#[test]
+fn run_does_not_wait_for_a_child_that_it_has_inherited() {
+    let site = site_with_edges();
+    run_after(&site, "exec 2> >(cat > run.log)", "wcc --input edges.tsv --output out").finish().succeeded();
+    assert!(site.names_in("tmp").is_empty());
+}
+
+#[test]
+fn run_restarts_a_killed_coordinator_although_its_parent_ignored_sigchld() {
+    let site = site_with_edges();
+    let run = run_after(&site, "trap '' CHLD", LONG_JOB);
+    await_job(&site, |job| job.superstep > 0);
+    signal(site.processes_running("coordinator")[0].pid, Signal::KILL);
+    run.finish().exited_with(0, &["lost the coordinator"]);
+}
+
 #[test]
 fn a_killed_run_on_a_lasting_store_resumes_under_its_job_id() {
     let site = site_with_edges();

@@ -2,7 +2,6 @@
 //! `validation-graphs` of <https://github.com/ldbc/ldbc_graphalytics> at `../shared/data/graphalytics`.
 
 use std::fs;
-use std::io::Write;
 use std::path::Path;
 
 use super::{answer, assert_agree, parse};
@@ -32,13 +31,10 @@ const EXAMPLES: [(&str, [&str; 2]); 6] = [
 ];
 
 #[test]
+#[ignore = "it needs Graphalytics' validation graphs; scripts/test runs it if they are there"]
 fn all_24_cases_pass_on_a_cluster() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data/graphalytics");
-    if !folder.is_dir() {
-        // Not by `eprintln`, which a passing test keeps to itself.
-        return writeln!(std::io::stderr(), "skipping Graphalytics: there is no {}", folder.display())
-            .unwrap();
-    }
+    assert!(folder.is_dir(), "there is no {}", folder.display());
     let read = |name: &str| fs::read_to_string(folder.join(name)).ok();
     let site = Site::new();
     let cluster = Cluster::start(&site, 3);

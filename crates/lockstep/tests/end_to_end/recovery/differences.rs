@@ -1,22 +1,50 @@
 //! A holder is sent only what has changed since the checkpoint before, and its copy is as good as a whole one.
 
-use std::fs;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
+use std::{fs, thread};
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::{JobState, JobStatus};
 
 use super::replicas::{advance_past_copy, block_saving, finish, outrun_the_store};
 use crate::support::Storage::Bucket;
-use crate::support::network_rig::{CHECKSUM, FAILURE_TIMEOUT, NetworkRig, PAGERANK, SSSP, Target, WCC};
+use crate::support::network_rig::{CHECKSUM, FAILURE_TIMEOUT, Job, NetworkRig, PAGERANK, SSSP, Target, WCC};
 use crate::support::{graphs, side_by_side};
+
+const EVERY_SUPERSTEP: &str = "--checkpoint-every 1";
+
+/// Pairs each program with the default schedule of checkpoints, and with [`EVERY_SUPERSTEP`].
+fn on_each_schedule<Program: Copy>(programs: &[Program]) -> impl Iterator<Item = (Program, &'static str)> {
+    programs.iter().flat_map(|&program| [(program, ""), (program, EVERY_SUPERSTEP)])
+}
+
+/// Stops a short job at its next checkpoint on the peers. The default schedule goes by the clock, so the job stands
+/// still for ever longer until one is due. It must not do so in a copy, whose cost would put the next one off.
+fn linger_past_copy(job: &Job, older: Option<u64>) -> JobStatus {
+    let (mut superstep, mut pause) =
+        (older.unwrap_or(0), Duration::from_secs(5) * u32::from(older.is_some()));
+    loop {
+        thread::sleep(pause);
+        let is_copied = |status: &JobStatus| status.peer_checkpoint_superstep > older;
+        let status =
+            job.step_until(usize::MAX, |status| is_copied(status) || status.superstep > superstep + 3);
+        if is_copied(&status) {
+            return status;
+        }
+        (superstep, pause) = (status.superstep, pause * 4);
+    }
+}
 
 #[test]
 fn a_loss_after_many_incremental_checkpoints_resumes_from_the_last() {
-    side_by_side([CHECKSUM, PAGERANK, SSSP], |program| {
+    side_by_side(on_each_schedule(&[CHECKSUM, PAGERANK, SSSP]), |(program, schedule)| {
         let mut rig = NetworkRig::start(Bucket, 3);
         block_saving(&rig);
-        let mut job = rig.submit("job", program, [2, 3], "--checkpoint-every 1");
-        let copied = advance_past_copy(&job, 20);
+        let mut job = rig.submit("job", program, [2, 3], schedule);
+        let copied = match schedule {
+            EVERY_SUPERSTEP => advance_past_copy(&job, 20),
+            _ => (0..4).fold(0, |copied, _| advance_past_copy(&job, copied + 1)),
+        };
         rig.kill("w1", Target::Both);
         let (_, resumed) = finish(&mut job);
         assert!(resumed[0] >= copied, "resumed from {resumed:?}, not from {copied}");
@@ -25,16 +53,22 @@ fn a_loss_after_many_incremental_checkpoints_resumes_from_the_last() {
 
 #[test]
 fn paths_and_components_that_may_settle_resume_from_an_incremental_checkpoint() {
-    side_by_side([("sssp --source 0", ""), WCC], |program| {
+    side_by_side(on_each_schedule(&[("sssp --source 0", ""), WCC]), |(program, schedule)| {
         let mut rig = NetworkRig::with_timeout(Bucket, 3, FAILURE_TIMEOUT);
         // Most edges stay within their partitions, and one path crosses between them at almost every step.
         let path = graphs::chain(300).renamed(|place| place * 3371 % 9001);
         rig.put_edges(graphs::self_loops(9001).and(path).tsv());
         block_saving(&rig);
-        let mut job = rig.submit("job", program, [2, 3], "--checkpoint-every 1");
-        let before = job.advance_by(1024, |status| status.peer_checkpoint_superstep >= Some(4));
-        let copied = before.peer_checkpoint_superstep;
-        assert_eq!(before.state, JobState::Running);
+        let mut job = rig.submit("job", program, [2, 3], schedule);
+        let past = |older: Option<u64>| {
+            let status = match schedule {
+                EVERY_SUPERSTEP => job.advance_by(1024, |status| status.peer_checkpoint_superstep > older),
+                _ => linger_past_copy(&job, older),
+            };
+            assert_eq!(status.state, JobState::Running);
+            status.peer_checkpoint_superstep
+        };
+        let copied = if schedule == EVERY_SUPERSTEP { past(Some(3)) } else { past(past(None)) };
         rig.kill("w1", Target::Both);
         let (report, resumed) = finish(&mut job);
         assert!(Some(resumed[0]) >= copied && resumed[0] < report.superstep, "{resumed:?}, not {copied:?}");

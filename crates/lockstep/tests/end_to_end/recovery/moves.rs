@@ -154,9 +154,14 @@ fn a_slow_worker_holds_less_unless_the_job_is_repeatable() {
         let site = Site::new();
         site.write("edges.tsv", heavy_graph());
         let cluster = Cluster::start(&site, 3);
-        let how = format!("--no-combiner --min-workers 3 {repeatable}");
-        let check = || cluster.check("checksum --iterations 400 --input edges.tsv", &how);
-        let report = cluster.workers["w1"].slowed_down(SLOW, check);
+        let question = "checksum --iterations 400 --input edges.tsv --output out";
+        let report = cluster.workers["w1"].slowed_down(SLOW, || {
+            let job = cluster.submit(&format!("{question} --no-combiner --min-workers 3 {repeatable}"));
+            // On a busy host the whole job can take longer than one wait may.
+            (1..4).for_each(|quarter| _ = cluster.await_status(&job, |it| it.superstep >= 100 * quarter));
+            cluster.await_done(&job)
+        });
+        site.lockstep(&format!("verify {question}")).succeeded();
         if repeatable.is_empty() {
             assert_only_moved(&report);
             assert!(share_of(&report, "w1") < 0.25, "{report:?}");

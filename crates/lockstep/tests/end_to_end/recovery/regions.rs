@@ -72,9 +72,13 @@ fn a_worker_may_be_lost_at_any_stage_of_renumbering() {
 #[test]
 fn a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph() {
     // How many files are lost, and which workers. Two are there afterwards.
-    // One worker alone would leave copies of its partitions behind.
-    let cases: [(usize, &[&str]); 3] =
-        [(0, &["w1", "w2"]), (usize::MAX, &["w1", "w2"]), (usize::MAX, &["w0", "w1", "w2"])];
+    let cases: [(usize, &[&str]); 5] = [
+        (0, &["w1"]),
+        (usize::MAX, &["w1"]),
+        (0, &["w1", "w2"]),
+        (usize::MAX, &["w1", "w2"]),
+        (usize::MAX, &["w0", "w1", "w2"]),
+    ];
     side_by_side(cases, |(files, victims)| {
         let mut rig = start(&long_road(), 3);
         let mut job = rig.submit("job", SSSP, [2, 3], OFTEN);
@@ -86,7 +90,9 @@ fn a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph() {
         assert!(resumed.superstep >= 10 && resumed.checkpoint_superstep >= before.checkpoint_superstep);
         let report = job.finish();
         assert_eq!(report.workers.len(), 2);
-        assert_eq!(report.phases.regions > before.phases.regions, files > 0, "{report:?}");
+        // One worker alone may leave copies of its partitions behind, and then nothing is renumbered again.
+        let is_renumbered = report.phases.regions > before.phases.regions;
+        assert!(is_renumbered == (files > 0) || (victims.len() == 1 && !is_renumbered), "{report:?}");
     });
 }
 

@@ -32,9 +32,9 @@ pub(super) fn finish(job: &mut Job) -> (JobStatus, Vec<u64>) {
     if let [resumed] = resumed[..] {
         let reached =
             job.history().events.iter().find(|event| event.to_superstep.is_some()).unwrap().superstep;
-        // Reports of further supersteps may have come after the rollback was logged.
-        assert!(
-            report.supersteps_redone >= reached.saturating_sub(resumed),
+        assert_eq!(
+            report.supersteps_redone,
+            reached.saturating_sub(resumed),
             "{reached}, {resumed}: {report:?}"
         );
     }
@@ -134,9 +134,7 @@ fn a_loss_in_the_middle_of_a_copy_goes_back_to_the_copy_before() {
         rig.put_edges(graphs::self_loops(60_000).and(graphs::random(1000, 300)).tsv());
         block_saving(&rig);
         let mut job = rig.submit("job", ("checksum --iterations 8", ""), [2, 3], "");
-        let is_running = |status: &JobStatus| status.superstep >= 2;
-        let tick_bytes = |status: &JobStatus| if is_running(status) { 256 } else { 4096 };
-        let copying = job.creep_until(tick_bytes, |status| status.phases.final_checkpoint > 0.3);
+        let copying = job.step_until(2048, |status| status.phases.final_checkpoint > 0.3);
         let copied = copying.peer_checkpoint_superstep.unwrap();
         assert_eq!(copying.state, JobState::Running);
         match signal {

@@ -1,5 +1,6 @@
 //! With a range for the failure timeout, a worker that nobody hears is given up without waiting for its end.
 
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::Duration;
 
@@ -26,29 +27,35 @@ fn start(storage: Storage, machines: usize, workers: usize) -> NetworkRig {
 }
 
 #[track_caller]
-fn finish_without(rig: &NetworkRig, mut job: Job, workers: usize, victims: &[&str]) -> JobStatus {
-    let report = job.finish();
-    // A worker whose executor alone was frozen ends that executor, and may then rejoin the job by a move.
-    let absent = if report.moves == 0 { victims } else { &[] };
+fn finish_without(rig: &NetworkRig, mut job: Job, workers: usize, victims: &[&str]) {
+    assert_given_up_early(rig, &job.finish(), workers, victims);
+}
+
+#[track_caller]
+fn assert_given_up_early(rig: &NetworkRig, report: &JobStatus, workers: usize, absent: &[&str]) {
     assert_eq!((report.attempt, report.workers.len()), (Attempt(2), workers - absent.len()));
-    assert!(absent.iter().all(|victim| !names(&report).contains(victim)), "{report:?}");
+    assert!(absent.iter().all(|victim| !names(report).contains(victim)), "{report:?}");
     let log = &rig.logs()["c0"];
     assert!(log.contains(EARLY) && !log.contains("evicted"), "{log}");
     assert!(log.find(LATE).is_none_or(|late| log.find(EARLY) < Some(late)), "{log}");
-    report
 }
 
 #[test]
 fn a_worker_that_nobody_hears_is_given_up_early_and_the_wait_counts_as_recovery() {
     side_by_side([Some(Target::Both), Some(Target::Executor), None], |frozen| {
         let rig = start(Folder, 1, 4);
-        let job = rig.submit("job", CHECKSUM, [2, 4], OFTEN);
+        let mut job = rig.submit("job", CHECKSUM, [2, 4], OFTEN);
         job.advance_past_checkpoint(10);
         match frozen {
             Some(target) => assert!(rig.signal("w1", target, Signal::STOP)),
             None => rig.cut_off("w1"),
         }
-        let report = finish_without(&rig, job, 4, &["w1"]);
+        let report = job.finish();
+        let first = job.statuses.statuses().into_iter().find(|status| status.attempt == Attempt(2)).unwrap();
+        assert_eq!(BTreeSet::from_iter(names(&first)), ["w0", "w2", "w3"].into());
+        // A worker whose executor alone was frozen ends that executor, and may then rejoin the job by a move.
+        let has_rejoined = frozen == Some(Target::Executor) && report.moves > 0;
+        assert_given_up_early(&rig, &report, 4, if has_rejoined { &[] } else { &["w1"] });
         assert!(report.seconds.recovery > 0.9 * LEAST.as_secs_f64(), "{report:?}");
     });
 }

@@ -25,5 +25,8 @@ fn a_machine_whose_link_is_slow_is_named_and_left_behind() {
     let report = job.finish();
     let mut names = Vec::from_iter(report.workers.iter().map(|worker| &*worker.name));
     names.sort_unstable();
-    assert_eq!((report.attempt.0, names), (2, vec!["w0", "w1", "w2", "w3", "w4", "w7"]));
+    assert_eq!(names, ["w0", "w1", "w2", "w3", "w4", "w7"]);
+    // The machine leaves by one move if its slow link lets it hand over in time, and otherwise by one rollback.
+    let has_only_moved = (report.attempt.0, report.moves, report.supersteps_redone) == (1, 1, 0);
+    assert!(has_only_moved || report.attempt.0 == 2, "{report:?}");
 }

@@ -16,6 +16,8 @@ pub enum Damage {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Loss {
+    /// The member of rank 1, whose files are the ones damaged.
+    OneWorker,
     /// The member of rank 1, whose files are the ones damaged, and one that has copies of its partitions.
     /// The second comes back.
     OwnerAndHolder,
@@ -60,6 +62,7 @@ pub fn start_and_freeze(rig: &mut StorageRig) -> (Job, [u64; 2]) {
 pub fn lose(rig: &mut StorageRig, job: &Job, loss: Loss) -> JobStatus {
     let before = rig.cluster.status(&job.id);
     match loss {
+        Loss::OneWorker => rig.kill_worker(&before.workers[1].name),
         Loss::OwnerAndHolder => {
             // Stopped first, so that it cannot hand its copies on between the two deaths.
             rig.cluster.workers[&before.workers[2].name].signal_group(Signal::STOP);
@@ -94,6 +97,31 @@ fn a_damaged_checkpoint_falls_back_to_the_one_before() {
         let (job, [older, newer]) = start_and_freeze(rig);
         damage(rig, &format!("checkpoints/1-{newer}"), how);
         assert_eq!(assert_resumes_from(rig, &job, loss, Some(older)).input_bytes_read, 0);
+    });
+}
+
+#[test]
+fn one_lost_worker_whose_saved_files_are_damaged_costs_no_checkpoint() {
+    let cases = [
+        (Damage::FlippedBit, true),
+        (Damage::Deleted, true),
+        (Damage::FlippedBit, false),
+        (Damage::Deleted, false),
+    ];
+    in_each_case(on_each_storage(cases), |rig, (how, is_graph)| {
+        let (job, checkpoints) = start_and_freeze(rig);
+        match is_graph {
+            true => damage(rig, "graph", how),
+            false => checkpoints.iter().for_each(|it| damage(rig, &format!("checkpoints/1-{it}"), how)),
+        }
+        let before = lose(rig, &job, Loss::OneWorker);
+        let resumed = job.until_running_after(&before);
+        assert!(resumed.superstep > checkpoints[1], "{resumed:?}");
+        let history = rig.cluster.history(&job.id);
+        let mut rollbacks = history.events.iter().filter_map(|event| event.to_superstep);
+        assert!(rollbacks.next_back() >= before.peer_checkpoint_superstep, "{history:?}");
+        rig.worker_tap.reset();
+        rig.finish(&job);
     });
 }
 

@@ -1,17 +1,20 @@
 //! A child process whose output is kept, and which cannot outlive its test.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, TryRecvError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{self, Pid, Signal};
 use serde::de::DeserializeOwned;
 
 use super::eventually;
+
+/// A process that is slowed down must not be taken for frozen.
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
 /// It leads a process group, as a shell's job does, and is killed when this is dropped. A failing test
 /// prints its log.
@@ -47,16 +50,34 @@ impl Process {
         process::kill_process_group(self.pid(), signal).unwrap();
     }
 
+    /// Returns whether a thread of this process or of its children is running, or is waiting for a core.
+    fn is_runnable(&self) -> bool {
+        let of_threads = |pid: &str, file: &'static str| {
+            let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+            threads.filter_map(move |thread| fs::read_to_string(thread.path().join(file)).ok())
+        };
+        let own = self.pid().as_raw_pid().to_string();
+        let children = String::from_iter(of_threads(&own, "children"));
+        let mut states = children.split_whitespace().chain([&*own]).flat_map(|pid| of_threads(pid, "stat"));
+        states.any(|state| state.contains(") R "))
+    }
+
     /// While `meanwhile` runs, the group is stopped for the first time of the cycle and runs for the second, in turn.
-    pub fn slowed_down<T>(&self, cycle: [Duration; 2], meanwhile: impl FnOnce() -> T) -> T {
+    ///
+    /// A thread stops only once it has had a core. On a busy host that prolongs its turn, and so the pause grows with it.
+    pub fn slowed_down<T>(&self, [pause, turn]: [Duration; 2], meanwhile: impl FnOnce() -> T) -> T {
         let (lasts, has_ended) = mpsc::channel::<()>();
         thread::scope(|scope| {
             scope.spawn(move || {
                 while has_ended.try_recv() == Err(TryRecvError::Empty) {
-                    for (signal, time) in [Signal::STOP, Signal::CONT].into_iter().zip(cycle) {
-                        self.signal_group(signal);
-                        thread::sleep(time);
+                    let began = Instant::now();
+                    thread::sleep(turn);
+                    self.signal_group(Signal::STOP);
+                    while self.is_runnable() {
+                        thread::sleep(turn / 10);
                     }
+                    thread::sleep(pause.mul_f64(began.elapsed().div_duration_f64(turn)).min(LONGEST_PAUSE));
+                    self.signal_group(Signal::CONT);
                 }
             });
             // It is dropped by a panic too.

@@ -200,6 +200,25 @@ impl Job {
         self.statuses.until_while(tick, wanted)
     }
 
+    /// Lets each link deliver `tick_bytes` for each report of the members, so that the job cannot get ahead of its
+    /// status however late that is. Unlike the recorded statuses, these may differ in nothing but their times.
+    #[track_caller]
+    pub fn step_until(&self, tick_bytes: usize, wanted: impl Fn(&JobStatus) -> bool) -> JobStatus {
+        let (mut client, id) = (Client::of(self.place.store("store")), JobId(self.order.id.clone()));
+        let mut reported = None;
+        eventually(|| {
+            let status = client.status(&id).map_err(|error| error.to_string())?;
+            if wanted(&status) {
+                return Ok(status);
+            }
+            if reported.replace(status.phases) != Some(status.phases) {
+                self.place.network.tick(tick_bytes);
+            }
+            thread::sleep(TICK);
+            Err(promises::brief(&status))
+        })
+    }
+
     /// Stops the job when all of the input has been read, and too little has been sent to shuffle it.
     #[track_caller]
     pub fn hold_while_loading(&self) -> JobStatus {

@@ -1,0 +1,13 @@
+# The test of a loss in the middle of a copy sometimes found its job already writing
+
+**Harm:** test. **Status:** fixed.
+
+**How it showed.** `a_loss_in_the_middle_of_a_copy_goes_back_to_the_copy_before` failed on a busy machine.
+
+**Cause.** The test let bytes through at a fixed pace while it waited for a time in the status. The recorder passes over statuses that differ only in their times, and reports come late on a busy machine, so the copy could end unseen.
+
+**Fix.** The test asks for the status itself, and lets bytes through only once for each report. Its assertions are unchanged.
+
+**Test.** The same test.
+
+**Cost.** None.
