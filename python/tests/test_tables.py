@@ -151,3 +151,8 @@ def test_a_local_client_passes_its_resources_on():
     assert len(lockstep.local(threads=2, memory="512MiB").wcc(ROADS, workers=1)) == 4
     with pytest.raises(lockstep.UsageError, match="--memory"):
         lockstep.local(memory="plenty").wcc(ROADS)
+
+
+def test_numbers_choose_the_columns_of_a_table_whatever_their_order():
+    rows = [(9, 20, 10), (9, 30, 20)]
+    assert lockstep.sssp(rows, 10, columns=[2, 1], workers=1).to_dict() == {10: 0.0, 20: 1.0, 30: 2.0}
