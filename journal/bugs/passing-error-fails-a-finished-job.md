@@ -10,6 +10,8 @@ had been deleted since it was read.
 **Fix.** Both errors are sorted like any other, so a stale mount is an outage. If the input can no longer be listed, its files are looked at
 one by one, and those that are gone are passed over.
 
-**Test.** `a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job`.
+**Test.** `a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job`. The original reproduction gives the error for two seconds in
+each process. The input is now checked in a new process for each try, so there the error never passes and the job rightly waits. The test
+ends the error for all processes at once.
 
 **Cost.** None.
