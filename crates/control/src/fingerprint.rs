@@ -24,6 +24,10 @@ pub(crate) fn check_output(io: &Io, record: &JobRecord) -> Task<Finding> {
         let output = Output::at(&url).expect("a submission's output has been checked");
         let files = match output_files(&io, &output).await {
             Ok(files) => files,
+            // A bucket's refusal may pass, as credentials are renewed.
+            Err(Error::Refused(why)) if url.starts_with('/') => {
+                return Finding::Changed(format!("its output {url} cannot be read: {why}"));
+            }
             Err(error) => return Finding::Unknown(error.to_string()),
         };
         let (found, expected) = (files.len() as u64, published.files);

@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 
 use lockstep_protocol::{Beacon, LogEnd};
+use lockstep_store::outputs::if_readable;
 use lockstep_store::{Bytes, Error};
 
 use super::link::{self, Cursor, Evidence};
@@ -31,8 +32,16 @@ pub(super) async fn scrub(
 ) -> Result<Versions, Error> {
     let listing = io.store(store_url).list(FOLDER);
     let announced = announced_length(io, store_url).await?;
-    let versions: Versions =
-        listing.await?.into_iter().filter_map(|it| Some((position_of(&it.path)?, it.version))).collect();
+    // An entry that is a broken link spoils the listing. Reading each position then finds it missing.
+    let listing = listing.await;
+    if let Err(outage @ Error::Unavailable(_)) = listing {
+        return Err(outage);
+    }
+    let versions: Versions = listing
+        .iter()
+        .flatten()
+        .filter_map(|it| Some((position_of(&it.path)?, it.version.clone())))
+        .collect();
     let (seen, last_listed) = (checksums.len() as u64, versions.keys().next_back().copied());
     let length = last_listed.map_or(0, |last| last + 1).max(seen).max(announced);
     let mut suspects = (0..length).filter(|position| match versions.get(position) {
@@ -62,7 +71,7 @@ pub(super) async fn scrub(
             }
         }
     }
-    Ok(versions)
+    listing.map(|_| versions)
 }
 
 /// Fails if the position is a hole. A takeover waits for this, so it lists the log, which may be long, only to
@@ -116,7 +125,7 @@ fn find_written(
         if let Some(bytes) = first_try.await? {
             return Ok(Some(bytes));
         }
-        io.store(store_url).list(FOLDER).await?;
+        if_readable(io.store(store_url).list(FOLDER).await)?;
         find(io, store_url, &path(position)).await
     }
 }

@@ -27,6 +27,8 @@ pub(super) struct Client {
     /// The same client, if the provider is S3. Only its uploads can be left [pending](super::pending).
     pub s3: Option<AmazonS3>,
     pub manners: Manners,
+    /// Whether its session token is from the environment.
+    pub has_fixed_token: bool,
 }
 
 pub(super) fn shared(
@@ -58,11 +60,11 @@ fn build(
     // Enough to step over a stale connection or a stray 500. Outages are the caller's to ride out.
     let retry = RetryConfig { max_retries: 2, retry_timeout: RETRY_LIMIT, ..Default::default() };
 
-    let (manners, mut s3) = (Manners::new(), None);
+    let (manners, mut s3) = (Manners::new(provider), None);
     let api: Box<dyn ObjectStore> = match provider {
         Provider::Amazon => {
             let builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
-            let builder = configure(builder, "AWS_", overrides, AmazonS3Builder::with_config);
+            let builder = configure(builder, "AWS_", overrides, AmazonS3Builder::with_config)?;
             // One request. The library's other way, a multipart copy, reads the source in one request and
             // commits in another, so a process that slept between them could publish a deleted source.
             let one_request = S3CopyIfNotExists::Header("if-none-match".to_owned(), "*".to_owned());
@@ -72,16 +74,18 @@ fn build(
         Provider::Google => {
             let builder =
                 GoogleCloudStorageBuilder::from_env().with_client_options(options).with_retry(retry);
-            let builder = configure(builder, "GOOGLE_", overrides, GoogleCloudStorageBuilder::with_config);
+            let builder = configure(builder, "GOOGLE_", overrides, GoogleCloudStorageBuilder::with_config)?;
             Box::new(builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?)
         }
         Provider::Azure => {
             let builder = MicrosoftAzureBuilder::from_env().with_client_options(options).with_retry(retry);
-            let builder = configure(builder, "AZURE_", overrides, MicrosoftAzureBuilder::with_config);
+            let builder = configure(builder, "AZURE_", overrides, MicrosoftAzureBuilder::with_config)?;
             Box::new(builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?)
         }
     };
-    Ok(Client { api, s3, manners })
+    let has_fixed_token =
+        settings(overrides).any(|(name, _)| name == "AWS_SESSION_TOKEN" || name == "AWS_TOKEN");
+    Ok(Client { api, s3, manners, has_fixed_token })
 }
 
 /// Applies the provider's environment variables, then the overrides, on top of our defaults.
@@ -90,15 +94,40 @@ fn configure<Builder, Key: FromStr>(
     name_prefix: &str,
     overrides: &[(String, String)],
     set: impl Fn(Builder, Key, String) -> Builder,
-) -> Builder {
-    let environment = std::env::vars_os()
-        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
-    for (name, value) in environment.chain(overrides.iter().cloned()) {
+) -> object_store::Result<Builder> {
+    for (name, value) in settings(overrides) {
         if name.starts_with(name_prefix)
             && let Ok(key) = name.to_ascii_lowercase().parse()
         {
+            if let Some(fault) = fault_in(&name, &value) {
+                return Err(object_store::Error::Generic {
+                    store: "settings",
+                    source: format!("{name} {fault}").into(),
+                });
+            }
             builder = set(builder, key, value);
         }
     }
-    builder
+    Ok(builder)
+}
+
+/// The environment's variables, and then the overrides.
+fn settings(overrides: &[(String, String)]) -> impl Iterator<Item = (String, String)> {
+    let environment = std::env::vars_os()
+        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
+    environment.chain(overrides.iter().cloned())
+}
+
+/// Finds a value with which no request could be made. It does not quote the value, which may be a secret.
+fn fault_in(name: &str, value: &str) -> Option<&'static str> {
+    let is_endpoint = name.contains("_ENDPOINT") && !name.contains("_USE_");
+    let is_url = ["http://", "https://"].iter().any(|scheme| value.to_ascii_lowercase().starts_with(scheme));
+    // Google's key is a JSON document, which may have many lines.
+    if value.contains(char::is_control) && !value.trim_start().starts_with('{') {
+        Some("has a line break or another control character in it; remove that")
+    } else if is_endpoint && !is_url {
+        Some("does not begin with https:// or http://; add that, or unset it")
+    } else {
+        None
+    }
 }

@@ -1,42 +1,93 @@
 //! Sorting `object_store`'s errors by remedy.
 //!
-//! The library keeps a reply's status and error code only in its message, so that is where we look.
+//! An error is judged by its reply's status and code, and never by its text, which holds names that users chose.
 //! Whatever is not known to be permanent counts as an outage.
 
-use object_store::Error as Cause;
+use std::iter::successors;
 
+use object_store::client::{HttpError, HttpErrorKind};
+use object_store::{Error as Cause, RetryError};
+
+use super::manners::NoCredentials;
 use crate::{Error, mask_credentials};
 
-/// Replies whose status misleads: a 409 that wrote nothing, and a 403 for a wrong clock.
-const PASSING: [&str; 2] = ["ConditionalRequestConflict", "RequestTimeTooSkewed"];
-const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
-/// A deletion of several keys reports a denied one inside a reply that succeeds.
-const DENIED: [&str; 4] = ["401 Unauthorized", "403 Forbidden", "AccessDenied", "(code: 403)"];
-const REJECTED: [&str; 7] = [
-    "501 Not Implemented",
-    "AuthorizationHeaderMalformed",
-    "EntityTooLarge",
-    "InvalidArgument",
-    "InvalidBucketName",
-    "InvalidRequest",
-    "incorrectly configured region",
+/// Codes whose status misleads: a 409 that wrote nothing, a 403 for a wrong clock, and a 400 for a request that
+/// was cut short or damaged, or for an upload that must be begun again.
+const PASSING: [&str; 12] = [
+    "ConditionalRequestConflict",
+    "RequestTimeTooSkewed",
+    "BadDigest",
+    "Crc64Mismatch",
+    "IncompleteBody",
+    "InvalidBlockList",
+    "InvalidDigest",
+    "InvalidPart",
+    "MalformedXML",
+    "Md5Mismatch",
+    "RequestTimeout",
+    "XAmzContentSHA256Mismatch",
 ];
+const EXPIRED: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
+const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
+const DENIED: [&str; 2] = ["AccessDenied", "403"];
+const REJECTED_STATUSES: [u16; 5] = [405, 411, 413, 414, 501];
 
-pub(super) fn sort(action: &str, url: &str, cause: Cause) -> Error {
+/// The library gives these no type or status. Each ends its message.
+const LASTING: [&str; 2] = ["incorrectly configured region", "non-partial response when range requested"];
+
+/// `has_fixed_token` says that the session token is from the environment, and so is never renewed.
+pub(super) fn sort(action: &str, url: &str, cause: Cause, has_fixed_token: bool) -> Error {
     let detail = cause.to_string();
-    let says = |codes: &[&str]| codes.iter().any(|code| detail.contains(code));
     let message = format!("cannot {action} {url}: {}", mask_credentials(&detail));
+    let denied = || Error::Refused(format!("{message}; check the credentials in the environment"));
+    let reply = find::<RetryError>(&cause);
+    let (status, body) =
+        (reply.and_then(RetryError::status).map(u16::from), reply.and_then(RetryError::body));
+    // A deletion of several keys reports each failure inside a reply that succeeds.
+    let code_of_one_key = || detail.strip_suffix(')')?.rsplit_once("(code: ").map(|(_, code)| code);
+    let code = if reply.is_some() { body.and_then(code_in) } else { code_of_one_key() };
+    let is_one_of = |codes: &[&str]| code.is_some_and(|code| codes.contains(&code));
+    let is_unsendable =
+        find::<HttpError>(&cause).is_some_and(|it| it.kind() == HttpErrorKind::InvalidRequest);
     match cause {
-        _ if says(&PASSING) => Error::Unavailable(message),
-        _ if says(&NO_BUCKET) => {
+        _ if find::<NoCredentials>(&cause).is_some() => denied(),
+        _ if is_unsendable => Error::Refused(format!("{message}; check the endpoint in the environment")),
+        _ if is_one_of(&PASSING) => Error::Unavailable(message),
+        _ if is_one_of(&EXPIRED) && has_fixed_token => denied(),
+        _ if is_one_of(&EXPIRED) => Error::Unavailable(message),
+        _ if is_one_of(&NO_BUCKET) => {
             Error::Refused(format!("cannot {action} {url}: its bucket does not exist; create it first"))
         }
         Cause::NotFound { .. } => Error::not_found(url),
         Cause::AlreadyExists { .. } | Cause::Precondition { .. } => Error::already_exists(url),
         // Only ranges within the listed size are asked for, so the object has shrunk.
-        _ if says(&["416 Range Not Satisfiable"]) => Error::changed(url),
-        _ if says(&DENIED) => Error::Refused(format!("{message}; check the credentials in the environment")),
-        Cause::Generic { .. } if !says(&REJECTED) => Error::Unavailable(message),
+        _ if status == Some(416) => Error::changed(url),
+        _ if matches!(status, Some(401 | 403)) || is_one_of(&DENIED) => denied(),
+        // A proxy may answer a request that was cut short with a 400 of its own, which has no code.
+        _ if status == Some(400) && (code.is_some() || is_about_head_or_https(reply)) => {
+            Error::Refused(message)
+        }
+        _ if status.is_some_and(|status| REJECTED_STATUSES.contains(&status)) => Error::Refused(message),
+        Cause::Generic { .. } if !LASTING.iter().any(|end| detail.ends_with(end)) => {
+            Error::Unavailable(message)
+        }
         _ => Error::Refused(message),
     }
+}
+
+fn find<T: std::error::Error + 'static>(cause: &Cause) -> Option<&T> {
+    successors(Some(cause as &dyn std::error::Error), |error| error.source()).find_map(|it| it.downcast_ref())
+}
+
+/// All three providers give it in XML, where a name that the reply quotes cannot hold a tag.
+fn code_in(body: &str) -> Option<&str> {
+    Some(body.split_once("<Code>")?.1.split_once("</Code>")?.0.trim())
+}
+
+/// The reply to a HEAD has no code, so its caller must ask again with a GET. A server that wants HTTPS says so in words.
+fn is_about_head_or_https(reply: Option<&RetryError>) -> bool {
+    reply.is_some_and(|reply| {
+        reply.to_string().starts_with("Error performing HEAD")
+            || reply.body().is_some_and(|it| it.contains("HTTPS"))
+    })
 }

@@ -3,18 +3,23 @@
 //! A request that is turned away is sent again alone, so that a large transfer does not start over. The
 //! pauses grow and are drawn at random, so that a thousand clients neither keep the server down nor come
 //! back together. Being turned away still shows that the server is alive.
+//!
+//! This is also where a wrong clock, and a machine that has no credentials, are told from other failures.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
 
 use async_trait::async_trait;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
 };
 use object_store::{Attribute, ClientOptions, GetResult, HeaderValue};
 use parking_lot::Mutex;
 
 use super::upload_listing::PageRequest;
+use crate::url::Provider;
 
 /// No request is sent again after this long. With the last pause, that is within the limit on silence.
 pub(super) const RETRY_LIMIT: Duration = Duration::from_secs(10);
@@ -22,6 +27,19 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 /// "Too Many Requests", and "Service Unavailable", which is S3's "SlowDown".
 const BUSY_STATUSES: [u16; 2] = [429, 503];
+
+/// Amazon and Azure refuse a request whose date is 15 minutes off.
+const WRONG_CLOCK: Duration = Duration::from_secs(14 * 60);
+
+/// Where the library asks for the machine's own credentials, if the environment has none.
+const METADATA_PATHS: [&str; 4] =
+    ["/latest/api/token", "/latest/meta-data/", "/computeMetadata/v1/", "/metadata/identity/"];
+/// Outside a cloud, the address of the metadata service may lead nowhere. All tries fit in the limit on silence.
+const METADATA_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the environment has no credentials, and the machine's metadata service has given none ({0})")]
+pub(super) struct NoCredentials(String);
 
 tokio::task_local! {
     static COMPLETES_ONLY_IF_ABSENT: ();
@@ -43,11 +61,16 @@ pub(super) fn copy_status(reply: &GetResult) -> Option<&str> {
 #[derive(Clone, Debug)]
 pub(super) struct Manners {
     last_reply: Arc<Mutex<Instant>>,
+    /// Whether any request has been signed. If so, a metadata service that fails has an outage.
+    has_had_credentials: Arc<AtomicBool>,
+    is_google: bool,
 }
 
 impl Manners {
-    pub fn new() -> Manners {
-        Manners { last_reply: Arc::new(Mutex::new(Instant::now())) }
+    pub fn new(provider: Provider) -> Manners {
+        let (last_reply, is_google) =
+            (Arc::new(Mutex::new(Instant::now())), matches!(provider, Provider::Google));
+        Manners { last_reply, has_had_credentials: Arc::default(), is_google }
     }
 
     /// When the server last answered any request, in any way.
@@ -72,6 +95,17 @@ struct Polite {
 #[async_trait]
 impl HttpService for Polite {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_signed = request.headers().contains_key("authorization");
+        if !self.manners.has_had_credentials.fetch_or(is_signed, Ordering::Relaxed)
+            && !is_signed
+            && METADATA_PATHS.iter().any(|path| request.uri().path().starts_with(path))
+        {
+            return self.ask_for_first_credentials(request).await;
+        }
+        // Google would otherwise unpack an object that is stored with this encoding, and ignore the range.
+        if self.manners.is_google && request.headers().contains_key("range") {
+            request.headers_mut().insert("accept-encoding", HeaderValue::from_static("gzip"));
+        }
         // The same task may also ask for fresh credentials.
         let names_upload = request.uri().query().is_some_and(|query| query.contains("uploadId="));
         if names_upload && COMPLETES_ONLY_IF_ABSENT.try_get().is_ok() {
@@ -90,11 +124,23 @@ impl HttpService for Polite {
 }
 
 impl Polite {
+    async fn ask_for_first_credentials(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let why = match tokio::time::timeout(METADATA_PATIENCE, self.http.execute(request)).await {
+            // The machine has no role.
+            Ok(Ok(reply)) if matches!(reply.status().as_u16(), 400 | 404) => reply.status().to_string(),
+            Ok(Ok(reply)) => return Ok(reply),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "no answer".to_owned(),
+        };
+        Err(HttpError::new(HttpErrorKind::Connect, NoCredentials(why)))
+    }
+
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
         loop {
             let reply = self.http.execute(request.clone()).await?;
             *self.manners.last_reply.lock() = Instant::now();
+            check_clock(&reply)?;
             if !BUSY_STATUSES.contains(&reply.status().as_u16()) || began.elapsed() > RETRY_LIMIT {
                 return Ok(reply);
             }
@@ -104,4 +150,19 @@ impl Polite {
             pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
+}
+
+/// A denial is an outage if the server's date shows that our clock is wrong, whatever words the provider has for that.
+fn check_clock(reply: &HttpResponse) -> Result<(), HttpError> {
+    let dates =
+        reply.headers().get_all("date").iter().filter(|_| matches!(reply.status().as_u16(), 401 | 403));
+    let times = dates.filter_map(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
+    let mut skews =
+        times.map(|time| time.duration_since(SystemTime::now()).unwrap_or_else(|behind| behind.duration()));
+    let Some(skew) = skews.find(|skew| *skew > WRONG_CLOCK) else { return Ok(()) };
+    let why = format!(
+        "the server refuses this machine, whose clock is {} minutes off; set it",
+        skew.as_secs() / 60
+    );
+    Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)))
 }

@@ -134,7 +134,7 @@ impl Remote {
         reply: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
         let outcome = timeout(limit, reply).await.map_err(|_| self.no_answer(action, limit))?;
-        outcome.map_err(|cause| errors::sort(action, &self.url, cause))
+        outcome.map_err(|cause| errors::sort(action, &self.url, cause, self.client.has_fixed_token))
     }
 
     async fn until_server_is_silent(&self) {

@@ -19,5 +19,6 @@ mod faults;
 mod fixtures;
 mod folders;
 mod outputs;
+mod replies;
 mod staging;
 mod urls;

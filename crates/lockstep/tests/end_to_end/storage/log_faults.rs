@@ -43,6 +43,25 @@ fn a_missing_entry_stops_the_cluster_with_the_reason_until_it_is_restored() {
 }
 
 #[test]
+fn a_broken_link_in_the_place_of_a_part_or_of_an_entry_is_not_waited_for() {
+    let site = Site::new();
+    site.write("edges.tsv", "1\t2\n");
+    let mut cluster = Cluster::start(&site, 1);
+    cluster.await_done(&cluster.submit(&format!("{JOB} --output out --job-id first")));
+    let replace_by_link = |path| {
+        fs::remove_file(site.path(path)).unwrap();
+        std::os::unix::fs::symlink("nowhere", site.path(path)).unwrap();
+    };
+    replace_by_link("out/part-00000.parquet");
+    let outcome = cluster.lockstep("wait first").exited_with(1, &["cannot follow the link"]);
+    assert!(!outcome.stderr.contains("trying again"), "{}", outcome.stderr);
+
+    cluster.coordinators.clear();
+    replace_by_link("store/log/000000000002");
+    cluster.lockstep("coordinator").exited_with(1, &["log/000000000002 is missing"]);
+}
+
+#[test]
 fn a_store_from_before_the_log_had_a_format_is_refused_as_such() {
     let site = Site::new();
     site.write("edges.tsv", "1\t2\n");

@@ -1,0 +1,113 @@
+//! Which of a provider's replies and of a user's settings are outages, and which are refusals.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::thread;
+
+use lockstep_store::{Object, Result, Store};
+
+use crate::fixtures::assert_fails;
+
+/// Starts a server, and gives its URL. `answer` is given a request's head in lower case, and gives the status with
+/// any headers, and the body.
+fn serve(answer: impl Fn(&str) -> (String, String) + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let lines =
+                BufReader::new(&socket).lines().map_while(|line| line.ok().filter(|it| !it.is_empty()));
+            let request = Vec::from_iter(lines).join("\n").to_lowercase();
+            let (head, body) = answer(&request);
+            let sent = if request.starts_with("head") { "" } else { &body };
+            let reply = format!(
+                "HTTP/1.1 {head}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{sent}",
+                body.len()
+            );
+            (&socket).write_all(reply.as_bytes()).ok();
+        }
+    });
+    url
+}
+
+fn always(head: &'static str, code: &'static str) -> String {
+    serve(move |_| (head.to_owned(), format!("<Error><Code>{code}</Code></Error>")))
+}
+
+fn open(url: &str, settings: &[(&str, &str)]) -> Result<Store> {
+    Store::open_with(url, &Vec::from_iter(settings.iter().map(|&(name, value)| (name.into(), value.into()))))
+}
+
+fn s3(endpoint: &str, more: &[(&str, &str)]) -> Result<Store> {
+    let usual =
+        [("AWS_ENDPOINT_URL", endpoint), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "key")];
+    open("s3://bucket", &[&usual, more].concat())
+}
+
+fn azure(endpoint: &str) -> Store {
+    let account = [("AZURE_STORAGE_ACCOUNT_NAME", "name"), ("AZURE_STORAGE_ACCOUNT_KEY", "a2V5")];
+    open("az://box", &[account[0], account[1], ("AZURE_STORAGE_ENDPOINT", endpoint)]).unwrap()
+}
+
+#[test]
+fn an_error_code_in_an_objects_name_means_nothing() {
+    let (empty, failing) = (always("404 Not Found", "NoSuchKey"), always("500 Oops", "InternalError"));
+    for name in ["NoSuchBucket-errors/a", "InvalidRequest", "RequestTimeTooSkewed", "403 Forbidden"] {
+        assert_fails!(s3(&empty, &[]).unwrap().get(name), NotFound);
+    }
+    assert_fails!(s3(&failing, &[]).unwrap().get("InvalidArgument"), Unavailable);
+    assert_fails!(s3(&always("404 Not Found", "NoSuchBucket"), &[]).unwrap().get("a"), Refused, "bucket");
+}
+
+#[test]
+fn a_denial_is_an_outage_only_if_the_clock_is_wrong() {
+    let late = always("403 Forbidden\r\nDate: Mon, 01 Jan 2001 00:00:00 GMT", "AuthenticationFailed");
+    assert_fails!(azure(&late).head("a"), Unavailable, "clock");
+    assert_fails!(azure(&always("403 Forbidden", "AuthenticationFailed")).head("a"), Refused, "credentials");
+}
+
+#[test]
+fn a_mistake_that_no_waiting_mends_is_refused() {
+    let expired = always("400 Bad Request", "ExpiredToken");
+    assert_fails!(s3("localhost:9000", &[]), Refused, "AWS_ENDPOINT_URL does not begin with");
+    assert_fails!(s3("", &[]), Refused, "AWS_ENDPOINT_URL");
+    assert_fails!(
+        s3(&expired, &[("AWS_ACCESS_KEY_ID", "id\n")]),
+        Refused,
+        "AWS_ACCESS_KEY_ID has a line break"
+    );
+    assert_fails!(s3(&expired, &[("AWS_SESSION_TOKEN", "old")]).unwrap().head("a"), Refused, "credentials");
+    assert_fails!(
+        azure(&always("400 Bad Request", "InvalidResourceName")).head("a"),
+        Refused,
+        "InvalidResourceName"
+    );
+    assert_fails!(s3(&always("400 Bad Request", "RequestTimeout"), &[]).unwrap().head("a"), Unavailable);
+}
+
+#[test]
+fn a_machine_without_credentials_is_told_so() {
+    // Nothing listens on the first, and the second is the service of a machine that has no role.
+    for service in ["http://127.0.0.1:9", &always("404 Not Found", "")] {
+        let store = open("s3://bucket", &[("AWS_METADATA_ENDPOINT", service)]).unwrap();
+        assert_fails!(store.get("a"), Refused, "the environment has no credentials");
+    }
+}
+
+#[test]
+fn google_is_asked_for_the_stored_bytes_of_an_encoded_object() {
+    let headers = "ETag: \"1\"\r\nLast-Modified: Mon, 01 Jan 2001 00:00:00 GMT";
+    let read = |honours_encoding: bool| {
+        let endpoint =
+            serve(move |request| match honours_encoding && request.contains("accept-encoding: gzip") {
+                true => (format!("206 Partial\r\nContent-Range: bytes 0-3/6\r\n{headers}"), "pack".into()),
+                false => (format!("200 OK\r\n{headers}"), "unpack".into()),
+            });
+        let store =
+            open("gs://bucket", &[("GOOGLE_BASE_URL", &endpoint), ("GOOGLE_SKIP_SIGNATURE", "true")])?;
+        let (object, mut bytes): (Object, _) = (store.head("edges")?, Vec::new());
+        store.read_range(&object, 0..4, &mut bytes).map(|()| bytes)
+    };
+    assert_eq!(read(true).unwrap(), b"pack");
+    assert_fails!(read(false), Refused, "non-partial");
+}
