@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import subprocess
+import tempfile
 import time
 
 from client import insist
@@ -55,17 +56,16 @@ def fill(dealer, aim, random):
         assert disk.resize("8g")
 
 
-def hide(dealer, name, what, random):
+def hide(dealer, name, what, random, cover=None, below=""):
     cluster = dealer.cluster
+    cover, hidden = cover or cluster.disk.dead_ends, cluster.disk.folder / below
     with dealer.fault(what, [name, "store"], is_wide=name in cluster.coordinators):
         mounts = f"/proc/{cluster.machines[name].process.pid}/ns/mnt"
         while os.readlink(mounts) == os.readlink("/proc/self/ns/mnt"):
             time.sleep(0.01)
-        assert succeeds(
-            "nsenter", f"--mount={mounts}", "mount", "--bind", cluster.disk.dead_ends, cluster.disk.folder
-        )
+        assert succeeds("nsenter", f"--mount={mounts}", "mount", "--bind", cover, hidden)
         dealer.outlast_timeout(random, times=2)
-        succeeds("nsenter", f"--mount={mounts}", "umount", "--lazy", cluster.disk.folder)
+        succeeds("nsenter", f"--mount={mounts}", "umount", "--lazy", hidden)
 
 
 def hide_from_a_worker(dealer, aim, random):
@@ -74,6 +74,13 @@ def hide_from_a_worker(dealer, aim, random):
 
 def hide_from_the_leader(dealer, aim, random):
     hide(dealer, aim.leader, "cut the leader from the folder", random)
+
+
+def unmount(dealer, aim, random):
+    """The store's mount vanishes on one machine, and leaves an empty folder in which anything can be written."""
+    whom, name = random.choice([("a worker", aim.members[0]), ("the leader", aim.leader)])
+    with tempfile.TemporaryDirectory() as empty:
+        hide(dealer, name, f"cut {whom} from the store's mount", random, empty, "store")
 
 
 def damage(dealer, aim, random):

@@ -69,7 +69,7 @@ BUCKET = [
     partition("the leader from the store", lambda _, aim: ([aim.leader], ["store"], None)),
 ]
 FOLDER = [folder_faults.take_away, folder_faults.fill]
-FOLDER += [folder_faults.hide_from_a_worker, folder_faults.hide_from_the_leader]
+FOLDER += [folder_faults.hide_from_a_worker, folder_faults.hide_from_the_leader, folder_faults.unmount]
 MACHINE = {"a machine": lambda cluster, aim: cluster.machine_of(aim.members[0])}
 
 

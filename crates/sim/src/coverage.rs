@@ -20,7 +20,8 @@ sightings! {
     WorkerPaused, CoordinatorPaused, WokeIntoNextJob,
     CutOff, PartlyCutOff, NetworkDown, ConnectionsReset, FrameGarbled,
     WorkerCutOffForGood, WorkerCutFromStoresForGood, LinksCutForGood, LeaderCutOffForGood,
-    StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, WorkerRefused, WriteSucceededWithError, WriteLandedLate,
+    StoreDown, StoreDownAMinute, StoreSlow, StoreFlaky, StoreFull, StoreRestored, WorkerRefused,
+    WriteSucceededWithError, WriteLandedLate,
     SavedFileDamaged, StagedPartSpoilt, ScratchFull, InputChanged, FaultsPassed,
     // Faults that aim at copies and moves.
     MachineLost, OwnerAndHoldersKilled, AllWorkersKilled, CopyDamaged, WorkerSlowed, MachineGivenNotice, WorkerStartedLate,

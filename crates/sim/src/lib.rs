@@ -62,6 +62,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::Wide(workers) => format!(" --workers {workers}"),
         Scale::WideSharing(workers) => format!(" --workers {workers} --sharing"),
         Scale::Outage => " --outage".to_owned(),
+        Scale::Restore => " --restore".to_owned(),
         Scale::Silence => " --silence".to_owned(),
     }
 )]

@@ -39,6 +39,9 @@ struct Options {
     /// Only take the whole network down for a while, which must not cost the checkpoint on the peers
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "peers", "silence"])]
     outage: bool,
+    /// Put the store back to an earlier copy in the middle of one job
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage"])]
+    restore: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -55,6 +58,7 @@ fn main() -> ExitCode {
         Options { peers: true, .. } => Scale::Peers,
         Options { silence: true, .. } => Scale::Silence,
         Options { outage: true, .. } => Scale::Outage,
+        Options { restore: true, .. } => Scale::Restore,
         _ => Scale::Small,
     };
     let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };

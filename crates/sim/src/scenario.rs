@@ -33,6 +33,8 @@ pub enum Scale {
     Peers,
     /// As peers, but the only fault is an outage of the whole network.
     Outage,
+    /// As peers, but the store is put back to an earlier copy in the middle of the job.
+    Restore,
     /// One job on nine workers, of which one falls silent in some way.
     Silence,
     /// One job on this many workers, through each of the faults that a large cluster expects.
@@ -88,6 +90,8 @@ pub enum Theme {
     Moves,
     /// The network goes away and comes back. No worker fails, so the checkpoint on the peers may not be lost.
     Outage,
+    /// See [`Scale::Restore`].
+    Restore,
     /// See [`Scale::Wide`]. What the cluster asks of the coordinator and the store is bounded.
     Wide,
 }
@@ -151,6 +155,7 @@ impl Scenario {
             Scale::BadControlConnections => Scenario::bad_control_connections(dice),
             Scale::Peers => Scenario::peers(dice),
             Scale::Outage => Scenario { theme: Theme::Outage, ..Scenario::peers(dice) },
+            Scale::Restore => Scenario { theme: Theme::Restore, ..Scenario::peers(dice) },
             Scale::Silence => {
                 let mut scenario = Scenario::wide(dice, 9, &[dice.pick(&[1, 2, 9])]);
                 scenario.jobs[0].spec.exchange = Some(dice.pick(&[Exchange::Direct, Exchange::Relayed]));

@@ -69,7 +69,10 @@ fn every_promise_holds_in_ten_thousand_runs_that_take_every_path() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     // A job yields in about one run of 4,000, too seldom to count on. The control crate tests it directly.
     // No job may lose its output after its commit here. The races for outputs have those that do.
-    let usual = Seen::ALL.iter().filter(|event| ![Seen::Yielded, Seen::LostRaceToPublish].contains(event));
+    // Restores have runs of their own too.
+    let usual = Seen::ALL
+        .iter()
+        .filter(|event| ![Seen::Yielded, Seen::LostRaceToPublish, Seen::StoreRestored].contains(event));
     let usual = usual.filter(|event| !COPIES_AND_MOVES.contains(event));
     let unseen: Vec<_> = usual.filter(|&&event| summary.coverage.count(event) == 0).collect();
     assert!(unseen.is_empty(), "no run had {unseen:?}");
@@ -101,6 +104,14 @@ fn every_promise_holds_in_a_thousand_races_for_outputs_that_overlap() {
     for event in [Seen::LostRaceForOutput, Seen::LostRaceToPublish, Seen::Done] {
         assert!(summary.coverage.count(event) > 0, "no run had {event:?}");
     }
+}
+
+#[test]
+fn a_job_has_the_whole_answer_although_its_store_is_put_back_to_an_earlier_copy() {
+    let summary = run_all(0..300, Scale::Restore);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.count(Seen::StoreRestored) > 100 && summary.coverage.count(Seen::Done) > 100);
 }
 
 #[test]

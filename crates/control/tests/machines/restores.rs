@@ -1,7 +1,8 @@
 //! A store that is emptied, or put back to an earlier copy, while workers that knew it live on.
 
+use lockstep_control::log;
 use lockstep_protocol::JobState::{Done, Running};
-use lockstep_protocol::{Reply, Request};
+use lockstep_protocol::{JobStatus, Reply, Request};
 
 use crate::world::*;
 
@@ -82,4 +83,51 @@ fn a_leader_confirms_nothing_once_its_store_has_gone_back() {
         assert_eq!(world.reply(request), None);
         assert!(world.exits[&0].contains("is missing"), "{:?}", world.exits);
     }
+}
+
+/// Gives the status of a job that was done, once its log has gone back to each earlier length that still has the job.
+fn statuses_after_losing_the_end() -> Vec<JobStatus> {
+    let done = || {
+        let mut world = World::running(2, spec("out", 2));
+        world.finish();
+        world.assert_job(Done, 1, "");
+        world
+    };
+    let length = done().storage.under("/store/log").len() as u64;
+    let status_with = |kept| {
+        let mut world = done();
+        let output = world.storage.under("/data/out");
+        world.storage.delete_under("/store/coordinators");
+        (kept..length).for_each(|position| {
+            _ = world.storage.objects.remove(&format!("/store/{}", log::path(position)))
+        });
+        restart_coordinator(&mut world);
+        world.run(4 * TIMEOUT);
+        world.finish();
+        world.run(4 * TIMEOUT);
+        assert_eq!(world.storage.under("/data/out"), output, "with {kept} entries");
+        world.status()
+    };
+    (2..length).map(status_with).collect()
+}
+
+#[test]
+fn a_log_that_has_lost_a_jobs_end_leaves_its_output_alone_and_does_not_advise_emptying_it() {
+    for status in statuses_after_losing_the_end() {
+        let reason = status.reason.unwrap_or_default();
+        assert!(
+            status.state.has_ended() && !reason.contains("empty it") && !reason.contains("empty /"),
+            "{reason}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a job that was done has failed")]
+fn a_job_stays_done_although_the_log_has_lost_its_end() {
+    let states = Vec::from_iter(statuses_after_losing_the_end().iter().map(|status| status.state));
+    assert!(
+        states.iter().all(|state| *state == Done),
+        "known bug: a job that was done has failed: {states:?}"
+    );
 }

@@ -16,7 +16,7 @@ use crate::world::{Process, World, seconds};
 /// When nothing goes wrong, a checkpoint that is no longer one of the last two is gone by then.
 const SWEEP_TIME: Duration = seconds(2);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct LogFacts {
     positions: u64,
     pub term: Term,

@@ -11,6 +11,7 @@
 //! | `peers` | When a member calls a checkpoint complete on the peers, and when an attempt resumes |
 //! | `permits` | At the start of each transfer |
 //! | `replies` | At each answer that a client accepts |
+//! | `restore` | Nothing, but it takes the account back when the store goes back |
 //! | `ending` | When a job ends, and when the run does |
 //! | `load`, `wide` | On a wide cluster: at each request, message and attempt |
 
@@ -33,6 +34,7 @@ mod peers;
 mod permits;
 mod reach;
 mod replies;
+mod restore;
 mod wide;
 
 use std::cell::{Cell, RefCell};
@@ -70,6 +72,8 @@ pub struct Checks {
     logs: RefCell<[log::LogFacts; 2]>,
     /// By their index in the scenario.
     jobs: RefCell<BTreeMap<usize, JobFacts>>,
+    /// By their processes. See [`Checks::is_lost`].
+    lost_executors: RefCell<BTreeSet<u32>>,
     /// The saved files that a fault has spoilt.
     pub damaged: RefCell<BTreeSet<String>>,
     /// A frame is garbled when it is sent, which may be long after the other faults.
@@ -282,6 +286,10 @@ fn check_beginning(
     plan: &AttemptPlan,
     rank: Rank,
 ) -> Verdict {
+    ensure!(
+        !world.checks.lost_executors.borrow().contains(&member.process),
+        "with state that the log has lost"
+    );
     let logged = attempts.get_mut(..plan.attempt.0 as usize).and_then(|so_far| so_far.split_last_mut());
     let Some((logged, earlier)) = logged.filter(|(logged, _)| {
         logged.roster.owners == plan.owners

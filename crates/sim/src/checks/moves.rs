@@ -81,6 +81,9 @@ pub(super) fn check_resumption(
 
 /// A member is about to read or build partitions.
 pub fn loading(executor: &Process, key: JobKey, attempt: Attempt) {
+    if executor.world.checks.is_lost(executor) {
+        return;
+    }
     let jobs = executor.world.checks.jobs.borrow();
     let job = jobs.values().find(|job| job.key == key).expect("its attempt is in the log");
     if is_unharmed_move(&executor.world, job, attempt.0 as usize - 1) {

@@ -63,6 +63,9 @@ impl AttemptFacts {
 
 /// This is called after each event that a member handles, and whenever it waits.
 pub fn progress_shown(executor: &Process, key: JobKey, rank: Rank, progress: &Progress) {
+    if executor.world.checks.is_lost(executor) {
+        return;
+    }
     let mut jobs = executor.world.checks.jobs.borrow_mut();
     let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
     judge(&executor.world, check_progress(&executor.world, job, rank, progress));
@@ -120,6 +123,9 @@ pub(super) fn check_status(world: &World, job: &JobFacts, status: &JobStatus) ->
 
 /// A member is about to restore this checkpoint, or to start from superstep 0.
 pub fn resuming(executor: &Process, key: JobKey, attempt: Attempt, checkpoint: Option<CheckpointId>) {
+    if executor.world.checks.is_lost(executor) {
+        return;
+    }
     let mut jobs = executor.world.checks.jobs.borrow_mut();
     let job = jobs.values_mut().find(|job| job.key == key).expect("its attempt is in the log");
     let index = attempt.0 as usize - 1;

@@ -50,8 +50,11 @@ impl Transfer {
             job.is_active() && (job.key, job.attempts.len()) == (self.job, self.attempt.0 as usize)
         };
         jobs.values().find(is_current).and_then(|job| job.attempts.last()).is_some_and(|attempt| {
-            let worker = attempt.roster.seats[self.rank.index()].worker.incarnation;
-            world.checks.reach.has_lasted_since(world, worker, self.wanted_at)
+            // The transfer may be of a larger attempt of this number, which the log has lost.
+            let seat = attempt.roster.seats.get(self.rank.index());
+            seat.is_some_and(|seat| {
+                world.checks.reach.has_lasted_since(world, seat.worker.incarnation, self.wanted_at)
+            })
         })
     }
 }

@@ -22,11 +22,13 @@ pub struct Witness {
     paused_since: Option<Duration>,
     /// The term of the last reply's sender, if that said that it might have been deposed.
     doubted_term: Option<Term>,
+    /// How often the store had been restored at the last reply.
+    restores: u64,
 }
 
 impl Witness {
     pub fn new(job: usize) -> Witness {
-        Witness { job, was_logged: false, last: None, paused_since: None, doubted_term: None }
+        Witness { job, was_logged: false, last: None, paused_since: None, doubted_term: None, restores: 0 }
     }
 
     pub fn asks(&mut self, world: &World) {
@@ -38,6 +40,10 @@ impl Witness {
         // A deposed leader's figures were out of date, so its successor's are no advance on them.
         if std::mem::replace(&mut self.doubted_term, doubted_term).is_some_and(|last| last < term) {
             self.paused_since = None;
+        }
+        let restores = world.times_seen(Seen::StoreRestored);
+        if std::mem::replace(&mut self.restores, restores) != restores {
+            (self.last, self.paused_since) = (None, None);
         }
         let verdict = self.check(world, request, reply);
         judge(world, verdict.map_err(|it| format!("{}: {it}: {reply:?}", world.scenario.jobs[self.job].id)));

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lockstep_net::{Arrival, Barrier, Frame, Header, Kind, Leg, Path};
-use lockstep_protocol::{Attempt, JobKey, Rank, Trouble};
+use lockstep_protocol::{Attempt, CoordinatorId, JobKey, Rank, Trouble};
 use lockstep_recovery::inventory::Inventory;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -68,10 +68,10 @@ impl Assignment {
     }
 }
 
-/// The inventories of each exchange, by job, attempt and round. Sent in frames, they would take time and memory
+/// The inventories of each exchange, by job, attempt, author and round. Sent in frames, they would take time and memory
 /// in the square of a wide cluster's size. So members leave them here, and share them once a round has ended.
 #[derive(Default)]
-pub struct Exchanges(RefCell<BTreeMap<(JobKey, Attempt, u32), Exchange>>);
+pub struct Exchanges(RefCell<BTreeMap<(JobKey, Attempt, CoordinatorId, u32), Exchange>>);
 
 #[derive(Default)]
 struct Exchange {
@@ -83,7 +83,7 @@ impl Assignment {
     /// Returns all members' inventories, by rank.
     pub async fn all_gather(&self, inventory: Inventory) -> Result<Arc<[Inventory]>> {
         let Exchanges(exchanges) = &self.line.process.world.exchanges;
-        let key = (self.line.job.key, self.plan.attempt, self.rounds.get());
+        let key = (self.line.job.key, self.plan.attempt, self.plan.author, self.rounds.get());
         exchanges.borrow_mut().entry(key).or_default().given.insert(self.rank, inventory);
         self.barrier().await?;
         let mut exchanges = exchanges.borrow_mut();

@@ -5,6 +5,7 @@ mod lasting;
 mod notice;
 mod passing;
 mod peers;
+mod restore;
 mod silences;
 mod wide;
 
@@ -61,7 +62,13 @@ impl Saboteur {
     pub async fn run(&self) {
         let (world, dice) = (self.world(), self.dice());
         let (threads, most_faults) = match world.scenario.theme {
-            Theme::Calm | Theme::Rift | Theme::Storm | Theme::Wide | Theme::Moves | Theme::Outage => (0, 0),
+            Theme::Calm
+            | Theme::Rift
+            | Theme::Storm
+            | Theme::Wide
+            | Theme::Moves
+            | Theme::Outage
+            | Theme::Restore => (0, 0),
             Theme::Peers => (dice.among(1..=2), 3),
             Theme::Sleeper => (dice.among(0..=1), 2),
             Theme::Faults => (dice.among(1..=4), 3),
@@ -85,6 +92,7 @@ impl Saboteur {
             Theme::Sleeper => self.sleep_into_next_job().await,
             Theme::Rift => self.open_rift().await,
             Theme::Outage => self.cause_outage().await,
+            Theme::Restore => self.restore_store().await,
             Theme::Storm => self.storm().await,
             Theme::Wide if world.scenario.has_one_silence => self.silence_a_member().await,
             Theme::Wide => self.strike_wide().await,

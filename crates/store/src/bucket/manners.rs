@@ -140,7 +140,14 @@ impl Polite {
         loop {
             let reply = self.http.execute(request.clone()).await?;
             *self.manners.last_reply.lock() = Instant::now();
-            check_clock(&reply)?;
+            // A HEAD that is denied is repeated as a GET, whose reply has the provider's own words.
+            if let Some(skew) = clock_skew(&reply).filter(|_| request.method() != "HEAD") {
+                let said = reply.into_body().bytes().await?;
+                let (minutes, said) = (skew.as_secs() / 60, String::from_utf8_lossy(&said));
+                let why =
+                    format!("this machine's clock is {minutes} minutes off, and the server says {said}");
+                return Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)));
+            }
             if !BUSY_STATUSES.contains(&reply.status().as_u16()) || began.elapsed() > RETRY_LIMIT {
                 return Ok(reply);
             }
@@ -152,17 +159,13 @@ impl Polite {
     }
 }
 
-/// A denial is an outage if the server's date shows that our clock is wrong, whatever words the provider has for that.
-fn check_clock(reply: &HttpResponse) -> Result<(), HttpError> {
+/// Gives how far our clock is off, if the reply is a denial and its date shows that to be the reason. That is an
+/// outage, whatever words the provider has for it.
+fn clock_skew(reply: &HttpResponse) -> Option<Duration> {
     let dates =
         reply.headers().get_all("date").iter().filter(|_| matches!(reply.status().as_u16(), 401 | 403));
     let times = dates.filter_map(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
     let mut skews =
         times.map(|time| time.duration_since(SystemTime::now()).unwrap_or_else(|behind| behind.duration()));
-    let Some(skew) = skews.find(|skew| *skew > WRONG_CLOCK) else { return Ok(()) };
-    let why = format!(
-        "the server refuses this machine, whose clock is {} minutes off; set it",
-        skew.as_secs() / 60
-    );
-    Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)))
+    skews.find(|skew| *skew > WRONG_CLOCK)
 }
