@@ -77,7 +77,7 @@ def hide_from_the_leader(dealer, aim, random):
 
 
 def unmount(dealer, aim, random):
-    """The store's mount vanishes on one machine, and leaves an empty folder in which anything can be written."""
+    """The store's mount vanishes on one machine, and leaves an empty, writable folder."""
     whom, name = random.choice([("a worker", aim.members[0]), ("the leader", aim.leader)])
     with tempfile.TemporaryDirectory() as empty:
         hide(dealer, name, f"cut {whom} from the store's mount", random, empty, "store")
