@@ -10,4 +10,4 @@
 
 **Test.** `a_second_loss_during_a_rebuild_resumes_from_the_same_checkpoint`. The simulator now also kills a second worker during a recovery.
 
-**Cost.** A recovery that loads partitions has two more rounds.
+**Cost.** None.

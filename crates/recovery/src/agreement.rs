@@ -86,7 +86,9 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
     let from_peers = covered.iter().rev().copied().find(|&id| is_eligible(id));
     let checkpoint = from_peers.or(stored);
 
-    let (interrupted_uploads, resumable) = review_uploads(stored, inventories);
+    // What a member knows of uploads is stale if it has missed an attempt.
+    let current = inventories.iter().filter(|inventory| inventory.lineage == lineage);
+    let (interrupted_uploads, resumable) = review_uploads(stored, current);
     let unfinished_upload = resumable.filter(|id| covered.contains(id) && Some(*id) <= from_peers);
     let numbering = inventory::survey_holder(inventories).and_then(|rank| inventories[rank].numbering);
     let members = || (0..).map(Rank).zip(inventories);
@@ -169,8 +171,11 @@ impl Agreement {
 }
 
 /// Returns how many uploads have now been interrupted in a row, and the last of them if it was resumable.
-fn review_uploads(stored: Option<CheckpointId>, inventories: &[Inventory]) -> (u32, Option<CheckpointId>) {
-    match inventories.iter().map(|inventory| (inventory.last_upload, inventory.interrupted_uploads)).max() {
+fn review_uploads<'a>(
+    stored: Option<CheckpointId>,
+    inventories: impl Iterator<Item = &'a Inventory>,
+) -> (u32, Option<CheckpointId>) {
+    match inventories.map(|inventory| (inventory.last_upload, inventory.interrupted_uploads)).max() {
         None => (0, None),
         Some((None, before)) => (before, None),
         Some((last, _)) if last <= stored => (0, None),
@@ -264,6 +269,19 @@ mod tests {
         assert_eq!(outcome(2, &[0, 1], None), (3, Some(id(3, 5)), 2));
         assert_eq!([outcome(1, &[0, 1], None), outcome(2, &[0], None)], [(2, None, 1), (3, None, 1)]);
         assert_eq!(outcome(2, &[0, 1], Some(id(3, 5))), (0, None, 1));
+    }
+
+    #[test]
+    fn the_upload_of_a_member_that_has_missed_an_attempt_is_not_carried_on() {
+        let lineage = |attempt| Some(Lineage { attempt: Attempt(attempt), resumed_from: None });
+        let stale = Inventory {
+            last_upload: Some(id(3, 5)),
+            interrupted_uploads: 2,
+            lineage: lineage(3),
+            ..holding(&[(id(3, 5), &[0, 1])])
+        };
+        let current = Inventory { lineage: lineage(4), ..holding(&[(id(4, 2), &[0, 1])]) };
+        assert_eq!(agree(&plan(&[0, 1], None), &[stale, current]).unfinished_upload, None);
     }
 
     #[test]

@@ -112,9 +112,8 @@ impl<C> Replicas<C> {
         self.replicated.retain(|item| !matches!(item, Item::Graph(_)));
     }
 
-    /// Returns those of the `own` partitions' states in a checkpoint, and perhaps of the partitions, that have no copy.
-    pub fn unreplicated(&self, own: &[PartitionId], state: Option<CheckpointId>, graph: bool) -> Vec<Item> {
-        let items = |&it| [state.map(|id| Item::State(id, it)), graph.then_some(Item::Graph(it))];
-        own.iter().flat_map(items).flatten().filter(|item| !self.replicated.contains(item)).collect()
+    /// Returns those of this member's `items` that have no copy.
+    pub fn unreplicated(&self, items: impl Iterator<Item = Item>) -> Vec<Item> {
+        items.filter(|item| !self.replicated.contains(item)).collect()
     }
 }

@@ -12,6 +12,7 @@ use lockstep_recovery::inventory::{self, Numbering};
 use lockstep_recovery::{Changes, Data, Event, Item, Member, Next, Outcome, Task, Upload};
 
 const NUMBERING: Numbering = Numbering(None);
+const REBUILDING: Duration = Duration::from_secs(1);
 const PARTITIONS_A_MEMBER: u32 = 4;
 
 /// Two members that hold each other's copies. Their tasks succeed at once, unless a field says otherwise.
@@ -25,6 +26,7 @@ struct Team {
     has_spare_memory: bool,
     has_scratch: bool,
     has_room_for_copies: bool,
+    shuffling: Duration,
 }
 
 impl Data for Team {
@@ -62,6 +64,11 @@ fn is_loading(task: &Task<Team>) -> bool {
 impl Team {
     /// The job takes a checkpoint after every superstep, and is about to run its first.
     fn start(has_spare_memory: bool) -> Team {
+        Team::with_shuffle(has_spare_memory, REBUILDING)
+    }
+
+    /// The graph is copied if its shuffle takes much less time than a rebuild.
+    fn with_shuffle(has_spare_memory: bool, shuffling: Duration) -> Team {
         let spec = JobSpec::new(ProgramSpec::named("wcc"), InputSpec::default(), "out".into());
         let job = Arc::new(JobSetup {
             id: JobId("job".into()),
@@ -95,6 +102,7 @@ impl Team {
             has_spare_memory,
             has_scratch: true,
             has_room_for_copies: true,
+            shuffling,
         };
         team.begin();
         team.run_until(is_superstep);
@@ -183,8 +191,7 @@ impl Team {
                 for id in own(rank).into_iter().filter(|id| wanted[id.index()]) {
                     self.tell(rank, Event::PartitionBuilt(id, ()));
                 }
-                // With these times the graph is never worth copying.
-                Event::Built { rebuilding: Duration::from_secs(1), shuffling: Duration::from_secs(1) }
+                Event::Built { rebuilding: REBUILDING, shuffling: self.shuffling }
             }
             (Task::Spill(states), _) => {
                 Event::Spilled(self.has_scratch.then(|| states.iter().map(|(item, _)| (*item, ())).collect()))
@@ -381,4 +388,20 @@ fn members_that_have_no_room_for_a_leavers_state_stop_only_once_the_store_has_it
     team.order(|orders| orders.complete = uploaded);
     team.run_until(is_superstep);
     assert_eq!(stopped_at(&team), [Some(2); 2]);
+}
+
+#[test]
+fn copies_of_the_graph_give_way_to_a_checkpoint_that_has_no_room() {
+    let graph_copies_after = |has_room_for_copies| {
+        let mut team = Team::with_shuffle(true, Duration::ZERO);
+        team.run(1);
+        team.has_room_for_copies = has_room_for_copies;
+        team.run(1);
+        team.begin();
+        let Some(Task::Exchange(inventory)) = team.run_until(|task| matches!(task, Task::Exchange(_))) else {
+            panic!("the members exchange inventories")
+        };
+        inventory.graph_copies
+    };
+    assert_eq!([true, false].map(graph_copies_after), [own(1), Vec::new()]);
 }

@@ -33,7 +33,11 @@ impl Rebuild {
             Trouble::OutOfMemory(footprint) if self.is_optional || is_overflow(footprint) => {
                 "it ran out of memory".to_owned()
             }
-            Trouble::Fatal(why) | Trouble::Unreadable { why, .. } if self.is_optional => why,
+            Trouble::Fatal(why) | Trouble::Unfit(why) | Trouble::Unreadable { why, .. }
+                if self.is_optional =>
+            {
+                why
+            }
             trouble => return trouble,
         };
         kept.has_failed_to_rebuild = true;
@@ -63,15 +67,19 @@ impl<D: Data> Course<D> {
             }
             self.follow(agreement, kept);
         }
-        match self.state_to_repair(kept) {
-            _ if inventory::is_complete(&all) => self.repair(kept),
-            state @ Some(_) if !has_read => self.copy(Purpose::RepairBeforeLoading(all), state, false, kept),
-            _ => self.load(all, has_read, kept),
+        match self.checkpoint_on_peers().filter(|_| !has_read && kept.snapshots.saves_anything()) {
+            Some(resumed_from) => {
+                let carried_on = kept.snapshots.last_for_store().filter(|&id| id != resumed_from);
+                self.copy(Purpose::RepairState(all), [resumed_from].into_iter().chain(carried_on), kept)
+            }
+            None => self.load(all, has_read, kept),
         }
     }
 
     pub(super) fn load(&self, all: Arc<[Inventory]>, has_read: bool, kept: &mut Kept<D>) -> Stage {
-        if !has_read && kept.progress.uses_prepared_partitions {
+        if inventory::is_complete(&all) {
+            self.repair_graph(kept)
+        } else if !has_read && kept.progress.uses_prepared_partitions {
             Stage::ReadPrepared
         } else if !has_read && inventory::is_worth_reading(&all, self.plan.owners.len()) {
             Stage::ReadGraph
@@ -139,15 +147,8 @@ impl<D: Data> Course<D> {
         replicas.complete = self.checkpoint_on_peers();
     }
 
-    fn state_to_repair(&self, kept: &Kept<D>) -> Option<CheckpointId> {
-        self.checkpoint_on_peers().filter(|_| kept.snapshots.saves_anything())
-    }
-
-    pub(super) fn repair(&self, kept: &Kept<D>) -> Stage {
-        match (self.state_to_repair(kept), kept.replicas.copies_graph) {
-            (None, false) => Stage::Plan,
-            (state, graph) => self.copy(Purpose::Repair, state, graph, kept),
-        }
+    pub(super) fn repair_graph(&self, kept: &Kept<D>) -> Stage {
+        if kept.replicas.copies_graph { self.copy_graph(Purpose::RepairGraph, kept) } else { Stage::Plan }
     }
 
     pub(super) fn resumed_from(&self) -> Option<CheckpointId> {

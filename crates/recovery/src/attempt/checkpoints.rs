@@ -5,6 +5,7 @@ use std::time::Duration;
 use lockstep_protocol::{CheckpointId, CheckpointPart, Orders, PartitionId};
 
 use super::{Copying, Course, Purpose, Stage, Taken, files_with};
+use crate::agreement::Item;
 use crate::kept::Kept;
 use crate::replicas::Outcome;
 use crate::stop::Stopping;
@@ -40,18 +41,24 @@ impl<D: Data> Course<D> {
             || (awaits_graph && kept.snapshots.is_due_by_interval(superstep) == Some(true))
     }
 
+    /// Copies those of this member's states in these checkpoints that have no copy.
     pub(super) fn copy(
         &self,
         purpose: Purpose,
-        state: Option<CheckpointId>,
-        graph: bool,
+        checkpoints: impl IntoIterator<Item = CheckpointId>,
         kept: &Kept<D>,
     ) -> Stage {
-        let mut items = kept.replicas.unreplicated(&self.own, state, graph);
-        if matches!(purpose, Purpose::Repair | Purpose::RepairBeforeLoading(_)) {
-            let carried_on = kept.snapshots.last_for_store().filter(|&id| Some(id) != state);
-            items.extend(kept.replicas.unreplicated(&self.own, carried_on, false));
-        }
+        let states =
+            checkpoints.into_iter().flat_map(|id| self.own.iter().map(move |&it| Item::State(id, it)));
+        Stage::Copy(Copying {
+            purpose,
+            items: kept.replicas.unreplicated(states),
+            recipients: self.holders.clone(),
+        })
+    }
+
+    pub(super) fn copy_graph(&self, purpose: Purpose, kept: &Kept<D>) -> Stage {
+        let items = kept.replicas.unreplicated(self.own.iter().copied().map(Item::Graph));
         Stage::Copy(Copying { purpose, items, recipients: self.holders.clone() })
     }
 
@@ -105,13 +112,13 @@ impl<D: Data> Course<D> {
                 kept.replicas.replicated.retain(|item| item.checkpoint().is_none());
             }
             kept.replicas.replicated.extend(copying.items);
-            if !matches!(copying.purpose, Purpose::Graph) {
+            if copying.purpose.is_of_state() {
                 kept.announce().peer_checkpoint = kept.replicas.complete.map(|id| id.superstep);
             }
         }
         match copying.purpose {
-            Purpose::RepairBeforeLoading(all) => self.load(all, false, kept),
-            Purpose::Repair => Stage::Plan,
+            Purpose::RepairState(all) => self.load(all, false, kept),
+            Purpose::RepairGraph => Stage::Plan,
             Purpose::Graph => Stage::Superstep,
             Purpose::HandOverState(id, stopping) => {
                 self.conclude_hand_over(now, id, &stopping, outcome.is_copied, kept)
@@ -158,7 +165,7 @@ impl<D: Data> Course<D> {
             && outcome.graph_costs.favours_copying(outcome.graph_copy_cost, self.plan.members)
         {
             kept.replicas.copies_graph = true;
-            self.copy(Purpose::Graph, None, true, kept)
+            self.copy_graph(Purpose::Graph, kept)
         } else {
             Stage::Superstep
         }

@@ -110,15 +110,22 @@ struct Copying {
 
 #[derive(Clone)]
 enum Purpose {
-    /// The state needs no graph, so it gets its copies back before the partitions that these inventories lack are loaded.
-    RepairBeforeLoading(Arc<[Inventory]>),
-    /// What has lost its copy gets another before anything is computed, so that a second loss costs no more than the first.
-    Repair,
+    /// States that have lost their copy get another before the partitions that these inventories lack are loaded, so that a
+    /// second loss costs no more than the first.
+    RepairState(Arc<[Inventory]>),
+    RepairGraph,
     Checkpoint(Taken),
     Graph,
     /// Members that are leaving copy whatever would leave with them. The state goes first, since only it cannot be had again.
     HandOverState(CheckpointId, Stopping),
     HandOverGraph,
+}
+
+impl Purpose {
+    /// Whether the round gives a checkpoint its copies at the holders.
+    fn is_of_state(&self) -> bool {
+        matches!(self, Purpose::RepairState(_) | Purpose::Checkpoint(_))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -307,6 +314,10 @@ impl<D: Data> Course<D> {
                         Stage::Finished
                     }
                     Stage::Copy(copying) => {
+                        if !has_kept_all && copying.purpose.is_of_state() {
+                            // Partitions can be had again, so their copies make room for the next checkpoint.
+                            kept.replicas.release_copies(|item| matches!(item, Item::Graph(_)));
+                        }
                         let is_copied = has_kept_all && !self.holders.is_empty();
                         let outcome = self.own_outcome(now, &copying.purpose, sent_bytes, orders, kept);
                         Stage::Conclude(copying, Outcome { is_copied, ..outcome })
@@ -331,7 +342,7 @@ impl<D: Data> Course<D> {
                         if outcome.for_store {
                             self.send_to_store(now, taken, Duration::ZERO, kept);
                         }
-                        self.copy(Purpose::Checkpoint(taken), Some(taken.id), false, kept)
+                        self.copy(Purpose::Checkpoint(taken), [taken.id], kept)
                     }
                     Stage::Conclude(copying, _) => self.conclude(now, copying, outcome, orders, kept),
                     _ => unreachable!("an event ends the task that was given"),
@@ -342,7 +353,7 @@ impl<D: Data> Course<D> {
                 if let Stage::Build(rebuild) = &self.stage {
                     kept.partitions.mark_saved(&rebuild.saved, self.plan.attempt);
                 }
-                self.stage = self.repair(kept);
+                self.stage = self.repair_graph(kept);
             }
             Event::Planned { has_spare_memory } => {
                 (kept.progress.loaded_fraction, self.has_spare_memory) = (1.0, has_spare_memory);
@@ -381,7 +392,7 @@ impl<D: Data> Course<D> {
                 kept.final_checkpoint = self.position().finished.then_some(id);
                 let taken = Taken { id, cost: now - self.task_began };
                 self.stage = match self.position().finished {
-                    true => self.copy(Purpose::Checkpoint(taken), Some(id), false, kept),
+                    true => self.copy(Purpose::Checkpoint(taken), [id], kept),
                     false => Stage::OfferToStore(taken),
                 };
             }
