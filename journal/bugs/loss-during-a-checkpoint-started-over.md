@@ -2,7 +2,7 @@
 
 **Harm:** starting over. **Status:** fixed.
 
-**How it showed.** On workers with less than about twice the memory that they need, a worker was killed during a checkpoint while an older one was being uploaded. The job went back to the store's checkpoint, or to superstep 0.
+**How it showed.** On workers with less than about twice the memory that they need, a worker was killed during a checkpoint while an older one was being uploaded. The job went back to the store's checkpoint, or to superstep 0. One rollback under random faults fits this too: a worker with 128 MiB was lost at the checkpoint of superstep 120, and the job went from 110 on the peers to 70 in the store.
 
 **Cause.** Such a member has memory for two snapshots. It kept the one that was being uploaded, and dropped its part of the complete checkpoint on the peers to take the next.
 

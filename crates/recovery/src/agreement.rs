@@ -13,11 +13,12 @@ use serde::{Deserialize, Serialize};
 use crate::inventory::{self, Inventory};
 use crate::snapshots::INTERRUPTIONS_BEFORE_RESUMING;
 
-/// The latest agreement that a member took part in. It abandoned every other checkpoint of earlier attempts.
+/// The latest agreement that a member took part in. It abandoned every checkpoint of earlier attempts but these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lineage {
     pub attempt: Attempt,
     pub resumed_from: Option<CheckpointId>,
+    pub fallback: Option<CheckpointId>,
 }
 
 /// The unit in which members copy and transfer.
@@ -41,6 +42,8 @@ pub struct Agreement {
     pub checkpoint: Option<CheckpointId>,
     /// Whether the members hold all of that checkpoint. Otherwise the owners read the rest from the store.
     pub is_from_peers: bool,
+    /// An older checkpoint that would survive a loss, if the one to resume from would not. It is kept until a newer one would.
+    pub fallback: Option<CheckpointId>,
     /// Some member could not restore these from the peers, so nothing that the members have of them is used.
     pub misfits: BTreeSet<CheckpointId>,
     /// How many uploads to the store have been interrupted in a row, and the one that this attempt carries on with.
@@ -55,7 +58,7 @@ pub struct Agreement {
 
 impl Lineage {
     fn includes(self, checkpoint: CheckpointId) -> bool {
-        checkpoint.attempt >= self.attempt || Some(checkpoint) == self.resumed_from
+        checkpoint.attempt >= self.attempt || [self.resumed_from, self.fallback].contains(&Some(checkpoint))
     }
 }
 
@@ -85,6 +88,11 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
         |id| Some(id) == stored || (Some(id) > stored && lineage.is_none_or(|it| it.includes(id)));
     let from_peers = covered.iter().rev().copied().find(|&id| is_eligible(id));
     let checkpoint = from_peers.or(stored);
+    let mut newer_than_stored =
+        covered.iter().rev().copied().filter(|&id| is_eligible(id) && Some(id) > stored);
+    let fallback = newer_than_stored
+        .find(|&id| survives_a_loss(plan, inventories, id))
+        .filter(|&id| Some(id) != from_peers);
 
     // What a member knows of uploads is stale if it has missed an attempt.
     let current = inventories.iter().filter(|inventory| inventory.lineage == lineage);
@@ -96,6 +104,7 @@ pub fn agree(plan: &AttemptPlan, inventories: &[Inventory]) -> Agreement {
     let mut agreement = Agreement {
         checkpoint,
         is_from_peers: from_peers.is_some(),
+        fallback,
         interrupted_uploads,
         unfinished_upload,
         copies_graph: inventories.iter().any(|inventory| inventory.copies_graph),
@@ -183,6 +192,21 @@ fn review_uploads<'a>(
     }
 }
 
+/// Whether every partition's state in a checkpoint is on two machines, or on two members if there is only one machine.
+fn survives_a_loss(plan: &AttemptPlan, inventories: &[Inventory], id: CheckpointId) -> bool {
+    let is_one_machine = plan.machines.iter().all(|&machine| machine == 0);
+    let mut keepers = vec![(None, false); plan.owners.len()];
+    for (rank, inventory) in inventories.iter().enumerate() {
+        let place = if is_one_machine { rank } else { plan.machines[rank] as usize };
+        for partition in inventory.states.iter().filter(|(held, _)| *held == id).flat_map(|(_, it)| it) {
+            if let Some((first, has_second)) = keepers.get_mut(partition.index()) {
+                *has_second |= *first.get_or_insert(place) != place;
+            }
+        }
+    }
+    keepers.iter().all(|&(_, has_second)| has_second)
+}
+
 /// Returns the checkpoints of which the members hold every partition, oldest first.
 fn covered(plan: &AttemptPlan, inventories: &[Inventory]) -> Vec<CheckpointId> {
     let mut coverage: BTreeMap<CheckpointId, Vec<bool>> = BTreeMap::new();
@@ -243,7 +267,7 @@ mod tests {
     #[test]
     fn a_checkpoint_that_a_later_attempt_abandoned_or_that_is_older_than_the_stores_is_never_used() {
         let abandoned = holding(&[(id(1, 9), &[0, 1])]);
-        let lineage = Some(Lineage { attempt: Attempt(2), resumed_from: Some(id(1, 5)) });
+        let lineage = Some(Lineage { attempt: Attempt(2), resumed_from: Some(id(1, 5)), fallback: None });
         let witness = Inventory { lineage, ..holding(&[(id(1, 5), &[0, 1])]) };
         let inventories = [abandoned, witness];
         assert_eq!(agree(&plan(&[0, 1], None), &inventories).checkpoint, Some(id(1, 5)));
@@ -273,7 +297,8 @@ mod tests {
 
     #[test]
     fn the_upload_of_a_member_that_has_missed_an_attempt_is_not_carried_on() {
-        let lineage = |attempt| Some(Lineage { attempt: Attempt(attempt), resumed_from: None });
+        let lineage =
+            |attempt| Some(Lineage { attempt: Attempt(attempt), resumed_from: None, fallback: None });
         let stale = Inventory {
             last_upload: Some(id(3, 5)),
             interrupted_uploads: 2,

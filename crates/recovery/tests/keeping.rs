@@ -405,3 +405,19 @@ fn copies_of_the_graph_give_way_to_a_checkpoint_that_has_no_room() {
     };
     assert_eq!([true, false].map(graph_copies_after), [own(1), Vec::new()]);
 }
+
+#[test]
+fn a_complete_checkpoint_outlasts_an_attempt_that_resumes_from_a_newer_one_without_copies() {
+    let mut team = Team::start(true);
+    team.run(2);
+    team.has_room_for_copies = false;
+    team.run(1);
+    team.begin();
+    team.run_until(is_superstep);
+    assert_eq!(team.superstep, 3);
+    team.run(1);
+    team.has_room_for_copies = true;
+    team.lose(1);
+    team.run_until(is_superstep);
+    assert_eq!(team.superstep, 2);
+}

@@ -132,19 +132,20 @@ impl<D: Data> Course<D> {
 
     fn follow(&mut self, mut agreement: Agreement, kept: &mut Kept<D>) {
         let (resumed_from, stored) = (agreement.checkpoint, self.plan.restore.as_ref().map(|it| it.id));
+        let fallback = agreement.fallback;
         kept.partitions.keep_only(&self.own);
         kept.release_checkpoints(|id| {
-            ![resumed_from, stored, agreement.unfinished_upload].contains(&Some(id))
+            ![resumed_from, fallback, stored, agreement.unfinished_upload].contains(&Some(id))
                 || agreement.misfits.contains(&id)
         });
         kept.snapshots.begin_attempt(agreement.interrupted_uploads, agreement.unfinished_upload);
         kept.announce().resumed_superstep = Some(resumed_from.map_or(0, |id| id.superstep));
         let (replicas, replicated) = (&mut kept.replicas, std::mem::take(&mut agreement.replicated));
-        replicas.lineage = Some(Lineage { attempt: self.plan.attempt, resumed_from });
+        replicas.lineage = Some(Lineage { attempt: self.plan.attempt, resumed_from, fallback });
         replicas.replicated = replicated.into_iter().filter(|&item| self.is_own(item)).collect();
         replicas.copies_graph = agreement.copies_graph;
         self.agreement = Some(agreement);
-        replicas.complete = self.checkpoint_on_peers();
+        replicas.complete = fallback.or(self.checkpoint_on_peers());
     }
 
     pub(super) fn repair_graph(&self, kept: &Kept<D>) -> Stage {

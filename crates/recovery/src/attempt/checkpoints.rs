@@ -111,6 +111,12 @@ impl<D: Data> Course<D> {
                 kept.replicas.complete = Some(taken.id);
                 kept.replicas.replicated.retain(|item| item.checkpoint().is_none());
             }
+            if let Purpose::RepairState(_) = copying.purpose {
+                kept.replicas.complete = self.checkpoint_on_peers();
+                let (fallback, carried_on) =
+                    (self.agreement.as_ref().and_then(|it| it.fallback), kept.snapshots.last_for_store());
+                kept.release_checkpoints(|id| Some(id) == fallback && fallback != carried_on);
+            }
             kept.replicas.replicated.extend(copying.items);
             if copying.purpose.is_of_state() {
                 kept.announce().peer_checkpoint = kept.replicas.complete.map(|id| id.superstep);

@@ -152,12 +152,16 @@ fn check_resumption(
     moves::check_resumption(world, job, index, checkpoint)?;
     if checkpoint != attempt.restore {
         world.see(Seen::ResumedFromPeers);
-        // An attempt that has run has abandoned all earlier checkpoints but the one that it resumed from.
+        // An attempt that has run has abandoned all earlier checkpoints but the one that it resumed from, and one that led to
+        // that and had no complete successor.
         let (index, last_run) =
             earlier.iter().enumerate().rfind(|(_, it)| it.has_run).ok_or("no attempt has run")?;
         let is_its_own = checkpoint.is_some_and(|id| id.attempt.0 as usize > index);
+        let later = &earlier[checkpoint.map_or(0, |id| id.attempt.0 as usize).min(earlier.len())..];
+        let is_fallback = later.iter().all(|it| !it.has_run || it.resumed_from >= Some(checkpoint))
+            && newest_on_peers(&earlier[..index]).map(|(_, id)| id) <= checkpoint;
         ensure!(
-            is_its_own || last_run.resumed_from == Some(checkpoint),
+            is_its_own || is_fallback || last_run.resumed_from == Some(checkpoint),
             "attempt {} has abandoned that",
             index + 1
         );
@@ -171,12 +175,12 @@ fn check_resumption(
     }
 
     let Some((copied_in, copied)) = newest_on_peers(earlier) else { return Ok(()) };
-    // An attempt that resumes from a newer checkpoint gives this one up, even before the newer has its copies.
-    if earlier.iter().any(|it| it.resumed_from > Some(Some(copied))) {
-        return Ok(());
-    }
     let lost = copied_in.participants.iter().filter(|(_, member)| !is_present(member));
     let lost = BTreeSet::from_iter(lost.map(|(rank, _)| rank.index()));
+    // Once a loss has taken some of its copies, an attempt that resumes from a newer checkpoint gives this one up.
+    if lost.len() > 1 && earlier.iter().any(|it| it.resumed_from > Some(Some(copied))) {
+        return Ok(());
+    }
     if superstep(checkpoint) < copied.superstep {
         // A job that saves nothing keeps a checkpoint only for the length of a move.
         let plan = &world.scenario.jobs[job.index];
