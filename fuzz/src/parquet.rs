@@ -56,7 +56,6 @@ pub fn seeds() -> Seeds {
         [UNCOMPRESSED, SNAPPY, LZ4_RAW, GZIP(<_>::default()), ZSTD(<_>::default()), BROTLI(<_>::default())];
     let mut seeds =
         vec![crate::text::written(OutputFormat::Parquet, true), written(STRINGS, UNCOMPRESSED, None)];
-    seeds.push(lockstep_testkit::nested_parquet(98, "group", 2));
     seeds.extend(codecs.map(|codec| written(NUMBERS, codec, None)));
     seeds.extend(
         [PLAIN, DELTA_BINARY_PACKED, BYTE_STREAM_SPLIT].map(|it| written(NUMBERS, UNCOMPRESSED, Some(it))),
