@@ -7,10 +7,9 @@
 
 **Cause.** Memory was admitted by the file's size, or not at all.
 
-**Fix.** An executor refuses a page of edges whose header declares more than its `--memory`. It admits a file of initial values by
-the rows that its footer declares, and reads no more than those. Pages that are each below the limit, or that lie about their
-size, are still unpacked by the library before anything can count them. They can end an executor, but no worker or coordinator.
+**Fix.** An executor [admits each large page, and reads initial values in batches](decoders-pass-the-memory-limit.md). Pages that lie about their
+size are still unpacked by the library before anything can count them. They can end an executor, but no worker or coordinator.
 
 **Test.** `a_small_file_that_unpacks_to_more_than_a_workers_memory_fails_its_job_within_that_memory`.
 
-**Cost.** The footer of each Parquet file of initial values is read once more.
+**Cost.** None.

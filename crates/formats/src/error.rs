@@ -13,6 +13,9 @@ pub enum Error {
     /// The storage that holds the input did not answer. Reading again may succeed.
     #[error("{0}")]
     Unavailable(String),
+    /// The reader's [`Room`](crate::Room) has refused a decoder so many `bytes`, with which the process would take `needed_bytes`.
+    #[error("{why}")]
+    NoRoom { why: String, bytes: u64, needed_bytes: u64 },
 }
 
 impl From<lockstep_generate::BadSpec> for Error {

@@ -2,7 +2,7 @@
 //!
 //! Each row is in exactly one [`InitialSplit`]. Text is cut at lines, and a Parquet file is one split.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use lockstep_program::Number;
 use lockstep_protocol::InputSpec;
@@ -11,18 +11,21 @@ use lockstep_store::{Object, Store};
 use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
 use crate::listing::find::{self, FileSet};
-use crate::output::read_parquet_part;
 use crate::parquet::Footer;
 use crate::reader::columns::{Choice, Request, Table};
-use crate::{Error, IdType, Listing, Part, Result, Stamp, Values, Weights, text};
+use crate::{Error, IdType, Listing, Result, Room, Stamp, Weights, parquet, text};
 
 const TEXT_SPLIT_BYTES: u64 = BUCKET_READ_BYTES;
+
+/// Is handed each row's id and value.
+pub(crate) type TakeInitial<'a> = &'a mut dyn FnMut(i128, Number) -> ControlFlow<()>;
 
 /// Reads the initial values of one listing, from any number of threads.
 pub struct InitialReader {
     store: Store,
     set: FileSet,
     request: Request,
+    room: Room,
 }
 
 pub struct InitialSplit {
@@ -46,9 +49,20 @@ impl InitialReader {
         }
         let request =
             Request::new(Table::InitialValues, input, Weights::Ignored, listing.look.initial.as_ref());
-        let open =
-            |set: &FileSet| Ok(InitialReader { store: find::open(&set.root)?, set: set.clone(), request });
+        let open = |set: &FileSet| {
+            Ok(InitialReader {
+                store: find::open(&set.root)?,
+                set: set.clone(),
+                request,
+                room: Room::default(),
+            })
+        };
         listing.initial.as_ref().map(open).transpose()
+    }
+
+    /// Its decoders will ask `room` before they take much memory.
+    pub fn within(self, room: Room) -> Self {
+        Self { room, ..self }
     }
 
     /// They depend on nothing but the listing.
@@ -67,31 +81,42 @@ impl InitialReader {
         Stamp::of(&self.set.url_of(&self.set.files[split.file]))
     }
 
-    /// The most rows that a split of Parquet can give, however few its bytes. For text this gives 0.
-    pub fn declared_rows(&self, split: &InitialSplit) -> Result<u64> {
-        if Encoding::from_name(&self.set.files[split.file].path) != Encoding::Parquet {
-            return Ok(0);
-        }
-        let (file, first_bytes, _) = self.open(split.file)?;
-        Ok(Footer::read(&file, first_bytes)?.rows())
-    }
-
     /// Gives the rows whose ids a graph with these `ids` could have.
     pub fn read(&self, split: &InitialSplit, ids: IdType) -> Result<Vec<(u64, Number)>> {
-        let url = self.set.url_of(&self.set.files[split.file]);
-        let with_id = |(id, value)| ids.id_in(&url, id).map(|id| Some((id?, value))).transpose();
-        self.read_rows(split)?.into_iter().filter_map(with_id).collect()
+        let mut rows = Vec::new();
+        self.read_each(split, ids, &mut |id, value| {
+            rows.push((id, value));
+            ControlFlow::Continue(())
+        })?;
+        Ok(rows)
     }
 
-    fn read_rows(&self, split: &InitialSplit) -> Result<Vec<(i128, Number)>> {
+    /// As [`Self::read`], in bounded memory. It hands the rows to `take` in the order of the file, until that breaks.
+    pub fn read_each(
+        &self,
+        split: &InitialSplit,
+        ids: IdType,
+        take: &mut dyn FnMut(u64, Number) -> ControlFlow<()>,
+    ) -> Result<()> {
         let (file, first_bytes, encoding) = self.open(split.file)?;
-        if encoding == Encoding::Plain {
-            return text::read_initial(&file, first_bytes, split.bytes.clone(), &self.request);
+        let mut misfit = Ok(());
+        let take = &mut |id, value| match ids.id_in(&file.url, id) {
+            Ok(Some(id)) => take(id, value),
+            Ok(None) => ControlFlow::Continue(()),
+            Err(error) => {
+                misfit = Err(error);
+                ControlFlow::Break(())
+            }
+        };
+        match encoding {
+            Encoding::Plain => {
+                text::read_initial(&file, first_bytes, split.bytes.clone(), &self.request, take)?
+            }
+            _ => {
+                parquet::read_initial(file.clone(), &Footer::read(&file, first_bytes)?, &self.request, take)?
+            }
         }
-        let mut bytes = first_bytes;
-        file.read(bytes.len() as u64..file.object.bytes, &mut bytes)?;
-        let chosen = self.parquet_columns(&file, bytes[..bytes.len().min(GLANCE_BYTES as usize)].to_vec())?;
-        read_parquet(&file.url, bytes, chosen)
+        misfit
     }
 
     /// Reads the top of each file until one shows its columns.
@@ -99,7 +124,9 @@ impl InitialReader {
         for index in 0..self.set.files.len() {
             match self.open(index)? {
                 (file, first_bytes, Encoding::Plain) => text::read_top(&file, first_bytes, &self.request)?,
-                (file, first_bytes, _) => drop(self.parquet_columns(&file, first_bytes)?),
+                (file, first_bytes, _) => {
+                    Footer::read(&file, first_bytes)?.initial_columns(&file.url, &self.request)?;
+                }
             }
             if let Some(choice) = self.request.first_choice.get() {
                 return Ok(Some(choice.clone()));
@@ -111,8 +138,13 @@ impl InitialReader {
     /// Gives the file with its first bytes, and whether it is plain text or Parquet.
     fn open(&self, index: usize) -> Result<(InputFile, Vec<u8>, Encoding)> {
         let (object, mut first_bytes) = (self.set.files[index].clone(), Vec::new());
-        let file =
-            InputFile { store: self.store.clone(), url: self.set.url_of(&object), object, is_glance: false };
+        let file = InputFile {
+            store: self.store.clone(),
+            url: self.set.url_of(&object),
+            object,
+            is_glance: false,
+            room: self.room.clone(),
+        };
         file.read(0..GLANCE_BYTES, &mut first_bytes)?;
         let named = Encoding::from_name(&file.object.path);
         match (named, Encoding::from_first_bytes(&first_bytes)) {
@@ -125,11 +157,6 @@ impl InitialReader {
                 file.url
             ))),
         }
-    }
-
-    fn parquet_columns(&self, file: &InputFile, first_bytes: Vec<u8>) -> Result<[usize; 2]> {
-        let columns = Footer::read(file, first_bytes)?.initial_columns(&file.url, &self.request);
-        columns.map_err(|why| Error::BadInput(format!("{} cannot give initial values: {why}", file.url)))
     }
 }
 
@@ -150,27 +177,5 @@ pub(crate) fn check_complete(set: &FileSet) -> Result<()> {
             set.url
         ))),
         Err(error) => Err(Error::from_store(&set.url, error)),
-    }
-}
-
-fn read_parquet(url: &str, bytes: Vec<u8>, chosen: [usize; 2]) -> Result<Vec<(i128, Number)>> {
-    fn rows<T: Into<Number>>(part: Part, values: Vec<T>) -> Vec<(i128, Number)> {
-        part.ids
-            .iter()
-            .map(|&id| part.signedness.number(id))
-            .zip(values.into_iter().map(Into::into))
-            .collect()
-    }
-    let refuse = |why: &str| {
-        Error::BadInput(format!(
-            "{url} cannot give initial values ({why}); they need an integer id, and an integer or a 64-bit float"
-        ))
-    };
-    let mut part = read_parquet_part(bytes.into(), chosen).map_err(|why| refuse(&why))?;
-    match part.columns.swap_remove(0) {
-        Values::F64(values) => Ok(rows(part, values)),
-        Values::U64(values) => Ok(rows(part, values)),
-        Values::I64(values) => Ok(rows(part, values)),
-        Values::Text(_) => Err(refuse("its values are text")),
     }
 }

@@ -28,6 +28,7 @@ mod text;
 
 pub use error::{Error, Result};
 pub use file::input_bytes_read;
+pub use file::room::Room;
 pub use id_type::{IdType, IdsSeen, Integer};
 pub use initial::{InitialReader, InitialSplit};
 pub use listing::find::{GLOB_CHARACTERS, would_include};

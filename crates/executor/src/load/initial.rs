@@ -6,6 +6,8 @@
 //! Invariant: nothing of this is kept. Every attempt that starts at superstep 0 reads the same versions of the
 //! files again, and any other has a checkpoint that no longer needs them.
 
+use std::ops::ControlFlow;
+
 use lockstep_engine::{Error, InitialValues, Plan, Result};
 use lockstep_formats::{IdType, InitialReader, InitialSplit};
 use lockstep_program::Number;
@@ -16,16 +18,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::read::{read_listing, splits_for};
 use crate::member::{Assignment, Need};
-use crate::memory::{self, Asker, Budget};
-use crate::post::{Post, Stop};
+use crate::memory::{self, Asker, Budget, Decoders};
+use crate::post::{Outbox, Post, Stop};
 use crate::storage::failure;
-
-/// A split's bytes, its columns and its rows, for each byte that it has in its file.
-const READING_BYTES: u64 = 8;
-/// The same for each row, which is more if the file compresses well.
-const ROW_BYTES: u64 = 64;
-/// No machine has room for more, and the sums of the budget cannot overflow.
-const MOST_COUNTED_ROWS: u64 = 1 << 40;
 
 /// All members call this together.
 pub fn read(
@@ -39,6 +34,8 @@ pub fn read(
     let Some(url) = &job.spec.input.initial else { return Ok(InitialValues::default()) };
     let open = || InitialReader::new(&read_listing(store, job)?, &job.spec.input).map_err(failure::of_input);
     let reader = assignment.retry(Need::Essential, open)?.expect("the listing is of the job's input");
+    let decoders = Decoders::new(*budget);
+    let reader = reader.within(decoders.room());
     let splits = reader.splits();
     let costs = Vec::from_iter(splits.iter().map(InitialSplit::bytes));
     let own = splits_for(assignment.mesh.rank(), &costs, &vec![&[][..]; assignment.mesh.members()]);
@@ -46,25 +43,35 @@ pub fn read(
     let asker = Asker::new(budget, assignment);
     let has_room = |bytes| asker.has_room(bytes);
     let post = Post::new(&assignment.mesh, &assignment.plan.owners, &has_room, &|_| {});
-    let read_split = |split: usize| {
-        let (split, stamp) = (&splits[split], reader.stamp(&splits[split]));
-        let rows =
-            assignment.retry(Need::Essential, || reader.declared_rows(split).map_err(failure::of_input))?;
-        post.admit((split.bytes() * READING_BYTES).max(rows.min(MOST_COUNTED_ROWS) * ROW_BYTES))?;
-        let rows =
-            assignment.retry(Need::Essential, || reader.read(split, ids).map_err(failure::of_input))?;
-        Ok::<_, Stop>((stamp, rows))
+    // It hands each record of a split to `take` once, even if the read starts again, and gives their digest.
+    let read_split = |split: usize, take: &mut dyn FnMut(Record) -> Result<()>| {
+        let (mut taken_rows, mut digest) = (0u64, 0u64);
+        let mut read = || {
+            let (mut rows, mut taken) = (0, Ok(()));
+            reader.read_each(&splits[split], ids, &mut |id, number| {
+                rows += 1;
+                if rows > taken_rows {
+                    let record = to_record(id, number);
+                    digest = digest.wrapping_add(xxh3_64(bytemuck::cast_slice(&record)));
+                    (taken_rows, taken) = (rows, take(record));
+                }
+                if taken.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
+            Ok(taken)
+        };
+        assignment.retry(Need::Essential, || decoders.run(&mut read)?).map(|()| digest)
     };
     let first_reads = Mutex::new(Vec::new());
-    let read_first = |split| {
-        let (stamp, rows) = read_split(split)?;
-        first_reads.lock().push((split, stamp, digest_of(&rows)));
-        Ok(rows)
+    let read_first = |split, outbox: &mut Outbox<3>| {
+        let stamp = reader.stamp(&splits[split]);
+        let digest = read_split(split, &mut |record| outbox.send(record))?;
+        first_reads.lock().push((split, stamp, digest));
+        Ok(())
     };
     // All members have read their splits by then. If none has changed since, they are of one version of the files.
     let check_unchanged = |(split, stamp, digest)| {
         let is_touched = reader.stamp(&splits[split]).is_some_and(|now| Some(now) != stamp);
-        let has_changed = is_touched && digest_of(&read_split(split)?.1) != digest;
+        let has_changed = is_touched && read_split(split, &mut |_| Ok(()))? != digest;
         if has_changed { Err(Error::input_changed().into()) } else { Ok(()) }
     };
     let joined = join(&post, plan, url, own, read_first)
@@ -82,11 +89,9 @@ fn join(
     plan: &Plan,
     url: &str,
     splits: Vec<usize>,
-    read_split: impl Fn(usize) -> Result<Vec<(u64, Number)>, Stop> + Sync,
+    read_split: impl Fn(usize, &mut Outbox<3>) -> Result<(), Stop> + Sync,
 ) -> Result<InitialValues, Stop> {
-    let rows = post.step(splits, |split, outbox| {
-        Ok(read_split(split)?.into_iter().try_for_each(|(id, number)| outbox.send(to_record(id, number)))?)
-    })?;
+    let rows = post.step(splits, read_split)?;
     let questions = post.step(&plan.shards, |shard, outbox| {
         outbox.set_label(shard.id.0.into())?;
         Ok(shard.names().iter().zip(0..).try_for_each(|(name, vertex)| outbox.send([name, vertex]))?)
@@ -120,11 +125,6 @@ fn join(
 
 /// An id, the kind of its number, and that number's bits.
 type Record = [u64; 3];
-
-fn digest_of(rows: &[(u64, Number)]) -> u64 {
-    let hash = |&(id, number): &(u64, Number)| xxh3_64(bytemuck::cast_slice(&to_record(id, number)));
-    rows.iter().map(hash).fold(0, u64::wrapping_add)
-}
 
 fn to_record(id: u64, number: Number) -> Record {
     match number {

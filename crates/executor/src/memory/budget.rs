@@ -202,18 +202,31 @@ impl Budget {
     /// For work whose needs depend on the graph's shape, and so are asked for bit by bit: whether so many
     /// more bytes are free just now, and if not, what to ask the coordinator for.
     pub(super) fn room_for(&self, assignment: &Assignment, bytes: u64) -> Result<(), Footprint> {
-        let fixed_bytes = BASE_BYTES + self.threads * THREAD_BYTES;
-        let excess =
-            || Some(private_resident_bytes() + bytes).filter(|all| fixed_bytes + all > self.limit_bytes);
-        let Some(all_bytes) = excess().and_then(|_| {
-            free_eagerly();
-            excess()
-        }) else {
-            return Ok(());
-        };
+        let Some(all_bytes) = self.excess_with(bytes) else { return Ok(()) };
         // A quarter more, as later steps may want more still.
         let partition_bytes = all_bytes.div_ceil(assignment.partitions().count() as u64) * 5 / 4;
-        Err(Footprint { fixed_bytes, partition_bytes })
+        Err(Footprint { fixed_bytes: self.fixed_bytes(), partition_bytes })
+    }
+
+    /// As [`Self::room_for`], for a decoder, whose need no other deal of the partitions would lower. The error is the
+    /// limit that would do.
+    pub(super) fn room_to_decode(&self, bytes: u64) -> Result<(), u64> {
+        self.excess_with(bytes).map_or(Ok(()), |all_bytes| Err(self.fixed_bytes() + all_bytes))
+    }
+
+    /// What the process would hold with so many more `bytes`, if that is too much.
+    fn excess_with(&self, bytes: u64) -> Option<u64> {
+        let excess = || {
+            Some(private_resident_bytes() + bytes).filter(|all| self.fixed_bytes() + all > self.limit_bytes)
+        };
+        excess().and_then(|_| {
+            free_eagerly();
+            excess()
+        })
+    }
+
+    fn fixed_bytes(&self) -> u64 {
+        BASE_BYTES + self.threads * THREAD_BYTES
     }
 
     /// As [`Self::room_for`], for work that the job cannot do without.

@@ -1,7 +1,7 @@
 //! What the errors of the store and of the input mean for an attempt.
 
 use lockstep_engine::Error;
-use lockstep_protocol::{Trouble, abridged};
+use lockstep_protocol::{Footprint, Trouble, abridged};
 
 pub fn of_store(error: lockstep_store::Error) -> Error {
     match error {
@@ -37,5 +37,9 @@ pub fn of_input(error: lockstep_formats::Error) -> Error {
             Error::Trouble(Trouble::Unreadable { url, why })
         }
         lockstep_formats::Error::Unavailable(why) => Error::Unavailable(why),
+        lockstep_formats::Error::NoRoom { why, needed_bytes, .. } => {
+            tracing::warn!("{why}");
+            Error::Trouble(Trouble::OutOfMemory(Footprint { fixed_bytes: needed_bytes, partition_bytes: 1 }))
+        }
     }
 }

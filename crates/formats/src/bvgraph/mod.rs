@@ -20,7 +20,7 @@ use self::properties::Properties;
 use crate::file::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, InputFile};
 use crate::listing::find::{self, FileSet};
-use crate::{Error, Result};
+use crate::{Error, Result, Room};
 
 const GRAPH_SUFFIX: &str = ".graph";
 
@@ -128,6 +128,7 @@ fn open(set: &FileSet) -> Result<InputFile> {
         object: set.files[0].clone(),
         url: set.url.clone(),
         is_glance: false,
+        room: Room::default(),
     })
 }
 

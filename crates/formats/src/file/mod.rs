@@ -2,6 +2,7 @@
 
 pub(crate) mod encoding;
 pub(crate) mod panics;
+pub(crate) mod room;
 
 use std::fmt::Display;
 use std::ops::Range;
@@ -11,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use lockstep_store::{Object, Store};
 
 use self::encoding::Encoding;
-use crate::{Error, Result};
+use crate::{Error, Result, Room};
 
 /// A read from a folder should still be in the cache when it is parsed.
 pub(crate) const FOLDER_READ_BYTES: u64 = 256 << 10;
@@ -36,6 +37,7 @@ pub(crate) struct InputFile {
     pub(crate) url: String,
     /// Whether only the first rows are wanted, so that large reads would be wasted.
     pub(crate) is_glance: bool,
+    pub(crate) room: Room,
 }
 
 impl InputFile {

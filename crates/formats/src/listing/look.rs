@@ -12,10 +12,13 @@ use serde::{Deserialize, Serialize};
 use super::{Edges, Listing};
 use crate::reader::batch::{Batch, Content, Weights};
 use crate::reader::columns::{Choice, Table};
-use crate::{Error, InitialReader, Reader, Result};
+use crate::{Error, InitialReader, Reader, Result, Room};
 
 /// The first edge and the names of the columns go into every status, so very long ones are cut short.
 const MOST_SHOWN_CHARACTERS: usize = 200;
+
+/// The look does without the first edge if a page or a window takes more than this, since no worker's memory is at hand.
+const MOST_DECODER_BYTES: u64 = 32 << 20;
 
 /// An input has no choice if it is not a table, or if none of its files has a header or a row.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,7 +71,8 @@ fn first_rows(
     content: Content,
     weights: Weights,
 ) -> Result<(Option<Choice>, Option<FirstEdge>)> {
-    let mut reader = Reader::new(listing, input, weights)?;
+    let room = Room::new(|bytes| if bytes <= MOST_DECODER_BYTES { Ok(()) } else { Err(bytes) });
+    let mut reader = Reader::new(listing, input, weights)?.within(room);
     reader.is_glance = true;
     let strings = RefCell::new(Vec::new());
     let number_of = |id: &str| {
@@ -79,14 +83,18 @@ fn first_rows(
     let has_strings = input.ids == Ids::String;
     let (mut has_rows, mut first_edge) = (false, None);
     for (file, _) in listing.wholes().iter().filter(|(file, _)| file.content == content) {
-        reader.read_base(file, has_strings.then_some(&number_of), &mut |batch| {
+        let read = reader.read_base(file, has_strings.then_some(&number_of), &mut |batch| {
             if let Batch::Edges { sources, targets, weights } = batch {
                 let weight = weights.first().map(|weight| format!("{weight:?}"));
                 first_edge = Some((sources[0], targets[0], weight));
             }
             has_rows = true;
             ControlFlow::Break(())
-        })?;
+        });
+        match read {
+            Err(Error::NoRoom { .. }) if reader.first_choice(content).is_some() => break,
+            read => read?,
+        }
         if has_rows {
             break;
         }

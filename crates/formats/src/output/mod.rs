@@ -19,7 +19,6 @@ use self::delimited::DelimitedWriter;
 pub use self::read_back::{Part, Values, read_part, read_part_with_strings};
 use self::row_groups::{Field, ParquetWriter};
 use crate::Integer;
-pub(crate) use read_back::read_parquet_part;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Column<'a> {

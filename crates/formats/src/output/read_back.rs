@@ -68,7 +68,7 @@ impl StringIds<'_> {
 
 fn read(name: &str, bytes: Bytes, strings: Option<StringIds>) -> Result<Part> {
     match name.rsplit_once('.') {
-        Some((_, "parquet")) => guarded(|| read_parquet(bytes, strings, None))
+        Some((_, "parquet")) => guarded(|| read_parquet(bytes, strings))
             .map_err(|detail| damaged(name, Encoding::Parquet, detail)),
         Some((_, "tsv")) => read_delimited(name, &bytes, b'\t', strings),
         Some((_, "csv")) => read_delimited(name, &bytes, b',', strings),
@@ -76,16 +76,7 @@ fn read(name: &str, bytes: Bytes, strings: Option<StringIds>) -> Result<Part> {
     }
 }
 
-/// Reads only the id and the value in the `chosen` leaf columns. The error says what is wrong with the file.
-pub(crate) fn read_parquet_part(bytes: Bytes, chosen: [usize; 2]) -> Result<Part, String> {
-    guarded(|| read_parquet(bytes, None, Some(chosen)))
-}
-
-fn read_parquet(
-    bytes: Bytes,
-    strings: Option<StringIds>,
-    chosen: Option<[usize; 2]>,
-) -> Result<Part, ParquetError> {
+fn read_parquet(bytes: Bytes, strings: Option<StringIds>) -> Result<Part, ParquetError> {
     check_nesting(&bytes)?;
     let file = SerializedFileReader::new(bytes)?;
     let not_a_part = || ParquetError::General("its columns are not an id and values".to_owned());
@@ -124,9 +115,8 @@ fn read_parquet(
         true => ids(index).map(|(ids, _)| Values::U64(ids)),
         false => values(index),
     };
-    let (id, others) = chosen.map_or((0, 1..heads.len()), |[id, value]| (id, value..value + 1));
-    let (ids, signedness) = ids(id)?;
-    Ok(Part { ids, signedness, columns: others.map(column).collect::<Result<_, _>>()? })
+    let (ids, signedness) = ids(0)?;
+    Ok(Part { ids, signedness, columns: (1..heads.len()).map(column).collect::<Result<_, _>>()? })
 }
 
 fn signedness_of(mut ids: impl Iterator<Item = i128>) -> Signedness {

@@ -56,7 +56,8 @@ pub(super) trait Values {
 /// Says what becomes of a row that is null.
 #[derive(Clone, Copy)]
 pub(super) enum Nulls {
-    Refused,
+    /// With what the column holds.
+    Refused(&'static str),
     Become(u64),
 }
 
@@ -133,9 +134,9 @@ impl<V: Values> Column<V> {
         let words = &mut self.words[rows];
         match nulls {
             _ if present == words.len() => self.values.read(words),
-            Nulls::Refused => Err(Fault::Value {
+            Nulls::Refused(what) => Err(Fault::Value {
                 index: self.levels.iter().take_while(|&&level| level == 1).count(),
-                problem: "the id is null; filter such rows out".to_owned(),
+                problem: format!("the {what} is null; filter such rows out"),
             }),
             Nulls::Become(null) => {
                 self.values.read(&mut words[..present])?;

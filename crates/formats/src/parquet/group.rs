@@ -10,6 +10,7 @@ use super::numbers::{Number, Numbers, checked_weights};
 use super::schema::{Chosen, IdKind, Leaf};
 use super::strings::Strings;
 use super::window::Window;
+use crate::initial::TakeInitial;
 use crate::reader::batch::{BATCH_ROWS, Batch, Sink};
 use crate::reader::columns::Request;
 use crate::{Error, Result};
@@ -29,8 +30,8 @@ enum IdColumn<'a> {
 impl IdColumn<'_> {
     fn next_ids(&mut self, rows: usize) -> Result<&[u64], Fault> {
         match self {
-            IdColumn::Integers(column) => column.next(rows, Nulls::Refused),
-            IdColumn::Strings(column) => column.next(rows, Nulls::Refused),
+            IdColumn::Integers(column) => column.next(rows, Nulls::Refused("id")),
+            IdColumn::Strings(column) => column.next(rows, Nulls::Refused("id")),
         }
     }
 }
@@ -78,6 +79,36 @@ impl Group<'_> {
             };
             if sink(batch).is_break() {
                 return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// Reads the ids and the values of all its rows, which end before `end_row`.
+    pub(super) fn read_initial(
+        &self,
+        [id, value]: &[Leaf<'_, Number>; 2],
+        end_row: u64,
+        take: TakeInitial,
+    ) -> Result<ControlFlow<()>> {
+        let [ids, values] = [id, value].map(|leaf| self.open(leaf, self.first_row, Numbers::ids));
+        let (mut ids, mut values) = (ids?, values?);
+        for row in (self.first_row..end_row).step_by(BATCH_ROWS) {
+            let count = (end_row - row).min(BATCH_ROWS as u64) as usize;
+            let explain = |name| move |fault| self.explain(fault, name, row);
+            let ids = ids.next(count, Nulls::Refused("id")).map_err(explain(id.name))?;
+            let values = values.next(count, Nulls::Refused("value")).map_err(explain(value.name))?;
+            for (&id_bits, &bits) in ids.iter().zip(values) {
+                let id =
+                    if id.kind == Number::Signed { id_bits.cast_signed().into() } else { id_bits.into() };
+                let value = match value.kind {
+                    Number::Signed => bits.cast_signed().into(),
+                    Number::Unsigned => bits.into(),
+                    Number::Float => f64::from_bits(bits).into(),
+                };
+                if take(id, value).is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
             }
         }
         Ok(ControlFlow::Continue(()))

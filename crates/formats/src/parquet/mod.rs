@@ -17,19 +17,22 @@ mod window;
 use std::ops::Range;
 
 use bytes::Bytes;
+use parquet::basic::Type;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::schema::types::ColumnDescriptor;
 
 use self::group::Group;
 pub(crate) use self::guard::guarded;
 pub(crate) use self::nesting::check_nesting;
 pub(crate) use self::numbers::{Number, integer_of};
 pub(crate) use self::pages::CheckedPages;
-use self::schema::{IdKind, choose_columns, choose_fields, column_names, leaf};
+use self::schema::{IdKind, Leaf, choose_columns, choose_fields, column_names, leaf};
 use self::window::Window;
 use crate::file::InputFile;
+use crate::initial::TakeInitial;
 use crate::reader::batch::{NumberOf, Sink};
 use crate::reader::columns::Request;
-use crate::{Error, Result, Split};
+use crate::{Error, Result, Room, Split};
 
 /// A split ends at a row group's end instead of its exact share if that is within this part of a share.
 /// Two splits that share a group both decode its dictionary and the page at which they meet.
@@ -48,7 +51,7 @@ pub(crate) struct Footer {
 impl Footer {
     pub(crate) fn read(file: &InputFile, first_bytes: Vec<u8>) -> Result<Footer> {
         let first_bytes = Bytes::from(first_bytes);
-        let window = Window::new(file.clone(), first_bytes.clone());
+        let window = Window::new(InputFile { room: Room::default(), ..file.clone() }, first_bytes.clone());
         let metadata = window.guarded(|| {
             window.prefetch(file.object.bytes.saturating_sub(TAIL_BYTES)..file.object.bytes)?;
             check_nesting(&window)?;
@@ -57,34 +60,62 @@ impl Footer {
         Ok(Footer { metadata, first_bytes })
     }
 
-    pub(crate) fn rows(&self) -> u64 {
-        self.metadata.file_metadata().num_rows().try_into().unwrap_or(0)
-    }
-
     pub(crate) fn column_names(&self) -> impl Iterator<Item = &str> {
         self.metadata.file_metadata().schema().get_fields().iter().map(|field| field.name())
     }
 
-    /// Where the id and the initial value are among the file's leaf columns.
-    pub(crate) fn initial_columns(&self, url: &str, request: &Request) -> Result<[usize; 2], String> {
+    /// The columns of the id and of the initial value.
+    pub(crate) fn initial_columns(&self, url: &str, request: &Request) -> Result<[Leaf<'_, Number>; 2]> {
+        let refuse = |why| Error::BadInput(format!("{url} cannot give initial values: {why}"));
         let schema = self.metadata.file_metadata().schema_descr();
         let names = column_names(schema);
-        let columns = choose_fields(url, self.metadata.file_metadata(), request)?;
-        let index = |field: usize| {
-            let leaf = leaf(schema, field, Number::of);
-            leaf.map(|leaf| leaf.index)
-                .ok_or_else(|| format!("column {:?} does not hold numbers", names[field]))
+        let columns = choose_fields(url, self.metadata.file_metadata(), request).map_err(refuse)?;
+        let numbers = |field: usize, kind_of: fn(&ColumnDescriptor) -> Option<Number>, what: &str| {
+            leaf(schema, field, kind_of)
+                .ok_or_else(|| refuse(format!("column {:?} does not hold {what}", names[field])))
         };
-        Ok([index(columns.source)?, index(columns.target.expect("an initial value has a column"))?])
+        let integers = |column: &ColumnDescriptor| integer_of(column).and(Number::of(column));
+        let values =
+            |column: &ColumnDescriptor| Number::of(column).filter(|_| column.physical_type() != Type::FLOAT);
+        let value = columns.target.expect("an initial value has a column");
+        Ok([
+            numbers(columns.source, integers, "integers")?,
+            numbers(value, values, "integers or 64-bit floats")?,
+        ])
     }
+
+    /// The first row of each group, and then the number of rows.
+    fn bounds(&self, window: &Window) -> Result<Vec<u64>> {
+        group_bounds(self.metadata.row_groups())
+            .filter(|bounds| {
+                bounds.last().copied() == self.metadata.file_metadata().num_rows().try_into().ok()
+            })
+            .ok_or_else(|| window.blame("its counts of rows disagree"))
+    }
+}
+
+pub(crate) fn read_initial(
+    file: InputFile,
+    footer: &Footer,
+    request: &Request,
+    take: TakeInitial,
+) -> Result<()> {
+    let window = Window::new(file, footer.first_bytes.clone());
+    let columns = footer.initial_columns(window.url(), request)?;
+    for (metadata, bounds) in footer.metadata.row_groups().iter().zip(footer.bounds(&window)?.windows(2)) {
+        let group = Group { window: &window, metadata, first_row: bounds[0] };
+        if bounds[0] < bounds[1] && group.read_initial(&columns, bounds[1], take)?.is_break() {
+            break;
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn read(
     file: InputFile,
-    Footer { metadata, first_bytes }: &Footer,
+    footer @ Footer { metadata, first_bytes }: &Footer,
     split: &Split,
     request: &Request,
-    most_page_bytes: Option<u64>,
     strings: Option<NumberOf<'_>>,
     sink: &mut Sink<'_>,
 ) -> Result<()> {
@@ -97,9 +128,7 @@ pub(crate) fn read(
             request.id_notes.declare(integer);
         }
     }
-    let bounds = group_bounds(metadata.row_groups())
-        .filter(|bounds| bounds.last().copied() == metadata.file_metadata().num_rows().try_into().ok())
-        .ok_or_else(|| window.blame("its counts of rows disagree"))?;
+    let bounds = footer.bounds(&window)?;
 
     let wanted = rows_of(split, &bounds, least_snap_rows);
     let groups = metadata.row_groups().iter().zip(bounds.windows(2));
@@ -107,7 +136,7 @@ pub(crate) fn read(
         .map(|(group, bounds)| (group, bounds[0], wanted.start.max(bounds[0])..wanted.end.min(bounds[1])))
         .filter(|(_, _, rows)| !rows.is_empty());
     let end = window.guarded(|| Ok(groups.clone().map(|(group, ..)| chosen.bytes_in(group).end).max()))?;
-    let window = window.ending_at(end.unwrap_or(0)).with_page_limit(most_page_bytes);
+    let window = window.ending_at(end.unwrap_or(0));
     for (metadata, first_row, rows) in groups {
         let group = Group { window: &window, metadata, first_row };
         if group.read(&chosen, rows, request, sink)?.is_break() {

@@ -35,11 +35,11 @@ pub(crate) fn check_nesting(file: &impl ChunkReader) -> Result<()> {
     verdict.map_err(|why| ParquetError::General(why.to_owned()))
 }
 
-/// The size of a page once it is unpacked, if its `header` begins as usual: with the page's type, and then that size.
-pub(super) fn unpacked_page_bytes(header: &[u8]) -> Option<u64> {
+/// A page's type, and its size once it is unpacked, if its `header` begins with those as usual.
+pub(super) fn page_type_and_bytes(header: &[u8]) -> Option<(i64, u64)> {
     let (mut header, mut id) = (Thrift(header), 0);
     let mut next = |expected| header.field(&mut id).filter(|_| id == expected).and_then(|_| header.integer());
-    next(1).and_then(|_| next(2))?.try_into().ok()
+    Some((next(1)?, next(2)?.try_into().ok()?))
 }
 
 /// What is left of a footer. Each method gives `None` if that is malformed.

@@ -10,6 +10,21 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::RowGroupMetaData;
 
 use super::encodings::Deltas;
+use super::nesting::page_type_and_bytes;
+
+/// A page's header begins with its type and its decompressed size, which take no more than this.
+pub(super) const HEADER_SIZES_BYTES: u64 = 16;
+const DICTIONARY_PAGE: i64 = 2;
+/// A dictionary is held both as it was decompressed and as entries, which are up to twice as wide.
+const DICTIONARY_COPIES: u64 = 3;
+
+/// The memory that a page with this `header` takes once it is decompressed. The library does not tell it beforehand.
+pub(super) fn decoding_bytes(header: &[u8]) -> Option<u64> {
+    let (kind, bytes) = page_type_and_bytes(header)?;
+    // The library reads no more than 32 bits of it.
+    let bytes = bytes.min(u32::MAX.into());
+    Some(if kind == DICTIONARY_PAGE { DICTIONARY_COPIES * bytes } else { bytes })
+}
 
 /// Of one flat column in one row group.
 pub(crate) struct CheckedPages {

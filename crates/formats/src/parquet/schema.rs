@@ -13,7 +13,7 @@ use crate::reader::columns::{Columns, Request, Table};
 use crate::reader::names;
 
 /// A column that will be read.
-pub(super) struct Leaf<'a, Kind> {
+pub(crate) struct Leaf<'a, Kind> {
     pub(super) index: usize,
     pub(super) name: &'a str,
     pub(super) kind: Kind,

@@ -3,6 +3,8 @@
 use std::fmt::Display;
 use std::io::{self, Read};
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, Bytes};
@@ -11,23 +13,20 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::guarded;
-use super::nesting::unpacked_page_bytes;
+use super::pages::{HEADER_SIZES_BYTES, decoding_bytes};
 use crate::Error;
 use crate::file::encoding::Encoding;
 use crate::file::{BUCKET_READ_BYTES, FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
-
-/// A page's header gives its size within so many bytes.
-const PAGE_SIZE_WITHIN_BYTES: u64 = 16;
 
 #[derive(Clone)]
 pub(super) struct Window {
     shared: Arc<Shared>,
     /// Nothing from here on is read.
     end: u64,
-    /// If this is set, each cursor starts at the header of a page, which may ask for no more than this.
-    most_page_bytes: Option<u64>,
     /// The latest read, and where it started.
     held: Arc<Mutex<(u64, Bytes)>>,
+    /// What it takes to decode the page whose header was read last, besides its stored bytes.
+    page_bytes: Arc<AtomicU64>,
 }
 
 struct Shared {
@@ -43,35 +42,15 @@ impl Window {
         Window {
             shared: Arc::new(Shared { file, failure: OnceLock::new() }),
             end,
-            most_page_bytes: None,
             held,
+            page_bytes: Arc::default(),
         }
     }
 
     /// Another window on the same file, which begins by holding what this one holds.
     pub(super) fn ending_at(&self, end: u64) -> Window {
         let held = Arc::new(Mutex::new(self.held.lock().clone()));
-        Window { shared: self.shared.clone(), end: end.min(self.end), held, ..*self }
-    }
-
-    pub(super) fn with_page_limit(self, most_page_bytes: Option<u64>) -> Window {
-        Window { most_page_bytes, ..self }
-    }
-
-    /// The library would unpack the page before anything else could refuse it.
-    fn check_page(&self, start: u64) -> Result<()> {
-        let Some(most_bytes) = self.most_page_bytes else { return Ok(()) };
-        let header = self.at_least(start, PAGE_SIZE_WITHIN_BYTES.min(self.end.saturating_sub(start)))?;
-        let Some(bytes) = unpacked_page_bytes(&header).filter(|&bytes| bytes > most_bytes) else {
-            return Ok(());
-        };
-        let refusal = Error::BadInput(format!(
-            "{} has a page of {} MiB, which is more than a worker's memory; write it with smaller pages or row \
-             groups, or raise --memory",
-            self.url(),
-            bytes >> 20
-        ));
-        Err(ParquetError::General(self.shared.failure.get_or_init(|| refusal).to_string()))
+        Window { shared: self.shared.clone(), end: end.min(self.end), held, page_bytes: Arc::default() }
     }
 
     /// Reads `range` at once if it is small, for the windows that are made from this one to share. Small
@@ -98,6 +77,10 @@ impl Window {
         self.shared.failure.get().cloned().unwrap_or_else(|| damaged(self.url(), Encoding::Parquet, detail))
     }
 
+    fn fail(&self, error: Error) -> ParquetError {
+        ParquetError::General(self.shared.failure.get_or_init(|| error).to_string())
+    }
+
     /// At least `bytes` bytes from `start` on.
     fn at_least(&self, start: u64, bytes: u64) -> Result<Bytes> {
         if start.saturating_add(bytes) > self.end {
@@ -116,9 +99,7 @@ impl Window {
             let end = if end + least_bytes / 4 < self.end { end } else { self.end };
             let unread = start + buffer.len() as u64..end;
             buffer.reserve_exact((unread.end - unread.start) as usize);
-            file.read(unread, &mut buffer).map_err(|error| {
-                ParquetError::General(self.shared.failure.get_or_init(|| error).to_string())
-            })?;
+            file.read(unread, &mut buffer).map_err(|error| self.fail(error))?;
             (*held_start, *held) = (start, buffer.into());
         }
         Ok(held.slice((start - *held_start) as usize..))
@@ -146,31 +127,34 @@ impl ChunkReader for Window {
     type T = Cursor;
 
     fn get_read(&self, start: u64) -> Result<Cursor> {
-        Ok(Cursor { window: self.clone(), ready: Bytes::new(), next: start, has_begun: false })
+        Ok(Cursor { window: self.clone(), ready: Bytes::new(), start, next: start })
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
+        let bytes = length as u64 + self.page_bytes.load(Relaxed);
+        self.shared.file.room.admit(self.url(), "a page", bytes).map_err(|error| self.fail(error))?;
         Ok(self.at_least(start, length as u64)?.slice(..length))
     }
 }
 
-/// Fails at the end of its window, where the library would otherwise go on asking for more.
+/// The library reads a page's header through this.
+/// It fails at the end of its window, where the library would otherwise go on asking for more.
 pub(super) struct Cursor {
     window: Window,
     ready: Bytes,
+    start: u64,
     /// The offset of the byte after `ready`.
     next: u64,
-    has_begun: bool,
 }
 
 impl Read for Cursor {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        // The library also makes cursors that it never reads, and those need not be at a header.
-        if !std::mem::replace(&mut self.has_begun, true) {
-            self.window.check_page(self.next)?;
-        }
         if self.ready.is_empty() && !into.is_empty() {
-            self.ready = self.window.at_least(self.next, 1)?;
+            let left = self.window.end.saturating_sub(self.next);
+            self.ready = self.window.at_least(self.next, left.clamp(1, HEADER_SIZES_BYTES))?;
+            if self.next == self.start {
+                self.window.page_bytes.store(decoding_bytes(&self.ready).unwrap_or(0), Relaxed);
+            }
             self.next += self.ready.len() as u64;
         }
         (&mut self.ready).reader().read(into)

@@ -25,7 +25,7 @@ use crate::listing::Edges;
 use crate::listing::find::{self, FileSet};
 use crate::recognise::Format;
 use crate::text::declared::Wanted;
-use crate::{Error, IdsSeen, Integer, Listing, Result, Split, generated, parquet, prepared, text};
+use crate::{Error, IdsSeen, Integer, Listing, Result, Room, Split, generated, parquet, prepared, text};
 
 /// Reads the splits of one listing, from any number of threads.
 pub struct Reader {
@@ -37,7 +37,7 @@ pub struct Reader {
     has_mirrored: AtomicBool,
     /// Whether the caller will stop after the first batch.
     pub(crate) is_glance: bool,
-    most_page_bytes: Option<u64>,
+    room: Room,
 }
 
 enum EdgeSource {
@@ -92,13 +92,13 @@ impl Reader {
                 .is_some_and(prepared::Folder::has_mirrored_entries)
                 .into(),
             is_glance: false,
-            most_page_bytes: None,
+            room: Room::default(),
         })
     }
 
-    /// Makes it refuse a page of Parquet that alone would take more than this.
-    pub fn within_memory(self, bytes: u64) -> Reader {
-        Reader { most_page_bytes: Some(bytes), ..self }
+    /// Its decoders will ask `room` before they take much memory.
+    pub fn within(self, room: Room) -> Self {
+        Self { room, ..self }
     }
 
     /// Whether reads wait for a network, so that it pays to read more splits at once than there are cores.
@@ -159,6 +159,7 @@ impl Reader {
                 url: set.url_of(object),
                 object: object.clone(),
                 is_glance: true,
+                room: Room::default(),
             };
             Ok(matches!(Opened::read(&file, false)?, Opened::Text { format: Format::Declared(_), .. }))
         };
@@ -194,17 +195,20 @@ impl Reader {
             (Content::Vertices, _) => self.vertices.as_ref().expect("the split is of this reader's listing"),
         };
         let object = set.files[split.file].clone();
-        let file =
-            InputFile { store: store.clone(), url: set.url_of(&object), object, is_glance: self.is_glance };
+        let file = InputFile {
+            store: store.clone(),
+            url: set.url_of(&object),
+            object,
+            is_glance: self.is_glance,
+            room: self.room.clone(),
+        };
 
         let opened = match split.pieces {
             1 => Arc::new(Opened::read(&file, true)?),
             _ => recent.open(split.file, &file)?,
         };
         let (encoding, format, first_bytes) = match &*opened {
-            Opened::Parquet(footer) => {
-                return parquet::read(file, footer, split, request, self.most_page_bytes, strings, sink);
-            }
+            Opened::Parquet(footer) => return parquet::read(file, footer, split, request, strings, sink),
             Opened::Text { encoding, format, first_bytes } => (*encoding, *format, first_bytes.clone()),
         };
         format.check_use(&file.url, split.content, &self.input)?;

@@ -25,6 +25,7 @@ use self::lines::{Lines, Stop};
 use self::stream::Stream;
 use crate::file::InputFile;
 use crate::file::encoding::Encoding;
+use crate::initial::TakeInitial;
 use crate::reader::batch::{Content, NumberOf, Rows, Sink};
 use crate::reader::columns::{Request, Table};
 use crate::{Error, Result};
@@ -111,22 +112,26 @@ pub(crate) fn read_initial(
     first_bytes: Vec<u8>,
     range: Range<u64>,
     request: &Request,
-) -> Result<Vec<(i128, Number)>> {
+    take: TakeInitial,
+) -> Result<()> {
     let read = || {
-        let (mut lines, mut rows) = (lines_from_top(file, first_bytes, &range), Vec::new());
-        let Some(grammar) = top::read(&mut lines, range.end, &file.url, request)? else { return Ok(rows) };
+        let mut lines = lines_from_top(file, first_bytes, &range);
+        let Some(grammar) = top::read(&mut lines, range.end, &file.url, request)? else { return Ok(()) };
         skip_to(&mut lines, file, &range)?;
         while lines.offset() < range.end {
             let offset = lines.offset();
             let stop = |problem| Stop::Line { offset, problem };
             let Some((_newline, line)) = lines.peek_line()?.split_last() else { break };
             if let Some([Some(id), Some(value), _]) = grammar.fields_with_numbers(line).map_err(stop)? {
-                rows.push((parse_id(id.text).map_err(stop)?, parse_value(value.text).map_err(stop)?));
+                let (id, value) = (parse_id(id.text).map_err(stop)?, parse_value(value.text).map_err(stop)?);
+                if take(id, value).is_break() {
+                    break;
+                }
             }
             let bytes = line.len() + 1;
             lines.consume(bytes);
         }
-        Ok(rows)
+        Ok(())
     };
     read().map_err(|stop| explain(stop, file, Encoding::Plain))
 }

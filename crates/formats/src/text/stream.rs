@@ -4,10 +4,13 @@ use std::io::{self, BufRead, Read};
 use std::ops::Range;
 
 use flate2::bufread::MultiGzDecoder;
+use zstd::stream::raw::{InBuffer, Operation, OutBuffer, WriteBuf};
+use zstd::zstd_safe::{DCtx, get_error_name};
 
+use crate::Result;
 use crate::file::encoding::Encoding;
+use crate::file::room::UNASKED_BYTES;
 use crate::file::{FOLDER_READ_BYTES, GLANCE_BYTES, InputFile, damaged};
-use crate::{Error, Result};
 
 pub(super) enum Stream<'a> {
     Plain(Stored<'a>),
@@ -27,9 +30,9 @@ impl<'a> Stream<'a> {
         let decoder: Box<dyn Read> = match encoding {
             Encoding::Gzip => Box::new(MultiGzDecoder::new(buffered(stored))),
             Encoding::Zstd => {
-                Box::new(zstd::Decoder::with_buffer(buffered(stored)).map_err(|error| {
-                    Error::Unavailable(format!("cannot decompress {}: {error}", file.url))
-                })?)
+                let frames =
+                    ZstdFrames { file, context: DCtx::create(), decoded_bytes: 0, admitted_bytes: 0 };
+                Box::new(zstd::stream::zio::Reader::new(buffered(stored), frames))
             }
             Encoding::Plain | Encoding::Parquet => return Ok(Stream::Plain(stored)),
         };
@@ -61,6 +64,43 @@ impl<'a> Stream<'a> {
             buffer.clear();
         }
         Ok(newlines)
+    }
+}
+
+/// Decodes zstd, and asks for the memory of each window that is larger than the earlier ones.
+struct ZstdFrames<'a> {
+    file: &'a InputFile,
+    context: DCtx<'static>,
+    decoded_bytes: u64,
+    admitted_bytes: u64,
+}
+
+impl Operation for ZstdFrames<'_> {
+    fn run<C: WriteBuf + ?Sized>(
+        &mut self,
+        input: &mut InBuffer<'_>,
+        output: &mut OutBuffer<'_, C>,
+    ) -> io::Result<usize> {
+        // A window takes memory only as it fills, so a short file needs little whatever it declares.
+        let window_bytes = self.context.sizeof() as u64;
+        if self.decoded_bytes > UNASKED_BYTES && window_bytes > self.admitted_bytes {
+            self.file.room.admit(&self.file.url, "a zstd window", window_bytes).map_err(io::Error::other)?;
+            self.admitted_bytes = window_bytes;
+        }
+        let start = output.pos();
+        let hint = self.context.decompress_stream(output, input);
+        self.decoded_bytes += (output.pos() - start) as u64;
+        hint.map_err(|code| io::Error::other(get_error_name(code)))
+    }
+
+    fn finish<C: WriteBuf + ?Sized>(
+        &mut self,
+        _: &mut OutBuffer<'_, C>,
+        finished_frame: bool,
+    ) -> io::Result<usize> {
+        finished_frame
+            .then_some(0)
+            .ok_or_else(|| io::Error::new(io::ErrorKind::UnexpectedEof, "incomplete frame"))
     }
 }
 

@@ -15,6 +15,7 @@ mod output;
 mod parquet;
 mod parquet_encodings;
 mod random_tables;
+mod room;
 mod splits;
 mod strings;
 mod support;

@@ -90,9 +90,9 @@ pub fn inspect() -> io::Result<()> {
         std::process::exit(1)
     })?;
     tell(Report::Done(answer(question).unwrap_or_else(|error| match error {
-        lockstep_formats::Error::BadInput(why) | lockstep_formats::Error::Inaccessible { why, .. } => {
-            Finding::Bad(abridged(why))
-        }
+        lockstep_formats::Error::BadInput(why)
+        | lockstep_formats::Error::Inaccessible { why, .. }
+        | lockstep_formats::Error::NoRoom { why, .. } => Finding::Bad(abridged(why)),
         lockstep_formats::Error::Unavailable(why) => Finding::Unavailable(abridged(why)),
     })))
 }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::digest::Digester;
 use crate::member::{Assignment, Need};
-use crate::memory::Budget;
+use crate::memory::{Budget, Decoders};
 use crate::storage::failure;
 use crate::strings::Table;
 
@@ -25,6 +25,7 @@ pub type UseChunk<'a> = &'a mut dyn FnMut(&mut Chunk) -> Result<()>;
 pub struct Input {
     listing: Listing,
     reader: Reader,
+    decoders: Decoders,
     splits: Vec<Split>,
     both_ways: bool,
     /// For each split that this member has read, its digest and the stamp that its file had just before.
@@ -39,14 +40,16 @@ impl Input {
     pub fn open(
         store: &Store,
         job: &JobSetup,
+        budget: Budget,
         weights: Weights,
         both_ways: bool,
-        budget: &Budget,
     ) -> Result<Input> {
         let listing = read_listing(store, job)?;
         let reader = Reader::new(&listing, &job.spec.input, weights).map_err(failure::of_input)?;
+        let decoders = Decoders::new(budget);
         Ok(Input {
-            reader: reader.within_memory(budget.limit_bytes()),
+            reader: reader.within(decoders.room()),
+            decoders,
             splits: listing.splits(job.partitions as usize),
             both_ways,
             first_reads: Mutex::default(),
@@ -107,7 +110,7 @@ impl Input {
     ) -> Result<Table> {
         let (split, mut chunk) = (&self.splits[number], Chunk::default());
         let (stamp, mut digester) = (self.listing.stamp(split), Digester::default());
-        let table = assignment.retry(Need::Essential, || {
+        let mut read = || {
             let (mut seen, mut taken, table) = (0, Ok(()), RefCell::new(Table::default()));
             let admit = |bytes| budget.admit_on_each_thread(assignment, bytes);
             let sink = &mut |batch: Batch| {
@@ -127,8 +130,12 @@ impl Input {
                 true => self.reader.read_strings(split, &number_of, sink),
                 false => self.reader.read(split, sink),
             };
-            taken.and(read.map_err(failure::of_input)).map(|()| table.into_inner())
-        })?;
+            if taken.is_ok() {
+                read?;
+            }
+            Ok(taken.map(|()| table.into_inner()))
+        };
+        let table = assignment.retry(Need::Essential, || self.decoders.run(&mut read)?)?;
         assignment.count_input(split.bytes());
         let digest = digester.finish(number, &table);
         let (first_digest, _) = *self.first_reads.lock().entry(number).or_insert((digest, stamp));

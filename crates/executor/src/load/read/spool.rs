@@ -122,7 +122,7 @@ impl Spools {
     /// nothing twice.
     pub fn fill(&mut self, assignment: &Assignment, spooled: &[&[usize]]) -> Result<Vec<usize>> {
         if self.input.is_none() {
-            let open = || Input::open(&self.store, &self.job, self.weights, self.both_ways, &self.budget);
+            let open = || Input::open(&self.store, &self.job, self.budget, self.weights, self.both_ways);
             self.input = Some(assignment.retry(Need::Essential, open)?);
         }
         let splits = deal::splits_for(assignment.mesh.rank(), &self.input().split_costs(), spooled);

@@ -11,7 +11,7 @@ use crate::listing::find::{self, FileSet};
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
 use crate::reader::opened::Opened;
-use crate::{Error, Result, Weights, recognise};
+use crate::{Error, Result, Room, Weights, recognise};
 
 pub(super) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> {
     let (table, is_needed): (_, fn(&str) -> bool) = match role {
@@ -45,6 +45,7 @@ pub(super) fn check(set: &FileSet, role: Role, input: &InputSpec) -> Result<()> 
                 object: object.clone(),
                 url: url.clone(),
                 is_glance: true,
+                room: Room::default(),
             };
             if !has_column(&file, &column)? {
                 return Err(Error::BadInput(format!(

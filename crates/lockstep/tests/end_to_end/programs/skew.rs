@@ -1,5 +1,6 @@
 //! Hubs, awkward ids and slow workers cost neither balance nor memory.
 
+use std::io::Write;
 use std::time::Duration;
 
 use lockstep_protocol::{JobState, JobStatus, MemberStatus};
@@ -89,6 +90,44 @@ fn an_input_that_is_far_larger_than_its_edge_files_is_sampled_within_the_limit()
             "{report:?}"
         );
     }
+}
+
+#[test]
+fn files_with_large_windows_are_read_one_at_a_time_or_refused() {
+    let site = Site::new();
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.window_log(27).unwrap();
+    let comments = ("#".repeat(999) + "\n").repeat(1000);
+    for edge in 0..140 {
+        write!(encoder, "{edge} {}\n{comments}", edge + 1).unwrap();
+    }
+    let file = encoder.finish().unwrap();
+    (0..4).for_each(|number| site.write(&format!("edges/{number}.zst"), &file));
+
+    let cluster = Cluster::new(&site, "store").with_processes(1, "--threads 4 --memory 256MiB");
+    let report = cluster.check("checksum --iterations 2 --input edges", "");
+    assert!(report.workers[0].peak_memory_bytes <= 256 << 20, "{report:?}");
+
+    let cluster = Cluster::new(&site, "small").with_processes(1, "--threads 1 --memory 96MiB");
+    let job = cluster.submit("checksum --input edges --output refused");
+    let status = cluster.await_status(&job, |status| status.state.has_ended());
+    assert!(status.reason.as_ref().is_some_and(|reason| reason.contains("--memory")), "{status:?}");
+}
+
+#[test]
+fn initial_values_that_are_far_larger_than_their_file_are_read_within_the_limit() {
+    const LIMIT_MIB: u64 = 160;
+    let site = Site::new();
+    site.write("edges.tsv", graphs::chain(100).tsv());
+    let script = "import pyarrow as pa, pyarrow.parquet as pq
+table = pa.table({'id': pa.array(range(4_000_000)), 'value': pa.repeat(0.5, 4_000_000)})
+pq.write_table(table, 'values.parquet', use_dictionary=['value'], column_encoding={'id': 'DELTA_BINARY_PACKED'})";
+    assert!(site.program(lockstep_testkit::python()).args(["-c", script]).status().unwrap().success());
+    let cluster =
+        Cluster::new(&site, "store").with_processes(4, &format!("--threads 1 --memory {LIMIT_MIB}MiB"));
+    let report = cluster
+        .await_done(&cluster.submit("pagerank --input edges.tsv --initial values.parquet --output out"));
+    assert!(report.workers.iter().all(|worker| worker.peak_memory_bytes <= LIMIT_MIB << 20), "{report:?}");
 }
 
 #[test]

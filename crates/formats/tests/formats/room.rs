@@ -1,0 +1,65 @@
+//! A decoder asks before it takes much memory.
+
+use std::io::Write;
+
+use lockstep_formats::{Error, Listing, Reader, Room, Weights};
+use lockstep_protocol::InputSpec;
+
+use crate::support::{Folder, read_splits};
+
+/// Gives the number of edges, or the MiB that were refused.
+fn read_within(input: &InputSpec, limit_mib: u64) -> Result<usize, u64> {
+    let room = Room::new(move |bytes| if bytes <= limit_mib << 20 { Ok(()) } else { Err(bytes) });
+    let listing = Listing::list(input).unwrap();
+    let reader = Reader::new(&listing, input, Weights::Ignored).unwrap().within(room);
+    match read_splits(&reader, &listing.splits(3)) {
+        Ok(graph) => Ok(graph.edges.len()),
+        Err(Error::NoRoom { needed_bytes, .. }) => Err(needed_bytes >> 20),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[test]
+fn a_large_page_or_dictionary_is_admitted_by_its_decompressed_size() {
+    let folder = Folder::new();
+    folder.python(
+        "few, many = pa.repeat(7, 2**20), pa.array(range(2**20))
+large = dict(compression='zstd', data_page_size=2**30, dictionary_pagesize_limit=2**30, max_rows_per_page=2**30)
+pq.write_table(pa.table({'src': few, 'dst': many}), 'usual.parquet')
+pq.write_table(pa.table({'src': few, 'dst': few}), 'page.parquet', use_dictionary=False, **large)
+pq.write_table(pa.table({'src': few, 'dst': many}), 'dictionary.parquet', **large)",
+    );
+    assert_eq!(read_within(&folder.input("usual.parquet"), 0), Ok(1 << 20));
+    assert_eq!(read_within(&folder.input("page.parquet"), 7), Err(8));
+    assert!(matches!(read_within(&folder.input("dictionary.parquet"), 20), Err(24..32)));
+    for name in ["page.parquet", "dictionary.parquet"] {
+        assert_eq!(read_within(&folder.input(name), 32), Ok(1 << 20));
+    }
+}
+
+#[test]
+fn the_look_at_an_input_finds_its_columns_without_decoding_a_large_page() {
+    let folder = Folder::new();
+    folder.python(
+        "ids = pa.repeat(7, 5 << 20)
+one_page = dict(row_group_size=2**30, data_page_size=2**30, max_rows_per_page=2**30, use_dictionary=False)
+pq.write_table(pa.table({'src': ids, 'dst': ids}), 'edges.parquet', compression='zstd', **one_page)",
+    );
+    let reading = Listing::list(&folder.input("edges.parquet")).unwrap().reading();
+    assert_eq!((reading.columns.len(), reading.first_edge), (2, None));
+}
+
+#[test]
+fn a_large_zstd_window_is_admitted_in_any_frame_unless_the_file_is_short() {
+    let frame = |window_log, comments: usize| {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        encoder.window_log(window_log).unwrap();
+        encoder.write_all((("#".repeat(999) + "\n").repeat(comments) + "1 2\n").as_bytes()).unwrap();
+        encoder.finish().unwrap()
+    };
+    let folder = Folder::new();
+    assert_eq!(read_within(&folder.write("short.zst", frame(27, 1000)), 0), Ok(1));
+    assert_eq!(read_within(&folder.write("usual.zst", frame(21, 6000)), 0), Ok(1));
+    let later = folder.write("later.zst", [frame(21, 6000), frame(25, 6000)].concat());
+    assert_eq!([read_within(&later, 31), read_within(&later, 33)], [Err(32), Ok(2)]);
+}
