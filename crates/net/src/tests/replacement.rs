@@ -64,7 +64,7 @@ impl Proxy {
         let crawls = matches!(self.fault, Fault::Crawl);
         let mut buffer = vec![0; if crawls { 250 } else { 1 << 16 }];
         while let Ok(bytes @ 1..) = from.read(&mut buffer) {
-            thread::sleep(TIMEOUT / 200 * u32::from(crawls));
+            thread::sleep(TIMEOUT / 100 * u32::from(crawls));
             let strikes = {
                 let ((carried, is_struck), mut counts) = (&mut *shared.lock(), self.state.lock());
                 counts.used += usize::from((*carried..*carried + bytes).contains(&HANDSHAKE_BYTES));
