@@ -146,8 +146,9 @@ fn a_worker_of_another_version_cannot_join_or_link_though_it_has_the_secret_and_
     // A real worker, to which it is the coordinator that has the other version.
     let front = TcpListener::bind("127.0.0.1:0").unwrap();
     let beacon = Beacon { address: front.local_addr().unwrap().to_string(), version: OTHER, ..leader(&rig) };
-    theirs.put("secret", ours.get("secret").unwrap()).unwrap();
     theirs.put(&Beacon::path(beacon.coordinator), beacon.encode().into()).unwrap();
+    // A copy keeps the file private, as the secret of a trusted store must be.
+    fs::copy(rig.place.site.path("store/secret"), rig.place.site.path("other/secret")).unwrap();
     let worker = rig.place.site.spawn("worker --store other");
     front.set_nonblocking(true).unwrap();
     let (call, _) = eventually(|| front.accept().map_err(|error| error.to_string()));
