@@ -195,14 +195,32 @@ def _google() -> fs.FileSystem:
     )
 
 
+def _usual_azure_settings() -> dict[str, str | None]:
+    """The fields of a connection string, in lower case, from the variables of Azure's own tools."""
+    named, usual = _setting("AZURE_STORAGE_ACCOUNT_NAME"), _setting("AZURE_STORAGE_ACCOUNT")
+    text = _setting("AZURE_STORAGE_CONNECTION_STRING")
+    if named or not text:
+        is_other_account = named and usual and named != usual
+        return {} if is_other_account else {"accountname": usual, "accountkey": _setting("AZURE_STORAGE_KEY")}
+    pairs = (field.partition("=") for field in text.split(";"))
+    fields = {name.strip().lower(): value.strip() for name, _, value in pairs}
+    if "blobendpoint" not in fields and {"accountname", "endpointsuffix"} <= fields.keys():
+        scheme = fields.get("defaultendpointsprotocol", "https")
+        fields["blobendpoint"] = f"{scheme}://{fields['accountname']}.blob.{fields['endpointsuffix']}"
+    return {"accountname": urlsplit(fields.get("blobendpoint", "")).netloc.partition(".")[0], **fields}
+
+
 def _azure() -> fs.FileSystem:
-    account = _setting("AZURE_STORAGE_ACCOUNT_NAME") or ""
+    usual = _usual_azure_settings()
+    account = _setting("AZURE_STORAGE_ACCOUNT_NAME") or usual.get("accountname") or ""
     key = _setting("AZURE_STORAGE_ACCOUNT_KEY", "AZURE_STORAGE_ACCESS_KEY", "AZURE_STORAGE_MASTER_KEY")
+    key = key or usual.get("accountkey")
     principal = {
         name: _setting(f"AZURE_STORAGE_{name.upper()}", f"AZURE_{name.upper()}")
         for name in ("client_id", "client_secret", "tenant_id")
     }
     signature = _setting("AZURE_STORAGE_SAS_TOKEN", "AZURE_STORAGE_SAS_KEY")
+    signature = signature or usual.get("sharedaccesssignature")
     options: dict[str, str | None] = {}
     if key:
         options = {"account_key": key}
@@ -210,8 +228,8 @@ def _azure() -> fs.FileSystem:
         options = principal
     elif signature:
         options = {"sas_token": "?" + signature.removeprefix("?")}
-    endpoint = _setting("AZURE_STORAGE_ENDPOINT", "AZURE_ENDPOINT")
-    if _is_on("AZURE_STORAGE_USE_EMULATOR"):
+    endpoint = _setting("AZURE_STORAGE_ENDPOINT", "AZURE_ENDPOINT") or usual.get("blobendpoint")
+    if _is_on("AZURE_STORAGE_USE_EMULATOR") or usual.get("usedevelopmentstorage") == "true":
         account = account or "devstoreaccount1"
         endpoint = (
             f"{(_setting('AZURITE_BLOB_STORAGE_URL') or 'http://127.0.0.1:10000').rstrip('/')}/{account}"

@@ -30,6 +30,23 @@ def settings(monkeypatch):
         ("gs", {"GOOGLE_BASE_URL": "http://a:1"}, {"endpoint_override": "a:1", "scheme": "http"}),
         ("gs", {"GOOGLE_BEARER_TOKEN": "secret"}, {"access_token": "secret"}),
         ("az", ACCOUNT | {"AZURE_STORAGE_ACCESS_KEY": "a2V5"}, {"account_key": "a2V5"}),
+        (
+            "az",
+            {"AZURE_STORAGE_ACCOUNT": "me", "AZURE_STORAGE_KEY": "a2V5"},
+            {"account_name": "me", "account_key": "a2V5"},
+        ),
+        (
+            "az",
+            {"AZURE_STORAGE_CONNECTION_STRING": "AccountName=me;AccountKey=a2U=;EndpointSuffix=cn"},
+            {"account_name": "me", "account_key": "a2U=", "blob_storage_authority": ".blob.cn"},
+        ),
+        (
+            "az",
+            {
+                "AZURE_STORAGE_CONNECTION_STRING": "BlobEndpoint=https://me.blob.cn/;SharedAccessSignature=sig=x"
+            },
+            {"account_name": "me", "sas_token": "?sig=x"},
+        ),
         ("az", ACCOUNT | {"AZURE_STORAGE_SAS_TOKEN": "sig=x"}, {"sas_token": "?sig=x"}),
         ("az", ACCOUNT | {"AZURE_STORAGE_ENDPOINT": "http://a:1/me"}, {"blob_storage_authority": "a:1"}),
         ("az", ACCOUNT | {"AZURE_ENDPOINT": "https://me.blob.cn"}, {"blob_storage_authority": ".blob.cn"}),

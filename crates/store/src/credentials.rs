@@ -14,7 +14,7 @@ const SHORTEST_SECRET_BYTES: usize = 16;
 static SECRETS: LazyLock<Vec<String>> = LazyLock::new(|| {
     let variables =
         env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-    variables.filter(|(name, value)| is_secret(name, value)).map(|(_, value)| value).collect()
+    variables.flat_map(|(name, value)| secrets_in(&name, &value)).collect()
 });
 
 /// Masks each URL's user, password and query, and the environment's keys to buckets. JSON stays valid, since no
@@ -47,6 +47,17 @@ pub fn mask_credentials(text: &str) -> String {
         rest = &after[end - place.len() + address.len() + query.map_or(0, str::len)..];
     }
     safe + rest
+}
+
+fn secrets_in(name: &str, value: &str) -> Vec<String> {
+    if name != "AZURE_STORAGE_CONNECTION_STRING" {
+        return Vec::from_iter(is_secret(name, value).then(|| value.to_owned()));
+    }
+    let fields = value.split(';').filter_map(|field| field.split_once('='));
+    let is_key =
+        |key: &str| ["accountkey", "sharedaccesssignature"].contains(&key.trim().to_lowercase().as_str());
+    let keys = fields.filter(|(key, value)| is_key(key) && value.len() >= SHORTEST_SECRET_BYTES);
+    keys.map(|(_, value)| value.trim().to_owned()).collect()
 }
 
 fn is_secret(name: &str, value: &str) -> bool {

@@ -8,11 +8,12 @@ use std::str::FromStr;
 use std::sync::{Arc, Weak};
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, S3CopyIfNotExists};
-use object_store::azure::MicrosoftAzureBuilder;
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 
+use super::azure;
 use super::manners::{Manners, RETRY_LIMIT};
 use super::remote::SILENCE_LIMIT;
 use crate::url::Provider;
@@ -79,7 +80,16 @@ fn build(
         }
         Provider::Azure => {
             let builder = MicrosoftAzureBuilder::from_env().with_client_options(options).with_retry(retry);
+            let builder = azure::with_usual_variables(builder, &settings(overrides).collect());
             let builder = configure(builder, "AZURE_", overrides, MicrosoftAzureBuilder::with_config)?;
+            if builder.get_config_value(&AzureConfigKey::AccountName).is_none()
+                && builder.get_config_value(&AzureConfigKey::UseEmulator).is_none_or(|it| it == "false")
+            {
+                return Err(bad_settings(
+                    "no account is named; set AZURE_STORAGE_ACCOUNT or AZURE_STORAGE_CONNECTION_STRING"
+                        .to_owned(),
+                ));
+            }
             Box::new(builder.with_http_connector(manners.clone()).with_url(bucket_url).build()?)
         }
     };
@@ -100,15 +110,16 @@ fn configure<Builder, Key: FromStr>(
             && let Ok(key) = name.to_ascii_lowercase().parse()
         {
             if let Some(fault) = fault_in(&name, &value) {
-                return Err(object_store::Error::Generic {
-                    store: "settings",
-                    source: format!("{name} {fault}").into(),
-                });
+                return Err(bad_settings(format!("{name} {fault}")));
             }
             builder = set(builder, key, value);
         }
     }
     Ok(builder)
+}
+
+fn bad_settings(reason: String) -> object_store::Error {
+    object_store::Error::Generic { store: "settings", source: reason.into() }
 }
 
 /// The environment's variables, and then the overrides.

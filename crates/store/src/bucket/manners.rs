@@ -28,6 +28,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 /// "Too Many Requests", and "Service Unavailable", which is S3's "SlowDown".
 const BUSY_STATUSES: [u16; 2] = [429, 503];
 
+/// How Google, Azure and Amazon say the same of one deletion, inside a reply that succeeds.
+const BUSY_PARTS: [&str; 3] = ["\nHTTP/1.1 429 ", "\nHTTP/1.1 503 ", "<Code>SlowDown</Code>"];
+
 /// Amazon and Azure refuse a request whose date is 15 minutes off.
 const WRONG_CLOCK: Duration = Duration::from_secs(14 * 60);
 
@@ -138,7 +141,7 @@ impl Polite {
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
         loop {
-            let reply = self.http.execute(request.clone()).await?;
+            let mut reply = self.http.execute(request.clone()).await?;
             *self.manners.last_reply.lock() = Instant::now();
             // A HEAD that is denied is repeated as a GET, whose reply has the provider's own words.
             if let Some(skew) = clock_skew(&reply).filter(|_| request.method() != "HEAD") {
@@ -148,7 +151,14 @@ impl Polite {
                     format!("this machine's clock is {minutes} minutes off, and the server says {said}");
                 return Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)));
             }
-            if !BUSY_STATUSES.contains(&reply.status().as_u16()) || began.elapsed() > RETRY_LIMIT {
+            let mut is_busy = BUSY_STATUSES.contains(&reply.status().as_u16());
+            if is_batch_of_deletions(&request) {
+                let (head, body) = reply.into_parts();
+                let body = body.bytes().await?;
+                is_busy |= BUSY_PARTS.iter().any(|part| String::from_utf8_lossy(&body).contains(part));
+                reply = HttpResponse::from_parts(head, body.into());
+            }
+            if !is_busy || began.elapsed() > RETRY_LIMIT {
                 return Ok(reply);
             }
             // Reading the reply to its end frees its connection for the next try.
@@ -157,6 +167,14 @@ impl Polite {
             pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
+}
+
+/// The library sends even one deletion as a batch. A batch can be sent again whole, since a missing object is no error.
+fn is_batch_of_deletions(request: &HttpRequest) -> bool {
+    let mut parameters = request.uri().query().unwrap_or_default().split('&');
+    request.method() == "POST"
+        && (request.uri().path().ends_with("/batch/storage/v1")
+            || parameters.any(|it| matches!(it, "comp=batch" | "delete" | "delete=")))
 }
 
 /// Gives how far our clock is off, if the reply is a denial and its date shows that to be the reason. That is an

@@ -3,6 +3,7 @@
 //! Calls block on one small runtime, which starts with the first request: a process that uses only
 //! folders never has its threads. Every wait is bounded, as [`remote`] describes.
 
+mod azure;
 mod client;
 mod errors;
 mod manners;

@@ -1,7 +1,9 @@
 //! Which of a provider's replies and of a user's settings are outages, and which are refusals.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use lockstep_store::{Object, Result, Store};
@@ -15,9 +17,12 @@ fn serve(answer: impl Fn(&str) -> (String, String) + Send + 'static) -> String {
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
         for socket in listener.incoming().flatten() {
-            let lines =
-                BufReader::new(&socket).lines().map_while(|line| line.ok().filter(|it| !it.is_empty()));
+            let mut reader = BufReader::new(&socket);
+            let lines = reader.by_ref().lines().map_while(|line| line.ok().filter(|it| !it.is_empty()));
             let request = Vec::from_iter(lines).join("\n").to_lowercase();
+            // Closing a connection with a body unread would reset it.
+            let length = request.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            io::copy(&mut reader.take(length.unwrap_or(0)), &mut io::sink()).ok();
             let (head, body) = answer(&request);
             let sent = if request.starts_with("head") { "" } else { &body };
             let reply = format!(
@@ -110,4 +115,55 @@ fn google_is_asked_for_the_stored_bytes_of_an_encoded_object() {
     };
     assert_eq!(read(true).unwrap(), b"pack");
     assert_fails!(read(false), Refused, "non-partial");
+}
+
+#[test]
+fn the_variables_of_azures_own_tools_are_read() {
+    let (sender, requests) = mpsc::channel();
+    let endpoint = serve(move |request| {
+        sender.send(request.to_owned()).unwrap();
+        ("404 Not Found".to_owned(), String::new())
+    });
+    let request_with = |settings: &[(&str, &str)]| {
+        assert_fails!(open("az://box", settings).unwrap().get("a"), NotFound);
+        requests.recv().unwrap()
+    };
+    let place = ("AZURE_STORAGE_ENDPOINT", endpoint.as_str());
+    let pair = [("AZURE_STORAGE_ACCOUNT", "ann"), ("AZURE_STORAGE_KEY", "a2V5"), place];
+    assert!(request_with(&pair).contains("authorization: sharedkey ann:"));
+
+    let with_key =
+        format!("DefaultEndpointsProtocol=http;AccountName=bob;AccountKey=a2U=;BlobEndpoint={endpoint};");
+    let with_key = ("AZURE_STORAGE_CONNECTION_STRING", with_key.as_str());
+    assert!(request_with(&[with_key]).contains("authorization: sharedkey bob:"));
+    let signed = format!("BlobEndpoint={endpoint};SharedAccessSignature=sv=1&sig=abc");
+    assert!(request_with(&[("AZURE_STORAGE_CONNECTION_STRING", &signed)]).contains("sig=abc"));
+
+    let other = [("AZURE_STORAGE_ACCOUNT_NAME", "cy"), ("AZURE_STORAGE_SAS_TOKEN", "sig=own"), with_key];
+    let request = request_with(&[&pair[..], &other].concat());
+    assert!(request.contains("sig=own") && !request.contains("sharedkey"), "{request}");
+    assert_fails!(open("az://box", &[place]), Refused, "set AZURE_STORAGE_ACCOUNT");
+}
+
+#[test]
+fn a_deletion_that_is_turned_away_inside_a_batch_is_sent_again() {
+    for (is_google, busy) in [(true, "429 Too Many Requests"), (false, "503 Server Busy")] {
+        let tries = Arc::new(AtomicU32::new(0));
+        let counted = tries.clone();
+        let endpoint = serve(move |_| {
+            let status = if counted.fetch_add(1, Ordering::Relaxed) < 2 { busy } else { "204 No Content" };
+            let id = if is_google { "<response-b+0>" } else { "0" };
+            let part = format!(
+                "Content-Type: application/http\r\nContent-ID: {id}\r\n\r\nHTTP/1.1 {status}\r\nContent-Length: 0\r\n\r\n"
+            );
+            (
+                "200 OK\r\nContent-Type: multipart/mixed; boundary=b".to_owned(),
+                format!("--b\r\n{part}\r\n--b--\r\n"),
+            )
+        });
+        let google = [("GOOGLE_BASE_URL", endpoint.as_str()), ("GOOGLE_SKIP_SIGNATURE", "true")];
+        let store = if is_google { open("gs://bucket", &google).unwrap() } else { azure(&endpoint) };
+        store.delete("a").unwrap();
+        assert_eq!(tries.load(Ordering::Relaxed), 3);
+    }
 }
