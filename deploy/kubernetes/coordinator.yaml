@@ -5,8 +5,6 @@ metadata:
   name: lockstep-coordinator
 spec:
   replicas: 2
-  # A new standby answers its probes before it has read the log, and the other must not go until it has.
-  minReadySeconds: 15
   strategy:
     # A third pod could share a node with the one that stays.
     rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
@@ -56,9 +54,10 @@ spec:
             httpGet: {path: /healthz, port: http}
             periodSeconds: 2
             failureThreshold: 150
-          # A standby is ready too. If only the leader were, no rollout or drain would ever finish.
+          # A standby is ready too, once it has read the log and could take over. If only the leader were, no rollout or
+          # drain would ever finish.
           readinessProbe:
-            httpGet: {path: /healthz, port: http}
+            httpGet: {path: /healthz/ready, port: http}
             timeoutSeconds: 5
           livenessProbe:
             httpGet: {path: /healthz, port: http}

@@ -60,7 +60,8 @@ class Deployed:
     def start_until_ready(self, pod_spec):
         container = self.pods.start(pod_spec, *pod_spec["containers"])
         eventually("it has started", lambda: self.pods.passes(container, "startupProbe"))
-        assert self.pods.passes(container, "readinessProbe") and self.pods.passes(container, "livenessProbe")
+        assert self.pods.passes(container, "livenessProbe")
+        eventually("it is ready", lambda: self.pods.passes(container, "readinessProbe"))
         return container
 
     def status(self, *job):

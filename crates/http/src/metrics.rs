@@ -72,11 +72,14 @@ pub(crate) fn of_leader(cluster: &ClusterStatus, in_doubt: bool) -> Response {
     let busy = cluster.workers.iter().filter(|worker| worker.job.is_some()).count();
     let workers = [(["busy"], busy as f64), (["idle"], (cluster.workers.len() - busy) as f64)];
     scrape.family("lockstep_workers", "Workers that follow the leader.", ["state"], workers);
-    let count = |state| cluster.jobs.iter().filter(|job| job.state == state).count() as f64;
+    let listed = |state| cluster.jobs.iter().filter(|job| job.state == state).count() as u64;
+    let count = |state| (listed(state) + cluster.older_jobs.count(state)) as f64;
     let counts = STATES.map(|(state, name)| ([name], count(state)));
     scrape.family("lockstep_jobs", "Jobs that the cluster remembers.", ["state"], counts);
     let failed = cluster.jobs.iter().filter(|job| job.state == JobState::Failed);
-    let failed_at = failed.filter_map(|job| job.ended_unix_seconds).fold(0.0, f64::max);
+    let failed_at = failed
+        .filter_map(|job| job.ended_unix_seconds)
+        .fold(cluster.older_jobs.last_failure_unix_seconds, f64::max);
     let help = "When a job last failed, or 0.";
     scrape.one("lockstep_last_job_failure_timestamp_seconds", help, failed_at);
     add_open_jobs(&scrape, cluster);

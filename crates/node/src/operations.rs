@@ -107,6 +107,7 @@ impl Operations {
 fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
     match call {
         StoreCall::Get => return store.get(path).map(Answer::Bytes),
+        StoreCall::Head => return store.head(path).map(|object| Answer::Objects(vec![object])),
         StoreCall::Peek { most_bytes } => return store.peek(path, most_bytes).map(Answer::Bytes),
         StoreCall::SampleNames { most } => return store.sample_names(path, most).map(Answer::Names),
         StoreCall::List => return store.list(path).map(Answer::Objects),

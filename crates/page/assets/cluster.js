@@ -37,11 +37,11 @@ const WORKER_COLUMNS = [
   ["Build", (worker) => worker.build, "name minor"],
 ];
 
-function view({ workers, jobs }) {
+function view({ workers, jobs, older_jobs: older }) {
   const queued = jobs.filter((job) => job.state === "queued");
   const running = jobs.filter((job) => job.state !== "queued" && !hasEnded(job));
   const past = jobs.filter(hasEnded).reverse();
-  const those = (state) => exact(jobs.filter((job) => job.state === state).length);
+  const those = (state) => exact(jobs.filter((job) => job.state === state).length + (older[state] ?? 0));
   const threads = sum(workers, (worker) => worker.threads);
   const byName = workers.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
   return [
@@ -50,7 +50,7 @@ function view({ workers, jobs }) {
       ["Workers", exact(workers.length), `${exact(sum(workers, (worker) => !worker.job))} standing by`],
       ["Memory", bytes(sum(workers, (worker) => worker.memory_bytes)), plural(threads, "thread")],
       ["Running jobs", exact(running.length), `${those("paused")} paused, ${those("queued")} queued`],
-      ["Past jobs", exact(past.length), `${those("failed")} failed`],
+      ["Past jobs", exact(past.length + older.done + older.failed + older.cancelled), `${those("failed")} failed`],
     ),
     list("running", "Running", running, [JOB, PROGRAM, STATE, PROGRESS, WORKERS, EDGES, ROLLBACKS, TIME]),
     list("queue", "Queue", queued, [JOB, PROGRAM, STATE, REASON, TIME]),

@@ -16,10 +16,45 @@ pub struct ClusterStatus {
     pub workers: Vec<WorkerStatus>,
     /// The workers that have lately called but cannot join, because their build has another protocol.
     pub refused_workers: Vec<WorkerBuild>,
+    /// The open jobs, and those that have ended most lately.
     pub jobs: Vec<JobStatus>,
+    pub older_jobs: OlderJobs,
     /// The most workers that have had leave to move saved state at once, under this leader.
     pub peak_store_transfers: u32,
     pub coordinator: Usage,
+}
+
+/// Counts the ended jobs that have not expired, but are too many to list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OlderJobs {
+    pub done: u64,
+    pub failed: u64,
+    pub cancelled: u64,
+    /// It is 0 if none has failed.
+    pub last_failure_unix_seconds: f64,
+}
+
+impl OlderJobs {
+    pub fn add(&mut self, job: &JobStatus) {
+        match job.state {
+            JobState::Failed => {
+                self.failed += 1;
+                self.last_failure_unix_seconds =
+                    self.last_failure_unix_seconds.max(job.ended_unix_seconds.unwrap_or(0.0));
+            }
+            JobState::Cancelled => self.cancelled += 1,
+            _ => self.done += 1,
+        }
+    }
+
+    pub fn count(&self, state: JobState) -> u64 {
+        match state {
+            JobState::Done => self.done,
+            JobState::Failed => self.failed,
+            JobState::Cancelled => self.cancelled,
+            _ => 0,
+        }
+    }
 }
 
 impl ClusterStatus {

@@ -40,10 +40,7 @@ impl Leader {
     pub fn new(io: &Io, config: &Config, id: CoordinatorId, ledger: &Ledger) -> Leader {
         Leader {
             io: io.clone(),
-            jobs: ledger
-                .open_records()
-                .map(|record| Job::new(io, config, ledger.term(), record, true))
-                .collect(),
+            jobs: ledger.open_records().map(|record| Job::new(io, config, ledger, record, true)).collect(),
             historians: Vec::new(),
             permits: Permits::new(config.max_store_transfers, config.store_bytes_per_second),
             desk: Desk::new(io),
@@ -129,7 +126,7 @@ impl Leader {
             self.historians.push(job.end(&record.tally.status));
         }
         let submitted = ledger.open_records().skip(self.jobs.len());
-        self.jobs.extend(submitted.map(|record| Job::new(&self.io, config, ledger.term(), record, false)));
+        self.jobs.extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, false)));
         self.historians.retain_mut(Historian::linger);
     }
 

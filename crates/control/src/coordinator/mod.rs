@@ -56,7 +56,8 @@ pub struct Config {
     pub retention: Duration,
     /// This process, if the cluster ends with it. Its claims on outputs may then be broken once it is gone.
     pub ephemeral: Option<ProcessName>,
-    /// The Unix time at which this process's [`Tick`] is zero. It is only shown, and decides nothing.
+    /// The Unix time at which this process's [`Tick`] is zero. It decides nothing. It is shown, and refines the
+    /// age that the store gives an inherited job.
     pub unix_time_at_zero: Duration,
 }
 
@@ -132,6 +133,11 @@ impl Coordinator {
     /// The log as far as this coordinator has read it.
     pub fn ledger(&self) -> &Ledger {
         self.log.ledger()
+    }
+
+    /// Whether it has read and checked the log, so that it leads or could take over.
+    pub fn is_ready(&self) -> bool {
+        self.term.is_some()
     }
 
     pub fn is_leading(&self) -> bool {

@@ -18,6 +18,8 @@ use crate::periods::beat_interval;
 /// A beacon that stays the same for this many failure timeouts is deleted. A live owner just writes it again.
 const BEACON_LIFE_TIMEOUTS: u32 = 12;
 
+const BEACONS_SWEPT_AT_ONCE: usize = 64;
+
 /// However long the failure timeout, a standby learns this soon that the leader has left.
 const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -41,8 +43,8 @@ impl Presence {
     pub fn leading(io: &Io, config: &Config, id: CoordinatorId, term: Term, log_length: u64) -> Presence {
         let figures = Rc::new(Cell::new(Figures { workers: 0, log_length }));
         let beacon = OwnBeacon { config: config.clone(), id, term: Some(term), figures: Rc::clone(&figures) };
-        let sweep = Task::start(io, |io| sweep_beacons(io, config.clone()));
         let beat = Task::start(io, |io| lead(io, beacon));
+        let sweep = Task::start(io, |io| sweep_beacons(io, config.clone(), id, term));
         Presence { figures, leader_beacon: Rc::default(), beat, sweep: Some(sweep) }
     }
 
@@ -191,16 +193,46 @@ async fn look(io: &Io, own: &OwnBeacon, leader: CoordinatorId) -> Result<Option<
     }
 }
 
-async fn sweep_beacons(io: Io, config: Config) {
-    let store = io.store(&config.store_url);
-    let mut before = Vec::new();
+/// The first sweep comes at once, since a cluster may last for a single short job.
+async fn sweep_beacons(io: Io, config: Config, id: CoordinatorId, term: Term) {
+    io.await_puts(&config.store_url, Beacon::FOLDER).await;
     loop {
-        io.sleep(config.failure_timeout * BEACON_LIFE_TIMEOUTS).await;
-        let Ok(mut beacons) = store.list(Beacon::FOLDER).await else { continue };
-        beacons.retain(|beacon| Owned::Beacons.has_file(&beacon.path[Beacon::FOLDER.len() + 1..]));
-        for unchanged in beacons.iter().filter(|beacon| before.contains(*beacon)) {
-            store.delete(&unchanged.path).await.ok();
-        }
-        before = beacons;
+        let pause = match delete_dead_beacons(&io, &config, id, term).await {
+            Some(()) => config.failure_timeout * BEACON_LIFE_TIMEOUTS,
+            None => config.failure_timeout,
+        };
+        io.sleep(pause).await;
     }
+}
+
+/// Deletes the beacons of earlier leaders, of standbys that have left, and all that are old by the store's clock.
+///
+/// An earlier leader's beacon vouches for the log's length, so nothing goes until ours is there to take its place.
+async fn delete_dead_beacons(io: &Io, config: &Config, id: CoordinatorId, term: Term) -> Option<()> {
+    let store = io.store(&config.store_url);
+    let mut others = store.list(Beacon::FOLDER).await.ok()?;
+    let own = others.remove(others.iter().position(|it| it.path == Beacon::path(id))?);
+    others.retain(|other| Owned::Beacons.has_file(&other.path[Beacon::FOLDER.len() + 1..]));
+    if !others.is_empty() {
+        Beacon::decode(&store.get(&own.path).await.ok()?).filter(|own| own.term == Some(term))?;
+    }
+    // The store's clock has whole seconds.
+    let life = config.failure_timeout * BEACON_LIFE_TIMEOUTS + Duration::from_secs(1);
+    for batch in others.chunks(BEACONS_SWEPT_AT_ONCE) {
+        let mut deletions = Vec::new();
+        for (other, get) in Vec::from_iter(batch.iter().map(|other| (other, store.get(&other.path)))) {
+            let age = own.modified_unix_seconds.saturating_sub(other.modified_unix_seconds);
+            let is_dead = match get.await.map(|bytes| Beacon::decode(&bytes)) {
+                Err(_) => false,
+                Ok(Some(Beacon { term: Some(theirs), .. })) => theirs < term,
+                Ok(Some(Beacon { has_left: true, .. })) => true,
+                Ok(_) => Duration::from_secs(age) > life,
+            };
+            deletions.extend(is_dead.then(|| store.delete(&other.path)));
+        }
+        for deletion in deletions {
+            deletion.await.ok();
+        }
+    }
+    Some(())
 }

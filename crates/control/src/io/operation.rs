@@ -37,14 +37,24 @@ pub enum Operation {
 #[derive(Clone, Debug, PartialEq)]
 pub enum StoreCall {
     Get,
-    Peek { most_bytes: u64 },
-    SampleNames { most: usize },
+    /// It is answered like a listing of that one object.
+    Head,
+    Peek {
+        most_bytes: u64,
+    },
+    SampleNames {
+        most: usize,
+    },
     List,
     Put(Bytes),
     Create(Bytes),
-    Publish { to: String },
+    Publish {
+        to: String,
+    },
     ListUploads,
-    AbortUpload { id: String },
+    AbortUpload {
+        id: String,
+    },
     Delete,
     DeleteFolder,
     DeleteOwn(Owned),

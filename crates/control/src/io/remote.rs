@@ -32,6 +32,16 @@ impl Remote {
         }
     }
 
+    pub fn head(&self, path: &str) -> impl Future<Output = Result<Object, Error>> + use<> {
+        let pending = self.start(path, StoreCall::Head);
+        async {
+            match pending.await? {
+                Answer::Objects(mut objects) if objects.len() == 1 => Ok(objects.remove(0)),
+                other => panic!("the driver answered a head with {other:?}"),
+            }
+        }
+    }
+
     pub fn list(&self, folder: &str) -> impl Future<Output = Result<Vec<Object>, Error>> + use<> {
         let pending = self.start(folder, StoreCall::List);
         async {

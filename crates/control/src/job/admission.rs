@@ -2,7 +2,8 @@
 //!
 //! Jobs start in the order of submission. A job waits for as long as waiting could give it all the
 //! workers that it asked for: while others hold them, or while more are arriving. A job that has started on
-//! fewer takes the others in as they join.
+//! fewer takes the others in as they join. One that could not start even on all the workers that are left waits for
+//! more, but lets younger jobs pass meanwhile.
 //!
 //! A job takes the build of the coordinator that starts it. Workers of other builds count as workers that the cluster
 //! has but that are not free, so a job does not start on the first few that an upgrade has replaced.
@@ -98,6 +99,9 @@ impl Preparation {
         };
         match (size(&record.spec, &cluster), &context.ahead) {
             (Size::Never(reason), _) => Admission::Fail(with_builds(reason)),
+            (Size::TooFew(reason), _) => {
+                Admission::Wait { reason: with_builds(reason), keeps_its_turn: false }
+            }
             (_, Some(ahead)) => wait(format!("waiting behind job {ahead}")),
             (Size::NotYet(reason), None) => wait(with_builds(reason)),
             (Size::Now { workers, min_workers }, None) => {
@@ -142,6 +146,8 @@ enum Size {
         min_workers: u32,
     },
     NotYet(String),
+    /// The cluster has shrunk so far that no wait for other jobs would help.
+    TooFew(String),
     Never(String),
 }
 
@@ -163,6 +169,11 @@ fn size(spec: &JobSpec, cluster: &Cluster) -> Size {
         Size::Never(format!(
             "the job needs {workers} workers, and this cluster has never had more than {most}; \
              start more workers, ask for fewer, or let it begin on fewer with --min-workers"
+        ))
+    } else if is_complete && present < min_workers {
+        Size::TooFew(format!(
+            "waiting for {workers} workers, or at least {min_workers}; the cluster has only {present} now, so \
+             younger jobs go first; start more workers, or submit the job again with fewer"
         ))
     } else if is_complete && free + of_other_builds == present && free >= min_workers {
         Size::Now { workers, min_workers }

@@ -33,8 +33,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Duty, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Term, Work, WorkerInfo,
-    abridged,
+    Duty, Incarnation, JobHistory, JobId, JobKey, JobState, JobStatus, Phase, Work, WorkerInfo, abridged,
 };
 
 use self::admission::{Admission, Preparation};
@@ -46,11 +45,11 @@ use self::history::Historian;
 use self::moves::{Mover, Step};
 use self::pace::Pace;
 use self::staffing::{Prospects, Reserves, Staffing, Vacancies};
-use self::status::{Holdup, Meter, Narrator, Unsaved};
+use self::status::{Holdup, InheritedAge, Meter, Narrator, Unsaved};
 use crate::coordinator::Config;
 use crate::coordinator::membership::{Membership, WAVE_GAP};
 use crate::io::Io;
-use crate::ledger::{Entry, JobEvent, JobRecord, Roster, Stage};
+use crate::ledger::{Entry, JobEvent, JobRecord, Ledger, Roster, Stage};
 use crate::output::Output;
 
 /// Yielding costs a job what its members hold in memory, so restarting workers get this long to return.
@@ -89,6 +88,7 @@ pub(crate) struct Job {
     key: JobKey,
     output: Output,
     meter: Meter,
+    inherited_age: Option<InheritedAge>,
     historian: Historian,
     narrator: Narrator,
     is_cancelled: bool,
@@ -109,15 +109,16 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    /// A job is inherited if it was submitted to another leader.
-    pub fn new(io: &Io, config: &Config, term: Term, record: &JobRecord, is_inherited: bool) -> Job {
+    /// A job is inherited if it was submitted to another leader. The ledger then ends with this one's takeover.
+    pub fn new(io: &Io, config: &Config, ledger: &Ledger, record: &JobRecord, is_inherited: bool) -> Job {
         Job {
             io: io.clone(),
             id: record.id.clone(),
             key: record.key,
             output: Output::at(&record.spec.output).expect("a submission's output has been checked"),
             meter: Meter::new(io, record),
-            historian: Historian::new(io, &config.store_url, term, record, is_inherited),
+            inherited_age: is_inherited.then(|| InheritedAge::look_up(io, config, record, ledger.length - 1)),
+            historian: Historian::new(io, &config.store_url, ledger.term(), record, is_inherited),
             narrator: Narrator::new(record, is_inherited),
             is_cancelled: false,
             preparation: None,
@@ -224,6 +225,7 @@ impl Job {
         } else {
             self.step_attempt(record, context)
         };
+        self.catch_up_on_age(context.membership);
         // Members compute on while a checkpoint waits for the log. Everything else holds the job up.
         if !events
             .iter()
@@ -240,6 +242,18 @@ impl Job {
         tally.status.ended_unix_seconds =
             (*last == JobEvent::Ended).then(|| context.config.unix_seconds(&self.io));
         Some(Entry::Job { id: self.id.clone(), events, tally })
+    }
+
+    /// Members that may yet report know better, since they can tell whether the time went to computing.
+    fn catch_up_on_age(&mut self, membership: &Membership) {
+        let awaits_members = self.attempt.as_ref().is_some_and(LiveAttempt::is_being_taken_over)
+            && membership.awaits_first_reports();
+        if let Some(age) =
+            self.inherited_age.as_mut().and_then(InheritedAge::poll).filter(|_| !awaits_members)
+        {
+            self.meter.raise_age(age);
+            self.inherited_age = None;
+        }
     }
 
     /// Acts on whatever the log has decided since the last step, or before this leader's time.

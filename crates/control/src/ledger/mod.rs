@@ -44,6 +44,7 @@ pub struct JobRecord {
     /// How many jobs were submitted before this one.
     pub number: usize,
     pub stage: Stage,
+    pub submitted_at_position: u64,
     pub ended_at_position: Option<u64>,
     pub start: Option<Start>,
     pub attempt: Option<AttemptRecord>,
@@ -156,6 +157,7 @@ impl Ledger {
             }
             Entry::Submitted { id, key, submission, spec, unix_seconds } => {
                 let mut record = JobRecord::new(id.clone(), key, submission, *spec, self.jobs.len());
+                record.submitted_at_position = self.length;
                 record.tally.status.submitted_unix_seconds = unix_seconds;
                 assert!(self.jobs.insert(id.clone(), record).is_none(), "job {id} was submitted twice");
                 self.open_jobs.push(id);
@@ -192,6 +194,7 @@ impl JobRecord {
             spec,
             number,
             stage: Stage::Active,
+            submitted_at_position: 0,
             ended_at_position: None,
             start: None,
             attempt: None,

@@ -32,6 +32,10 @@ use crate::time::Tick;
 
 const MOST_READS_AT_ONCE: u64 = 64;
 
+/// A reader holds no more entries than this before it applies or drops them, since the log grows for the store's whole life.
+/// Batches that double up to [`MOST_READS_AT_ONCE`] add up to it exactly.
+const LONGEST_STRETCH: usize = 256;
+
 /// An append that takes longer than this is worth telling users about.
 const SLOW_APPEND: Duration = Duration::from_secs(2);
 
@@ -60,6 +64,8 @@ pub(crate) struct Log {
     may_be_behind: bool,
     access: Option<Task<Result<Stretch, Error>>>,
     is_appending: bool,
+    /// Whether the last read stopped short of the end.
+    has_more: bool,
     /// The number of accesses begun, and the real time at which the latest began.
     begun: (u64, Tick),
     /// The same for the latest that has finished. The ledger was then no older than that moment.
@@ -84,6 +90,7 @@ impl Log {
             may_be_behind: false,
             access: None,
             is_appending: false,
+            has_more: false,
             begun: (0, io.clock().real),
             finished: None,
             wanted: Ticket(1),
@@ -103,13 +110,17 @@ impl Log {
     pub fn poll(&mut self) -> Result<(), Error> {
         self.may_be_behind |= self.unconfirmed_for() > self.failure_timeout;
         if let Some(stretch) = Task::take_result(&mut self.access) {
-            for link in stretch? {
+            let stretch = stretch?;
+            self.has_more = stretch.len() == LONGEST_STRETCH;
+            for link in stretch {
                 self.checksums.push(link.checksum);
                 self.ledger.extend(link.entries);
             }
             self.may_be_behind &= !self.is_appending;
             self.is_appending = false;
-            self.finished = Some(self.begun);
+            if !self.has_more {
+                self.finished = Some(self.begun);
+            }
         }
         if let Some(versions) = Task::take_result(&mut self.scrub) {
             self.scrubbed = Some((versions?, self.io.clock().real));
@@ -122,9 +133,9 @@ impl Log {
         let now = self.io.clock().real;
         let is_due =
             self.wanted.0 > self.begun.0 || now >= self.begun.1 + beat_interval(self.failure_timeout);
-        if self.access.is_none() && is_due {
-            let from = self.end();
-            self.begin(|io| async move { outlast(&io, || read(&io, from.clone())).await });
+        if self.access.is_none() && (is_due || self.has_more) {
+            let (from, has_more) = (self.end(), self.has_more);
+            self.begin(|io| async move { outlast(&io, || read(&io, from.clone(), has_more)).await });
         }
         let interval = scrub_interval(self.failure_timeout, self.ledger.length);
         if self.scrub.is_none() && self.scrubbed.as_ref().is_none_or(|(_, ended)| now >= *ended + interval) {
@@ -219,7 +230,7 @@ async fn outlast<T, F: Future<Output = Result<T, Error>>>(
 pub fn find_fault(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>) -> Option<String> {
     let (io, url) = (Io::new(Tick::default(), 0), store_url.to_owned());
     let mut task = Task::start(&io, |io| async move {
-        read(&io, Cursor::after(&url, &[])).await?;
+        read_all(&io, &url, drop).await?;
         integrity::scrub(&io, &url, &[], &Versions::new()).await
     });
     loop {
@@ -236,7 +247,7 @@ pub fn find_fault(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outco
 /// The ledger of this cluster's store, as far as its first empty position.
 pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Error> {
     let mut ledger = Ledger::default();
-    read(io, Cursor::after(store_url, &[])).await?.into_iter().for_each(|link| ledger.extend(link.entries));
+    read_all(io, store_url, |link| ledger.extend(link.entries)).await?;
     Ok(ledger)
 }
 
@@ -248,12 +259,29 @@ pub(crate) async fn holds(io: &Io, store_url: &str, end: LogEnd) -> Result<bool,
     }
 }
 
-/// Reads up to the first empty position: one get when nothing is new, and growing batches otherwise.
-async fn read(io: &Io, mut next: Cursor) -> Result<Stretch, Error> {
+async fn read_all(io: &Io, store_url: &str, mut take: impl FnMut(Link)) -> Result<(), Error> {
+    let (mut next, mut has_more) = (Cursor::after(store_url, &[]), false);
+    loop {
+        let stretch = read(io, next.clone(), has_more).await?;
+        has_more = stretch.len() == LONGEST_STRETCH;
+        for link in stretch {
+            next.advance(&link);
+            take(link);
+        }
+        if !has_more {
+            return Ok(());
+        }
+    }
+}
+
+/// Reads up to the first empty position, or [`LONGEST_STRETCH`] entries. Unless it `expects_many`, that takes one get
+/// when nothing is new, and growing batches otherwise.
+async fn read(io: &Io, mut next: Cursor, expects_many: bool) -> Result<Stretch, Error> {
     let store = io.store(&next.store_url);
     let mut stretch = Stretch::new();
-    loop {
-        let positions = next.position..next.position + (stretch.len() as u64).clamp(1, MOST_READS_AT_ONCE);
+    while stretch.len() < LONGEST_STRETCH {
+        let count = if expects_many { MOST_READS_AT_ONCE } else { stretch.len() as u64 };
+        let positions = next.position..next.position + count.clamp(1, MOST_READS_AT_ONCE);
         for get in Vec::from_iter(positions.map(|position| store.get(&path(position)))) {
             let link = match get.await {
                 Err(Error::NotFound(_)) => return Ok(stretch),
@@ -263,6 +291,7 @@ async fn read(io: &Io, mut next: Cursor) -> Result<Stretch, Error> {
             stretch.push(link);
         }
     }
+    Ok(stretch)
 }
 
 /// Gives the object that holds the position in the end, ours or another's.

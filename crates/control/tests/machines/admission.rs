@@ -1,7 +1,7 @@
 //! Submitting, queueing and cancelling jobs, and workers' names.
 
-use lockstep_protocol::JobState::{Cancelled, Failed, Queued, Running};
-use lockstep_protocol::{JobSpec, Phase, Reply, Request};
+use lockstep_protocol::JobState::{Cancelled, Failed, Paused, Queued, Running};
+use lockstep_protocol::{CheckupSpec, JobSpec, Phase, Reply, Request};
 
 use crate::world::*;
 
@@ -124,4 +124,35 @@ fn a_job_keeps_its_place_in_the_queue_for_as_long_as_it_is_shown_there() {
     world.storage.down_url = None;
     world.run(2 * SECOND);
     assert_eq!(world.submit("fourth", elsewhere), Reply::Submitted);
+}
+
+#[test]
+fn a_job_for_which_the_cluster_has_shrunk_too_far_lets_others_pass_until_the_workers_return() {
+    let mut world = World::with_workers(4);
+    (1..4).for_each(|worker| world.kill_worker(worker));
+    world.submit("job", spec("out", 4));
+    world.submit("small", spec("small", 1));
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.status_of("small").state, Running);
+    world.assert_job(Queued, 1, "at least 2; the cluster has only 1 now");
+
+    world.submit("later", spec("later", 1));
+    (0..3).for_each(|_| world.add_worker());
+    world.run(2 * TIMEOUT);
+    assert_eq!(world.status_of("later").reason.unwrap(), "waiting behind job job");
+    world.finish();
+    world.assert_job(Running, 1, "");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the checkup waits")]
+fn a_checkup_can_try_the_workers_of_a_paused_job() {
+    let mut world = World::running(3, JobSpec { min_workers: Some(3), ..spec("out", 3) });
+    world.kill_worker(2);
+    let checkup = CheckupSpec { exchange_bytes: Vec::new(), rounds: None, time_limit: DAY };
+    let spec = JobSpec { min_workers: Some(1), checkup: Some(Box::new(checkup)), ..spec("checkup", 2) };
+    assert_eq!(world.submit("checkup", spec), Reply::Submitted);
+    world.run(12 * TIMEOUT);
+    world.assert_job(Paused, 1, "");
+    assert_ne!(world.status_of("checkup").state, Queued, "known bug: the checkup waits");
 }

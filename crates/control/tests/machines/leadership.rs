@@ -268,3 +268,45 @@ fn a_new_leader_waits_for_a_member_whose_dead_namesake_is_still_in_a_paused_job(
     world.run(TIMEOUT);
     world.assert_job(Running, before.attempt.0, "");
 }
+
+#[test]
+#[should_panic(expected = "known bug: the leader keeps the lead")]
+fn a_standby_that_reaches_all_workers_takes_over_from_a_leader_that_reaches_half() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
+    world.add_coordinator();
+    world.cut_pairs = vec![(0, 2), (0, 3)];
+    world.run(12 * TIMEOUT);
+    assert_eq!(
+        world.coordinators[1].machine.ledger().term(),
+        Term(2),
+        "known bug: the leader keeps the lead"
+    );
+    assert_eq!(world.status().state, Running);
+}
+
+#[test]
+fn a_new_leader_knows_how_long_a_job_has_been_paused_or_queued_whatever_its_clock_says() {
+    for (clock, tolerance) in
+        [(UNIX_TIME_AT_ZERO, 0.2), (UNIX_TIME_AT_ZERO + DAY, 2.0), (UNIX_TIME_AT_ZERO - DAY, 2.0)]
+    {
+        let mut world = World::running(1, spec("out", 1));
+        world.submit("queued", spec("queued", 1));
+        world.kill_worker(0);
+        world.run(20 * SECOND);
+        let before = ["job", "queued"].map(|name| world.status_of(name).seconds);
+        world.kill_coordinator(0);
+        world.run(10 * SECOND);
+        world.storage.age_by(30 * SECOND);
+        world.add_coordinator_with(|config| config.unix_time_at_zero = clock);
+        world.run(10 * SECOND);
+        world.assert_job(Paused, 1, "");
+        let [paused, queued] = ["job", "queued"].map(|name| world.status_of(name).seconds);
+        let gains = [
+            paused.total - before[0].total,
+            paused.recovery + paused.load - before[0].recovery - before[0].load,
+            queued.total - before[1].total,
+            queued.load - before[1].load,
+        ];
+        assert!(gains.iter().all(|gain| (20.0 - tolerance..20.2).contains(gain)), "{gains:?}");
+    }
+}

@@ -8,6 +8,7 @@ mod handover;
 mod history;
 mod leadership;
 mod log_faults;
+mod long_lives;
 mod memory;
 mod moves;
 mod outages;

@@ -101,6 +101,9 @@ impl Storage {
         match call {
             StoreCall::Get if self.cached_misses.contains(&url) => return Err(Error::NotFound(url)),
             StoreCall::Get | StoreCall::Peek { .. } => return content.map(Answer::Bytes),
+            StoreCall::Head => {
+                return content.map(|_| Answer::Objects(vec![self.describe(&url, path.to_owned())]));
+            }
             StoreCall::SampleNames { .. } => {
                 let names =
                     self.under(&url).into_iter().filter_map(|it| it.split('/').next().map(str::to_owned));
@@ -108,19 +111,7 @@ impl Storage {
             }
             StoreCall::List => {
                 self.cached_misses.retain(|missed| !missed.starts_with(&url));
-                let object = |name: String| {
-                    let content = &self.objects[&format!("{url}/{name}")];
-                    Object {
-                        path: format!("{path}/{name}"),
-                        bytes: content.len() as u64,
-                        version: format!("{content:?}"),
-                        modified_unix_seconds: self
-                            .written_at
-                            .get(&format!("{url}/{name}"))
-                            .unwrap_or(&self.clock)
-                            .as_secs(),
-                    }
-                };
+                let object = |name: String| self.describe(&format!("{url}/{name}"), format!("{path}/{name}"));
                 return Ok(Answer::Objects(self.under(&url).into_iter().map(object).collect()));
             }
             StoreCall::Put(content) => {
@@ -166,6 +157,12 @@ impl Storage {
             StoreCall::RemoveFolderIfEmpty => {}
         }
         Ok(Answer::Done)
+    }
+
+    fn describe(&self, url: &str, path: String) -> Object {
+        let content = &self.objects[url];
+        let modified_unix_seconds = self.written_at.get(url).unwrap_or(&self.clock).as_secs();
+        Object { path, bytes: content.len() as u64, version: format!("{content:?}"), modified_unix_seconds }
     }
 
     fn create(&mut self, url: String, content: Bytes) -> Outcome {

@@ -40,6 +40,8 @@ pub trait Coordinator: Send + Sync + 'static {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Role {
+    /// It has yet to read the log to its end.
+    Starting,
     Leader,
     /// With the leader's URL, if it has one that leads there from this machine.
     Standby {
@@ -87,8 +89,9 @@ impl Routes for CoordinatorRoutes {
             ["api", "jobs", id] => self.read(Request::Status(job(id)), has_token).await,
             ["api", "jobs", id, "history"] => self.read(Request::History(job(id)), has_token).await,
             ["metrics"] => self.metrics().await,
-            ["healthz"] => self.health(StatusCode::OK).await,
-            ["healthz", "leader"] => self.health(StatusCode::SERVICE_UNAVAILABLE).await,
+            ["healthz"] => self.health(|_| true).await,
+            ["healthz", "ready"] => self.health(|role| *role != Role::Starting).await,
+            ["healthz", "leader"] => self.health(|role| *role == Role::Leader).await,
             _ => respond::error(StatusCode::NOT_FOUND, "no such route; try / or /api/cluster"),
         }
     }
@@ -99,12 +102,10 @@ impl CoordinatorRoutes {
         if let Role::Standby { leader_url } = self.role.read().await? { leader_url } else { None }
     }
 
-    async fn health(&self, standby_code: StatusCode) -> Response {
-        match self.role.read().await {
-            Some(Role::Leader) => respond::json(StatusCode::OK, &json!({"leading": true})),
-            Some(Role::Standby { .. }) => respond::json(standby_code, &json!({"leading": false})),
-            None => respond::no_answer(),
-        }
+    async fn health(&self, passes: fn(&Role) -> bool) -> Response {
+        let Some(role) = self.role.read().await else { return respond::no_answer() };
+        let code = if passes(&role) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+        respond::json(code, &json!({"leading": role == Role::Leader}))
     }
 
     async fn metrics(&self) -> Response {

@@ -5,12 +5,21 @@ use serde_json::{Value, json};
 
 /// Each job has `worker_count` in place of `workers`.
 pub(super) fn overview(cluster: &ClusterStatus) -> Value {
-    let ClusterStatus { build, workers, refused_workers, jobs, peak_store_transfers, coordinator } = cluster;
+    let ClusterStatus {
+        build,
+        workers,
+        refused_workers,
+        jobs,
+        older_jobs,
+        peak_store_transfers,
+        coordinator,
+    } = cluster;
     json!({
         "build": build,
         "workers": workers,
         "refused_workers": refused_workers,
         "jobs": jobs.iter().map(brief).collect::<Value>(),
+        "older_jobs": older_jobs,
         "peak_store_transfers": peak_store_transfers,
         "coordinator": coordinator,
     })

@@ -123,3 +123,32 @@ fn credentials_in_a_reason_are_not_served() {
     let reply = reply(reader);
     assert!(reply.contains("bucket/edges") && !reply.contains("hunter2"), "{reply}");
 }
+
+#[test]
+fn a_coordinator_that_is_reading_the_log_is_alive_but_not_ready() {
+    struct InRole(Role);
+    impl Coordinator for InRole {
+        fn probe(&self, answer: Answer<Role>) {
+            answer.give(self.0.clone());
+        }
+
+        fn call(&self, _: Request, _: Answer<Reply>) -> Box<dyn Send> {
+            unreachable!("a probe asks no question")
+        }
+
+        fn usage(&self) -> Usage {
+            Usage::default()
+        }
+    }
+    for (role, codes) in
+        [(Role::Starting, ["200", "503"]), (Role::Standby { leader_url: None }, ["200", "200"])]
+    {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        serve_coordinator(listener, Token::from_key([0; 32]), InRole(role)).unwrap();
+        assert_eq!(
+            ["/healthz", "/healthz/ready"].map(|path| reply(send(address, path))[9..12].to_owned()),
+            codes
+        );
+    }
+}

@@ -79,7 +79,7 @@ impl Guard {
 }
 
 pub(crate) fn is_probe(head: &Head) -> bool {
-    respond::is_reading(head) && matches!(head.uri.path(), "/healthz" | "/healthz/leader")
+    respond::is_reading(head) && matches!(head.uri.path(), "/healthz" | "/healthz/ready" | "/healthz/leader")
 }
 
 /// A value that is not text is taken to be empty, which no rule accepts.

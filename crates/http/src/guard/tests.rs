@@ -32,7 +32,7 @@ fn without_the_token_loopback_can_only_be_read_and_other_ports_only_probed() {
     for line in [CANCEL, "DELETE /api/cluster", "POST /healthz"] {
         assert_eq!(admit(LOOPBACK, line, &[]), Err(NoToken), "{line}");
     }
-    for line in ["GET /healthz", "HEAD /healthz/leader"] {
+    for line in ["GET /healthz", "GET /healthz/ready", "HEAD /healthz/leader"] {
         assert_eq!(admit(EVERYWHERE, line, &[]), Ok(()), "{line}");
     }
     for line in [READ, CANCEL, "GET /", "GET /metrics", "GET /healthz/../metrics", "GET /nothing"] {

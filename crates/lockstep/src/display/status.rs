@@ -49,8 +49,12 @@ pub fn cluster_text(status: &ClusterStatus) -> String {
         format!("{}\t{}\t{}\t{seconds:.1} s\t{state}", job.job, job.program, superstep(job))
     });
     let warning = status.build_warning().map_or(String::new(), |warning| format!("WARNING: {warning}\n\n"));
+    let older = match status.older_jobs.done + status.older_jobs.failed + status.older_jobs.cancelled {
+        0 => String::new(),
+        count => format!("\n\nOlder jobs that are not listed: {}", HumanCount(count)),
+    };
     format!(
-        "{}\n\n{warning}{}",
+        "{}\n\n{warning}{}{older}",
         table("WORKER\tADDRESS\tTHREADS\tMEMORY\tBUILD\tJOB", workers),
         table("JOB\tPROGRAM\tSUPERSTEP\tTIME\tSTATE", jobs)
     )

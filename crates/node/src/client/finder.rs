@@ -4,11 +4,15 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
+use lockstep_control::io::{Answer, Operation, StoreCall};
 use lockstep_control::log;
 use lockstep_protocol::Beacon;
-use lockstep_store::{Error, Store};
+use lockstep_store::{Error, Object, Store};
 
 use crate::connection::Keyring;
+use crate::operations::Operations;
+
+const MOST_READS_AT_ONCE: usize = 64;
 
 pub(super) struct Finder {
     store: Store,
@@ -90,10 +94,18 @@ fn leader_and_secret(store: &Store, keyring: &Keyring) -> Result<Sighting, Error
 
 fn newest_leader(store: &Store) -> Result<Option<Beacon>, Error> {
     let mut beacons = Vec::new();
-    for object in store.list(Beacon::FOLDER)? {
-        match store.get(&object.path) {
-            Err(Error::NotFound(_)) => {}
-            content => beacons.extend(Beacon::decode(&content?)),
+    let get = |object: &Object| Operation::Store {
+        url: store.url().to_owned(),
+        path: object.path.clone(),
+        call: StoreCall::Get,
+    };
+    for batch in store.list(Beacon::FOLDER)?.chunks(MOST_READS_AT_ONCE) {
+        for outcome in Operations::perform_all(store, batch.iter().map(get).collect()) {
+            match outcome {
+                Ok(Answer::Bytes(content)) => beacons.extend(Beacon::decode(&content)),
+                Ok(_) | Err(Error::NotFound(_)) => {}
+                Err(error) => return Err(error),
+            }
         }
     }
     Ok(beacons.into_iter().filter(|beacon| beacon.term.is_some()).max_by_key(|beacon| beacon.term))

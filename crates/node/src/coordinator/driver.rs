@@ -78,6 +78,9 @@ fn role_of(coordinator: &Coordinator) -> Role {
     if coordinator.is_leading() {
         return Role::Leader;
     }
+    if !coordinator.is_ready() {
+        return Role::Starting;
+    }
     let in_reach = coordinator.leader_beacon().filter(|beacon| http::confined_to(beacon).is_none());
     Role::Standby { leader_url: in_reach.map(|beacon| beacon.url) }
 }

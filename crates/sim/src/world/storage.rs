@@ -173,6 +173,7 @@ impl Request {
             Operation::Store {
                 call: StoreCall::Get
                     | StoreCall::Peek { .. }
+                    | StoreCall::Head
                     | StoreCall::SampleNames { .. }
                     | StoreCall::List
                     | StoreCall::ListUploads,
@@ -263,6 +264,16 @@ impl Request {
         let existing = || storage.get(path).ok_or_else(|| Error::NotFound(format!("{path} does not exist")));
         match call {
             StoreCall::Get | StoreCall::Peek { .. } => return existing().map(Answer::Bytes),
+            StoreCall::Head => {
+                let bytes = existing()?.len() as u64;
+                let written_at = storage.objects.borrow()[path].written_at;
+                return Ok(Answer::Objects(vec![Object {
+                    path: path[url.len() + 1..].to_owned(),
+                    bytes,
+                    version: written_at.as_nanos().to_string(),
+                    modified_unix_seconds: written_at.as_secs(),
+                }]));
+            }
             StoreCall::SampleNames { .. } => {
                 let name =
                     |(file, _): (String, _)| Some(file[path.len() + 1..].split('/').next()?.to_owned());

@@ -7,12 +7,13 @@
 
 mod submission;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, ClusterStatus, Finding, JobHistory, JobId, JobState, JobStatus, Reply, Request, Usage,
-    WorkerBuild, WorkerInfo, WorkerStatus,
+    Attempt, ClusterStatus, Finding, JobHistory, JobId, JobState, JobStatus, OlderJobs, Reply, Request,
+    Usage, WorkerBuild, WorkerInfo, WorkerStatus,
 };
 use lockstep_store::Error;
 
@@ -30,6 +31,9 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How long an answer waits for proof that we lead, before it goes out as in doubt.
 const PROOF_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The cluster's status is copied for every reader, so it only counts the ended jobs beyond these.
+const MOST_ENDED_JOBS_LISTED: usize = 300;
 
 /// What the leader knows beyond the ledger.
 pub(super) struct View<'a> {
@@ -256,6 +260,10 @@ impl View<'_> {
         };
         let mut records: Vec<&JobRecord> =
             ledger.jobs.values().filter(|job| !self.retention.has_expired(job)).collect();
+        records.sort_by_key(|record| record.ended_at_position.map(Reverse));
+        let listed = records.len().min(ledger.open_jobs.len() + MOST_ENDED_JOBS_LISTED);
+        let mut older_jobs = OlderJobs::default();
+        records.drain(listed..).for_each(|record| older_jobs.add(&record.tally.status));
         records.sort_by_key(|record| record.number);
         let refused =
             self.membership.refused().map(|(name, build)| WorkerBuild { name: name.to_owned(), build });
@@ -264,6 +272,7 @@ impl View<'_> {
             refused_workers: refused.collect(),
             workers: self.membership.joined().map(worker_status).collect(),
             jobs: records.into_iter().map(|record| self.job(record)).collect(),
+            older_jobs,
             peak_store_transfers: self.peak_store_transfers,
             // Only the driver can know.
             coordinator: Usage::default(),

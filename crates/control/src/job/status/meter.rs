@@ -287,8 +287,13 @@ impl Meter {
     fn make_up_for_takeover(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
         if let Some(logged) = record.attempt.as_ref().filter(|_| attempt.is_inherited()) {
             let attempt_age = attempt.reports().map(|(_, work)| work.attempt_age).max().unwrap_or_default();
-            self.spend((logged.began_after + attempt_age).saturating_sub(self.age()));
+            self.raise_age(logged.began_after + attempt_age);
         }
+    }
+
+    /// What was missing counts towards the state that the job is in.
+    pub fn raise_age(&mut self, age: Duration) {
+        self.spend(age.saturating_sub(self.age()));
     }
 
     /// For a job that needs its workers no more.

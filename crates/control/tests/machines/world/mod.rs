@@ -44,6 +44,8 @@ pub struct World {
     /// Coordinators that workers cannot reach, and ones that cannot reach any store.
     pub cut_from_workers: Vec<usize>,
     pub cut_from_stores: Vec<usize>,
+    /// Each coordinator and worker that cannot reach each other, beyond those.
+    pub cut_pairs: Vec<(usize, usize)>,
     /// Operations on paths that start with this are not answered, unless [`World::answer_late`] is called.
     pub hanging_prefix: Option<&'static str>,
     hanging: Vec<(usize, OperationId, Operation)>,
@@ -212,6 +214,7 @@ impl World {
             coordinator::Action::Send(connection, message) => {
                 if let Some(&(_, worker, far_end)) = self.links.get(&connection)
                     && !self.cut_from_workers.contains(&index)
+                    && !self.cut_pairs.contains(&(index, worker))
                 {
                     let event = worker::Event::Received(far_end, message);
                     match &mut self.delayed {
@@ -269,6 +272,7 @@ impl World {
                 let link = self.links.iter().find(|(_, link)| (link.1, link.2) == (index, own_end));
                 if let Some((&connection, &(coordinator, ..))) = link
                     && !self.cut_from_workers.contains(&coordinator)
+                    && !self.cut_pairs.contains(&(coordinator, index))
                 {
                     self.coordinators[coordinator]
                         .inbox

@@ -1,0 +1,47 @@
+//! The age of a job that a new leader inherits.
+//!
+//! A job that is queued or paused logs nothing as it waits, and has no members to tell how long that has lasted. The
+//! store's clock has dated its first entry and this leader's, in whole seconds. The coordinators' clocks give the
+//! fraction, but only if they agree with that, so a wrong one changes the age by no more than the store leaves open.
+
+use std::time::Duration;
+
+use crate::Tick;
+use crate::coordinator::Config;
+use crate::io::{Io, Task};
+use crate::ledger::JobRecord;
+use crate::log;
+
+/// How much older a job may be than the store proves: two seconds of rounding, and one for writing the entries.
+const UNCERTAINTY: Duration = Duration::from_secs(3);
+
+pub(crate) struct InheritedAge {
+    io: Io,
+    /// In real time.
+    taken_over_at: Tick,
+    /// Gives the age at that moment.
+    inquiry: Task<Option<Duration>>,
+}
+
+impl InheritedAge {
+    /// To be called at the takeover, which is logged at `takeover_position`.
+    pub fn look_up(io: &Io, config: &Config, record: &JobRecord, takeover_position: u64) -> InheritedAge {
+        let by_clocks = config.unix_seconds(io) - record.tally.status.submitted_unix_seconds;
+        let (store, submission_position) = (io.store(&config.store_url), record.submitted_at_position);
+        let inquiry = Task::start(io, |io| async move {
+            let date = async |position| {
+                io.persist(|| store.head(&log::path(position))).await.ok().map(|it| it.modified_unix_seconds)
+            };
+            let (submitted, taken_over) = (date(submission_position).await?, date(takeover_position).await?);
+            let least = Duration::from_secs(taken_over.saturating_sub(submitted).saturating_sub(1));
+            let by_clocks = Duration::try_from_secs_f64(by_clocks).ok();
+            Some(by_clocks.filter(|age| *age >= least && *age - least <= UNCERTAINTY).unwrap_or(least))
+        });
+        InheritedAge { io: io.clone(), taken_over_at: io.clock().real, inquiry }
+    }
+
+    /// Gives the job's present age, once the store has answered.
+    pub fn poll(&mut self) -> Option<Duration> {
+        Some((*self.inquiry.poll()?)? + (self.io.clock().real - self.taken_over_at))
+    }
+}
