@@ -41,7 +41,7 @@ pub use settle::settling_pays;
 pub use slots::bins::{span_bytes, useful_bin_bytes};
 pub use slots::stripe::STRIPE_SLOTS;
 pub use snapshot::{BlockHash, Change, ReadPieces, Snapshot, apply_difference};
-pub use spill::scratch::{Extent, Scratch};
+pub use spill::scratch::{Extent, SCRATCH_CALLS, Scratch};
 pub use spill::sorter::Spill;
 
 #[cfg(test)]

@@ -150,6 +150,8 @@ pub struct Orders {
     /// The job is paused: give this attempt up, keep partitions and snapshots, and wait for the next.
     /// It is never taken back.
     pub halt: bool,
+    /// The worker has heard no leader for a failure timeout, so the job may show as paused: begin no further superstep.
+    pub hold: bool,
     /// Leave to move saved state to or from the store. Held until `wants_permit` is false.
     pub permit: Option<Permit>,
 }

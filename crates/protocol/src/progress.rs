@@ -43,6 +43,8 @@ pub struct Progress {
     pub waiting_for: Option<String>,
     /// Set while saving the graph or a snapshot is retried. The member computes on.
     pub cannot_save: Option<String>,
+    /// Set while a call to a folder has not returned for several failure timeouts.
+    pub unanswered: Option<String>,
     /// For how long the store has not answered even a small read, while this member had work with storage.
     pub store_silence: Duration,
     /// Set when this member has given the attempt up. It then waits for the next.

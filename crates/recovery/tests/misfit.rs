@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, AttemptPlan, CheckpointId, InputSpec, JobId, JobKey, JobSetup, JobSpec, PartitionId, Position,
-    ProgramSpec, Rank, Trouble,
+    Attempt, AttemptPlan, CheckpointId, InputSpec, JobId, JobKey, JobSetup, JobSpec, Orders, PartitionId,
+    Position, ProgramSpec, Rank, Trouble,
 };
 use lockstep_recovery::inventory::Numbering;
 use lockstep_recovery::{Changes, Data, Event, Item, Member, Next, Outcome, Task};
@@ -165,4 +165,16 @@ fn a_member_keeps_a_partition_for_its_new_owner_only_if_that_fits_beside_its_own
     assert_eq!([offered([1, 0], 2), offered([1, 0], 1)], [1, 0]);
     // A member that takes nothing needs no more memory than it has used so far.
     assert_eq!([offered([1, 1], 0), offered([0, 1], 0)], [1, 1]);
+}
+
+#[test]
+fn a_member_that_is_held_begins_no_superstep_until_it_is_released() {
+    let mut pair = Pair::new();
+    pair.begin(1);
+    pair.tell(0, Event::Restored(Position::default()));
+    let computes = [true, false].map(|hold| {
+        pair.0[0].handle_orders(Orders { attempt: Attempt(1), hold, ..Orders::default() });
+        matches!(pair.0[0].poll_task(NOW, Attempt(1)), Next::Run(Task::Superstep))
+    });
+    assert_eq!(computes, [false, true]);
 }

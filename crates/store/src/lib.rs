@@ -20,6 +20,7 @@ mod atomicity;
 mod backend;
 mod bucket;
 pub mod bundle;
+pub mod calls;
 pub mod cluster;
 pub mod code;
 mod credentials;

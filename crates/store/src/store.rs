@@ -1,7 +1,7 @@
 //! The interface that folders and buckets share.
 
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::backend::{Backend, Existing};
 use crate::bucket::Bucket;
+use crate::calls::{self, Call};
 use crate::folder::{Anchor, Folder};
 use crate::url::{Location, join};
 use crate::{Error, Owned, Result, Writer, atomicity};
@@ -82,13 +83,13 @@ impl Store {
     /// its permissions, unless it is empty and open to all, and must pass [`Store::check_trusted`].
     /// The folder `""` is the root. Buckets have no directories.
     pub fn make_private(&self, folder: &str) -> Result<()> {
-        self.backend.make_private(self.checked(folder)?)
+        self.call().make_private(self.checked(folder)?)
     }
 
     /// Refuses a directory or file that a stranger owns or can write to, and a file that a stranger can read. Root
     /// is no stranger, and nor are the members of its group, if that is one of ours. What does not exist passes.
     pub fn check_trusted(&self, path: &str) -> Result<()> {
-        self.backend.check_trusted(self.checked(path)?)
+        self.call().check_trusted(self.checked(path)?)
     }
 
     /// The store's absolute URL.
@@ -131,18 +132,18 @@ impl Store {
 
     /// Reads a whole object.
     pub fn get(&self, path: &str) -> Result<Bytes> {
-        self.backend.get(self.checked(path)?)
+        self.call().get(self.checked(path)?)
     }
 
     /// Reads no more than the start of an object. It suits names that a stranger may have made: a pipe or a
     /// device is [`Error::NotFound`], and is never waited for.
     pub fn peek(&self, path: &str, most_bytes: u64) -> Result<Bytes> {
-        self.backend.peek(self.checked(path)?, most_bytes)
+        self.call().peek(self.checked(path)?, most_bytes)
     }
 
     /// Gives an object's size and version. A folder is not an object.
     pub fn head(&self, path: &str) -> Result<Object> {
-        self.backend.head(self.checked(path)?)
+        self.call().head(self.checked(path)?)
     }
 
     /// Appends a range of that very version of the object to `into`, or fails and appends nothing.
@@ -158,12 +159,12 @@ impl Store {
         }
         let length_before = into.len();
         into.reserve((range.end - range.start) as usize);
-        self.backend.read_range(object, range, into).inspect_err(|_| into.truncate(length_before))
+        self.call().read_range(object, range, into).inspect_err(|_| into.truncate(length_before))
     }
 
     /// Lists the objects under a folder at any depth, sorted by path. A missing folder has none.
     pub fn list(&self, folder: &str) -> Result<Vec<Object>> {
-        let mut objects = self.backend.list(self.checked(folder)?)?;
+        let mut objects = self.call().list(self.checked(folder)?)?;
         objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));
         Ok(objects)
     }
@@ -171,7 +172,7 @@ impl Store {
     /// Gives the names of some files or folders that lie directly in a folder, and of all if it holds at most
     /// `most` objects and folders. Unlike [`Store::list`], this takes no longer for a huge folder.
     pub fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
-        let mut names = self.backend.sample_names(self.checked(folder)?, most)?;
+        let mut names = self.call().sample_names(self.checked(folder)?, most)?;
         names.sort_unstable();
         names.dedup();
         Ok(names)
@@ -179,7 +180,7 @@ impl Store {
 
     /// Writes an object, in place of any other at its path.
     pub fn put(&self, path: &str, content: Bytes) -> Result<()> {
-        self.backend.put(self.checked(path)?, content, Existing::Replace)
+        self.call().put(self.checked(path)?, content, Existing::Replace)
     }
 
     /// Writes an object only if there is none at its path.
@@ -187,18 +188,18 @@ impl Store {
     /// A request that is sent again can collide with itself, so a caller that must know whether it
     /// won puts a nonce in the content, and reads the object back after any error.
     pub fn create(&self, path: &str, content: Bytes) -> Result<()> {
-        self.backend.put(self.checked(path)?, content, Existing::Keep)
+        self.call().put(self.checked(path)?, content, Existing::Keep)
     }
 
     /// Like [`Store::create`], but in a folder only the file's owner can read it, from its first byte.
     /// If the file's directory has to be made, that is private too.
     pub fn create_private(&self, path: &str, content: Bytes) -> Result<()> {
-        self.backend.create_private(self.checked(path)?, content)
+        self.call().create_private(self.checked(path)?, content)
     }
 
     /// Starts an object that is too large to hold in memory.
     pub fn writer(&self, path: &str) -> Result<Writer> {
-        self.backend.upload(self.checked(path)?).map(Writer::new)
+        self.call().upload(self.checked(path)?).map(|upload| Writer::new(upload, self.url.clone()))
     }
 
     /// Starts an object that will be published at the URL `destination`, and nowhere else. Gives the path to
@@ -212,8 +213,8 @@ impl Store {
     pub fn stage(&self, folder: &str, destination: &str) -> Result<(String, Writer)> {
         let name = destination.rsplit_once('/').map_or(destination, |(_, name)| name);
         let (path, upload) =
-            self.backend.stage(self.checked(folder)?, self.checked(name)?, &Location::parse(destination)?)?;
-        Ok((path, Writer::new(upload)))
+            self.call().stage(self.checked(folder)?, self.checked(name)?, &Location::parse(destination)?)?;
+        Ok((path, Writer::new(upload, self.url.clone())))
     }
 
     /// Makes `to` a copy of `from` in one create-only step: a hard link, the completion of an upload that
@@ -229,40 +230,45 @@ impl Store {
     /// An upload can be completed only once. If it was aborted, or `to` has been deleted since, the answer is
     /// [`Error::Corrupt`]. So it is while a server takes long over an earlier completion, and if a copy has failed.
     pub fn publish(&self, from: &str, to: &str) -> Result<()> {
-        self.backend.publish(self.checked(from)?, self.checked(to)?)
+        self.call().publish(self.checked(from)?, self.checked(to)?)
     }
 
     /// Lists the uploads whose completion would put an object under a folder, whoever began them and whether or not
     /// their records still exist. Only S3 has any.
     pub fn list_uploads(&self, folder: &str) -> Result<Vec<IncompleteUpload>> {
-        self.backend.list_uploads(self.checked(folder)?)
+        self.call().list_uploads(self.checked(folder)?)
     }
 
     /// Makes sure that a listed upload cannot be completed from now on. It may have been completed already.
     pub fn abort_upload(&self, path: &str, id: &str) -> Result<()> {
-        self.backend.abort_upload(self.checked(path)?, id)
+        self.call().abort_upload(self.checked(path)?, id)
     }
 
     /// Deletes an object, if it exists.
     pub fn delete(&self, path: &str) -> Result<()> {
-        self.backend.delete(self.checked(path)?)
+        self.call().delete(self.checked(path)?)
     }
 
     /// Deletes everything under a folder. That includes the data of staged objects, and on a disk
     /// unfinished files and the folder itself.
     pub fn delete_folder(&self, folder: &str) -> Result<()> {
-        self.backend.delete_folder(self.checked(folder)?)
+        self.call().delete_folder(self.checked(folder)?)
     }
 
     /// Deletes the files under a folder that the cluster wrote there, and leaves all others. On a disk it
     /// follows no link, and also removes unfinished files and the cluster's directories that become empty.
     pub fn delete_own(&self, folder: &str, owned: Owned) -> Result<()> {
-        self.backend.delete_own(self.checked(folder)?, owned)
+        self.call().delete_own(self.checked(folder)?, owned)
     }
 
     /// Removes a directory that has nothing in it. Buckets have no directories.
     pub fn remove_folder_if_empty(&self, folder: &str) -> Result<()> {
-        self.backend.remove_folder_if_empty(self.checked(folder)?)
+        self.call().remove_folder_if_empty(self.checked(folder)?)
+    }
+
+    /// Gives the backend, for a call that counts as under way until the end of the statement.
+    fn call(&self) -> Calling<'_> {
+        Calling { backend: &*self.backend, _call: calls::begin_if_folder(&self.url) }
     }
 
     pub(crate) fn url_of(&self, path: &str) -> String {
@@ -275,6 +281,19 @@ impl Store {
             return Err(Error::Refused(format!("{path:?} is not a path within {}", self.url)));
         }
         Ok(path.trim_end_matches('/'))
+    }
+}
+
+struct Calling<'a> {
+    backend: &'a (dyn Backend + 'static),
+    _call: Option<Call<'static>>,
+}
+
+impl Deref for Calling<'_> {
+    type Target = dyn Backend;
+
+    fn deref(&self) -> &Self::Target {
+        self.backend
     }
 }
 

@@ -3,24 +3,27 @@
 //! Invariant: after one write fails, every later call fails too, so an object never has a gap.
 
 use std::io;
+use std::sync::Arc;
 
-use crate::Result;
 use crate::backend::Upload;
+use crate::{Result, calls};
 
 /// Writes one object in bounded memory. It is invisible until finished, and abandoned if dropped.
 pub struct Writer {
     upload: Result<Box<dyn Upload>>,
     written_bytes: u64,
+    store_url: Arc<str>,
 }
 
 impl Writer {
-    pub(crate) fn new(upload: Box<dyn Upload>) -> Writer {
-        Writer { upload: Ok(upload), written_bytes: 0 }
+    pub(crate) fn new(upload: Box<dyn Upload>, store_url: Arc<str>) -> Writer {
+        Writer { upload: Ok(upload), written_bytes: 0, store_url }
     }
 
     /// Appends all of `bytes`. After an error, start again with a new writer.
     pub fn write(&mut self, bytes: &[u8]) -> Result<()> {
         let upload = self.upload.as_mut().map_err(|error| error.clone())?;
+        let _call = calls::begin_if_folder(&self.store_url);
         upload.write(bytes).inspect_err(|error| self.upload = Err(error.clone()))?;
         self.written_bytes += bytes.len() as u64;
         Ok(())
@@ -28,6 +31,7 @@ impl Writer {
 
     /// Makes the object visible and durable, in place of any other at its path, and gives its size.
     pub fn finish(self) -> Result<u64> {
+        let _call = calls::begin_if_folder(&self.store_url);
         self.upload?.finish()?;
         Ok(self.written_bytes)
     }

@@ -1,7 +1,8 @@
 //! A worker: it obeys the leader of the highest term that it has seen in one log, and minds one executor.
 //!
-//! A worker decides nothing about a job. Without a leader it lets its executor carry on, so that losing
-//! a coordinator costs no work; the attempt's number keeps that harmless if the job has moved on.
+//! A worker decides nothing about a job. Without a leader it lets its executor carry on for a failure
+//! timeout, and then has it wait at a barrier. So losing a coordinator costs no work, and a job that shows as paused does not
+//! advance. The attempt's number keeps the work harmless if the job has moved on.
 //!
 //! A worker that is given notice starts no executor. The one that it has may still be named in another attempt, and hands
 //! over from there. The worker exits as soon as its job has let it go or can gain nothing from it, and within [`GRACE`]
@@ -80,6 +81,7 @@ pub struct Worker {
     resources: Resources,
     coordinators: Coordinators,
     post: Option<Post>,
+    directed_at: Tick,
     /// In real time.
     noticed_at: Option<Tick>,
     outbox: Outbox,
@@ -104,6 +106,7 @@ impl Worker {
             coordinators: Coordinators::new(&io, &store_url, info),
             resources: Resources { worker, store_url, threads, memory_bytes, scratch, build },
             post: None,
+            directed_at: io.now(),
             noticed_at: None,
             outbox: Outbox::new(),
             io,
@@ -130,6 +133,7 @@ impl Worker {
     }
 
     fn obey(&mut self, directive: Directive) {
+        self.directed_at = self.io.now();
         let job = directive.duty.map(|duty| duty.job);
         let is_kept = |post: &mut Post| {
             Some(post.job()) == job && directive.assignment.as_ref().is_none_or(|next| post.leads_up_to(next))
@@ -158,6 +162,9 @@ impl Worker {
         }
         if let Some(post) = &mut self.post {
             post.check_executor(self.coordinators.failure_timeout(), &mut self.outbox);
+            if self.io.has_reached(self.directed_at + self.coordinators.failure_timeout()) {
+                post.hold(&mut self.outbox);
+            }
             if post.take_news() {
                 self.coordinators.report_soon();
             }

@@ -146,6 +146,13 @@ impl Post {
         self.pass_on(duty.orders, outbox);
     }
 
+    /// This lasts until the next orders from a leader.
+    pub fn hold(&mut self, outbox: &mut Outbox) {
+        if let Some(orders) = self.orders {
+            self.pass_on(Orders { hold: true, ..orders }, outbox);
+        }
+    }
+
     pub fn handle_progress(&mut self, id: ExecutorId, mut progress: Progress, outbox: &mut Outbox) {
         let Some(executor) = self.executor.as_mut().filter(|executor| executor.id == id) else { return };
         executor.heard_at = self.io.now();

@@ -1,7 +1,7 @@
 //! One worker's trouble costs that worker, and trouble that follows the job fails it.
 
 use lockstep_protocol::JobState::{Failed, Paused, Running};
-use lockstep_protocol::{JobSpec, Trouble};
+use lockstep_protocol::{JobSpec, Phase, Progress, Trouble};
 
 use crate::world::*;
 
@@ -105,5 +105,26 @@ fn an_input_file_that_a_worker_cannot_read_fails_the_job_only_if_the_coordinator
         world.complain(1, Trouble::Unreadable { url: "/edges/0".into(), why: "it has vanished".into() });
         world.run(MOMENT);
         world.assert_job(state, attempt, if is_there { "" } else { "it has vanished (on worker w1)" });
+    }
+}
+
+#[test]
+fn members_that_alone_are_kept_from_storage_are_left_out_whatever_keeps_them() {
+    type Fault = fn(&mut Progress);
+    let faults: [(&[usize], Fault); 4] = [
+        (&[1], |it| it.unanswered = Some("/data does not answer".into())),
+        (&[1], |it| it.cannot_save = Some("input/output error".into())),
+        (&[1, 3], |it| it.waiting_for = Some("input/output error".into())),
+        (&[1], |it| (it.phase, it.waiting_for) = (Phase::Writing, Some("Disk quota exceeded".into()))),
+    ];
+    for (victims, fault) in faults {
+        let mut world = World::on_machines(2, 4, spec("out", 4));
+        victims.iter().for_each(|&worker| fault(&mut world.executor(worker).progress));
+        if world.executor(1).progress.phase == Phase::Writing {
+            [0, 2, 3].into_iter().for_each(|worker| world.write_part(worker));
+        }
+        world.run(13 * TIMEOUT);
+        world.assert_job(Running, 2, "");
+        assert_eq!(Vec::from_iter((0..4).filter(|it| !world.executors.contains_key(it))), victims);
     }
 }

@@ -183,3 +183,18 @@ fn a_worker_that_gets_notice_while_the_job_writes_may_finish_its_parts() {
     world.finish();
     world.assert_job(Done, 1, "");
 }
+
+#[test]
+fn members_that_have_heard_no_leader_for_a_failure_timeout_are_held_until_they_do() {
+    let mut world = World::running(2, spec("out", 2));
+    let holds = |world: &mut World| [0, 1].map(|worker| world.executor(worker).orders.hold);
+    world.kill_coordinator(0);
+    world.run(TIMEOUT - SECOND);
+    assert_eq!(holds(&mut world), [false; 2]);
+    world.run(SECOND + MOMENT);
+    assert_eq!(holds(&mut world), [true; 2]);
+    world.add_coordinator();
+    world.run(2 * TIMEOUT);
+    assert_eq!(holds(&mut world), [false; 2]);
+    world.assert_job(Running, 1, "");
+}

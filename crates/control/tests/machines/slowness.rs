@@ -412,3 +412,26 @@ fn loading_that_stands_still_says_who_waits_for_the_store() {
     wait_for(&mut world, 2, 7);
     world.assert_job(Recovering, 1, "loading waits for the store, from which worker w2 must read");
 }
+
+#[test]
+fn a_sound_worker_stays_although_two_workers_of_a_lossy_machine_lose_their_links_to_it() {
+    // Machine 2 has workers 2, 5 and 8.
+    let mut world = World::on_machines(3, 9, spec("out", 9));
+    for lossy in [2, 5] {
+        let members = Vec::from_iter(world.executors.iter().map(|(worker, it)| (worker % 3, it.rank)));
+        for (worker, executor) in &mut world.executors {
+            let link = |&(machine, peer): &(usize, Rank)| LinkUse {
+                peer,
+                to_peer: Transit::default(),
+                from_peer: Transit::default(),
+                packets: Packets { sent: 20, retransmitted: if machine == 2 { 9 } else { 0 } },
+            };
+            executor.progress.links = members.iter().filter(|it| it.0 != worker % 3).map(link).collect();
+        }
+        world.run(TIMEOUT);
+        let named = world.executor(lossy).rank;
+        world.complain(0, Trouble::Unreachable(named));
+        world.run(2 * SECOND);
+    }
+    assert_eq!(Vec::from_iter((0..9).filter(|it| !world.executors.contains_key(it))), [2, 5]);
+}

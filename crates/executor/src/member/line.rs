@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lockstep_engine::Error;
+use lockstep_engine::{Error, SCRATCH_CALLS};
 use lockstep_net::{Mesh, MeshOptions};
 use lockstep_protocol::{
     Activity, AttemptPlan, Call, Credentials, JobSetup, Orders, Phase, Progress, Rank, Resources, Succession,
     ToExecutor, Trouble, channel,
 };
 use lockstep_security::Identity;
+use lockstep_store::calls::FOLDER_CALLS;
 use parking_lot::{Condvar, Mutex};
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -25,8 +26,15 @@ use super::data::Member;
 use super::{Assignment, Event, whereabouts};
 use crate::code::succession;
 use crate::memory;
+use crate::storage::watch::Watch;
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
+
+/// A call to a folder is reported after so many failure timeouts. The coordinator then finds out whose fault that is.
+const FOLDER_CALL_TIMEOUTS: u32 = 3;
+
+/// A scratch disk is this machine's alone, so after so many failure timeouts in one call the machine is unfit.
+const SCRATCH_CALL_TIMEOUTS: u32 = 12;
 
 pub struct Line {
     /// The state machine is given the time since this moment.
@@ -155,11 +163,14 @@ impl Line {
     }
 
     fn start_threads(self: &Arc<Self>, worker: UnixStream, job: Arc<JobSetup>) -> io::Result<()> {
+        let timeout = job.failure_timeout;
         let (listener, reporter, down) = (self.clone(), self.clone(), worker.try_clone()?);
         thread::Builder::new()
             .name("orders".into())
             .spawn(move || exit_after(listener.listen(&down, &job)))?;
-        thread::Builder::new().name("progress".into()).spawn(move || exit_after(reporter.report(&worker)))?;
+        thread::Builder::new()
+            .name("progress".into())
+            .spawn(move || exit_after(reporter.report(&worker, timeout)))?;
         Ok(())
     }
 
@@ -271,7 +282,9 @@ impl Line {
         self.to_tell.notify_one();
     }
 
-    fn report(&self, worker: &UnixStream) -> io::Result<()> {
+    fn report(&self, worker: &UnixStream, failure_timeout: Duration) -> io::Result<()> {
+        let mut folders = Watch::new(&FOLDER_CALLS, failure_timeout * FOLDER_CALL_TIMEOUTS);
+        let mut scratch = Watch::new(&SCRATCH_CALLS, failure_timeout * SCRATCH_CALL_TIMEOUTS);
         loop {
             let mut state = self.state.lock();
             self.to_tell.wait_while_for(&mut state, |state| !state.member.is_report_urgent(), REPORT_EVERY);
@@ -283,6 +296,9 @@ impl Line {
                 (progress.wait, progress.links) = (current.mesh.wait(), current.mesh.measurements());
                 progress.silent_peers = current.mesh.silent_peers();
             }
+            progress.unanswered = folders.look(Instant::now()).map(|url| format!("{url} does not answer"));
+            let unfit = |folder| Trouble::Unfit(format!("its scratch folder {folder} does not answer"));
+            let last_words = last_words.or(scratch.look(Instant::now()).map(unfit));
             progress.trouble = last_words.clone().or(progress.trouble);
             [progress.own.memory_bytes, progress.own.peak_memory_bytes] = memory::resident_and_peak_bytes();
             let _writing = self.writing.lock();

@@ -3,6 +3,7 @@
 pub mod failure;
 pub mod overlap;
 pub mod probe;
+pub mod watch;
 
 use lockstep_engine::Result;
 use lockstep_protocol::Resources;

@@ -208,6 +208,8 @@ impl<D: Data> Course<D> {
                 resumes_at_end: self.resumed_from().is_some_and(|id| Some(id) == kept.final_checkpoint),
             },
             Stage::Restore => Task::Restore(self.choose_restore(kept)),
+            // Each member decides this alone, since the next barrier waits for it.
+            Stage::Superstep if orders.hold => return Next::Wait(None),
             Stage::Superstep => Task::Superstep,
             &Stage::SpillForSnapshot(id) => Task::Spill(kept.states(|it| it == id)),
             &Stage::AwaitStore { deadline, .. } | &Stage::AwaitMove { deadline }

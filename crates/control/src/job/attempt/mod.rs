@@ -393,8 +393,12 @@ impl LiveAttempt {
         record: &JobRecord,
         is_gone: impl Fn(Rank) -> bool,
     ) -> bool {
-        // Members that are past a barrier may have taken one since they last reported.
-        if self.furthest().is_some_and(|it| it.superstep > 0) || self.peer_checkpoint().is_some() {
+        // Members that are past a barrier may have taken one since they last reported. If most of them are gone, they may
+        // also have passed their first barrier unheard.
+        let are_most_gone = || 2 * self.ranks().filter(|&rank| is_gone(rank)).count() > self.seats.len();
+        if self.furthest().is_some_and(|it| it.superstep > 0 || are_most_gone())
+            || self.peer_checkpoint().is_some()
+        {
             return record.spec.checkpoint_every != Some(0) && !self.has_all_copies_without(is_gone);
         }
         let stored = record.newest_checkpoint().map_or(0, |id| id.superstep);

@@ -30,6 +30,8 @@ pub(super) struct BrokenLinks {
     broken: BTreeSet<[Incarnation; 2]>,
     /// Those that have cost an eviction, each with the end that is more likely at fault second.
     lasting: BTreeSet<(End, End)>,
+    /// The ends of those that retransmissions have shown to be at fault. They go even if fewer other ends would do.
+    lossy: BTreeSet<Incarnation>,
     /// The machines that have been evicted whole.
     evicted_machines: BTreeSet<String>,
     /// Whether the job has had to take one of those back. From then on only workers are evicted, which leaves it more.
@@ -117,6 +119,9 @@ impl BrokenLinks {
             let mut is_suspect = [near, far].map(|machine| slow_machines.contains(&machine));
             if is_suspect[0] == is_suspect[1] {
                 is_suspect = [(near, far), (far, near)].map(|(a, b)| loss.is_far_lossier(a, b));
+                let suspects =
+                    [reporter, named].into_iter().zip(is_suspect).filter(|&(_, is_suspect)| is_suspect);
+                self.lossy.extend(suspects.map(|(rank, _)| end(rank).worker));
             }
             match (is_suspect, witnesses((reporter, named), complaints, attempt)) {
                 ([false, true], _) => (end(reporter), end(named)),
@@ -131,7 +136,12 @@ impl BrokenLinks {
         self.evicted_machines.extend(machines.iter().map(|&machine| machine.to_owned()));
         let is_on_those = |end: &End| machines.contains(&&*end.machine);
         let unexplained = self.lasting.iter().filter(|(a, b)| !is_on_those(a) && !is_on_those(b));
-        let workers = vertex_cover(unexplained.map(|(a, b)| (a.worker, b.worker)).collect());
+        let (with_lossy_end, others): (Vec<_>, _) = unexplained
+            .map(|(a, b)| (a.worker, b.worker))
+            .partition(|(_, suspect)| self.lossy.contains(suspect));
+        let mut workers = Vec::from_iter(with_lossy_end.iter().map(|&(_, suspect)| suspect));
+        let is_left = |(a, b): &(_, _)| !workers.contains(a) && !workers.contains(b);
+        workers.extend(vertex_cover(others.into_iter().filter(is_left).collect()));
         for end in self.lasting.iter().flat_map(|(a, b)| [a, b]) {
             if !is_on_those(end) && !workers.contains(&end.worker) {
                 bars.lift(end.worker, &end.machine);

@@ -1,4 +1,4 @@
-//! Finds members that cannot reach the job's input or output, when the fault is their own.
+//! Finds members that cannot reach the job's files, or whose calls do not return, when the fault is their own.
 //!
 //! That others do not complain proves nothing, as they may have finished before an outage began. So the
 //! coordinator tries the same storage itself, and blames only those that still wait long after it got through.
@@ -17,14 +17,11 @@ use crate::output::{Output, commit};
 /// At the default failure timeout, this outlasts a request that was sent into an outage that has since ended.
 const PATIENCE_TIMEOUTS: u32 = 12;
 
-/// When more than one member in so many waits, the storage is the likelier cause.
+/// When more than one member in so many waits, and not all on one of several machines, the storage is the likelier cause.
 const MEMBERS_FOR_EACH_SUSPECT: usize = 8;
 
 /// If the replacements get stuck too, the fault is in a file that they take over.
 const MOST_VERDICTS: u32 = 3;
-
-/// The coordinator's small write may fit where a part does not, and a rollback would need more room still.
-const WANT_OF_ROOM: [&str; 2] = ["no space left", "quota"];
 
 #[derive(Default)]
 pub(super) struct Stranded {
@@ -46,13 +43,19 @@ impl Stranded {
 
     pub fn examine(&mut self, io: &Io, output: &Output, prospects: &Prospects) -> Option<Vec<Eviction>> {
         let Prospects { record, attempt, context, .. } = *prospects;
-        let waiting: Vec<Rank> = attempt.ranks().filter(|&rank| is_waiting(attempt, rank)).collect();
+        let waiting: Vec<Rank> = attempt.ranks().filter(|&rank| obstacle(attempt, rank).is_some()).collect();
         self.inquiry.take_if(|inquiry| {
             inquiry.suspects.retain(|rank| waiting.contains(rank));
             inquiry.suspects.is_empty()
         });
         let most_suspects = attempt.seats().len().div_ceil(MEMBERS_FOR_EACH_SUSPECT);
-        if !(1..=most_suspects).contains(&waiting.len()) || self.verdicts == MOST_VERDICTS {
+        let routes = attempt.routes();
+        let share_a_machine =
+            !routes.is_one_machine() && waiting.iter().all(|&it| routes.share_a_machine(waiting[0], it));
+        if waiting.is_empty()
+            || (waiting.len() > most_suspects && !share_a_machine)
+            || self.verdicts == MOST_VERDICTS
+        {
             self.inquiry = None;
             return None;
         }
@@ -73,13 +76,24 @@ impl Stranded {
 }
 
 fn eviction(attempt: &LiveAttempt, rank: Rank) -> Eviction {
-    let why = attempt.progress(rank).and_then(|it| it.waiting_for.as_deref()).unwrap_or_default();
+    let why = obstacle(attempt, rank).unwrap_or_default();
     (rank, format!("alone cannot reach the job's files: {why}"))
 }
 
-fn is_waiting(attempt: &LiveAttempt, rank: Rank) -> bool {
-    let why = attempt.progress(rank).and_then(|progress| progress.waiting_for.as_ref());
-    why.map(|why| why.to_lowercase()).is_some_and(|why| !WANT_OF_ROOM.iter().any(|words| why.contains(words)))
+/// Gives what keeps a member from storage, if that could be its own fault.
+///
+/// Want of room is not: the coordinator's small write may fit where a part does not, and a rollback would need more room
+/// still. But a quota may be one worker's, if all others have finished writing.
+fn obstacle(attempt: &LiveAttempt, rank: Rank) -> Option<&str> {
+    let progress = attempt.progress(rank).filter(|it| it.phase < Phase::Finished)?;
+    let has_finished = |other| attempt.progress(other).is_some_and(|it| it.phase == Phase::Finished);
+    let is_last = || attempt.ranks().all(|other| other == rank || has_finished(other));
+    let may_be_own = |why: &&str| {
+        let why = why.to_lowercase();
+        !why.contains("no space left") && (!why.contains("quota") || is_last())
+    };
+    let obstacles = [&progress.waiting_for, &progress.unanswered, &progress.cannot_save];
+    obstacles.into_iter().filter_map(Option::as_deref).find(may_be_own)
 }
 
 /// Ends once the coordinator has reached what the members need in their present phase.

@@ -35,7 +35,8 @@ impl Reserves {
             !members.contains(worker)
         });
         let logged = record.attempt.as_ref().expect("the job has an attempt");
-        if logged.moved.is_some() || !over.risks_checkpoint_without(record, |_| true) {
+        let has_none_yet = over.furthest().is_some_and(|it| it.superstep == 0);
+        if logged.moved.is_some() || has_none_yet || !over.risks_checkpoint_without(record, |_| true) {
             return;
         }
         let last_attempt = over.plan().attempt;

@@ -188,6 +188,25 @@ fn a_job_goes_on_without_a_worker_that_alone_cannot_reach_its_input_or_output() 
 }
 
 #[test]
+fn a_job_goes_on_without_a_worker_whose_mount_or_scratch_disk_hangs() {
+    in_each_case([(FOLDER, INPUT), (FOLDER, STAGING), (FOLDER, "/hung-scratch")], |rig, files| {
+        let tap = Tap::new(rig.storage);
+        match files {
+            INPUT => tap.hold_reads(files),
+            _ => tap.hold_writes(files),
+        }
+        rig.start("--failure-timeout 2s", 2);
+        rig.add_worker_through_with(&tap, "lonely", &format!("--scratch {}/hung-scratch", rig.volume.url()));
+        rig.cluster.await_workers(3);
+        rig.release_brake();
+        let job = rig.submit("--workers 3");
+        tap.await_struck(files);
+        let report = rig.finish(&job);
+        assert!(report.workers.iter().all(|it| it.name != "lonely"), "{report:?}");
+    });
+}
+
+#[test]
 fn workers_that_are_all_cut_off_from_the_store_compute_on() {
     in_each([FOLDER, BUCKET], |rig| {
         rig.start("--failure-timeout 3s", 2);

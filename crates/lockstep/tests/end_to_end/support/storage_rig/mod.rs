@@ -101,7 +101,11 @@ impl StorageRig<'_> {
     }
 
     pub fn add_worker_through(&mut self, tap: &Tap, name: &str) {
-        let line = self.worker_line(name, "");
+        self.add_worker_through_with(tap, name, "");
+    }
+
+    pub fn add_worker_through_with(&mut self, tap: &Tap, name: &str, options: &str) {
+        let line = self.worker_line(name, options);
         self.cluster.workers.insert(name.into(), self.spawn(&line, tap));
     }
 
