@@ -8,6 +8,16 @@
 
 **Fix.** The coordinator orders the first checkpoint once the log has the whole graph, and tells the members when that is. With `--checkpoint-every`, no upload begins before then, and each checkpoint replaces the one that waits. An interval counts from the last order, and the copy counts once.
 
+PageRank ran once on 256 workers of one overloaded machine before the fix, and once after it, with a store so limited that the graph took about 80 s. Two workers that share a partition were killed after 2.7 times that long.
+
+| | Before | After |
+|---|---|---|
+| The store's checkpoint about 27 s after the graph was saved | Superstep 1, with the job at 331 | 112, with the job at 136 |
+| The same after about 54 s | 1, with the job at 483 | 141, with the job at 159 |
+| Supersteps redone for the two losses | 85 of 862 | 31 of 251 |
+
+So at this size the fix closes the gap after the graph is saved. By the time of the kill, the old schedule had caught up too. The two runs had different builds and loads, so their speeds cannot be compared.
+
 **Test.** `a_checkpoint_that_waits_for_the_graph_gives_way_to_the_newest`, `the_first_checkpoint_is_due_once_the_graph_is_saved_and_the_next_when_it_is_affordable`, `a_checkpoint_that_took_longer_than_the_interval_is_soon_followed_by_the_next` and `the_copy_to_the_peers_counts_once_however_many_turns_the_upload_takes`. The simulator checks every checkpoint against the superstep at which the graph was saved.
 
 **Cost.** A slow store may now be kept busy nearly all the time, within its permits and `--store-bandwidth`. Uploads are still paced to 3% of the job's time. The first checkpoint comes up to a superstep later. Orders and reports each have a new field.

@@ -121,7 +121,7 @@ impl Work {
     /// Whether the leader should hear of this and take a new look at the job.
     pub fn calls_for_a_decision(&self, before: &Work) -> bool {
         let (old, new) = (&before.progress, &self.progress);
-        (before.halted, old.phase, old.graph.len()) != (self.halted, new.phase, new.graph.len())
+        (before.halted, old.phase, old.graph.last()) != (self.halted, new.phase, new.graph.last())
             || old.checkpoint != new.checkpoint
             || old.stopped != new.stopped
             || old.resumed_superstep != new.resumed_superstep

@@ -1,5 +1,5 @@
-//! Writes a list of saved files by front coding, for `#[serde(with)]`. Every report repeats a member's files, and
-//! their paths differ only at the end.
+//! Writes a list of saved files without the start and the end that each path shares with the one before, for
+//! `#[serde(with)]`. Every report repeats a member's files, and their paths differ only in a few digits.
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -9,23 +9,37 @@ use crate::{PartitionId, SavedFile};
 pub fn serialize<S: Serializer>(files: &[SavedFile], serializer: S) -> Result<S::Ok, S::Error> {
     let paths_before = std::iter::once("").chain(files.iter().map(|file| file.path.as_str()));
     let coded = files.iter().zip(paths_before).map(|(file, before)| {
-        let shared = file.path.bytes().zip(before.bytes()).take_while(|(a, b)| a == b).count();
-        let shared = file.path.floor_char_boundary(shared.min(u8::MAX.into()));
-        (shared as u8, &file.path[shared..], &file.partitions, file.bytes)
+        let start = count_shared(file.path.chars(), before.chars());
+        let rest = &file.path[start.into()..];
+        let end = count_shared(rest.chars().rev(), before.chars().rev());
+        (start, end, &rest[..rest.len() - usize::from(end)], &file.partitions, file.bytes)
     });
     Vec::from_iter(coded).serialize(serializer)
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<SavedFile>, D::Error> {
     let mut files = Vec::<SavedFile>::new();
-    for (shared, rest, partitions, bytes) in
-        Vec::<(u8, String, Vec<PartitionId>, u64)>::deserialize(deserializer)?
+    for (start, end, middle, partitions, bytes) in
+        Vec::<(u8, u8, String, Vec<PartitionId>, u64)>::deserialize(deserializer)?
     {
-        let start = files.last().map_or("", |before| &before.path).get(..shared.into());
-        let start = start.ok_or_else(|| D::Error::custom("a path does not fit the one before it"))?;
-        files.push(SavedFile { path: format!("{start}{rest}"), partitions, bytes });
+        let before = files.last().map_or("", |before| &before.path);
+        let end = before.len().checked_sub(end.into()).and_then(|from| before.get(from..));
+        let (start, end) = before
+            .get(..start.into())
+            .zip(end)
+            .ok_or_else(|| D::Error::custom("a path does not fit the one before it"))?;
+        files.push(SavedFile { path: format!("{start}{middle}{end}"), partitions, bytes });
     }
     Ok(files)
+}
+
+/// Returns the bytes of the first characters that are the same in both, up to 255.
+fn count_shared(one: impl Iterator<Item = char>, other: impl Iterator<Item = char>) -> u8 {
+    let shared = one.zip(other).take_while(|(a, b)| a == b);
+    shared
+        .scan(0u8, |bytes, (it, _)| bytes.checked_add(it.len_utf8() as u8).inspect(|&sum| *bytes = sum))
+        .last()
+        .unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -45,8 +59,8 @@ mod tests {
             bytes.len()
         };
         let long = "é".repeat(200);
-        encoded_bytes(&["é", "è", "", &long, &long]);
-        let paths = ["jobs/job/graph/3-16", "jobs/job/graph/3-18"];
-        assert_eq!(encoded_bytes(&paths) - encoded_bytes(&paths[..1]), 5);
+        encoded_bytes(&["é", "è", "", &long, &long, "aa", "aaa", "a"]);
+        let paths = ["jobs/job/graph/3-16.0123456789abcdef", "jobs/job/graph/3-18.0123456789abcdef"];
+        assert_eq!(encoded_bytes(&paths) - encoded_bytes(&paths[..1]), 6);
     }
 }

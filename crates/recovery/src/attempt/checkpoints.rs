@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{CheckpointId, CheckpointPart, Orders, PartitionId};
+use lockstep_protocol::{CheckpointId, CheckpointPart, Orders, PartitionId, SavedFile};
 
 use super::{Copying, Course, Purpose, Stage, Taken, files_with};
 use crate::agreement::Item;
@@ -185,6 +185,7 @@ impl<D: Data> Course<D> {
         if self.position.is_none() {
             return Next::Wait(None);
         }
+        kept.progress.graph.retain(|file| !self.is_logged(file, orders));
         let is_prepared = kept.progress.uses_prepared_partitions;
         let partitions =
             if is_prepared { Vec::new() } else { kept.partitions.next_to_save(self.plan.attempt) };
@@ -198,6 +199,12 @@ impl<D: Data> Course<D> {
             Some((taken, upload_at)) if upload_at <= now => self.upload_states(taken, kept),
             queued => Next::Wait(queued.map(|(_, upload_at)| upload_at)),
         }
+    }
+
+    /// Whether reports need not repeat this file of the graph. Of a file that only replaces another, the next plan will tell.
+    fn is_logged(&self, file: &SavedFile, orders: &Orders) -> bool {
+        let was_lacking = |id: &PartitionId| self.own.binary_search(id).is_ok() && !self.is_saved(*id);
+        self.plan.graph.contains(file) || (orders.is_graph_saved && file.partitions.iter().all(was_lacking))
     }
 
     /// Returns the next file of a checkpoint, or reports this member's part if all of it is in the store.
