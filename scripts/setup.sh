@@ -87,6 +87,17 @@ need_venv() {
     cp "$2" "$1/requirements.txt"
 }
 
+# Makes the folder $1 hold what the lock file in the folder $2 lists, with the npm of the virtual environment $3.
+need_npm_packages() {
+    if cmp -s "$2/package-lock.json" "$1/installed.json"; then return 0; fi
+    echo "Installing $2 into $1" >&2
+    mkdir -p "$1"
+    rm -f "$1/installed.json"
+    cp "$2/package.json" "$2/package-lock.json" "$1"
+    "$3/bin/npm" ci --prefix "$1" --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel error >/dev/null
+    cp "$2/package-lock.json" "$1/installed.json"
+}
+
 # What crates/testkit, python/tests and scripts/lint need from PyPI, unless LOCKSTEP_TEST_VENV already has them.
 need_test_venv() {
     [ -n "${LOCKSTEP_TEST_VENV:-}" ] || need_venv target/venv crates/testkit/requirements.txt
