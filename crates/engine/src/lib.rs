@@ -42,7 +42,7 @@ pub use slots::bins::{span_bytes, useful_bin_bytes};
 pub use slots::stripe::STRIPE_SLOTS;
 pub use snapshot::{BlockHash, Change, ReadPieces, Snapshot, apply_difference};
 pub use spill::scratch::{Extent, SCRATCH_CALLS, Scratch};
-pub use spill::sorter::Spill;
+pub use spill::sorter::{MakeRoom, Spill};
 
 #[cfg(test)]
 mod tests;

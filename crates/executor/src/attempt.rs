@@ -22,6 +22,7 @@ use crate::memory::{self, Budget, Room};
 use crate::output;
 use crate::replicas::{self, Holdings};
 use crate::save;
+use crate::scratch::Warden;
 use crate::storage::{failure, open_store};
 use crate::strings::{self, Spellings};
 
@@ -96,6 +97,14 @@ impl Executor {
             }
             Task::Restore(restore) => {
                 let (plan, room) = planned.as_ref().expect(IN_ORDER);
+                if !self.combine || self.traits.sends_by_id {
+                    let warden = Warden::start(
+                        assignment,
+                        self.spill.folder().into(),
+                        self.loader.spools().by_split(),
+                    )?;
+                    self.spill.when_full(Arc::new(warden));
+                }
                 let computation = self.restore(assignment, plan, room, restore)?;
                 let (started, restored) = self.start(assignment, computation)?;
                 running = Some(started);

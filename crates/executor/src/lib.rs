@@ -20,6 +20,7 @@ mod post;
 mod prepare;
 mod replicas;
 mod save;
+mod scratch;
 mod storage;
 mod strings;
 

@@ -254,4 +254,6 @@ pub enum Trouble {
     Refused(String),
     /// As `Refused`, for the input at this URL. Fail the job at once if the coordinator cannot read that either.
     Unreadable { url: String, why: String },
+    /// The job's own messages have filled this member's scratch disk. Go on without it, and fail the job if they fill others too.
+    Overflow(String),
 }

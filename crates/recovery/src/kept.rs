@@ -149,6 +149,28 @@ impl<D: Data> Kept<D> {
         self.replicas.release_adopted(is_useless);
     }
 
+    /// Drops the copies that take scratch space, and this member's part of each such checkpoint but the `needed` one.
+    pub fn shed_scratch(
+        &mut self,
+        needed: Option<CheckpointId>,
+        snapshot_takes_any: impl Fn(&D::Snapshot) -> bool,
+        copy_takes_any: impl Fn(&D::Copy) -> bool,
+    ) {
+        let on_scratch = |copies: &BTreeMap<Item, D::Copy>| {
+            BTreeSet::from_iter(copies.iter().filter(|(_, copy)| copy_takes_any(copy)).map(|(&item, _)| item))
+        };
+        let (copies, adopted) = (on_scratch(&self.replicas.copies), on_scratch(&self.replicas.adopted));
+        let snapshots = self.snapshots.all().filter(|(_, it)| snapshot_takes_any(it)).map(|(id, _)| id);
+        let own = snapshots.chain(adopted.iter().filter_map(|item| item.checkpoint()));
+        let own = BTreeSet::from_iter(own.filter(|&id| Some(id) != needed));
+        let is_shed = |id| own.contains(&id) || copies.iter().any(|item| item.checkpoint() == Some(id));
+        if self.replicas.complete.is_some_and(is_shed) {
+            self.progress.peer_checkpoint = None;
+        }
+        self.replicas.release_copies(|item| copies.contains(&item));
+        self.release_states(|id| own.contains(&id));
+    }
+
     /// Drops all that this member has of some checkpoints.
     pub fn release_checkpoints(&mut self, is_useless: impl Fn(CheckpointId) -> bool) {
         self.replicas.release_copies(|item| item.checkpoint().is_some_and(&is_useless));

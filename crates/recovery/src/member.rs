@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, AttemptPlan, JobSetup, Orders, Permit, Progress, Rank, Share};
+use lockstep_protocol::{Attempt, AttemptPlan, JobSetup, Orders, Permit, Phase, Progress, Rank, Share};
 
 use crate::attempt::Course;
 use crate::kept::Kept;
@@ -144,6 +144,27 @@ impl<D: Data> Member<D> {
         if let Some(course) = self.course.as_mut().filter(|_| is_current) {
             course.handle(now, event, &orders, &mut self.kept);
         }
+    }
+
+    /// Lets go of the checkpoints and copies that take scratch space, except for what is still to be uploaded. It does so
+    /// only while the computation runs or restores, and returns whether that is now.
+    pub fn shed_scratch(
+        &mut self,
+        attempt: Attempt,
+        snapshot_takes_any: impl Fn(&D::Snapshot) -> bool,
+        copy_takes_any: impl Fn(&D::Copy) -> bool,
+    ) -> bool {
+        let Some(course) = self.course_of(attempt).filter(|course| course.may_shed()) else { return false };
+        let needed = course.still_to_upload(&self.kept);
+        self.kept.shed_scratch(needed, snapshot_takes_any, copy_takes_any);
+        true
+    }
+
+    /// Whether the members are uploading a checkpoint, and nothing is known to be in their way.
+    pub fn is_uploading(&self, attempt: Attempt) -> bool {
+        self.kept.progress.phase > Phase::Loading
+            && self.kept.progress.cannot_save.is_none()
+            && self.kept.snapshots.is_saving(&self.orders_for(attempt))
     }
 
     pub fn take_released(&mut self) -> Released<D> {

@@ -178,3 +178,25 @@ fn a_member_that_is_held_begins_no_superstep_until_it_is_released() {
     });
     assert_eq!(computes, [false, true]);
 }
+
+#[test]
+fn a_checkpoint_outlasts_one_full_scratch_disk_and_any_number_while_it_is_being_uploaded() {
+    let resumed = |full_disks: usize, checkpoint_due| {
+        let mut pair = Pair::new();
+        pair.begin(1);
+        for rank in 0..2 {
+            pair.0[rank].handle_orders(Orders { attempt: Attempt(1), checkpoint_due, ..Orders::default() });
+            pair.tell(rank, Event::Restored(Position::default()));
+            let position = Position { superstep: 1, ..Position::default() };
+            pair.tell(rank, Event::Stepped { position, is_unanimous: true });
+        }
+        let shed = |member: &mut Member<Pair>| member.shed_scratch(Attempt(1), |_| true, |()| true);
+        pair.run_until(|task| matches!(task, Task::Copy { .. }));
+        assert!(!shed(&mut pair.0[0]));
+        pair.run_until(|task| matches!(task, Task::Superstep));
+        assert!(pair.0[..full_disks].iter_mut().all(shed));
+        assert_eq!(pair.0[0].is_uploading(Attempt(1)), checkpoint_due);
+        pair.begin(2).map(|id| id.superstep)
+    };
+    assert_eq!([resumed(1, false), resumed(2, true), resumed(2, false)], [Some(1), Some(1), None]);
+}

@@ -128,3 +128,57 @@ fn members_that_alone_are_kept_from_storage_are_left_out_whatever_keeps_them() {
         assert_eq!(Vec::from_iter((0..4).filter(|it| !world.executors.contains_key(it))), victims);
     }
 }
+
+/// For five minutes, those of the members that are `troubled` fill their scratch disks in each attempt.
+fn keep_overflowing(world: &mut World, troubled: impl Fn(&World) -> Vec<usize>) {
+    for _ in 0..300 {
+        if world.status().state == Running {
+            let workers =
+                Vec::from_iter(troubled(world).into_iter().filter(|it| world.executors.contains_key(it)));
+            workers
+                .into_iter()
+                .for_each(|it| world.complain(it, Trouble::Overflow("9 MiB of messages".into())));
+        }
+        world.run(SECOND);
+    }
+}
+
+#[test]
+fn messages_that_fill_every_scratch_disk_fail_the_job_on_any_cluster() {
+    for (machines, workers, min_workers) in [(1, 1, 1), (1, 2, 1), (1, 4, 4), (2, 6, 3), (30, 30, 15)] {
+        for are_all_troubled in [false, true] {
+            let spec = JobSpec { min_workers: Some(min_workers), ..spec("out", workers as u32) };
+            let mut world = World::on_machines(machines, workers, spec);
+            world.checkpoint(7);
+            keep_overflowing(&mut world, |world| match are_all_troubled {
+                true => (0..workers).collect(),
+                false => vec![world.owner_of_last_partition()],
+            });
+            let status = world.status();
+            assert!(status.state == Failed && status.attempt.0 <= 8, "{status:?}");
+            assert!(status.reason.unwrap().contains("outgrew the scratch disks"));
+        }
+    }
+}
+
+#[test]
+fn one_small_scratch_disk_never_fails_a_job() {
+    for min_workers in [2, 3] {
+        let mut world = World::running(3, JobSpec { min_workers: Some(min_workers), ..spec("out", 3) });
+        world.checkpoint(7);
+        keep_overflowing(&mut world, |_| vec![1]);
+        world.add_worker();
+        world.run(SECOND);
+        assert_eq!((world.status().state, world.plan().restore.unwrap().id.superstep), (Running, 7));
+    }
+}
+
+#[test]
+fn a_short_handed_job_whose_messages_fill_the_scratch_disks_waits_for_workers() {
+    let mut world = World::running(3, JobSpec { min_workers: Some(2), ..spec("out", 3) });
+    world.checkpoint(7);
+    world.kill_worker(2);
+    world.run(SECOND);
+    keep_overflowing(&mut world, |_| vec![0, 1]);
+    assert!(!world.status().state.has_ended());
+}

@@ -57,6 +57,11 @@ impl Snapshot {
         self.parts.iter().map(|part| part.partition)
     }
 
+    /// Whether it keeps spilled messages on scratch.
+    pub fn uses_scratch(&self) -> bool {
+        self.parts.iter().flat_map(|part| &part.runs).any(|run| run.scratch_bytes > 0)
+    }
+
     /// Counts the blocks that differ from the previous snapshot's, and all blocks.
     pub fn count_changes(&self) -> (u64, u64) {
         let blocks: usize = self.parts.iter().map(|part| part.blocks.len()).sum();

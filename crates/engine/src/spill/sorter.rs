@@ -7,13 +7,15 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
-use std::path::PathBuf;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use lockstep_program::Datum;
 use lockstep_protocol::Trouble;
+use parking_lot::Mutex;
 
 use crate::{Caller, Error, Extent, Result, Scratch};
 
@@ -22,17 +24,41 @@ const PAGE_BYTES: usize = 32 << 10;
 /// This many runs of one generation are merged into one, which bounds the pages open at once.
 const FAN_IN: usize = 64;
 
+/// Whoever can free scratch space for a [`Spill`].
+pub trait MakeRoom: Send + Sync {
+    /// Calls `write` until it says that it has found room, or until no more can be made. The spill has `own_bytes` on scratch.
+    fn make_room(&self, own_bytes: u64, write: &mut dyn FnMut() -> bool) -> Result<()>;
+}
+
 /// A worker's room for messages that wait for their superstep, shared by all its sorters and snapshots.
 pub struct Spill {
     folder: PathBuf,
     allowance_bytes: AtomicUsize,
     held_bytes: AtomicUsize,
     spilled_bytes: AtomicU64,
+    /// Of the runs that still exist.
+    scratch_bytes: AtomicU64,
+    when_full: Mutex<Option<Arc<dyn MakeRoom>>>,
 }
 
 impl Spill {
     pub fn new(folder: PathBuf) -> Spill {
-        Spill { folder, allowance_bytes: 0.into(), held_bytes: 0.into(), spilled_bytes: 0.into() }
+        Spill {
+            folder,
+            allowance_bytes: 0.into(),
+            held_bytes: 0.into(),
+            spilled_bytes: 0.into(),
+            scratch_bytes: 0.into(),
+            when_full: Mutex::default(),
+        }
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    pub fn when_full(&self, maker: Arc<dyn MakeRoom>) {
+        *self.when_full.lock() = Some(maker);
     }
 
     /// Half is for runs, and half for the buffers that they are made from.
@@ -54,14 +80,27 @@ impl Spill {
             return Ok(Page::Held(page.to_vec()));
         }
         self.spilled_bytes.fetch_add(page.len() as u64, Relaxed);
-        let append = || match scratch {
+        let mut append = || match &mut *scratch {
             Some(scratch) => scratch.append(page),
             none => none.insert(Scratch::create(&self.folder)?).append(page),
         };
-        Caller::waiting(append).map(Page::Spilled).map_err(|error| self.unfit(error))
+        let is_full = |written: &io::Result<Extent>| {
+            written
+                .as_ref()
+                .is_err_and(|it| matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+        };
+        let mut written = Caller::waiting(&mut append);
+        if let Some(maker) = is_full(&written).then(|| self.when_full.lock().clone()).flatten() {
+            let write = &mut || {
+                written = append();
+                !is_full(&written)
+            };
+            Caller::waiting(|| maker.make_room(self.scratch_bytes.load(Relaxed), write))?;
+        }
+        written.map(Page::Spilled).map_err(|error| self.unfit(error))
     }
 
-    fn unfit(&self, error: std::io::Error) -> Error {
+    fn unfit(&self, error: io::Error) -> Error {
         Error::Trouble(Trouble::Unfit(format!(
             "cannot spill messages to {}: {error}; make room, or give it another --scratch",
             self.folder.display()
@@ -73,6 +112,7 @@ pub(crate) struct Run {
     pages: Vec<Page>,
     /// How many merges its messages have been through.
     generation: u32,
+    pub scratch_bytes: u64,
     spill: Arc<Spill>,
 }
 
@@ -82,6 +122,20 @@ enum Page {
 }
 
 impl Run {
+    fn new(spill: &Arc<Spill>, generation: u32) -> Run {
+        Run { pages: Vec::new(), generation, scratch_bytes: 0, spill: spill.clone() }
+    }
+
+    fn push(&mut self, bytes: &[u8], scratch: &mut Option<Scratch>) -> Result<()> {
+        let page = self.spill.keep(bytes, scratch)?;
+        if let Page::Spilled(_) = page {
+            self.scratch_bytes += bytes.len() as u64;
+            self.spill.scratch_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        }
+        self.pages.push(page);
+        Ok(())
+    }
+
     /// Replaces the contents of `into`. False past the last page.
     pub fn read_page(&self, page: usize, into: &mut Vec<u8>) -> Result<bool> {
         match self.pages.get(page) {
@@ -97,6 +151,7 @@ impl Run {
 
 impl Drop for Run {
     fn drop(&mut self) {
+        self.spill.scratch_bytes.fetch_sub(self.scratch_bytes, Relaxed);
         for page in &self.pages {
             if let Page::Held(bytes) = page {
                 self.spill.held_bytes.fetch_sub(bytes.len(), Relaxed);
@@ -113,13 +168,11 @@ pub(crate) struct Pile {
 
 impl Pile {
     pub fn new(spill: &Arc<Spill>) -> Pile {
-        Pile { run: Run { pages: Vec::new(), generation: 0, spill: spill.clone() }, scratch: None }
+        Pile { run: Run::new(spill, 0), scratch: None }
     }
 
     pub fn push(&mut self, page: &[u8]) -> Result<()> {
-        let page = self.run.spill.keep(page, &mut self.scratch)?;
-        self.run.pages.push(page);
-        Ok(())
+        self.run.push(page, &mut self.scratch)
     }
 
     /// Hands each page to `take`.
@@ -194,12 +247,12 @@ impl<M: Datum> Sorter<M> {
     }
 
     fn write_run(&mut self, generation: u32, messages: impl Iterator<Item = (u32, M)>) -> Result<()> {
-        let mut run = Run { pages: Vec::new(), generation, spill: self.spill.clone() };
+        let mut run = Run::new(&self.spill, generation);
         let (mut messages, mut page) = (messages.peekable(), Vec::new());
         while let Some(entry) = messages.next() {
             entry.encode(&mut page);
             if page.len() >= PAGE_BYTES || messages.peek().is_none() {
-                run.pages.push(self.spill.keep(&page, &mut self.scratch)?);
+                run.push(&page, &mut self.scratch)?;
                 page.clear();
             }
         }

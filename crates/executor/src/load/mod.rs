@@ -32,6 +32,7 @@ use lockstep_recovery::inventory::{self, Inventory, Numbering};
 use lockstep_store::Store;
 
 use self::build::UsersIds;
+pub use self::read::SpoolMap;
 use self::read::{Spools, StringNumbers};
 use self::renumber::Renumbered;
 use self::share::{Share, TakeChunk};

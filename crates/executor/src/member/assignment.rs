@@ -92,6 +92,11 @@ impl Assignment {
         self.line.state.lock().member.count_input(bytes);
     }
 
+    /// Calls the state machine with this attempt, and frees what it lets go of.
+    pub fn drive<T>(&self, call: impl FnOnce(&mut Member, Attempt) -> T) -> T {
+        self.line.drive(|member, _| call(member, self.plan.attempt))
+    }
+
     /// Hands an event of this attempt to the state machine.
     pub fn tell(&self, event: Event) {
         // Supersteps can be very short, and the end of one gives no other thread anything to do.

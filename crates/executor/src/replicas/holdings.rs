@@ -109,6 +109,10 @@ impl Replica {
         self.frames.lock().get(*self.blocks.get(&block)?)?.load()
     }
 
+    pub fn uses_scratch(&self) -> bool {
+        self.bytes().1 > 0
+    }
+
     /// Returns the bytes that it takes in memory, and on scratch.
     fn bytes(&self) -> (u64, u64) {
         self.frames.lock().iter().fold((0, 0), |(in_memory, on_scratch), frame| match frame {

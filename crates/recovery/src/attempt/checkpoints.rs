@@ -230,6 +230,19 @@ impl<D: Data> Course<D> {
         Next::Run(Upload::Snapshot { path, id, states: unsaved.into_iter().map(state).collect() })
     }
 
+    /// In these stages the task that runs has all that it needs, and no later one counts on an earlier checkpoint.
+    pub fn may_shed(&self) -> bool {
+        matches!(self.stage, Stage::Restoring | Stage::Superstep | Stage::Snapshot)
+    }
+
+    /// An upload that the attempt carries on with is queued only once the computation is restored.
+    pub fn still_to_upload(&self, kept: &Kept<D>) -> Option<CheckpointId> {
+        match self.position {
+            None => kept.snapshots.last_for_store(),
+            Some(_) => self.queued.map(|(taken, _)| taken.id),
+        }
+    }
+
     pub fn is_overtaken(&self) -> bool {
         self.uploading.is_some() && self.uploading != self.queued.map(|(taken, _)| taken.id)
     }

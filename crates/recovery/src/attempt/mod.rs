@@ -77,6 +77,8 @@ enum Stage {
     Build(Rebuild),
     Plan,
     Restore,
+    /// The task to restore has been given, and has its states.
+    Restoring,
     Superstep,
     SpillForSnapshot(CheckpointId),
     Snapshot,
@@ -207,7 +209,10 @@ impl<D: Data> Course<D> {
                 partitions: kept.partitions.all(),
                 resumes_at_end: self.resumed_from().is_some_and(|id| Some(id) == kept.final_checkpoint),
             },
-            Stage::Restore => Task::Restore(self.choose_restore(kept)),
+            Stage::Restore | Stage::Restoring => {
+                self.stage = Stage::Restoring;
+                Task::Restore(self.choose_restore(kept))
+            }
             // Each member decides this alone, since the next barrier waits for it.
             Stage::Superstep if orders.hold => return Next::Wait(None),
             Stage::Superstep => Task::Superstep,

@@ -1,4 +1,4 @@
-//! Whether a breakdown or a refusal is the fault of the worker that had it, or of the job.
+//! Whether a breakdown, a refusal or an overflow of scratch is the fault of the worker that had it, or of the job.
 //!
 //! One report cannot tell, so the worker's partitions go elsewhere: it is evicted, or it changes ranks with another
 //! member if the job cannot spare it. The job fails only if the trouble follows it to other sites. A site is a machine,
@@ -16,11 +16,15 @@ const MOST_BREAKDOWNS: u32 = 5;
 /// Several machines may lose a mount together, and are then found one in each attempt.
 const MOST_REFUSALS: u32 = 8;
 
+/// Whatever else was on the disks may be gone by the next attempt.
+const LEAST_OVERFLOWS: u32 = 3;
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Kind {
     /// The first may be chance, so it takes two to convict a worker.
     Breakdown,
     Refusal,
+    Overflow,
 }
 
 pub(super) enum Ruling {
@@ -39,6 +43,8 @@ pub(super) struct Culprits {
     records: BTreeMap<String, Record>,
     /// The attempts that have ended this way. A refusal counts only if it is a worker's first.
     attempts: u32,
+    /// Whether any of those had all the workers that the job can expect.
+    has_had_all_workers: bool,
 }
 
 #[derive(Default)]
@@ -81,7 +87,12 @@ impl Culprits {
         // The job waits for a second site if one may come. A crash must still end a job that asked for one worker.
         let may_get_second_site = context.config.ephemeral.is_none()
             && (kind == Kind::Refusal || attempt.seats().len() < record.started().workers as usize);
+        self.has_had_all_workers |=
+            context.config.ephemeral.is_some() || attempt.seats().len() >= record.started().workers as usize;
+        // Messages that fill the disks of a short-handed team may fit once it is whole again.
+        let awaits_workers = kind == Kind::Overflow && !self.has_had_all_workers;
         let can_try_elsewhere = !partners.is_empty()
+            || awaits_workers
             || (can_spare && spares.iter().any(is_untried))
             || (convicted.len() == 1 && may_get_second_site);
         let is_hopeless = match kind {
@@ -94,6 +105,10 @@ impl Culprits {
                 let is_general = convicted.len() > BTreeSet::from_iter(untried).len();
                 let has_followed = convicted.len() >= 2 && (is_general || self.attempts >= MOST_REFUSALS);
                 has_followed || !can_try_elsewhere || !(has_loaded || can_spare)
+            }
+            Kind::Overflow => {
+                let has_followed = convicted.len() >= 2 && self.attempts >= MOST_REFUSALS && !awaits_workers;
+                has_followed || (self.attempts >= LEAST_OVERFLOWS && !can_try_elsewhere)
             }
         };
         if is_hopeless {
@@ -114,12 +129,12 @@ impl Culprits {
         let mut convicts = Vec::from_iter(BTreeMap::from_iter(troubled.iter().cloned()));
         convicts.retain(|&(rank, _)| {
             let WorkerInfo { name, machine, .. } = prospects.attempt.worker(rank);
-            let is_convicted = kind == Kind::Refusal || self.records.contains_key(name);
+            let is_convicted = kind != Kind::Breakdown || self.records.contains_key(name);
             let record = self.records.entry(name.clone()).or_default();
             (record.machine, record.is_convicted) = (machine.clone(), is_convicted);
             is_convicted
         });
-        self.attempts += u32::from(kind == Kind::Breakdown || self.records.len() > known);
+        self.attempts += u32::from(kind != Kind::Refusal || self.records.len() > known);
         convicts
     }
 

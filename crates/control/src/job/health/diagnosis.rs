@@ -45,8 +45,9 @@ pub(super) struct Diagnosis {
     verdict: Option<Health>,
     /// The furthest superstep, and that of the furthest checkpoint, in any attempt.
     frontier: (Option<u64>, Option<u64>),
-    /// This and the next are since the frontier last moved.
+    /// This and the next two are since the frontier last moved.
     breakdowns: Culprits,
+    overflows: Culprits,
     links: BrokenLinks,
     /// Members compute on until an upload is refused, so these are since the last checkpoint in the store.
     refusals: Culprits,
@@ -117,6 +118,7 @@ impl Diagnosis {
         for (kind, culprits, troubled) in [
             (Kind::Refusal, &mut self.refusals, &evidence.refusals),
             (Kind::Breakdown, &mut self.breakdowns, &evidence.breakdowns),
+            (Kind::Overflow, &mut self.overflows, &evidence.overflows),
         ] {
             let prospects = Prospects { record, attempt, bars, footprint, context };
             match culprits.judge(kind, troubled, &prospects, has_loaded) {
@@ -160,7 +162,7 @@ impl Diagnosis {
             self.refusals = Culprits::default();
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            (self.breakdowns, self.links) = Default::default();
+            (self.breakdowns, self.overflows, self.links) = Default::default();
         }
     }
 
@@ -198,6 +200,10 @@ fn explain_failure(kind: Kind, (rank, what): &Eviction, attempts: u32, attempt: 
     let reason = format!("worker {} {what}", attempt.name(*rank));
     match kind {
         Kind::Refusal => reason,
+        Kind::Overflow => format!(
+            "the job's messages outgrew the scratch disks in {attempts} attempts: {reason}; send fewer or combine them, \
+             or give the job more workers, --memory or --scratch"
+        ),
         Kind::Breakdown => format!(
             "{attempts} attempts broke down without progress: {reason}; look in that worker's log, and if its \
              machine ran out of memory, lower its --memory"

@@ -20,6 +20,7 @@ pub(super) struct Evidence {
     pub unfit: Vec<Eviction>,
     pub breakdowns: Vec<Eviction>,
     pub refusals: Vec<Eviction>,
+    pub overflows: Vec<Eviction>,
     pub links: Vec<Complaint>,
     /// Whether there are broken links and nothing else to explain them.
     pub only_links: bool,
@@ -100,6 +101,11 @@ impl Evidence {
             Trouble::Refused(why) | Trouble::Unreadable { why, .. } => {
                 self.refusals.push((rank, format!("was refused: {why}")));
                 format!("was refused: {why}")
+            }
+            Trouble::Overflow(why) => {
+                let what = format!("has too little scratch space: {why}");
+                self.overflows.push((rank, what.clone()));
+                what
             }
             Trouble::CheckpointDamaged(why) => {
                 has_broken_down = attempt.plan().restore.is_none();

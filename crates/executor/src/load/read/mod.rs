@@ -9,5 +9,6 @@ mod string_ids;
 
 pub use self::deal::splits_for;
 pub use self::input::read_listing;
+pub use self::spool::SpoolMap;
 pub use self::spool::{Counts, Spools};
 pub use self::string_ids::StringNumbers;

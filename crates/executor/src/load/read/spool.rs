@@ -30,6 +30,9 @@ use crate::storage::overlap;
 const MOST_GUESSED_SAMPLES: usize = 1 << 19;
 const BUCKET_FILES_AT_ONCE: usize = 4;
 
+/// Another thread may empty it while the computation runs.
+pub type SpoolMap = Arc<Mutex<BTreeMap<usize, Arc<Spool>>>>;
+
 pub struct Spools {
     job: Arc<JobSetup>,
     store: Store,
@@ -39,11 +42,11 @@ pub struct Spools {
     budget: Budget,
     /// Opened when first needed, which a member that finds its partitions saved never does.
     input: Option<Input>,
-    by_split: Mutex<BTreeMap<usize, Arc<Spool>>>,
+    by_split: SpoolMap,
 }
 
 #[derive(Default)]
-pub(super) struct Spool {
+pub struct Spool {
     /// As it is on scratch, where a chunk has weights only if it had in the input.
     counts: Counts,
     weighted_edges: u64,
@@ -102,15 +105,19 @@ impl Spools {
         both_ways: bool,
         budget: Budget,
     ) -> Spools {
-        Spools { job, store, scratch, weights, both_ways, budget, input: None, by_split: Mutex::default() }
+        Spools { job, store, scratch, weights, both_ways, budget, input: None, by_split: Arc::default() }
     }
 
     pub fn splits(&self) -> Vec<usize> {
         self.by_split.lock().keys().copied().collect()
     }
 
+    pub fn by_split(&self) -> SpoolMap {
+        self.by_split.clone()
+    }
+
     pub fn clear(&mut self) {
-        let spools = std::mem::take(self.by_split.get_mut());
+        let spools = std::mem::take(&mut *self.by_split.lock());
         if !spools.is_empty() {
             // Freeing a large file's pages takes longer than a superstep.
             let _dropped_here_instead = std::thread::Builder::new().spawn(move || drop(spools));

@@ -23,11 +23,16 @@ struct Disk {
 
 impl Disk {
     fn at(rig: &StorageRig, name: &str) -> Disk {
+        Disk::of_size(rig, name, 8)
+    }
+
+    fn of_size(rig: &StorageRig, name: &str, mib: u64) -> Disk {
         let (site, folder) = (rig.cluster.site, format!("/volume/{name}"));
         fs::create_dir(site.path("mount")).unwrap();
         let mut unshare = site.program("sh");
-        let script = "mount -t tmpfs -o size=8m tmpfs mount && echo mounted >&2 && exec sleep 1000";
-        unshare.args(["-c", "exec unshare --map-root-user --mount sh -c \"$0\"", script]);
+        let script =
+            format!("mount -t tmpfs -o size={mib}m tmpfs mount && echo mounted >&2 && exec sleep 1000");
+        unshare.args(["-c", "exec unshare --map-root-user --mount sh -c \"$0\"", &script]);
         let holder = Process::spawn(unshare);
         let said =
             eventually(|| Some(holder.log()).filter(|log| log.ends_with('\n')).ok_or("silence".into()));
@@ -167,6 +172,42 @@ fn a_job_goes_on_without_a_worker_that_has_no_room_to_spill() {
         rig.add_worker("roomy", &memory);
         let report = rig.finish(&job);
         assert!(report.workers[0].name == "roomy" && report.spilled_bytes > 0, "{report:?}");
+    });
+}
+
+/// Two workers share a scratch disk, and one of them spills about 30 MiB in each superstep.
+fn start_spilling_workers(rig: &mut StorageRig) {
+    rig.volume.put(INPUT, graphs::star(1_000).reversed().tsv().repeat(3_000).into()).unwrap();
+    rig.program = "checksum --iterations 4".into();
+    rig.start("", 0);
+    rig.release_brake();
+    let options = format!("--memory 72MiB --scratch {}/scratch", rig.volume.url());
+    ["w0", "w1"].iter().for_each(|name| rig.add_worker(name, &options));
+    rig.cluster.await_workers(2);
+}
+
+#[test]
+fn checkpoints_give_their_scratch_space_up_to_messages() {
+    in_each([FOLDER], |rig| {
+        let _disk = Disk::of_size(rig, "scratch", 44);
+        start_spilling_workers(rig);
+        let report = rig.finish(&rig.submit("--workers 2 --no-combiner --checkpoint-every 1"));
+        assert!(report.attempt.0 == 1 && report.spilled_bytes > 88 << 20, "{report:?}");
+    });
+}
+
+#[test]
+fn a_job_whose_messages_outgrow_the_scratch_disks_fails_and_says_so() {
+    in_each([FOLDER], |rig| {
+        // An imitated disk has no size.
+        let Disk { mount: Some(_mount), .. } = Disk::of_size(rig, "scratch", 4) else { return };
+        start_spilling_workers(rig);
+        let job = rig.submit("--workers 2 --no-combiner");
+        rig.assert_ends_without_output(
+            &job,
+            JobState::Failed,
+            &["outgrew the scratch disks", "a disk of 4 MiB"],
+        );
     });
 }
 

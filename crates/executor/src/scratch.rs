@@ -1,0 +1,106 @@
+//! Gives a full scratch disk to the messages, which the job cannot do without.
+//!
+//! Spools, copies, and snapshots that share the runs of past supersteps only make a recovery cheaper. A member lets go of
+//! them when its disk is full. It also watches the disk for that, since the member that needs the room may be another.
+//! A spill waits meanwhile, so no attempt ends while there is room to be made.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
+use lockstep_engine::{Error, MakeRoom, Result};
+use lockstep_protocol::Trouble;
+
+use crate::load::SpoolMap;
+use crate::member::Assignment;
+
+const POLL_GAP: Duration = Duration::from_millis(50);
+/// A spill waits this many polls for the other members on its disk to let go.
+const SIBLING_POLLS: u32 = 60;
+/// It waits for an upload to end too, but for no more than ten minutes.
+const MOST_POLLS: u32 = 12_000;
+
+/// A disk is full once less than this is free, or less than one part in a thousand.
+const LEAST_FREE_BYTES: u64 = 1 << 20;
+const FULL_SHARE: u64 = 1000;
+
+/// If the job's messages take less than one part in this many of a full disk, the fault is the disk's and not the job's.
+const BLAMELESS_SHARE: u64 = 10;
+
+/// It serves one attempt.
+#[derive(Clone)]
+pub struct Warden {
+    /// Snapshots outlive their attempt, and lead here.
+    assignment: Weak<Assignment>,
+    folder: PathBuf,
+    spools: SpoolMap,
+}
+
+impl Warden {
+    /// The computing thread must have been given the task to restore. The watch ends with the attempt.
+    pub fn start(assignment: &Arc<Assignment>, folder: PathBuf, spools: SpoolMap) -> Result<Warden> {
+        let warden = Warden { assignment: Arc::downgrade(assignment), folder, spools };
+        let (watcher, assignment) = (warden.clone(), assignment.clone());
+        let watch = move || {
+            while !assignment.mesh.interrupt().wait(2 * POLL_GAP) {
+                if watcher.disk_bytes().is_ok_and(|(free, all)| free < LEAST_FREE_BYTES.max(all / FULL_SHARE))
+                {
+                    watcher.shed(&assignment);
+                }
+            }
+        };
+        let unfit = |error| Error::Trouble(Trouble::Unfit(format!("cannot start a thread: {error}")));
+        thread::Builder::new().name("scratch".into()).spawn(watch).map(|_| warden).map_err(unfit)
+    }
+
+    /// Returns what is free, and the disk's size.
+    fn disk_bytes(&self) -> io::Result<(u64, u64)> {
+        let disk = rustix::fs::statvfs(&self.folder)?;
+        Ok((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
+    }
+
+    /// Returns whether the end of an upload may free more.
+    fn shed(&self, assignment: &Assignment) -> bool {
+        let mut _spools = None;
+        assignment.drive(|member, attempt| {
+            // No task reads the spools while the state machine lets its member shed.
+            _spools = member
+                .shed_scratch(attempt, |snapshot| snapshot.uses_scratch(), |copy| copy.uses_scratch())
+                .then(|| std::mem::take(&mut *self.spools.lock()));
+            member.is_uploading(attempt)
+        })
+    }
+}
+
+impl MakeRoom for Warden {
+    fn make_room(&self, own_bytes: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
+        let assignment = self.assignment.upgrade().ok_or(Error::Interrupted)?;
+        let mut idle_polls = 0;
+        for _ in 0..MOST_POLLS {
+            idle_polls = if self.shed(&assignment) { 0 } else { idle_polls + 1 };
+            if write() {
+                return Ok(());
+            } else if idle_polls > SIBLING_POLLS {
+                break;
+            } else if assignment.mesh.interrupt().wait(POLL_GAP) {
+                return Err(Error::Interrupted);
+            }
+        }
+        // The members of one machine usually share a disk.
+        let machines = &assignment.plan.machines;
+        let siblings = machines.iter().filter(|&&it| it == machines[assignment.mesh.rank().index()]).count();
+        match self.disk_bytes() {
+            Ok((_, all)) if own_bytes * siblings as u64 > all / BLAMELESS_SHARE => {
+                Err(Error::Trouble(Trouble::Overflow(format!(
+                    "{} MiB of its messages have filled {}, on a disk of {} MiB",
+                    own_bytes.div_ceil(1 << 20),
+                    self.folder.display(),
+                    all >> 20
+                ))))
+            }
+            _ => Ok(()),
+        }
+    }
+}
