@@ -44,7 +44,10 @@ impl Datum for Value {
 
 impl Output for Value {
     fn columns(values: &[Value]) -> Vec<NamedColumn> {
-        enter("columns");
+        // Setting the program up asks for the columns of no values.
+        if !values.is_empty() {
+            enter("columns");
+        }
         vec![("value", Column::U64(vec![0; values.len()]))]
     }
 }

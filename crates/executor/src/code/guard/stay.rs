@@ -33,6 +33,10 @@ impl Stay {
     /// For a caller that is still in this call, a `tick` or more after the last look.
     pub fn extend(&mut self, caller: &Caller, tick: Duration) {
         let Some((is_asleep, cpu_time)) = state_of(caller.thread) else { return };
+        // This thread may have been held up for so long that those figures are of other work.
+        if caller.call() != Some(self.call) {
+            return;
+        }
         self.computed = cpu_time.saturating_sub(*self.first_cpu_time.get_or_insert(cpu_time));
         if is_asleep && !caller.is_waiting() {
             self.slept += tick;
