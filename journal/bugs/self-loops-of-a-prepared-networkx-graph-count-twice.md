@@ -11,4 +11,5 @@ graph suits all, and `prepare` refuses it and names both ways to choose.
 
 **Test.** `test_pagerank_follows_an_undirected_self_loop_once_however_the_graph_is_given`.
 
-**Cost.** Preparing such a graph needs `graph.to_directed()`, or its edges with `undirected=True`.
+**Cost.** Preparing such a graph needs `graph.to_directed()`, or its edges and nodes with `undirected=True`. The advice at first left out the
+nodes, so following it lost the isolated ones; `test_the_advice_for_counting_a_self_loop_twice_keeps_isolated_nodes` follows it now.

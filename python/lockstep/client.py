@@ -91,6 +91,7 @@ class Client:
         """Runs your own program: a function under `@lockstep.program()`, or a file that has one.
 
         Takes the program's parameters by name, and `Options` too, unless the function has such a parameter.
+        For a program in a file, as for those that are built in, None stands for a parameter's default.
         A function that cannot be compiled raises `CompileError`, and no job is started.
         """
         if not isinstance(program, Program | str | os.PathLike):
@@ -121,7 +122,7 @@ class Client:
             raise UsageError(
                 "the graph has a self-loop, which PageRank follows once and other programs count at both "
                 "ends; prepare `graph.to_directed()` for once, or `graph.edges(data='weight')` with "
-                "`undirected=True` for twice"
+                "`vertices=graph.nodes` and `undirected=True` for twice"
             )
         url = output_url(output)
         words = ["prepare", f"--for={program}"]

@@ -147,6 +147,15 @@ def test_pagerank_follows_an_undirected_self_loop_once_however_the_graph_is_give
         assert cluster.pagerank(edges, damping=0.5, iterations=40, **options).to_dict() == expected
 
 
+def test_the_advice_for_counting_a_self_loop_twice_keeps_isolated_nodes(cluster, tmp_path):
+    graph = networkx.Graph({1: [1, 2], 9: []})
+    with pytest.raises(lockstep.UsageError, match="vertices=graph.nodes"):
+        cluster.prepare(graph, tmp_path / "graph")
+    edges = graph.edges(data="weight")
+    prepared = cluster.prepare(edges, tmp_path / "graph", vertices=graph.nodes, undirected=True)
+    assert (prepared.report["vertices"], prepared.report["edges"]) == (3, 4)
+
+
 def test_more_sources_than_a_command_line_holds_are_refused(cluster):
     with pytest.raises(lockstep.UsageError, match="do not fit on a command line"):
         cluster.bfs(ROWS, [f"{id:01000}" for id in range(10_000)])
