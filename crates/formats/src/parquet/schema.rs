@@ -88,11 +88,11 @@ pub(super) fn choose_fields(
     metadata: &FileMetaData,
     request: &Request,
 ) -> Result<Columns, String> {
-    let (mut names, index) = (column_names(metadata.schema_descr()), name_of_range_index(metadata));
+    let (mut names, index) = (column_names(metadata.schema_descr()), range_index(metadata));
     let stored = names.len();
     // An index that merely numbers the edges cannot be their weight.
     let could_be_chosen = |name: &&str| request.table != Table::Edges || names::is_well_known(name);
-    let unstored = index.as_deref().filter(|name| could_be_chosen(name) && !names.contains(name));
+    let unstored = index["name"].as_str().filter(|name| could_be_chosen(name) && !names.contains(name));
     names.extend(unstored);
     let columns = request.by_name(url, &names)?;
     if [Some(columns.source), columns.target, columns.weight].contains(&Some(stored)) {
@@ -104,14 +104,21 @@ pub(super) fn choose_fields(
             &names[..stored]
         ));
     }
+    let is_another_range = !index.is_null() && (index["start"] != 0 || index["step"] != 1);
+    if is_another_range || names.iter().any(|name| names::is_row_label(name)) {
+        request.check_beside_an_index(names[columns.source])?;
+    }
     Ok(columns)
 }
 
-fn name_of_range_index(metadata: &FileMetaData) -> Option<String> {
-    let entry = metadata.key_value_metadata()?.iter().find(|entry| entry.key == "pandas")?;
-    let pandas: serde_json::Value = serde_json::from_str(entry.value.as_ref()?).ok()?;
-    let range = pandas["index_columns"].as_array()?.iter().find(|index| index["kind"] == "range")?;
-    range["name"].as_str().map(str::to_owned)
+/// Gives pandas' description of an index that is a range, or else null.
+fn range_index(metadata: &FileMetaData) -> serde_json::Value {
+    let find = || {
+        let entry = metadata.key_value_metadata()?.iter().find(|entry| entry.key == "pandas")?;
+        let pandas: serde_json::Value = serde_json::from_str(entry.value.as_ref()?).ok()?;
+        pandas["index_columns"].as_array()?.iter().find(|index| index["kind"] == "range").cloned()
+    };
+    find().unwrap_or_default()
 }
 
 pub(super) fn column_names(schema: &SchemaDescriptor) -> Vec<&str> {

@@ -207,6 +207,19 @@ impl Request {
         self.settle(Choice { file: file.to_owned(), names, width: present.len(), positions })
     }
 
+    /// For a file with an index that has no name and does more than count the rows from 0. That may hold the ids,
+    /// unless the user or the `chosen` column's name says otherwise.
+    pub(crate) fn check_beside_an_index(&self, chosen: &str) -> Result<(), String> {
+        if self.table == Table::Edges || !self.names.is_empty() || names::is_id(chosen) {
+            return Ok(());
+        }
+        Err(format!(
+            "the ids could be in the column {chosen:?} or in pandas' index, which has no name; pass {}, or name \
+             the index id and write it with index=True",
+            self.table.option()
+        ))
+    }
+
     fn leading(&self, width: usize) -> Result<Vec<usize>, String> {
         if self.table == Table::Edges && width > 3 {
             return Err(format!(

@@ -66,7 +66,7 @@ fn without_vertex_words(mut name: &str) -> &str {
 }
 
 /// Whether this is what pandas or R calls the row labels that it writes beside the data.
-pub(super) fn is_row_label(name: &str) -> bool {
+pub(crate) fn is_row_label(name: &str) -> bool {
     name.is_empty() || name.starts_with("__index_level_") || name.starts_with("Unnamed: ")
 }
 
@@ -87,5 +87,5 @@ pub(crate) fn only_count(names: &[&str]) -> bool {
 /// Whether the file is named as a job and `lockstep generate` name their parts, which have no header as text.
 pub(crate) fn is_named_as_a_part(url: &str) -> bool {
     let number = url.rsplit_once("/part-").and_then(|(_, rest)| rest.split_once('.'));
-    number.is_some_and(|(number, _)| number.parse::<u32>().is_ok())
+    number.is_some_and(|(number, _)| number.len() >= 5 && number.parse::<u32>().is_ok())
 }

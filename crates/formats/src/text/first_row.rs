@@ -108,6 +108,15 @@ pub(super) fn may_start_with_an_index(first: &[&str], below: &[Vec<String>], has
         && (has_commas || below.len() > 1 && first[1] != "1" && !is_constant(1) && !is_constant(2))
 }
 
+/// Whether a header has a column of row labels, and these do more than count the rows from 0.
+pub(super) fn has_an_index_of_its_own(first: &[&str], below: &[Vec<String>]) -> bool {
+    // A header that ends with a delimiter has an empty name too, but nothing below it.
+    let is_a_label = |cell: &String, nth: usize| !cell.is_empty() && *cell != nth.to_string();
+    let has_labels =
+        |at: usize| below.iter().zip(0..).any(|(row, nth)| row.get(at).is_some_and(|it| is_a_label(it, nth)));
+    (0..first.len()).any(|at| names::is_row_label(first[at]) && has_labels(at))
+}
+
 /// For vertices or initial values with a spare column. A comma may stand inside a number, pandas may have put its
 /// index first, or a list may have several vertices on each line.
 pub(super) fn may_have_ids_in_the_second_column(
@@ -125,8 +134,9 @@ pub(super) fn may_have_ids_in_the_second_column(
         && (delimiter == b',' || delimiter != b' ' && counts_the_rows || has_only_ids)
 }
 
-/// Whether the line could be `N M` or `N N M`, above M edges among N vertices.
-pub(super) fn may_give_the_counts(first: &[&str], below: &[Vec<String>]) -> bool {
+/// Whether the line could be `N M` or `N N M`, above M edges among N vertices. `may_go_on` says that the file may
+/// have more rows than `below`.
+pub(super) fn may_give_the_counts(first: &[&str], below: &[Vec<String>], may_go_on: bool) -> bool {
     /// With fewer rows, the numbers could fit by chance. That is much less likely if the second exceeds every id.
     const FEW_ROWS: usize = 5;
     const MANY_ROWS: usize = 50;
@@ -138,10 +148,24 @@ pub(super) fn may_give_the_counts(first: &[&str], below: &[Vec<String>]) -> bool
     let (Ok(vertices), Ok(edges)) = (vertices.parse::<usize>(), edges.parse::<usize>()) else { return false };
     let mut ids = below.iter().flat_map(|row| row.iter().take(2));
     let least_rows = if edges > vertices { FEW_ROWS } else { MANY_ROWS };
-    // A path that is listed backwards goes on from the second number.
-    let has_all = below.len() == edges && edges >= least_rows && below[0][0] != edges.to_string();
-    let has_some = (MANY_ROWS..edges).contains(&below.len()) && edges > vertices;
+    // A path that is listed backwards goes on from the second number, and such a star from the first.
+    let goes_on_from = |id: &str| id == first[first.len() - 1] || vertices > edges && id == first[0];
+    let has_all = below.len() == edges && edges >= least_rows && !goes_on_from(&below[0][0]);
+    // M may count each edge in both directions. Two ids that are adjacent or vast are far likelier to be an edge.
+    let has_some = (MANY_ROWS..edges).contains(&below.len())
+        && (may_go_on || edges <= 2 * below.len())
+        && u32::try_from(vertices).is_ok()
+        && edges > vertices + 1;
     (has_all || has_some) && ids.all(|id| id.parse().is_ok_and(|id: usize| id <= vertices))
+}
+
+/// Whether the line has a whole number where many rows have nothing but fractions, as `0 1 2` has above weights.
+pub(super) fn is_whole_above_fractions(first: &[&str], below: &[Vec<String>]) -> bool {
+    const LEAST_ROWS: usize = 20;
+    let is_a_fraction = |cell: &String| !is_integer(cell) && cell.parse::<f64>().is_ok();
+    first.get(2).is_some_and(|it| is_integer(it))
+        && below.len() >= LEAST_ROWS
+        && below.iter().all(|row| row.get(2).is_some_and(is_a_fraction))
 }
 
 /// Whether any column but the `columns` of ids has a word above nothing but numbers, as `2019,2020,count` does.

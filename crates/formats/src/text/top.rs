@@ -8,6 +8,7 @@ use super::fields::{Dialect, could_be_header, possible_delimiters};
 use super::first_row::{self, is_integer};
 use super::grammar::{Grammar, Problem, checked_line, excerpt, is_comment};
 use super::lines::{Lines, Stop};
+use crate::file::GLANCE_BYTES;
 use crate::file::encoding::Encoding;
 use crate::reader::columns::{Request, Table};
 use crate::reader::names;
@@ -87,6 +88,9 @@ impl FirstLine<'_> {
                     !has_strings && request.header.is_none() && !request.is_named_by(&borrowed(&header));
                 if is_a_guess { Problem::UnknownHeader(why) } else { Problem::Columns(why) }
             })?;
+            if first_row::has_an_index_of_its_own(&borrowed(&header), &below) {
+                request.check_beside_an_index(&header[columns.source]).map_err(Problem::Columns)?;
+            }
             dialect = if dialect.names(line).is_ok() { dialect } else { as_header };
             return Ok((Grammar::new(request, dialect, columns, header.len(), Some(header)), true));
         }
@@ -241,9 +245,11 @@ impl FirstLine<'_> {
                 request.table.header_advice()
             ));
         }
+        // Even a glance would have shown more, if there were more.
+        let may_go_on = self.below.len() as u64 >= GLANCE_BYTES / 2 || below.len() == MOST_ROWS_BELOW;
         if request.table == Table::Edges
             && !names::is_named_as_a_part(self.url)
-            && first_row::may_give_the_counts(fields, below)
+            && first_row::may_give_the_counts(fields, below, may_go_on)
         {
             return Err(Problem::Counts(excerpt(self.line)));
         }
@@ -311,7 +317,12 @@ impl FirstLine<'_> {
         let has_small_id = |row: &Vec<String>| row.iter().take(2).any(|id| id.len() == 1 && is_integer(id));
         let is_out_of_place = |rows| !below.is_empty() && !below.iter().take(rows).any(has_small_id);
         match self.request.table {
+            Table::Edges if first_row::is_whole_above_fractions(fields, below) => true,
             Table::Edges if names::is_named_as_a_part(self.url) => is_out_of_place(MOST_ROWS_BELOW),
+            // Spark and Hadoop write no header by default.
+            Table::Edges if self.url.rsplit('/').next().is_some_and(|name| name.starts_with("part-")) => {
+                comments.is_empty() && is_out_of_place(1)
+            }
             _ if names::is_named_as_a_part(self.url) => false,
             _ if fields.len() == 1 => {
                 self.is_named_csv() && below.first().is_some_and(|row| !["0", "1"].contains(&&*row[0]))

@@ -257,6 +257,39 @@ fn numbers_that_could_be_names_or_positions_are_refused() {
 }
 
 #[test]
+fn an_index_without_a_name_that_may_hold_the_ids_is_not_passed_over() {
+    let folder = Folder::new();
+    folder.python(
+        "import pandas as pd
+def write(name, index, **columns):
+    pd.DataFrame(columns, index).to_parquet(f'{name}.parquet')
+    pd.DataFrame(columns, index).to_csv(f'{name}.csv')
+write('towns', [17, 4, 9], population=[500, 600, 700])
+write('ranged', range(1, 4), population=[500, 600, 700])
+write('ranks', [17, 4, 9], rank=[0.5, 0.25, 0.25], degree=[1, 2, 3])
+write('counted', None, page=[500, 600, 700])
+write('filtered', [17, 4, 9], id=[500, 600, 700])",
+    );
+    let edges = folder.write("edges", "1 2\n");
+    for format in ["parquet", "csv"] {
+        let url = |name| Some(folder.input(&format!("{name}.{format}")).edges);
+        let vertices = |name, column: Option<&str>| {
+            let (vertices, vertex_column) = (url(name), column.map(Into::into));
+            read(&InputSpec { vertices, vertex_column, ..edges.clone() }, Weights::Any, 1)
+                .map(|it| it.vertices)
+        };
+        for name in ["towns", "ranged"] {
+            assert_bad_input(vertices(name, None), &["index", "--vertex-column"]);
+        }
+        for (name, column) in [("towns", Some("population")), ("counted", None), ("filtered", None)] {
+            assert_eq!(vertices(name, column), Ok(vec![500, 600, 700]));
+        }
+        let ranks = InputSpec { initial: url("ranks"), ..edges.clone() };
+        assert_bad_input(Listing::list(&ranks), &["index", "--initial-columns"]);
+    }
+}
+
+#[test]
 fn an_index_that_pandas_keeps_only_in_the_metadata_is_not_passed_over() {
     let folder = Folder::new();
     folder.python(

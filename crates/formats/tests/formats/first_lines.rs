@@ -84,6 +84,8 @@ fn ordinary_lists_need_no_option_whatever_they_start_with() {
         ("snap.txt", "# Nodes: 4 Edges: 2\n0\t1\n100\t200\n"),
         ("graphalytics.e", "0 1\n100 200\n"),
         ("generated/part-00000.csv", "0,1\n100,200\n1,0\n"),
+        ("spark/part-00000-9f1c2b7e-5d0a-4c3e-8a6b-1e2d3c4b5a69-c000.csv", "0,1\n0,20\n"),
+        ("hadoop/part-r-00000", "0,1\n1,2\n"),
         ("small.tsv", "7\t5\n1\t2\n3\t4\n6\t7\n2\t5\n1\t6\n"),
         ("path.tsv", "0\t1\t2\n1\t2\t5\n2\t3\t4\n"),
         ("star.tsv", "0\t9\t2\n1\t9\t5\n2\t9\t4\n"),
@@ -188,4 +190,39 @@ fn a_first_line_that_may_give_the_counts_is_refused() {
             assert_eq!(edges(&with_header(input, false)).len(), count + 1);
         }
     }
+}
+
+fn lines_of(edges: impl IntoIterator<Item = (u64, u64)>) -> String {
+    edges.into_iter().map(|(source, target)| format!("{source}\t{target}\n")).collect()
+}
+
+#[test]
+fn a_first_edge_between_the_greatest_ids_is_not_taken_for_the_counts() {
+    let folder = Folder::new();
+    let small = |rows| (0..rows).map(|row| (row * 7 % 50, row % 11));
+    for text in [
+        lines_of((0..100).rev().map(|id| (id, id + 1))),
+        lines_of((0..3_000).rev().map(|id| (id, id + 1))),
+        lines_of((0..100).rev().map(|leaf| (100, leaf))),
+        lines_of([(1_000, 2_000)].into_iter().chain(small(200))),
+        lines_of([(1 << 63, u64::MAX)].into_iter().chain(small(2_000))),
+    ] {
+        assert_eq!(edges(&folder.write("edges.tsv", &text)).len(), text.lines().count());
+    }
+    let counted_both_ways = lines_of([(50, 400)].into_iter().chain(small(200)));
+    assert_bad_input(Listing::list(&folder.write("edges.tsv", counted_both_ways)), &["numbers of vertices"]);
+}
+
+#[test]
+fn the_header_of_pandas_is_noticed_above_small_ids_where_the_rows_tell_it_apart() {
+    let folder = Folder::new();
+    let weighted = String::from_iter((0..30).map(|row| format!("{}\t{}\t{row}.0\n", row % 7, row % 5)));
+    for (name, text) in [
+        ("edges.tsv", format!("0\t1\t2\n{weighted}")),
+        ("part-00000.csv", format!("0\t1\t2\n{weighted}").replace('\t', ",")),
+        ("part-0.csv", "0,1\n40,17\n3,25\n".to_owned()),
+    ] {
+        assert_bad_input(Listing::list(&folder.write(name, text)), &["pandas", "--header"]);
+    }
+    assert_eq!(edges(&folder.write("edges.tsv", format!("0\t1\t2.0\n{weighted}"))).len(), 31);
 }
