@@ -103,6 +103,7 @@ pub fn follow(client: &mut Client, job: &JobId) -> Result<JobStatus> {
 pub fn cancel(args: CancelArgs) -> Result<()> {
     let status = Client::connect(&args.store.url)?.cancel(&args.job)?;
     if status.state != JobState::Cancelled {
+        // The Python package looks for "too late to cancel" before it removes a job's tables.
         bail!("it is too late to cancel job {}: it is {}", status.job, display::state_and_reason(&status));
     }
     display::note(format_args!("job {} is cancelled", status.job));

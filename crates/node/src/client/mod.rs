@@ -94,6 +94,7 @@ impl Client {
             Ok(Reply::Submitted) => Ok(Submitted { id, earlier: None }),
             Ok(Reply::SubmittedBefore(status)) => Ok(Submitted { id, earlier: Some(*status) }),
             Ok(other) => Err(unexpected(&other)),
+            // By "submit again with", the Python package knows that it must keep the job's tables.
             Err(Error::Unavailable(why)) => Err(Error::Unavailable(format!(
                 "{why}. To be sure of one job, submit again with --job-id {id}"
             ))),
