@@ -6,8 +6,8 @@
 
 **Cause.** A resumable upload had a file for each partition at any size of cluster, and every report repeated the whole path of each.
 
-**Fix.** A resumable upload begins with about 128 files in all, or one for each member, and each further interruption halves the files. Reports leave out the start and the end that a path shares with the one before, and the files of the graph that the log has. The simulation has 7 supersteps again, and the bounds are unchanged.
+**Fix.** A resumable upload begins with about 128 files in all, or one for each member, and every two further interruptions halve the files. Reports leave out the start and the end that a path shares with the one before, and the files of the graph that the log has. The simulation has 7 supersteps again, and the bounds are unchanged.
 
 **Test.** `a_resumable_upload_of_a_large_job_has_few_files_until_it_is_interrupted_again`, `any_paths_come_back_and_a_further_file_in_a_folder_takes_a_few_bytes`, and the wide simulations.
 
-**Cost.** The encoding of reports has changed. On a large cluster, an upload needs up to four more interruptions to come down to a file for each partition.
+**Cost.** The encoding of reports has changed. On a large cluster, an upload needs up to eight more interruptions to come down to a file for each partition.

@@ -6,7 +6,7 @@
 //! and never the computation slower. But one that still waits for the graph gives way to the next at the job's own interval.
 //!
 //! A new attempt usually drops the upload that it interrupts. If that keeps happening, uploads become *resumable*, so that
-//! the store still gets checkpoints: later attempts carry them on, and each further interruption halves their files.
+//! the store still gets checkpoints: later attempts carry them on, and every two further interruptions halve their files.
 //!
 //! Invariant: a checkpoint's upload is resumable on all members or on none. The coordinator tells which by the names of
 //! its files, and deletes those of any other once its attempt is over.
@@ -71,7 +71,7 @@ impl<S> Snapshots<S> {
     /// How many partitions go in one file of a resumable upload, if this member has `own` of `all` of them.
     pub fn partitions_a_file(&self, own: usize, all: usize) -> usize {
         let at_first = (all / RESUMABLE_FILES).min(own);
-        at_first.checked_shr(self.interruptions - INTERRUPTIONS_BEFORE_RESUMING).unwrap_or(0).max(1)
+        at_first.checked_shr(self.interruptions / INTERRUPTIONS_BEFORE_RESUMING - 1).unwrap_or(0).max(1)
     }
 
     /// Whether this member would send the store a snapshot of the start of `superstep`.
@@ -135,7 +135,7 @@ mod tests {
         let partitions_a_file = |interruptions, members: usize| {
             Snapshots::<()> { interruptions, ..Snapshots::new(None) }.partitions_a_file(16, 16 * members)
         };
-        assert_eq!([2, 3, 4, 6, 99].map(|it| partitions_a_file(it, 800)), [16, 8, 4, 1, 1]);
+        assert_eq!([3, 4, 6, 10, 99].map(|it| partitions_a_file(it, 800)), [16, 8, 4, 1, 1]);
         assert_eq!(partitions_a_file(2, 4), 1);
     }
 
