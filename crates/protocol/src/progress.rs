@@ -24,7 +24,7 @@ pub struct Progress {
     pub wants_permit: bool,
     /// What the last permit was used to move, which is nothing if the transfer failed.
     pub last_transfer_bytes: u64,
-    /// The partitions that this executor has saved, in this attempt or an earlier one, until it knows that the log has them.
+    /// The partitions that this executor has saved, in this attempt or an earlier one. A report leaves out those that the log has.
     #[serde(with = "crate::saved_files")]
     pub graph: Vec<SavedFile>,
     /// The job's partitions are those of its prepared input, so all are durable and none will be saved.

@@ -185,7 +185,6 @@ impl<D: Data> Course<D> {
         if self.position.is_none() {
             return Next::Wait(None);
         }
-        kept.progress.graph.retain(|file| !self.is_logged(file, orders));
         let is_prepared = kept.progress.uses_prepared_partitions;
         let partitions =
             if is_prepared { Vec::new() } else { kept.partitions.next_to_save(self.plan.attempt) };
@@ -202,7 +201,7 @@ impl<D: Data> Course<D> {
     }
 
     /// Whether reports need not repeat this file of the graph. Of a file that only replaces another, the next plan will tell.
-    fn is_logged(&self, file: &SavedFile, orders: &Orders) -> bool {
+    pub fn is_logged(&self, file: &SavedFile, orders: &Orders) -> bool {
         let was_lacking = |id: &PartitionId| self.own.binary_search(id).is_ok() && !self.is_saved(*id);
         self.plan.graph.contains(file) || (orders.is_graph_saved && file.partitions.iter().all(was_lacking))
     }

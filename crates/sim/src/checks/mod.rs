@@ -133,6 +133,8 @@ struct AttemptFacts {
     resumed_from: Option<Option<CheckpointId>>,
     /// Whether all members have restored.
     has_run: bool,
+    /// The superstep from which a member has agreed to resume, which it does long before it restores.
+    agreed_superstep: Option<u64>,
     /// The checkpoints that a member has called complete on the peers, oldest first.
     on_peers: Vec<CheckpointId>,
     /// The most supersteps that any member has had behind it.
@@ -158,6 +160,7 @@ impl AttemptFacts {
             participants: BTreeMap::new(),
             resumed_from: None,
             has_run: false,
+            agreed_superstep: None,
             on_peers: Vec::new(),
             furthest: 0,
             stops: BTreeSet::new(),

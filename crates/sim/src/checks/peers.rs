@@ -74,6 +74,7 @@ pub fn progress_shown(executor: &Process, key: JobKey, rank: Rank, progress: &Pr
 fn check_progress(world: &World, job: &mut JobFacts, rank: Rank, progress: &Progress) -> Verdict {
     let is_newest = progress.attempt.0 as usize == job.attempts.len();
     let attempt = &mut job.attempts[progress.attempt.0 as usize - 1];
+    attempt.agreed_superstep = attempt.agreed_superstep.or(progress.resumed_superstep);
     attempt.has_run |= progress.phase > Phase::Loading;
     attempt.furthest = attempt.furthest.max(progress.superstep + u64::from(progress.phase >= Phase::Halted));
     if progress.stopped.is_some_and(|stopped| attempt.stops.insert((rank, stopped.superstep))) {
@@ -175,7 +176,13 @@ fn check_resumption(
     }
 
     let Some((copied_in, copied)) = newest_on_peers(earlier) else { return Ok(()) };
-    let lost = copied_in.participants.iter().filter(|(_, member)| !is_present(member));
+    // If an attempt in between has agreed to go further back, then what counts is who was missing from that one.
+    let mut since = earlier.iter().skip_while(|it| !std::ptr::eq(*it, copied_in)).skip(1);
+    let judged = since.find(|it| it.agreed_superstep.is_some_and(|at| at < copied.superstep));
+    let took_part = |member: &Participant| {
+        judged.unwrap_or(attempt).participants.values().any(|it| it.process == member.process)
+    };
+    let lost = copied_in.participants.iter().filter(|(_, member)| !took_part(member));
     let lost = BTreeSet::from_iter(lost.map(|(rank, _)| rank.index()));
     // Once a loss has taken some of its copies, an attempt that resumes from a newer checkpoint gives this one up.
     if lost.len() > 1 && earlier.iter().any(|it| it.resumed_from > Some(Some(copied))) {
