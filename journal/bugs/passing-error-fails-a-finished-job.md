@@ -8,10 +8,10 @@ had been deleted since it was read.
 **Cause.** Both looks turned every error into a refusal, and the last check of the input could not list a folder with a dangling link.
 
 **Fix.** Both errors are sorted like any other, so a stale mount is an outage. If the input can no longer be listed, its files are looked at
-one by one, and those that are gone are passed over.
+one by one, and those that are gone are passed over. Each try at the input was at first made in a new process, which never got past a
+fault of the first few calls in every process. In an outage an inspector now tries for as long as that has lasted, up to 30 s.
 
-**Test.** `a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job`. The original reproduction gives the error for two seconds in
-each process. The input is now checked in a new process for each try, so there the error never passes and the job rightly waits. The test
-ends the error for all processes at once.
+**Test.** `a_stale_mount_or_a_deleted_input_just_before_the_commit_fails_no_job`.
+`an_input_whose_first_looks_fail_in_every_process_is_listed_in_the_end` shows that an inspector tries again.
 
 **Cost.** None.

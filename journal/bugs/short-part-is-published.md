@@ -11,7 +11,8 @@ that the parts held every partition.
 **Fix.** Members report each part's size, and their partitions and rows. The coordinator commits only if every partition is there once, the
 rows add up to the vertices, and a listing of the staging shows each part at its size. Otherwise the next attempt writes the parts again,
 and a worker that loses a second part is evicted. The commit holds the sizes, which are compared again in the output before `_SUCCESS`. The
-same holds for `prepare`. The simulator now loses and cuts staged parts. Damage that keeps the size is still not noticed.
+same holds for `prepare`. The simulator now loses and cuts staged parts. Damage that keeps the size
+was [another bug](altered-part-is-published.md).
 
 **Test.** `a_staged_part_that_is_cut_short_or_deleted_with_its_folder_is_written_again`,
 `a_file_of_a_prepared_graph_that_is_cut_short_is_written_again`, `a_part_that_is_missing_or_short_before_the_commit_is_written_again`,

@@ -6,8 +6,9 @@ use std::ops::Range;
 use lockstep_engine::{Computation, Error, Plan, Result, parallel_map_on};
 use lockstep_formats::PartWriter;
 use lockstep_program::Column;
-use lockstep_protocol::{JobSpec, OutputFormat, Part, Staged};
+use lockstep_protocol::{JobSpec, OutputFormat, Part, Seal, Staged};
 use lockstep_store::{Store, Writer, outputs};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::id_writer::IdWriter;
 use crate::member::{Assignment, Need};
@@ -53,13 +54,14 @@ pub fn write(
                 staging.stage(folder, &format!("{output}/{file}"))
             }
             .map_err(failure::of_store)?;
-            let mut sink = Sink { writer, assignment, failure: None };
+            let mut sink = Sink { writer, hasher: Xxh3Default::new(), assignment, failure: None };
             let encoded = encode(format, plan, computation, id_writer, group.clone(), &mut sink);
             let rows = encoded.map_err(|error| {
                 sink.failure.take().unwrap_or_else(|| Error::fatal(format!("cannot encode {name}: {error}")))
             })?;
             let bytes = sink.writer.finish().map_err(failure::of_store)?;
-            Ok((Part { path: name, bytes }, rows))
+            let seal = seal(staging, &name, sink.hasher.digest()).map_err(failure::of_store)?;
+            Ok((Part { path: name, bytes, seal }, rows))
         })
     })?;
     Ok(Staged {
@@ -67,6 +69,21 @@ pub fn write(
         rows: written.iter().map(|(_, rows)| rows).sum(),
         parts: written.into_iter().map(|(part, _)| part).collect(),
     })
+}
+
+/// On a disk it reads the part back, so that the version is certainly that of what was written.
+fn seal(staging: &Store, path: &str, checksum: u64) -> lockstep_store::Result<Option<Seal>> {
+    if outputs::is_upload_record(path) {
+        return Ok(None);
+    }
+    let part = staging.head(path)?;
+    if staging.is_local() && staging.checksum(&part)? != checksum {
+        return Err(lockstep_store::Error::Corrupt(format!(
+            "{}/{path} is not as it was written",
+            staging.url()
+        )));
+    }
+    Ok(Some(Seal { version: part.version, checksum }))
 }
 
 /// Tries `write` until it succeeds, each time in a folder of its own.
@@ -137,6 +154,7 @@ fn encode(
 /// Keeps the real error, which would lose its kind on its way through the encoder.
 struct Sink<'a> {
     writer: Writer,
+    hasher: Xxh3Default,
     assignment: &'a Assignment,
     failure: Option<Error>,
 }
@@ -144,6 +162,7 @@ struct Sink<'a> {
 impl io::Write for Sink<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if self.failure.is_none() {
+            self.hasher.update(bytes);
             self.failure = self
                 .assignment
                 .check()

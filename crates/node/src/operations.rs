@@ -95,6 +95,7 @@ impl Operations {
             Operation::CheckOutputFolder(url) => {
                 outputs::check_folder(&self.store(&url)?).map(|()| Answer::Done)
             }
+            Operation::IdentifyFolder(url) => outputs::identify(&self.store(&url)?).map(Answer::Identity),
             Operation::MakeStaging { url, output_url } => {
                 outputs::make_staging(&self.store(&url)?, &output_url).map(|()| Answer::Done)
             }
@@ -109,6 +110,7 @@ fn call_store(store: &Store, path: &str, call: StoreCall) -> Outcome {
         StoreCall::Get => return store.get(path).map(Answer::Bytes),
         StoreCall::Head => return store.head(path).map(|object| Answer::Objects(vec![object])),
         StoreCall::Peek { most_bytes } => return store.peek(path, most_bytes).map(Answer::Bytes),
+        StoreCall::Checksum => return store.checksum(&store.head(path)?).map(Answer::Checksum),
         StoreCall::SampleNames { most } => return store.sample_names(path, most).map(Answer::Names),
         StoreCall::List => return store.list(path).map(Answer::Objects),
         StoreCall::Put(content) => store.put(path, content)?,

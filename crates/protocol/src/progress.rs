@@ -79,6 +79,17 @@ pub struct Part {
     pub path: String,
     /// Its size once it is published.
     pub bytes: u64,
+    /// The record of an upload has none, and nor has a file that carries checksums of its own.
+    pub seal: Option<Seal>,
+}
+
+/// Tells whether a staged part is still as it was written. Only a part of another version needs to be read for that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The version that its writer saw in the store.
+    pub version: String,
+    /// XXH3 of its content.
+    pub checksum: u64,
 }
 
 /// A member has carried out the [`crate::Stop`] with this id, and its peers hold the start of this superstep.

@@ -48,6 +48,12 @@ pub fn check_folder(output: &Store) -> Result<()> {
     if output.is_local() { output::check(Path::new(output.url())) } else { Ok(()) }
 }
 
+/// Tells a folder from another that later has its name, such as the empty one that a vanished mount leaves. Nothing
+/// takes a bucket's place.
+pub fn identify(folder: &Store) -> Result<String> {
+    if folder.is_local() { output::identify(Path::new(folder.url())) } else { Ok(String::new()) }
+}
+
 /// Makes a job's staging folder beside its claim, unless it is there. On a disk it is no more open than the output.
 pub fn make_staging(staging: &Store, output_url: &str) -> Result<()> {
     if staging.is_local() {

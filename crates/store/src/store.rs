@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::backend::{Backend, Existing};
 use crate::bucket::Bucket;
@@ -160,6 +161,18 @@ impl Store {
         let length_before = into.len();
         into.reserve((range.end - range.start) as usize);
         self.call().read_range(object, range, into).inspect_err(|_| into.truncate(length_before))
+    }
+
+    /// Reads that very version of the object, in little memory, and gives the XXH3 of its content.
+    pub fn checksum(&self, object: &Object) -> Result<u64> {
+        let piece_bytes = if self.is_local() { 256 << 10 } else { 8 << 20 };
+        let (mut hasher, mut piece) = (Xxh3Default::new(), Vec::new());
+        for start in (0..object.bytes).step_by(piece_bytes) {
+            piece.clear();
+            self.read_range(object, start..object.bytes.min(start + piece_bytes as u64), &mut piece)?;
+            hasher.update(&piece);
+        }
+        Ok(hasher.digest())
     }
 
     /// Lists the objects under a folder at any depth, sorted by path. A missing folder has none.

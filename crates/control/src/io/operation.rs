@@ -25,6 +25,8 @@ pub enum Operation {
     CheckInput(Bytes),
     /// Calls [`lockstep_store::outputs::check_folder`] for the output at this URL.
     CheckOutputFolder(String),
+    /// Gives [`Answer::Identity`], from [`lockstep_store::outputs::identify`].
+    IdentifyFolder(String),
     /// Calls [`lockstep_store::outputs::make_staging`].
     MakeStaging { url: String, output_url: String },
     /// Gives [`Answer::Gone`]: whether this address refuses connections, or hangs up on them at once.
@@ -45,6 +47,7 @@ pub enum StoreCall {
     SampleNames {
         most: usize,
     },
+    Checksum,
     List,
     Put(Bytes),
     Create(Bytes),
@@ -65,6 +68,8 @@ pub enum StoreCall {
 pub enum Answer {
     Done,
     Bytes(Bytes),
+    Checksum(u64),
+    Identity(String),
     Objects(Vec<Object>),
     Names(Vec<String>),
     Uploads(Vec<IncompleteUpload>),

@@ -42,6 +42,16 @@ impl Remote {
         }
     }
 
+    pub fn checksum(&self, path: &str) -> impl Future<Output = Result<u64, Error>> + use<> {
+        let pending = self.start(path, StoreCall::Checksum);
+        async {
+            match pending.await? {
+                Answer::Checksum(checksum) => Ok(checksum),
+                other => panic!("the driver answered a request for a checksum with {other:?}"),
+            }
+        }
+    }
+
     pub fn list(&self, folder: &str) -> impl Future<Output = Result<Vec<Object>, Error>> + use<> {
         let pending = self.start(folder, StoreCall::List);
         async {

@@ -29,6 +29,9 @@ const ARRIVAL_GAP: Duration = Duration::from_millis(500);
 /// How long after the last arrival a job gives up on workers that the cluster does not have.
 const SHORTFALL_GRACE: Duration = WAVE_GAP;
 
+/// How long later jobs wait behind one that is claiming its output. Whoever can write near that can make it take any time.
+const CLAIM_TURN: Duration = Duration::from_secs(15);
+
 pub(super) enum Admission {
     Start(Start, Roster),
     Wait { reason: String, keeps_its_turn: bool },
@@ -39,18 +42,14 @@ pub(super) enum Admission {
 pub(super) struct Preparation {
     io: Io,
     since: Tick,
-    claim: Task<Result<(), Error>>,
+    claim: Task<Result<String, Error>>,
     listing: Task<Result<Listed, Error>>,
 }
 
 impl Preparation {
     pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Preparation {
         let store = config.store_url.clone();
-        let claim = Claim {
-            job: record.id.clone(),
-            store: store.clone(),
-            lasts_as_long_as: config.ephemeral.clone(),
-        };
+        let claim = Claim::new(config, &record.id);
         Preparation {
             io: io.clone(),
             since: io.now(),
@@ -62,12 +61,13 @@ impl Preparation {
     }
 
     pub fn admit(&mut self, record: &JobRecord, context: &Context) -> Admission {
-        let listed = match (self.claim.poll(), self.listing.poll()) {
+        let (output_parent, listed) = match (self.claim.poll(), self.listing.poll()) {
             (Some(Err(error)), _) | (_, Some(Err(error))) => return Admission::Fail(error.to_string()),
-            (Some(Ok(())), Some(Ok(listed))) => listed.clone(),
+            (Some(Ok(parent)), Some(Ok(listed))) => (parent.clone(), listed.clone()),
             _ => {
                 let obstacle = self.claim.obstacle().or(self.listing.obstacle());
-                let keeps_its_turn = obstacle.is_none();
+                let is_slow = self.claim.poll().is_none() && self.io.has_reached(self.since + CLAIM_TURN);
+                let keeps_its_turn = obstacle.is_none() && !is_slow;
                 let reason =
                     obstacle.unwrap_or_else(|| "claiming the output and listing the input".to_owned());
                 return Admission::Wait { reason, keeps_its_turn };
@@ -109,6 +109,7 @@ impl Preparation {
                 let start = Start {
                     listing: listed.path,
                     input: listed.fingerprint,
+                    output_parent,
                     prepared: listed.prepared,
                     reading: listed.reading,
                     estimated_edges: listed.estimated_edges,

@@ -17,8 +17,10 @@ use lockstep_store::{Error, Object};
 
 use super::status::Meter;
 use super::{Context, LiveAttempt, failure, input};
+use crate::coordinator::Config;
 use crate::io::{Io, Task};
 use crate::ledger::{Commit, JobEvent, JobRecord, Stage};
+use crate::output::claim::Claim;
 use crate::output::commit::{Escape, Flaw};
 use crate::output::{Output, claim, commit};
 use crate::{Tick, fingerprint};
@@ -33,17 +35,18 @@ const REFUSAL_PATIENCE: Duration = Duration::from_secs(20);
 /// What must hold before the commit is logged. The marker is staged while members write their parts.
 pub(super) struct Precommit {
     output: Output,
-    keeper: Task<()>,
+    keeper: Task<Error>,
     marker: Task<Result<String, Error>>,
     staging: Option<Task<Result<Option<Flaw>, Error>>>,
     input: Option<Task<Result<(), Error>>>,
 }
 
 impl Precommit {
-    pub fn start(io: &Io, record: &JobRecord, output: &Output) -> Precommit {
+    pub fn start(io: &Io, config: &Config, record: &JobRecord, output: &Output) -> Precommit {
+        let (claim, parent) = (Claim::new(config, &record.id), record.started().output_parent.clone());
         Precommit {
             output: output.clone(),
-            keeper: Task::start(io, |io| claim::keep_staging(io, output.clone(), record.key)),
+            keeper: Task::start(io, |io| claim::keep_staging(io, output.clone(), record.key, claim, parent)),
             staging: None,
             marker: Task::start(io, |io| commit::stage_marker(io, output.clone(), record.key)),
             input: record.spec.checkup.as_ref().map(|_| Task::start(io, |_| async { Ok(()) })),
@@ -54,17 +57,19 @@ impl Precommit {
     pub fn step(
         &mut self,
         io: &Io,
-        store_url: &str,
+        config: &Config,
         record: &JobRecord,
         attempt: &mut LiveAttempt,
         meter: &mut Meter,
     ) -> ControlFlow<Option<JobEvent>> {
-        self.keeper.poll();
+        if let Some(refusal) = self.keeper.poll() {
+            return ControlFlow::Break(Some(failure(refusal.to_string())));
+        }
         let parts = attempt.finished_parts();
         // Writing can take long, and the input may change meanwhile.
         if parts.is_some() {
             let check =
-                |io| input::check_unchanged(io, store_url.to_owned(), record.started().listing.clone());
+                |io| input::check_unchanged(io, config.store_url.clone(), record.started().listing.clone());
             self.input.get_or_insert_with(|| Task::start(io, check));
         }
         let (marker, is_input_checked) = match (self.marker.poll(), self.input.as_mut().and_then(Task::poll))
@@ -90,7 +95,7 @@ impl Precommit {
             Some(Err(error)) => Some(failure(error.to_string())),
             Some(Ok(None)) => is_input_checked.then_some(JobEvent::Committed(commit)),
             Some(Ok(Some(Flaw::NoMarker))) => {
-                *self = Precommit::start(io, record, &self.output);
+                *self = Precommit::start(io, config, record, &self.output);
                 None
             }
             Some(Ok(Some(Flaw::Part(path, why)))) => {
@@ -106,6 +111,7 @@ impl Precommit {
 pub(super) struct Ending {
     publication: Option<Task<Result<Vec<Object>, Error>>>,
     escape: Escape,
+    withdrawal: Option<Task<Result<(), Error>>>,
     release: Option<Task<()>>,
     stopping_since: Option<Tick>,
 }
@@ -145,6 +151,15 @@ impl Ending {
         meter.stop();
 
         let was_committed = record.commit.is_some();
+        if was_committed && matches!(record.stage, Stage::Stopping { state: JobState::Cancelled, .. }) {
+            let start = || Task::start(io, |io| commit::withdraw(io, output.clone(), record.key));
+            let withdrawal = self.withdrawal.get_or_insert_with(start);
+            let outcome = withdrawal.poll().cloned();
+            meter.obstruct(withdrawal.obstacle());
+            if let Err(error) = outcome? {
+                return Some(failure(error.to_string()));
+            }
+        }
         let since = *self.stopping_since.get_or_insert(io.now());
         // An executor that is still writing could leave files in a bucket after the deletion.
         let may_be_writing = !was_committed && context.membership.anyone_works_on(record.key);

@@ -352,11 +352,10 @@ impl Job {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
 
         if attempt.furthest_phase() >= Phase::Halted {
-            let start = || Precommit::start(&self.io, record, &self.output);
+            let start = || Precommit::start(&self.io, context.config, record, &self.output);
             let precommit = self.precommit.get_or_insert_with(start);
-            let store_url = &context.config.store_url;
             if let ControlFlow::Break(event) =
-                precommit.step(&self.io, store_url, record, attempt, &mut self.meter)
+                precommit.step(&self.io, context.config, record, attempt, &mut self.meter)
             {
                 return Vec::from_iter(event);
             }

@@ -81,6 +81,8 @@ pub struct Start {
     pub listing: String,
     /// Of the files in that listing, which is itself deleted when the job ends.
     pub input: Fingerprint,
+    /// The identity of the folder in which the output was claimed.
+    pub output_parent: String,
     /// If the input is one.
     pub prepared: Option<PreparedGraph>,
     /// Which columns the listing took for what.

@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Output, keys};
 use crate::Tick;
+use crate::coordinator::Config;
 use crate::io::{Io, Operation, ProcessName};
+use crate::ledger::Stage;
 use crate::log::{self, foreign, read_ledger};
 
 /// When racers see each other, the one with the lowest key waits this long for the others to give up.
@@ -44,6 +46,21 @@ pub(crate) struct Claim {
     pub store: String,
     /// The process that runs a cluster which does not outlive it.
     pub lasts_as_long_as: Option<ProcessName>,
+}
+
+impl Claim {
+    pub fn new(config: &Config, job: &JobId) -> Claim {
+        Claim {
+            job: job.clone(),
+            store: config.store_url.clone(),
+            lasts_as_long_as: config.ephemeral.clone(),
+        }
+    }
+
+    async fn write(&self, io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+        let content = serde_json::to_vec(self).expect("a claim is plain data");
+        io.store(&output.parent_url).put(&output.claim(key), content).await.map(drop)
+    }
 }
 
 struct Rival {
@@ -84,14 +101,12 @@ pub(crate) async fn vet(io: Io, output: Output) -> Result<(), Error> {
 }
 
 /// A loser leaves its claim in place until its failure is in the log. It may be a deposed coordinator,
-/// whose successor has won with the same claim.
-pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -> Result<(), Error> {
-    let (store, path) = (io.store(&output.parent_url), output.claim(key));
-    let content = serde_json::to_vec(&claim).expect("a claim is plain data");
+/// whose successor has won with the same claim. A winner gives the identity of the folder above the output.
+pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -> Result<String, Error> {
     // The claim itself would be a change to a finished output that it lay in.
     check_not_nested(&io, &output).await?;
     output.check_folder(&io).await?;
-    io.persist(|| store.put(&path, content.clone())).await?;
+    io.persist(|| claim.write(&io, &output, key)).await?;
     check_unrivalled(&io, &output, key).await?;
     check_not_nested(&io, &output).await?;
     delete_unclaimed_staging(&io, &output, key).await?;
@@ -100,7 +115,7 @@ pub(crate) async fn acquire(io: Io, output: Output, key: JobKey, claim: Claim) -
     output.check_empty(&io).await?;
     output.make_staging(&io, key).await?;
     let trouble = match rehearse(&io, &output, key).await {
-        Ok(true) => return Ok(()),
+        Ok(true) => return io.persist(|| output.identify_parent(&io)).await,
         Ok(false) => "its storage does not list files under that name; choose another".to_owned(),
         Err(error) => {
             format!("{error}; a disk must have hard links, and a bucket must allow copies and deletions")
@@ -129,14 +144,38 @@ async fn rehearse(io: &Io, output: &Output, key: JobKey) -> Result<bool, Error> 
 }
 
 /// Makes the staging folder again whenever somebody has deleted it. The claim beside it shows that its disk is there.
-pub(crate) async fn keep_staging(io: Io, output: Output, key: JobKey) {
+/// It ends only if the claim has gone too, and the output cannot be claimed again.
+pub(crate) async fn keep_staging(io: Io, output: Output, key: JobKey, claim: Claim, parent: String) -> Error {
     loop {
         io.sleep(STAGING_RECHECK).await;
-        let names = output.companions(&io).await.unwrap_or_default();
+        let Ok(names) = output.companions(&io).await else { continue };
         if keys(&names, CLAIM_PREFIX).contains(&key) {
             output.make_staging(&io, key).await.ok();
+        } else if let Err(refusal @ Error::Refused(_)) = reclaim(&io, &output, key, &claim, &parent).await {
+            return refusal;
         }
     }
+}
+
+/// A job has no claim if somebody has removed it, or if it has ended once and the store has been put
+/// back to a time before that. It only seems so while a mount is away, and to a leader that has been deposed.
+async fn reclaim(io: &Io, output: &Output, key: JobKey, claim: &Claim, parent: &str) -> Result<(), Error> {
+    if output.identify_parent(io).await? != parent {
+        return Ok(());
+    }
+    check_unrivalled(io, output, key).await?;
+    check_not_nested(io, output).await?;
+    output.check_empty(io).await?;
+    // The listing makes an NFS client forget that it once found an entry absent.
+    io.store(&claim.store).list(log::FOLDER).await?;
+    let ledger = read_ledger(io, &claim.store).await?;
+    if !ledger.jobs.get(&claim.job).is_some_and(|job| job.key == key && job.stage == Stage::Active) {
+        return Ok(());
+    }
+    tracing::warn!("the claim on {} has gone; claiming it again", output.url);
+    claim.write(io, output, key).await?;
+    check_unrivalled(io, output, key).await?;
+    output.make_staging(io, key).await
 }
 
 /// Refuses if somebody has removed this job's claim, and another job has taken the folder since.

@@ -15,11 +15,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_protocol::{JobKey, Part};
-use lockstep_store::outputs::{SUCCESS, is_upload_record};
+use lockstep_protocol::{JobKey, Part, Seal};
+use lockstep_store::outputs::{CLAIM_PREFIX, SUCCESS, is_upload_record};
 use lockstep_store::{Error, Object};
 
-use super::{Output, claim};
+use super::{Output, claim, keys};
 use crate::Tick;
 use crate::io::{Io, Pending};
 use crate::ledger::Commit;
@@ -82,13 +82,38 @@ pub(crate) async fn find_flaw(
             };
             Some(Flaw::Part(part.path.clone(), format!("{}/{} {what}", output.url_of(&staging), part.path)))
         };
-        let flaw =
+        let mut flaw =
             find(&commit.marker).map_or(Some(Flaw::NoMarker), |_| commit.parts.iter().find_map(flaw_of));
+        for part in &commit.parts {
+            if let (None, Some(found)) = (&flaw, find(&part.path))
+                && is_altered(&io, &output, found, part.seal.as_ref()).await?
+            {
+                flaw = Some(Flaw::Part(part.path.clone(), altered(&output, found)));
+            }
+        }
         if flaw.is_none() || std::mem::replace(&mut has_waited, true) {
             return Ok(flaw);
         }
         io.sleep(LISTING_LAG).await;
     }
+}
+
+/// Machines may see different versions of one file, so that alone proves nothing. It is false for a part that has
+/// gone since it was listed, which the next listing shows.
+async fn is_altered(io: &Io, output: &Output, found: &Object, seal: Option<&Seal>) -> Result<bool, Error> {
+    let Some(seal) = seal.filter(|seal| seal.version != found.version) else { return Ok(false) };
+    let read = || async {
+        match io.store(&output.parent_url).checksum(&found.path).await {
+            Err(Error::Changed(why)) => Err(Error::Unavailable(why)),
+            Err(Error::NotFound(_)) => Ok(false),
+            checksum => Ok(checksum? != seal.checksum),
+        }
+    };
+    io.persist(read).await
+}
+
+fn altered(output: &Output, found: &Object) -> String {
+    format!("{} has been altered since it was written", output.url_of(&found.path))
 }
 
 fn by_path(objects: Vec<Object>) -> BTreeMap<String, Object> {
@@ -103,6 +128,23 @@ impl Escape {
     pub fn is_open(&self) -> bool {
         self.0.get()
     }
+}
+
+/// For a job that was cancelled after its commit. Fails unless nothing is published and nothing can be any more,
+/// since a copy may have been on its way, or a deposed leader may have the rights that this one lacks.
+pub(crate) async fn withdraw(io: Io, output: Output, key: JobKey) -> Result<(), Error> {
+    let check = || async {
+        // Without the claim, an earlier leader has done this, and the folder may be a later job's.
+        if !keys(&output.companions(&io).await?, CLAIM_PREFIX).contains(&key) {
+            return Ok(());
+        }
+        io.store(&output.parent_url).delete_folder(&output.staging(key)).await?;
+        match output.files(&io).await?.iter().find(|file| !file.path.starts_with('.')) {
+            Some(file) => Err(Error::Refused(format!("{} was published before the cancellation", file.path))),
+            None => Ok(()),
+        }
+    };
+    io.persist(check).await.map_err(|error| incomplete(&output, &error))
 }
 
 /// Gives the files of the output, from a listing that has shown all of them.
@@ -136,6 +178,7 @@ pub(crate) async fn publish(
                 };
                 return Ok(own.map(within_output).collect());
             }
+            publication.check_seals(&found).await?;
             publication.copy_all(std::slice::from_ref(&publication.marker)).await?;
             is_marked = true;
             continue;
@@ -149,7 +192,7 @@ pub(crate) async fn publish(
         if since.0.to != lacking.to {
             *since = (lacking, io.now());
         } else if io.now() > since.1 + patience {
-            return Err(publication.incomplete(&error));
+            return Err(incomplete(&output, &error));
         }
         retries.after(&error).await;
         publication.copy_all(first).await?;
@@ -162,6 +205,7 @@ struct Copy {
     from: String,
     to: String,
     bytes: u64,
+    seal: Option<Seal>,
 }
 
 /// Its steps give up only on proof that the output can never be whole, or after their [`PATIENCE`], since the log has
@@ -184,9 +228,11 @@ impl<'a> Publication<'a> {
             from: format!("{staging}/{staged}"),
             to: to(name),
             bytes,
+            seal: None,
         };
-        let part = |Part { path, bytes }: &Part| {
-            copy(path, path.rsplit_once('/').map_or(path, |(_, name)| name), *bytes)
+        let part = |Part { path, bytes, seal }: &Part| Copy {
+            seal: seal.clone(),
+            ..copy(path, path.rsplit_once('/').map_or(path, |(_, name)| name), *bytes)
         };
         let mut parts: Vec<Copy> = commit.parts.iter().map(part).collect();
         parts.sort_by(|a, b| a.to.cmp(&b.to));
@@ -214,6 +260,27 @@ impl<'a> Publication<'a> {
         others.keys().find(|path| !is_harmless(path)).map_or(Ok(own), |path| Err(self.intrusion(path)))
     }
 
+    /// A link shares its source's version. A copy in a bucket need not, but nothing there is changed in place.
+    async fn check_seals(&self, found: &BTreeMap<String, Object>) -> Result<(), Error> {
+        let (mut retries, mut refused_since) = (self.io.retries(), None);
+        for part in self.parts.iter().filter(|_| self.output.url.starts_with('/')) {
+            let found = &found[&part.to];
+            loop {
+                match is_altered(self.io, self.output, found, part.seal.as_ref()).await {
+                    Ok(false) => break,
+                    Ok(true) => {
+                        return Err(incomplete(self.output, &Error::Corrupt(altered(self.output, found))));
+                    }
+                    Err(error) => {
+                        self.bear(&error, &mut refused_since)?;
+                        retries.after(&error).await;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     async fn list(&self, folder: &str) -> Result<BTreeMap<String, Object>, Error> {
         let (store, mut retries) = (self.io.store(&self.output.parent_url), self.io.retries());
         let mut refused_since = None;
@@ -232,7 +299,11 @@ impl<'a> Publication<'a> {
     fn bear(&self, error: &Error, since: &mut Option<Tick>) -> Result<(), Error> {
         let now = self.io.now();
         *since = since.or(Some(now)).filter(|_| is_final(error));
-        if since.is_some_and(|since| now > since + PATIENCE) { Err(self.incomplete(error)) } else { Ok(()) }
+        if since.is_some_and(|since| now > since + PATIENCE) {
+            Err(incomplete(self.output, error))
+        } else {
+            Ok(())
+        }
     }
 
     /// A copy that an earlier try or leader made succeeds again, so only a plain success counts.
@@ -277,7 +348,7 @@ impl<'a> Publication<'a> {
             }
         }
         let url = self.output.url_of(&copy.from);
-        Err(self.incomplete(&Error::NotFound(format!("{url} was removed before it was published"))))
+        Err(incomplete(self.output, &Error::NotFound(format!("{url} was removed before it was published"))))
     }
 
     /// Gives the copies that failed.
@@ -296,13 +367,6 @@ impl<'a> Publication<'a> {
         failed
     }
 
-    fn incomplete(&self, cause: &Error) -> Error {
-        Error::Refused(format!(
-            "{cause}, so the output is incomplete unless it has {SUCCESS}; if not, empty {} and run again",
-            self.output.url
-        ))
-    }
-
     fn intrusion(&self, path: &str) -> Error {
         Error::Refused(format!(
             "{} was written by another job or program, so the output {} cannot hold this job's answer; run \
@@ -311,6 +375,13 @@ impl<'a> Publication<'a> {
             self.output.url
         ))
     }
+}
+
+fn incomplete(output: &Output, cause: &Error) -> Error {
+    Error::Refused(format!(
+        "{cause}, so the output is incomplete unless it has {SUCCESS}; if not, empty {} and run again",
+        output.url
+    ))
 }
 
 fn is_final(error: &Error) -> bool {

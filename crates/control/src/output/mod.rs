@@ -24,7 +24,7 @@ use lockstep_protocol::JobKey;
 use lockstep_store::outputs::{CLAIM_PREFIX, MOST_NAMES, STAGING_PREFIX, SUCCESS, claims_folder};
 use lockstep_store::{Error, Object, split_url};
 
-use crate::io::{Io, Operation};
+use crate::io::{Answer, Io, Operation};
 
 /// Where an output and its companions lie. Paths are relative to `parent_url`.
 #[derive(Clone)]
@@ -82,6 +82,13 @@ impl Output {
     async fn make_staging(&self, io: &Io, key: JobKey) -> Result<(), Error> {
         let make = Operation::MakeStaging { url: self.staging_url(key), output_url: self.url.clone() };
         io.persist(|| io.start(make.clone())).await.map(drop)
+    }
+
+    async fn identify_parent(&self, io: &Io) -> Result<String, Error> {
+        match io.start(Operation::IdentifyFolder(self.parent_url.clone())).await? {
+            Answer::Identity(identity) => Ok(identity),
+            other => panic!("the driver answered a request for an identity with {other:?}"),
+        }
     }
 
     async fn check_folder(&self, io: &Io) -> Result<(), Error> {

@@ -464,6 +464,54 @@ fn a_part_that_is_cut_short_after_the_commit_leaves_no_marker() {
 }
 
 #[test]
+fn a_part_that_is_altered_after_the_commit_leaves_no_marker() {
+    let mut world = committed();
+    world.storage.objects.insert(staged(&world, "part-00001"), "jab".into());
+    world.storage.meddler = None;
+    world.run(2 * SECOND);
+    world.assert_job(Failed, 1, "part-00001.tsv has been altered");
+    assert!(!world.storage.objects.contains_key("/data/out/_SUCCESS"));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a part that is lost after the commit is not written again")]
+fn a_part_that_is_lost_after_the_commit_is_written_again() {
+    let mut world = committed();
+    world.storage.objects.remove(&staged(&world, "part-00001"));
+    world.storage.meddler = None;
+    world.run(10 * SECOND);
+    assert_ne!(
+        world.status().state,
+        Failed,
+        "known bug: a part that is lost after the commit is not written again"
+    );
+    world.finish();
+    world.assert_job(Done, 2, "");
+}
+
+#[test]
+fn a_committed_job_counts_as_cancelled_only_if_nothing_is_published_and_nothing_can_be() {
+    for is_published in [true, false] {
+        let mut world = committed();
+        world.storage.meddler =
+            Some(|url, call| is_copy_to(url, call, "/out/").then(|| Err(Error::Refused("denied".into()))));
+        world.run(5 * SECOND);
+        if is_published {
+            // So would a copy that was on its way, or a deposed leader's.
+            world.storage.objects.insert("/data/out/part-00000.tsv".into(), "job".into());
+        } else {
+            world.storage.meddler = Some(|url, call| {
+                let is_write = matches!(call, StoreCall::Publish { .. } | StoreCall::DeleteFolder);
+                (is_write && url.starts_with("/data")).then(|| Err(Error::Refused("denied".into())))
+            });
+        }
+        world.send(0, Request::Cancel(id("job")));
+        world.run(30 * SECOND);
+        world.assert_job(Failed, 1, "the output is incomplete unless it has _SUCCESS");
+    }
+}
+
+#[test]
 fn a_job_is_done_only_once_its_marker_has_been_seen() {
     let mut world = World::running(2, spec("out", 2));
     world.storage.meddler = Some(|url, call| is_copy_to(url, call, "_SUCCESS").then_some(Ok(Answer::Done)));

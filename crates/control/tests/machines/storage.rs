@@ -6,6 +6,7 @@ use std::time::Duration;
 use lockstep_control::io::{Answer, Operation, Outcome, StoreCall};
 use lockstep_protocol::{InputWeights, Layout, MOST_PARTITIONS, PreparedGraph};
 use lockstep_store::{Bytes, Error, IncompleteUpload, Object};
+use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Default)]
 pub struct Storage {
@@ -81,6 +82,7 @@ impl Storage {
             Operation::CheckInput(_) | Operation::CheckOutputFolder(_) | Operation::MakeStaging { .. } => {
                 Ok(Answer::Done)
             }
+            Operation::IdentifyFolder(url) => Ok(Answer::Identity(url)),
             Operation::ProbeProcess(process) => Ok(Answer::Gone(self.dead_pids.contains(&process.pid))),
             Operation::ProbeAddress(_) => unreachable!("the world answers that"),
         }
@@ -104,6 +106,7 @@ impl Storage {
             StoreCall::Head => {
                 return content.map(|_| Answer::Objects(vec![self.describe(&url, path.to_owned())]));
             }
+            StoreCall::Checksum => return content.map(|it| Answer::Checksum(xxh3_64(&it))),
             StoreCall::SampleNames { .. } => {
                 let names =
                     self.under(&url).into_iter().filter_map(|it| it.split('/').next().map(str::to_owned));

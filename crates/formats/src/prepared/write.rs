@@ -63,11 +63,11 @@ impl<'a> Draft<'a> {
         let mut bundle = BundleWriter::create_labelled(self.store, &self.path_of(MANIFEST), MANIFEST)?;
         bundle.append(FORMAT_KEY, &postcard::to_stdvec(&FORMAT).expect("a plain number"))?;
         bundle.append(BODY_KEY, &postcard::to_stdvec(&manifest).expect("a manifest is plain data"))?;
-        bundle.finish().map(|bytes| Part { path: self.path_of(MANIFEST), bytes })
+        bundle.finish().map(|bytes| Part { path: self.path_of(MANIFEST), bytes, seal: None })
     }
 
     pub fn part_of(self, file: &File) -> Part {
-        Part { path: self.path_of(&file.name), bytes: file.bytes }
+        Part { path: self.path_of(&file.name), bytes: file.bytes, seal: None }
     }
 
     /// In the store.

@@ -7,12 +7,13 @@ mod watch;
 
 use std::io;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lockstep_control::io::{Answer, Outcome};
 use lockstep_formats::{Listing, find_files, input_bytes_read};
 use lockstep_protocol::{InputSpec, PreparedGraph, Reading, abridged, channel};
 use lockstep_store::{Error, Object};
+use parking_lot::Mutex;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,20 @@ use self::watch::{Fault, Limits};
 use crate::own_program;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+/// In an outage, an inspector goes on trying for as long as that has lasted, up to this. So the first error is shown at
+/// once, and a long outage does not cost a new process, and new connections, for each try.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+static OUTAGES: Mutex<Vec<Outage>> = Mutex::new(Vec::new());
+
+/// A question that has met nothing but passing errors.
+struct Outage {
+    question: Vec<u8>,
+    began: Instant,
+    last_tried: Instant,
+}
 
 /// The operations `ListInput`, `FindInput` and `CheckInput`.
 #[derive(Serialize, Deserialize)]
@@ -54,7 +69,19 @@ enum Finding {
 pub(crate) fn ask(question: Question) -> Outcome {
     let mut command = own_program::command();
     command.arg("inspect");
-    let finding = watch::run(command, channel::encode(&question), Limits::usual());
+    let encoded = channel::encode(&question);
+    let mut outages = OUTAGES.lock();
+    outages.retain(|it| it.last_tried.elapsed() < LONGEST_PATIENCE);
+    let began = outages.extract_if(.., |it| it.question == encoded).last().map(|it| it.began);
+    drop(outages);
+    // A client waits for the files that are found, and asks again by itself.
+    let patience = began.filter(|_| !matches!(question, Question::Find(_)));
+    let patience = patience.map_or(Duration::ZERO, |began| LONGEST_PATIENCE.min(began.elapsed()));
+    let finding = watch::run(command, channel::encode(&(&question, patience)), Limits::usual());
+    if let Ok(Finding::Unavailable(_)) = finding {
+        let now = Instant::now();
+        OUTAGES.lock().push(Outage { question: encoded, began: began.unwrap_or(now), last_tried: now });
+    }
     match (finding, &question) {
         (Ok(Finding::Listed { listing, files, estimated_edges, prepared, reading }), _) => {
             Ok(Answer::Input { listing: listing.into(), files, estimated_edges, prepared, reading })
@@ -80,7 +107,7 @@ pub fn inspect() -> io::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     // If the machine runs out of memory, let it be this process that goes.
     let _not_allowed = std::fs::write("/proc/self/oom_score_adj", "1000");
-    let question = channel::receive(io::stdin())?;
+    let (question, patience): (Question, Duration) = channel::receive(io::stdin())?;
     let tell = |report| channel::send(io::stdout().lock(), &report);
     thread::Builder::new().spawn(move || {
         while tell(Report::Read(input_bytes_read())).is_ok() {
@@ -89,7 +116,13 @@ pub fn inspect() -> io::Result<()> {
         // The coordinator ended before the signal was asked for.
         std::process::exit(1)
     })?;
-    tell(Report::Done(answer(question).unwrap_or_else(|error| match error {
+    let deadline = Instant::now() + patience;
+    let mut outcome = answer(&question);
+    while matches!(outcome, Err(lockstep_formats::Error::Unavailable(_))) && Instant::now() < deadline {
+        thread::sleep(RETRY_DELAY);
+        outcome = answer(&question);
+    }
+    tell(Report::Done(outcome.unwrap_or_else(|error| match error {
         lockstep_formats::Error::BadInput(why)
         | lockstep_formats::Error::Inaccessible { why, .. }
         | lockstep_formats::Error::NoRoom { why, .. } => Finding::Bad(abridged(why)),
@@ -97,16 +130,16 @@ pub fn inspect() -> io::Result<()> {
     })))
 }
 
-fn answer(question: Question) -> lockstep_formats::Result<Finding> {
+fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
     match question {
-        Question::List(input) => Listing::list(&input).map(|listing| Finding::Listed {
+        Question::List(input) => Listing::list(input).map(|listing| Finding::Listed {
             listing: listing.to_bytes(),
             files: listing.files(),
             estimated_edges: listing.estimated_edges(),
             prepared: listing.prepared_graph(),
             reading: listing.reading().into(),
         }),
-        Question::Find(input) => find_files(&input).map(Finding::Found),
-        Question::Check(bytes) => Listing::from_bytes(&bytes)?.check_unchanged().map(|()| Finding::Unchanged),
+        Question::Find(input) => find_files(input).map(Finding::Found),
+        Question::Check(bytes) => Listing::from_bytes(bytes)?.check_unchanged().map(|()| Finding::Unchanged),
     }
 }

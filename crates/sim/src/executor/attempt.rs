@@ -275,7 +275,7 @@ impl Executor {
             let call = StoreCall::Put(state.encode().into());
             storage::call(process, &job.staging_url, &name, call).await.map_err(of_store)?;
             Ok(Staged {
-                parts: vec![Part { path: name, bytes: state.encode().len() as u64 }],
+                parts: vec![Part { path: name, bytes: state.encode().len() as u64, seal: None }],
                 partitions: state.partitions(),
                 rows: state.vertices.len() as u64,
             })

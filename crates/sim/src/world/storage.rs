@@ -202,6 +202,7 @@ impl Request {
         let url = match &self.operation {
             Operation::Store { url, .. }
             | Operation::CheckOutputFolder(url)
+            | Operation::IdentifyFolder(url)
             | Operation::MakeStaging { url, .. } => url,
             Operation::ListInput(_) | Operation::FindInput(_) | Operation::CheckInput(_) => {
                 crate::scenario::INPUTS
@@ -243,6 +244,7 @@ impl Request {
                 let changed = || Error::Refused(format!("{path} has changed since it was listed"));
                 (self.listing(path) == listing).then_some(Answer::Done).ok_or_else(changed)
             }
+            Operation::IdentifyFolder(url) => Ok(Answer::Identity(url.clone())),
             Operation::CheckOutputFolder(_) | Operation::MakeStaging { .. } => Ok(Answer::Done),
             Operation::ProbeAddress(address) => {
                 let (coordinators, workers) = (&world.network.coordinators, &world.network.workers);
@@ -274,6 +276,7 @@ impl Request {
                     modified_unix_seconds: written_at.as_secs(),
                 }]));
             }
+            StoreCall::Checksum => unreachable!("no simulated part has a seal"),
             StoreCall::SampleNames { .. } => {
                 let name =
                     |(file, _): (String, _)| Some(file[path.len() + 1..].split('/').next()?.to_owned());

@@ -10,6 +10,7 @@ use std::path::Path;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::{io_error, is_absence};
 use crate::{Error, Result};
 
 pub(crate) struct Anchor {
@@ -26,7 +27,7 @@ impl Anchor {
 
     /// Without marks, it is enough that the directory exists.
     pub fn check(&self, root: &Path) -> Result<()> {
-        let is_there = if self.marks.is_empty() { root.is_dir() } else { self.recognises(root) };
+        let is_there = if self.marks.is_empty() { is_directory(root)? } else { self.recognises(root) };
         is_there.then_some(()).ok_or_else(|| {
             Error::Unavailable(format!(
                 "{} is gone, or has been emptied or replaced; check that it is mounted on this machine{}",
@@ -49,5 +50,13 @@ impl Anchor {
             known.iter_mut().zip(found).for_each(|(known, found)| *known = known.or(found));
         }
         is_same
+    }
+}
+
+/// One that we may not look at is not gone, and waiting would not bring it back.
+fn is_directory(path: &Path) -> Result<bool> {
+    match fs::metadata(path) {
+        Err(error) if is_absence(&error) => Ok(false),
+        found => found.map(|it| it.is_dir()).map_err(|error| io_error("use", path, error)),
     }
 }

@@ -8,6 +8,7 @@ use std::fs::{self, DirBuilder, Metadata, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags, accessat, statx};
 
@@ -65,6 +66,13 @@ pub(crate) fn make_staging(staging: &Path, output: &Path) -> Result<()> {
     }
     let is_foreign = look(staging)?.is_some_and(|it| !it.is_dir() || it.uid() != outer.uid());
     if is_foreign && lies_in_public(claims)? { Err(planted(staging)) } else { Ok(()) }
+}
+
+/// Leaves out the device, whose number differs between machines and between mounts.
+pub(crate) fn identify(folder: &Path) -> Result<String> {
+    let metadata = fs::metadata(folder).map_err(|error| io_error("use", folder, error))?;
+    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{}@{}", metadata.ino(), born.unwrap_or_default().as_nanos()))
 }
 
 fn check_own(directory: &Path) -> Result<()> {

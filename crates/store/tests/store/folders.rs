@@ -143,6 +143,14 @@ fn an_anchored_store_never_makes_its_root() {
     assert_fails!(store.get("a/c"), NotFound);
 }
 
+/// Root has every right, so a name that is too long stands for a folder that may not be entered.
+#[test]
+fn an_anchored_store_that_cannot_be_reached_is_refused_and_not_waited_for() {
+    let (_folder, parent) = folder();
+    let store = Store::open(&format!("{}/{}/staging", parent.url(), "x".repeat(300))).unwrap().anchored(&[]);
+    assert_fails!(store.put("a/b", "x".into()), Refused);
+}
+
 #[test]
 fn an_empty_mount_point_or_another_store_in_its_place_is_an_outage() {
     let (folder, parent) = folder();

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use lockstep_protocol::{
     AttemptPlan, CheckpointId, CheckpointPart, InputSpec, JobId, JobSpec, JobState, JobStatus, OutputFormat,
-    Part, Phase, ProgramSpec, Reply, Request, SavedFile, Staged, SubmissionKey, Trouble,
+    Part, Phase, ProgramSpec, Reply, Request, SavedFile, Seal, Staged, SubmissionKey, Trouble,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Executor, SECOND, World};
 
@@ -170,7 +171,8 @@ impl World {
         let executor = self.executor(worker);
         let path = format!("{}/{name}", executor.progress.attempt);
         let url = format!("{}/{path}", executor.setup.as_ref().expect("it has been set up").staging_url);
-        let parts = vec![Part { path, bytes: content.len() as u64 }];
+        let seal = Seal { version: "only its writer's".into(), checksum: xxh3_64(content.as_bytes()) };
+        let parts = vec![Part { path, bytes: content.len() as u64, seal: Some(seal) }];
         let rows = if executor.rank.0 == 0 { executor.progress.totals.vertices } else { 0 };
         executor.progress.staged = Staged { parts, partitions: executor.partitions(), rows };
         executor.progress.phase = Phase::Finished;

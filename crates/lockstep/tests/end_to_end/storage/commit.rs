@@ -29,10 +29,85 @@ fn a_staged_part_that_is_cut_short_or_deleted_with_its_folder_is_written_again()
         let first = format!("{COMPANIONS}/{}", parts.iter().find(|it| it.contains("part-00000")).unwrap());
         match is_cut {
             true => rig.volume.put(&first, rig.volume.get(&first).unwrap().slice(..20)).unwrap(),
-            false => rig.volume.delete_folder(first.rsplitn(3, '/').last().unwrap()).unwrap(),
+            // A write that is under way may add a name during the deletion.
+            false => eventually(|| {
+                rig.volume.delete_folder(first.rsplitn(3, '/').last().unwrap()).map_err(|it| it.to_string())
+            }),
         }
         rig.coordinator_tap.heal();
         rig.finish(&job);
+    });
+}
+
+#[test]
+fn a_staged_part_that_is_altered_but_keeps_its_size_is_written_again() {
+    in_each([FOLDER, BUCKET], |rig| {
+        rig.start("", 2);
+        let job = rig.submit("--workers 2");
+        job.until_state(JobState::Running);
+        rig.coordinator_tap.hold_writes(STAGING);
+        rig.release_brake();
+        let first = eventually(|| {
+            let found = rig.paths_in(COMPANIONS).into_iter().find(|path| path.contains("/part-00000"));
+            found.map(|path| format!("{COMPANIONS}/{path}")).ok_or("the part is not staged".to_owned())
+        });
+        let size = rig.volume.head(&first).unwrap().bytes as usize;
+        rig.volume.put(&first, vec![0; size].into()).unwrap();
+        rig.coordinator_tap.heal();
+        rig.finish(&job);
+    });
+}
+
+#[test]
+fn an_input_whose_first_looks_fail_in_every_process_is_listed_in_the_end() {
+    in_each([FOLDER], |rig| {
+        rig.start("", 1);
+        rig.coordinator_tap.make_stale_at_first(INPUT);
+        let job = rig.submit("");
+        rig.coordinator_tap.await_struck(INPUT);
+        rig.finish(&job);
+    });
+}
+
+#[test]
+fn a_job_whose_claim_and_staging_are_gone_claims_its_output_again() {
+    in_each([FOLDER, BUCKET], |rig| {
+        rig.start("", 1);
+        let job = rig.submit("");
+        job.until_state(JobState::Running);
+        rig.volume.delete_folder(COMPANIONS).unwrap();
+        rig.finish(&job);
+    });
+}
+
+#[test]
+fn an_output_is_not_claimed_again_in_the_empty_folder_that_a_mount_has_left() {
+    in_each([FOLDER], |rig| {
+        rig.start("", 1);
+        let job = rig.submit("");
+        job.until_state(JobState::Running);
+        let [results, away] = ["volume/results", "away"].map(|it| rig.cluster.site.path(it));
+        fs::rename(&results, &away).unwrap();
+        fs::create_dir(&results).unwrap();
+        rig.release_brake();
+        job.until_reason(JobState::Paused, "check that it is mounted");
+        // The coordinator looks every two seconds.
+        std::thread::sleep(Duration::from_secs(3));
+        fs::rename(&away, &results).expect("nothing has been written to the mount point");
+        rig.finish(&job);
+    });
+}
+
+#[test]
+fn a_claim_that_never_returns_holds_up_no_later_job() {
+    in_each([FOLDER], |rig| {
+        rig.start("", 1);
+        rig.release_brake();
+        rig.coordinator_tap.hold_writes(".stuck.lockstep");
+        let stuck = rig.cluster.submit(&rig.question("stuck"));
+        rig.cluster.await_done(&rig.cluster.submit(&rig.question("out")));
+        rig.coordinator_tap.heal();
+        rig.cluster.await_done(&stuck);
     });
 }
 

@@ -128,6 +128,12 @@ impl Tap {
         self.add_rule(&format!("stale {fragment}"));
     }
 
+    /// Like [`Tap::make_stale`], but only for the first two looks of each process.
+    pub fn make_stale_at_first(&self, fragment: &str) {
+        self.add_rule("stale-looks 2");
+        self.make_stale(fragment);
+    }
+
     /// Makes creating a file fail for want of space.
     pub fn refuse_space(&self, fragment: &str) {
         self.add_rule(&format!("full {fragment}"));

@@ -1,0 +1,14 @@
+# A job waited for ever if its workers might not enter the folders above its staging
+
+**Harm:** hang. **Status:** fixed.
+
+**How it showed.** Found during the fixes. The workers ran as another user than the coordinator, and lacked the rights to the output's
+surroundings. The job stayed `paused`, and said that its staging folder was gone. It had used to fail with `Permission denied`.
+
+**Cause.** The check that a staging folder is still there took every error for its absence.
+
+**Fix.** Only absence is an outage. Other errors are sorted as usual, so a lack of rights is a refusal.
+
+**Test.** `an_anchored_store_that_cannot_be_reached_is_refused_and_not_waited_for`.
+
+**Cost.** None.
