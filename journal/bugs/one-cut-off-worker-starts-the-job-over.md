@@ -10,6 +10,7 @@ executor. The next attempt made no copies, and then lost the real culprit.
 **Fix.** A member that misses the same peer is a witness too. A worker that is left out while alive is only halted until the
 members have made their copies again. If it is let off meanwhile, it comes back with its executor, in preference to a spare
 (`staffing/reserves.rs`).
+It is also let off if another member is lost meanwhile.
 
 **Test.** `a_member_that_others_miss_too_goes_although_only_one_was_waiting_for_it` and
 `a_worker_that_was_evicted_for_anothers_fault_comes_back_with_what_it_held`

@@ -424,6 +424,10 @@ impl Job {
         context: &mut Context,
     ) -> Option<JobEvent> {
         let attempt = self.attempt.as_mut().expect("the caller has checked");
+        // After a further loss, an evicted worker may have the only copies left. If it is at fault, it is evicted again.
+        if attempt.risks_checkpoint_without(record, |rank| attempt.is_lost(rank, context.membership)) {
+            self.reserves.workers().for_each(|worker| self.monitor.let_off(worker));
+        }
         let (bars, footprint) = (self.monitor.bars(), self.meter.footprint());
         let prospects = Prospects { record, attempt, bars, footprint, context };
         let staffing = self.vacancies.fill(&self.io, &prospects, &self.reserves, (&self.meter, &self.pace));

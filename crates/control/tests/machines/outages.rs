@@ -198,3 +198,16 @@ fn members_that_have_heard_no_leader_for_a_failure_timeout_are_held_until_they_d
     assert_eq!(holds(&mut world), [false; 2]);
     world.assert_job(Running, 1, "");
 }
+
+#[test]
+fn an_evicted_worker_is_recalled_when_another_is_lost_before_the_copies_are_made_again() {
+    let mut world = with_copies(10, 8);
+    let (executor, attempt) = (world.executor(3).id, world.plan().attempt);
+    (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
+    world.complain(3, Trouble::Refused("read-only file system".into()));
+    world.run(MOMENT);
+    assert!(world.executor(3).orders.halt);
+    world.kill_worker(4);
+    world.run(MOMENT);
+    assert_eq!((world.executor(3).id, world.executor(3).progress.attempt.0), (executor, 3));
+}

@@ -36,7 +36,7 @@ mod vertex_cover;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lockstep_protocol::{Footprint, Incarnation, Rank};
+use lockstep_protocol::{Footprint, Incarnation, Rank, WorkerInfo};
 
 use self::backoff::Backoff;
 use self::checkup::Checkup;
@@ -151,6 +151,10 @@ impl Monitor {
 
     pub fn bars(&self) -> &Bars {
         &self.bars
+    }
+
+    pub fn let_off(&mut self, worker: &WorkerInfo) {
+        self.bars.lift(worker.incarnation, &worker.machine);
     }
 
     pub fn take_silent_members(&mut self) -> Vec<Incarnation> {
