@@ -241,3 +241,21 @@ fn the_default_bound_on_writers_follows_the_speed_of_the_store() {
     assert_eq!(most_writers(1000), Some(WORKERS as u64 / 2));
     assert_eq!(most_writers(4), Some(16));
 }
+
+#[test]
+#[should_panic(expected = "known bug: a checkpoint is logged without its graph")]
+fn a_new_leader_does_not_log_files_that_a_restore_of_the_store_has_wiped() {
+    let mut world = World::running(1, spec("out", 1));
+    world.kill_coordinator(0);
+    world.save_graph(0);
+    world.storage.objects.retain(|path, _| !path.contains("/graph/"));
+    world.add_coordinator();
+    world.run(2 * SECOND);
+    world.save_snapshot(0, 3);
+    world.run(SECOND);
+    assert_eq!(
+        world.status().checkpoint_superstep,
+        None,
+        "known bug: a checkpoint is logged without its graph"
+    );
+}
