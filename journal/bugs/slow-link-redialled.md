@@ -11,4 +11,4 @@ Counting every byte without a limit would not do: after damage to the length of 
 
 **Test.** `a_frame_crosses_a_link_on_which_a_record_takes_longer_than_a_stall`, and `a_path_whose_first_record_takes_many_stall_timeouts_is_not_redialled_for_ever`, which has its case of three stall timeouts again, and cases of 10 and 100.
 
-**Cost.** One system call in each tick for a link whose answer is late. A second damaged length on one link stalls it for longer than the first.
+**Cost.** One system call in each tick for a link whose answer is late.

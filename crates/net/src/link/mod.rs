@@ -120,6 +120,8 @@ pub struct Link {
     allowance: Duration,
     /// For how long bytes may keep arriving without completing a record. A record whose length was damaged does that.
     record_timeout: Duration,
+    /// If the record for which that timeout last grew has crossed before this time, it was damaged and not slow.
+    quick_until: Option<Duration>,
     reply_due_at: Option<Duration>,
     is_pinging: bool,
     /// Since when this end has expected bytes from the peer, and none has come.
@@ -155,6 +157,7 @@ impl Link {
             heard_at: now,
             allowance: Duration::ZERO,
             record_timeout: timers.long_stall_timeout(),
+            quick_until: None,
             reply_due_at: None,
             is_pinging: false,
             unanswered_since: None,
@@ -190,6 +193,7 @@ impl Link {
         self.measure(now);
         let was_arriving = now.saturating_sub(self.heard_at) < self.timers.long_stall_timeout();
         if was_arriving && self.unanswered_for(now) > self.record_timeout {
+            self.quick_until = Some(now + self.record_timeout / 2);
             self.record_timeout = self.record_timeout.saturating_mul(RECORD_TIMEOUT_GROWTH);
         }
         self.outgoing.rewind();
@@ -229,7 +233,8 @@ impl Link {
     /// Reads all that the connection has. After an error the connection must be replaced.
     pub fn read(&mut self, now: Duration, wire: &mut impl Wire) -> io::Result<()> {
         self.measure(now);
-        let carried_before = self.carried_bytes();
+        let (carried_before, received_before) = (self.carried_bytes(), self.incoming.received);
+        let mut has_read = false;
         let result = loop {
             let needs_reply = match self.incoming.read(wire) {
                 Ok(Reading::Bytes) => true,
@@ -239,12 +244,18 @@ impl Link {
                 Err(error) => break Err(error),
             };
             (self.heard_at, self.unanswered_since, self.is_pinging) = (now, None, false);
+            has_read = true;
             if needs_reply {
                 self.reply_due_at.get_or_insert(now + self.timers.reply_delay());
             }
         };
         if self.carried_bytes() != carried_before {
             self.useless_connections = None;
+        }
+        let has_crossed =
+            self.incoming.received > received_before || has_read && self.demand().in_flight_bytes == 0;
+        if has_crossed && self.quick_until.take().is_some_and(|until| now < until) {
+            self.record_timeout /= RECORD_TIMEOUT_GROWTH;
         }
         self.update_timers(now);
         result

@@ -259,6 +259,30 @@ fn cross_slowly(stall_timeouts: u32, pulse: Option<Pulse>) {
 }
 
 #[test]
+fn each_record_whose_length_is_damaged_stalls_a_link_no_longer_than_the_first() {
+    let trickle = Pulse { quiet_for: Duration::ZERO, round_trip: Duration::ZERO };
+    let (mut links, mut ends, mut now) = ([link(), link()], connection(), Duration::ZERO);
+    for has_frame in [true, true, false, false, true] {
+        (0..3).for_each(|_| exchange(&mut links, &mut ends, now));
+        if has_frame {
+            links[0].push(now, HEADER, PATH, Arc::new(vec![1; 100]));
+        }
+        // Pings keep arriving, and are taken for the rest of the record.
+        let damaged_at = now;
+        while !links[1].is_in_doubt(now, || false) {
+            now += TIMERS.reply_delay();
+            links[1].feel(now, || Some(trickle));
+            links[1].write(now, &mut ends[1]).unwrap();
+            assert!(now < damaged_at + TIMERS.failure_timeout / 2, "the damage has gone unnoticed");
+        }
+        ends = connection();
+        links.iter_mut().for_each(|link| link.reconnect(now));
+        (0..3).for_each(|_| exchange(&mut links, &mut ends, now));
+        assert_eq!(links[1].take(now).is_some(), has_frame);
+    }
+}
+
+#[test]
 fn a_path_with_a_long_round_trip_is_given_time_to_repair_a_loss_and_is_then_given_up() {
     let (mut link, [mut end, _]) = (link(), connection());
     let round_trip = TIMERS.failure_timeout;
