@@ -99,7 +99,8 @@ pub fn verify(
     cache_url: Option<&str>,
 ) -> Result<Verified, Error> {
     let (program, parts) = open(program, input, output_url)?;
-    let verified = judge(&program, input, cache_url, |expected| compare::output(&parts, expected))?;
+    let verified =
+        most_lenient(verdicts(&program, input, cache_url, |expected| compare::output(&parts, expected))?)?;
     // Many trees may be right, so there is no one answer to compare predecessors with.
     if program.has_predecessors() {
         conditions::check(&program, input, &parts, Effort::USUAL)?;
@@ -108,27 +109,32 @@ pub fn verify(
 }
 
 /// Gives the verdict of `check` on the program's answer. If a tolerance left a close call, the ranks after that number
-/// of updates are right too.
-fn judge<T>(
+/// of updates are right too, and the verdicts on those follow. Each answer is computed only when its verdict is taken.
+fn verdicts<T>(
     program: &Program,
     input: &InputSpec,
     cache_url: Option<&str>,
     check: impl Fn(&Expected) -> Result<T, Error>,
-) -> Result<T, Error> {
+) -> Result<impl Iterator<Item = Result<T, Error>>, Error> {
     let mut expected = expect(program, input, cache_url)?;
     let (verdict, close_calls) = (check(&expected), std::mem::take(&mut expected.answer.close_calls));
-    drop(expected);
-    if let (Err(Error::Wrong(_)), Program::PageRank { damping, bias, .. }) = (&verdict, program) {
-        for iterations in close_calls.into_iter().take(MOST_CLOSE_CALLS) {
-            let stopped =
-                Program::PageRank { iterations, damping: *damping, tolerance: None, bias: bias.clone() };
-            match check(&expect(&stopped, input, cache_url)?) {
-                Err(Error::Wrong(_)) => {}
-                verdict => return verdict,
-            }
+    let others = close_calls.into_iter().take(MOST_CLOSE_CALLS).map(move |iterations| {
+        let Program::PageRank { damping, bias, .. } = program else { unreachable!("it has no tolerance") };
+        let stopped =
+            Program::PageRank { iterations, damping: *damping, tolerance: None, bias: bias.clone() };
+        check(&expect(&stopped, input, cache_url)?)
+    });
+    Ok(std::iter::once(verdict).chain(others))
+}
+
+/// Gives the first of the verdicts that does not find the output wrong, or else the first of all.
+fn most_lenient<T>(mut verdicts: impl Iterator<Item = Result<T, Error>>) -> Result<T, Error> {
+    match verdicts.next().expect("a program has an answer") {
+        wrong @ Err(Error::Wrong(_)) => {
+            verdicts.find(|verdict| !matches!(verdict, Err(Error::Wrong(_)))).unwrap_or(wrong)
         }
+        verdict => verdict,
     }
-    verdict
 }
 
 fn expect(program: &Program, input: &InputSpec, cache_url: Option<&str>) -> Result<Expected, Error> {

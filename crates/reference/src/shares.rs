@@ -70,6 +70,8 @@ pub struct ShareSummary {
     /// It is `None` for a program whose values are not ranks.
     pub(crate) rank_sum: Option<f64>,
     worst_relative_error: f64,
+    /// Which of the right answers its values match. There are several only after a close call with a tolerance.
+    matches: Vec<usize>,
 }
 
 /// What all shares of one check have in common.
@@ -101,9 +103,17 @@ pub fn verify_share(
     let fingerprint = format!("{:032x}", xxh3_128(&postcard::to_stdvec(&question).expect("plain data")));
 
     let parts = parts.only(share);
-    crate::judge(&program, input, cache_url, |expected| {
-        summarise(expected, &parts, share, fingerprint.clone())
-    })
+    let check = |expected: &Expected| summarise(expected, &parts, share, fingerprint.clone());
+    let (mut verdicts, mut matches) = (Vec::new(), Vec::new());
+    for (answer, verdict) in crate::verdicts(&program, input, cache_url, check)?.enumerate() {
+        match verdict {
+            Ok(_) => matches.push(answer),
+            Err(Error::Wrong(_)) => {}
+            Err(error) => return Err(error),
+        }
+        verdicts.push(verdict);
+    }
+    Ok(ShareSummary { matches, ..crate::most_lenient(verdicts.into_iter())? })
 }
 
 fn summarise(
@@ -124,6 +134,7 @@ fn summarise(
         expected_hash: own_places.map(|place| PlaceHash::of(place as u64)).sum(),
         rank_sum: expected.has_ranks().then_some(findings.rank_sum),
         worst_relative_error: findings.worst_relative_error,
+        matches: Vec::new(),
     })
 }
 
@@ -140,6 +151,9 @@ pub fn combine_shares(summaries: &[ShareSummary]) -> Result<Verified, Error> {
     }
     if total(|summary| summary.found_hash) != total(|summary| summary.expected_hash) {
         return wrong("some vertices appear more than once, and others are missing".into());
+    }
+    if !summaries[0].matches.iter().any(|answer| summaries.iter().all(|it| it.matches.contains(answer))) {
+        return wrong("its parts hold the ranks of different updates, so some vertices are wrong".into());
     }
     if summaries[0].rank_sum.is_some() {
         check_rank_sum(compensated_sum(summaries.iter().filter_map(|summary| summary.rank_sum)))?;

@@ -110,3 +110,19 @@ fn a_summary_of_an_earlier_input_or_output_gives_no_verdict() {
         assert!(matches!(&error, Error::BadShares(text) if text.contains("different checks")), "{error}");
     }
 }
+
+/// Vertices 1 and 3 gain what 2 and 4 lose, so ranks of different updates can still sum to 1.
+#[test]
+fn after_a_close_call_all_shares_must_hold_the_ranks_of_one_update() {
+    let case = Case::new("pagerank damping=0.5 tolerance=0.25", "1 2\n3 4\n");
+    let (first, second) = ([0.1875f64, 0.3125], [0.203125, 0.296875]);
+    let verify = |[a, b]: [f64; 2], [c, d]: [f64; 2]| {
+        case.write("out/part-0.tsv", format!("1\t{a}\n2\t{b}\n"));
+        case.write("out/part-1.tsv", format!("3\t{c}\n4\t{d}\n"));
+        case.write("out/_SUCCESS", "");
+        // The third share is empty, and so agrees with either update.
+        combine_shares(&case.summaries(3)?)
+    };
+    verify(first, first).and(verify(second, second)).unwrap();
+    assert_wrong(verify(first, second), "different updates");
+}
