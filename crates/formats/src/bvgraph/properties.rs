@@ -45,7 +45,7 @@ impl Properties {
     pub(super) fn read(file: &InputFile) -> Result<Properties> {
         let (url, mut text) = (&file.url, Vec::new());
         file.read(0..MOST_FILE_BYTES, &mut text)?;
-        let map = java_properties::read(&text[..]).map_err(|error| error.to_string());
+        let map = java_properties::read(&text[..]).map_err(quoted);
         let properties = map.and_then(|map| Properties::parse(url, map)).map_err(|problem| {
             Error::BadInput(format!(
                 "{url} does not describe a big-endian BVGraph ({problem}); copy it again, or convert the \
@@ -66,7 +66,7 @@ impl Properties {
         };
         let class = get("graphclass")?;
         if !class.ends_with(".BVGraph") {
-            return Err(format!("its graphclass is {class}"));
+            return Err(format!("its graphclass is {class:?}"));
         }
         let (nodes, arcs) = (count("nodes")?, count("arcs")?);
         // The library would assume the usual values, and so misread a graph whose properties are cut short.
@@ -88,7 +88,7 @@ impl Properties {
         let lead_lists = lead_lists.filter(|&lists| lists <= MOST_LEAD_LISTS);
 
         let CompFlags { outdegrees, references, blocks, intervals, residuals, .. } =
-            CompFlags::from_properties::<BE>(&map).map_err(|error| error.to_string())?;
+            CompFlags::from_properties::<BE>(&map).map_err(quoted)?;
         let codes = FieldCodes { outdegrees, references, blocks, intervals, residuals };
         Ok(Properties { url: url.to_owned(), nodes, arcs, window_lists, least_interval, lead_lists, codes })
     }
@@ -100,4 +100,9 @@ impl Properties {
         }
         Err(super::damaged(graph_url, format_args!("it has {found} arcs, but {url} declares {arcs}")))
     }
+}
+
+/// A library's message may hold text of the file, which only quotes keep from readers without the token.
+fn quoted(error: impl ToString) -> String {
+    format!("{:?}", error.to_string())
 }

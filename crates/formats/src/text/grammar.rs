@@ -20,7 +20,7 @@ pub(super) enum Problem {
     )]
     NotAnId(String),
     #[error(
-        "the id {0} is out of range; ids run from -2^63 to 2^64 - 1, so renumber the vertices or pass --ids string"
+        "an id is out of range: {0:?}; ids run from -2^63 to 2^64 - 1, so renumber the vertices or pass --ids string"
     )]
     IdOutOfRange(String),
     #[error("{0:?} is not a vertex id; write ids as whole numbers, without a plus, a point or an exponent")]

@@ -93,3 +93,25 @@ fn without_the_token_nothing_is_shown_of_a_file_that_a_job_has_read() {
     assert!(stranger.get("/api/jobs/failed").body.contains("edges/b.csv"));
     assert!(!stranger.get("/jobs/failed/charts?width=800").json(200).to_string().contains("hunter2"));
 }
+
+#[test]
+fn without_the_token_neither_a_long_number_nor_a_property_of_a_file_is_shown() {
+    const SECRET: &str = "4242424242424242424242424242";
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 1);
+    site.write("number", format!("{SECRET} 1\n"));
+    site.write("class/a.properties", format!("graphclass={SECRET}\n"));
+    let sound =
+        "graphclass=a.BVGraph\nnodes=1\narcs=1\nversion=0\nwindowsize=7\nminintervallength=4\nzetak=3";
+    site.write("flags/a.properties", format!("{sound}\ncompressionflags={SECRET}\n"));
+    site.write("class/a.graph", "xx");
+    site.write("flags/a.graph", "xx");
+    let stranger = Caller::of(&cluster.coordinators[0]);
+    for job in ["number", "class", "flags"] {
+        cluster.submit(&format!("wcc --input {job} --output out-{job} --job-id {job}"));
+        assert!(
+            cluster.await_status(job, |status| status.state.has_ended()).reason.unwrap().contains(SECRET)
+        );
+        assert!(!stranger.get(&format!("/api/jobs/{job}")).body.contains(SECRET), "{job}");
+    }
+}
