@@ -161,7 +161,9 @@ fn a_slow_worker_holds_less_unless_the_job_is_repeatable() {
             (1..4).for_each(|quarter| _ = cluster.await_status(&job, |it| it.superstep >= 100 * quarter));
             cluster.await_done(&job)
         });
-        site.lockstep(&format!("verify {question}")).succeeded();
+        let verified: serde_json::Value = site.lockstep(&format!("verify {question}")).json();
+        assert_eq!(verified["vertices"], report.vertices);
+        assert_eq!(verified["edges"], report.edges);
         if repeatable.is_empty() {
             assert_only_moved(&report);
             assert!(share_of(&report, "w1") < 0.25, "{report:?}");
