@@ -1,7 +1,7 @@
 //! Whether a job's output and input are still the files that it wrote and read.
 //!
 //! The log holds a fingerprint of each. It is made from names, sizes and the store's versions, so checking it
-//! takes one listing and reads no content. A file that is rewritten with the same bytes may count as changed.
+//! takes one listing and reads little or no content. A file that is rewritten with the same bytes may count as changed.
 
 use std::time::Duration;
 

@@ -18,7 +18,7 @@ use self::checks::Role;
 use self::find::FileSet;
 use self::look::Look;
 pub use self::split::Split;
-pub use self::stamp::Stamp;
+pub use self::stamp::{Stamp, with_strict_versions};
 use crate::bvgraph::BvGraph;
 use crate::file::damaged;
 use crate::file::encoding::Encoding;

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lockstep_control::io::{Answer, Outcome};
-use lockstep_formats::{Listing, find_files, input_bytes_read};
+use lockstep_formats::{Listing, find_files, input_bytes_read, with_strict_versions};
 use lockstep_protocol::{InputSpec, PreparedGraph, Reading, abridged, channel};
 use lockstep_store::{Error, Object};
 use parking_lot::Mutex;
@@ -134,12 +134,12 @@ fn answer(question: &Question) -> lockstep_formats::Result<Finding> {
     match question {
         Question::List(input) => Listing::list(input).map(|listing| Finding::Listed {
             listing: listing.to_bytes(),
-            files: listing.files(),
+            files: with_strict_versions(listing.files()),
             estimated_edges: listing.estimated_edges(),
             prepared: listing.prepared_graph(),
             reading: listing.reading().into(),
         }),
-        Question::Find(input) => find_files(input).map(Finding::Found),
+        Question::Find(input) => find_files(input).map(with_strict_versions).map(Finding::Found),
         Question::Check(bytes) => Listing::from_bytes(bytes)?.check_unchanged().map(|()| Finding::Unchanged),
     }
 }

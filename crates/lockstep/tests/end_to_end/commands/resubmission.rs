@@ -71,6 +71,29 @@ fn submitting_again_fails_if_the_input_has_changed_but_not_if_it_is_gone() {
 }
 
 #[test]
+fn submitting_again_fails_for_other_edges_of_the_same_size_and_time() {
+    // The contents of few files are compared, and the change times of many.
+    for more_files in [0, 300] {
+        let site = Site::new();
+        (0..more_files).for_each(|file| site.write(&format!("edges/more-{file}.tsv"), "1\t2\n"));
+        let cluster = with_finished_job(&site);
+        let path = site.path("edges/a.tsv");
+        let (text, modified) = (fs::read_to_string(&path).unwrap(), fs::metadata(&path).unwrap().modified());
+        let modified = modified.unwrap();
+        let write_in_disguise = |text: &str| {
+            fs::write(&path, text).unwrap();
+            fs::File::options().write(true).open(&path).unwrap().set_modified(modified).unwrap();
+        };
+        if more_files == 0 {
+            write_in_disguise(&text);
+        }
+        submit_again(&cluster, 0, "");
+        write_in_disguise(&text.replace('4', "9"));
+        submit_again(&cluster, 1, "its input has changed");
+    }
+}
+
+#[test]
 fn submitting_again_fails_for_a_changed_input_that_a_new_job_would_refuse() {
     let site = Site::new();
     let cluster = with_finished_job(&site);
