@@ -35,6 +35,14 @@ fn bring_to(moment: Moment, rig: &mut StorageRig) -> Job {
     job
 }
 
+/// The two deaths that bring a job to recover cost two attempts if the leader hears of one before it is sure of the other.
+#[track_caller]
+fn assert_no_rollback(moment: Moment, before: &JobStatus, report: &JobStatus) {
+    let attempts = if moment == Moment::Recovering { 2..=3 } else { 1..=1 };
+    assert!(attempts.contains(&before.attempt.0), "{before:?}");
+    assert_eq!(report.attempt, before.attempt);
+}
+
 #[test]
 fn a_store_that_is_down_for_a_minute_in_any_phase_costs_only_time() {
     use Moment::*;
@@ -68,7 +76,7 @@ fn a_store_that_is_down_for_a_minute_in_any_phase_costs_only_time() {
             job.statuses.until(|status| status.checkpoint_superstep > Some(during.superstep));
         }
         let report = rig.finish(&job);
-        assert_eq!(report.attempt.0, if moment == Recovering { 2 } else { 1 });
+        assert_no_rollback(moment, &before, &report);
         rig.cluster.await_workers(rig.cluster.workers.len());
     });
 }
@@ -90,7 +98,7 @@ fn a_job_waits_for_a_store_that_is_down_in_any_phase() {
             }
         });
         rig.taps().iter().for_each(|tap| tap.heal());
-        assert_eq!(rig.finish(&job).attempt.0, if moment == Recovering { 2 } else { 1 });
+        assert_no_rollback(moment, &before, &rig.finish(&job));
         rig.cluster.await_workers(rig.cluster.workers.len());
     });
 }
