@@ -6,7 +6,7 @@
 
 **Cause.** The tests stop a worker for 8 ms in every 10. A thread stops only when it next has a core, so on such a host SIGCONT often came first, and the worker was no slower than the others.
 
-**Fix.** The pause begins when the threads have stopped, and grows with the time for which they ran. The long test of relief then needed more than one wait allows, so it waits for each quarter of its job.
+**Fix.** The pause begins when the threads have stopped, and grows with the time for which they ran. The long test of relief then needed more than one wait allows, so it waits for 20 supersteps at a time.
 
 **Test.** The same tests.
 

@@ -158,7 +158,7 @@ fn a_slow_worker_holds_less_unless_the_job_is_repeatable() {
         let report = cluster.workers["w1"].slowed_down(SLOW, || {
             let job = cluster.submit(&format!("{question} --no-combiner --min-workers 3 {repeatable}"));
             // On a busy host the whole job can take longer than one wait may.
-            (1..4).for_each(|quarter| _ = cluster.await_status(&job, |it| it.superstep >= 100 * quarter));
+            (1..20).for_each(|part| _ = cluster.await_status(&job, |it| it.superstep >= 20 * part));
             cluster.await_done(&job)
         });
         let verified: serde_json::Value = site.lockstep(&format!("verify {question}")).json();
