@@ -37,6 +37,7 @@ pub use bucket::BUCKET_WRITER_BYTES;
 pub use bytes::Bytes;
 pub use credentials::mask_credentials;
 pub use error::{Error, Result};
+pub use folder::leads_into_a_loop;
 pub use owned::Owned;
 pub use pace::Pace;
 pub use store::{IncompleteUpload, Object, Store};

@@ -1,10 +1,11 @@
 //! The files that a URL stands for: one file, all under a folder, or all that match a glob.
 
-use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use globset::GlobBuilder;
-use lockstep_store::{Object, Store, real_url, split_url};
+use lockstep_store::{Object, Store, leads_into_a_loop, real_url, split_url};
 use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,8 @@ use crate::{Error, Result};
 
 /// A URL that has one of these may be a glob.
 pub const GLOB_CHARACTERS: [char; 4] = ['*', '?', '[', '{'];
+
+const LOOP_PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FileSet {
@@ -114,12 +117,27 @@ impl FileSet {
 /// The inner error is a refusal to say whether there is a file at `url`.
 fn head(url: &str) -> Result<Result<Option<FileSet>, lockstep_store::Error>> {
     let Some((root, name)) = split_url(url) else { return Ok(Ok(None)) };
+    if is_a_lasting_loop(url) {
+        return Err(Error::BadInput(format!("{url} leads into a loop of links; mend the link or remove it")));
+    }
     match open(&root)?.head(&name) {
         Ok(file) => Ok(Ok(Some(FileSet { url: url.to_owned(), root, files: vec![file] }))),
         Err(lockstep_store::Error::NotFound(_)) => Ok(Ok(None)),
         Err(error @ lockstep_store::Error::Unavailable(_)) => Err(Error::from_store(url, error)),
         Err(refusal) => Ok(Err(refusal)),
     }
+}
+
+/// A link above the input may lead nowhere only for a while, as when a mount is being replaced.
+fn is_a_lasting_loop(url: &str) -> bool {
+    let began = Instant::now();
+    while leads_into_a_loop(url) {
+        if Path::new(url).is_symlink() || began.elapsed() > LOOP_PATIENCE {
+            return true;
+        }
+        thread::sleep(LOOP_PATIENCE / 100);
+    }
+    false
 }
 
 /// In a bucket, one name can be both a file's and a folder's. An empty file may then merely mark the folder, as

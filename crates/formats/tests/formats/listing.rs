@@ -1,9 +1,9 @@
 //! Which files make up an input, and what happens when they change.
 
-use std::fs;
 use std::ops::ControlFlow;
 use std::os::unix::fs::symlink;
 use std::process::Command;
+use std::{fs, thread};
 
 use lockstep_formats::{Listing, Reader, Weights};
 use lockstep_protocol::{InputSpec, OutputFormat};
@@ -135,7 +135,16 @@ fn a_named_pipe_among_the_files_is_refused() {
 fn a_loop_of_links_is_bad_input_and_no_outage() {
     let folder = Folder::new();
     symlink("loop", folder.input("loop").edges).unwrap();
-    for url in ["loop", "loop/a.csv", "loop/*.csv"] {
-        assert_bad_input(Listing::list(&folder.input(url)), &["loop", "link"]);
-    }
+    assert_bad_input(Listing::list(&folder.input("loop")), &["loop", "link"]);
+}
+
+#[test]
+fn a_loop_of_links_above_the_input_is_bad_input_once_it_has_lasted() {
+    let folder = Folder::new();
+    symlink("loop", folder.input("loop").edges).unwrap();
+    thread::scope(|scope| {
+        for input in ["loop/a.csv", "loop/*.csv"].map(|url| folder.input(url)) {
+            scope.spawn(move || assert_bad_input(Listing::list(&input), &["loop", "link"]));
+        }
+    });
 }

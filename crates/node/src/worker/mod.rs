@@ -110,7 +110,9 @@ fn default_machine() -> String {
 
 fn make_scratch(scratch: PathBuf, store: &Store) -> Result<PathBuf, Error> {
     // Making the scratch would otherwise make the store's folder, with the ordinary mode.
-    if Path::new(&real_url(&scratch.to_string_lossy())?).starts_with(real_url(store.url())?) {
+    if let (Ok(scratch), Ok(root)) = (real_url(&scratch.to_string_lossy()), real_url(store.url()))
+        && Path::new(&scratch).starts_with(root)
+    {
         await_store(|| store.make_private(""))?;
     }
     std::fs::create_dir_all(&scratch).map_err(|error| {

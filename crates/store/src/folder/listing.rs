@@ -5,6 +5,7 @@
 //! caller to refuse. What is deleted during the walk is left out.
 
 use std::fs::{self, DirEntry, Metadata};
+use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 
@@ -75,16 +76,22 @@ fn names_in(directory: &Path) -> Result<Vec<String>> {
     names.filter(|name| !name.as_ref().is_ok_and(|name| name.starts_with(UNFINISHED_PREFIX))).collect()
 }
 
+fn is_a_loop(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::LOOP)
+}
+
+/// Returns whether a folder's URL leads into a loop of symbolic links. Calls to a store take that for an outage.
+pub fn leads_into_a_loop(url: &str) -> bool {
+    fs::metadata(url).is_err_and(|error| is_a_loop(&error))
+}
+
 fn metadata_of(path: &Path) -> Result<Option<Metadata>> {
     match fs::metadata(path) {
         Ok(metadata) => Ok(Some(metadata)),
         Err(error) if is_absence(&error) && !path.is_symlink() => Ok(None),
-        Err(error) if is_absence(&error) || error.raw_os_error() == Some(Errno::LOOP.raw_os_error()) => {
-            Err(Error::Refused(format!(
-                "cannot follow the link {}: {error}; mend it or remove it",
-                path.display()
-            )))
-        }
+        Err(error) if is_absence(&error) || (is_a_loop(&error) && path.is_symlink()) => Err(Error::Refused(
+            format!("cannot follow the link {}: {error}; mend it or remove it", path.display()),
+        )),
         Err(error) => Err(io_error("list", path, error)),
     }
 }

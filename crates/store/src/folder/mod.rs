@@ -28,6 +28,7 @@ use crate::url::join;
 use crate::{Error, Object, Owned, Result};
 pub(crate) use anchor::Anchor;
 use directories::Directories;
+pub use listing::leads_into_a_loop;
 use upload::FileUpload;
 
 /// The umask decides who may read the file, as for any other.
@@ -294,9 +295,6 @@ fn io_error(action: &str, file: &Path, error: io::Error) -> Error {
         | ErrorKind::InvalidFilename
         | ErrorKind::InvalidInput
         | ErrorKind::Unsupported => Error::Refused(message),
-        _ if Errno::from_io_error(&error) == Some(Errno::LOOP) => {
-            Error::Refused(format!("{message}; mend the link or remove it"))
-        }
         _ => Error::Unavailable(message),
     }
 }

@@ -63,6 +63,16 @@ fn deleting_a_folder_takes_unfinished_files_and_directories_too() {
 }
 
 #[test]
+fn a_loop_of_links_above_a_store_is_an_outage() {
+    let folder = TempDir::new().unwrap();
+    symlink("disk", folder.path().join("disk")).unwrap();
+    let store = Store::open(&format!("{}/disk/store", folder.path().display())).unwrap();
+    assert_fails!(store.list("staging"), Unavailable);
+    assert_fails!(store.get("claim"), Unavailable);
+    assert_fails!(store.put("claim", "1".into()), Unavailable);
+}
+
+#[test]
 fn links_are_followed_but_not_round_a_loop() {
     let (folder, store) = folder();
     store.put("elsewhere/edges", "1 2".into()).unwrap();
