@@ -21,7 +21,6 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use rustix::fs::OFlags;
-use rustix::io::Errno;
 
 use crate::backend::{Backend, Existing, Upload, have_same_bytes};
 use crate::url::join;
