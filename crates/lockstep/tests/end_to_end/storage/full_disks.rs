@@ -6,7 +6,7 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lockstep_protocol::JobState;
+use lockstep_protocol::{JobState, JobStatus};
 
 use super::admission::least_memory;
 use crate::support::storage_rig::*;
@@ -225,7 +225,10 @@ fn short_of_memory_copies_go_to_scratch_and_a_full_scratch_disk_costs_only_the_c
         ["w0", "w1", "spare"].iter().for_each(|name| rig.add_worker(name, &options));
         rig.cluster.await_workers(3);
         let job = rig.submit("--workers 2 --checkpoint-every 2");
-        let before = job.statuses.until(|status| status.checkpoint_superstep >= Some(4));
+        // An upload can overtake the copy of its checkpoint, and a loss just then rightly goes back to the store's.
+        let is_copied = |status: &JobStatus| status.peer_checkpoint_superstep >= status.checkpoint_superstep;
+        let before =
+            job.statuses.until(|it| it.checkpoint_superstep >= Some(4) && (is_full || is_copied(it)));
         assert_eq!(before.peer_checkpoint_superstep.is_none(), is_full, "{before:?}");
         rig.worker_tap.hold_reads(if is_full { "/nothing/" } else { CHECKPOINTS });
         rig.kill_worker(&before.workers[0].name);
