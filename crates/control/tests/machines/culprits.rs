@@ -162,6 +162,18 @@ fn messages_that_fill_every_scratch_disk_fail_the_job_on_any_cluster() {
 }
 
 #[test]
+fn a_flood_fails_its_job_although_the_job_advanced_after_the_first_eviction() {
+    let mut world = World::on_machines(1, 2, JobSpec { min_workers: Some(1), ..spec("out", 2) });
+    world.checkpoint(7);
+    world.complain(0, Trouble::Overflow("9 MiB of messages".into()));
+    world.run(SECOND);
+    world.advance_to(8);
+    keep_overflowing(&mut world, |_| vec![0, 1]);
+    let status = world.status();
+    assert!(status.state == Failed && status.attempt.0 <= 8, "{status:?}");
+}
+
+#[test]
 fn one_small_scratch_disk_never_fails_a_job() {
     for min_workers in [2, 3] {
         let mut world = World::running(3, JobSpec { min_workers: Some(min_workers), ..spec("out", 3) });

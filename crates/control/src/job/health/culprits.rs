@@ -45,6 +45,8 @@ pub(super) struct Culprits {
     attempts: u32,
     /// Whether any of those had all the workers that the job can expect.
     has_had_all_workers: bool,
+    /// The workers that were convicted before the job last advanced. The job cannot expect their help.
+    earlier_convicts: BTreeSet<String>,
 }
 
 #[derive(Default)]
@@ -55,6 +57,13 @@ struct Record {
 }
 
 impl Culprits {
+    /// Begins the count again, because the job has advanced.
+    pub fn begin_again(&mut self) {
+        let Culprits { records, mut earlier_convicts, .. } = std::mem::take(self);
+        earlier_convicts.extend(records.into_iter().filter(|(_, it)| it.is_convicted).map(|(name, _)| name));
+        self.earlier_convicts = earlier_convicts;
+    }
+
     /// This is called once for each attempt that is over, with the members that have had this kind of trouble in it.
     pub fn judge(
         &mut self,
@@ -87,8 +96,10 @@ impl Culprits {
         // The job waits for a second site if one may come. A crash must still end a job that asked for one worker.
         let may_get_second_site = context.config.ephemeral.is_none()
             && (kind == Kind::Refusal || attempt.seats().len() < record.started().workers as usize);
-        self.has_had_all_workers |=
-            context.config.ephemeral.is_some() || attempt.seats().len() >= record.started().workers as usize;
+        let is_seated = |name: &String| attempt.seats().iter().any(|seat| seat.worker.name == *name);
+        let left_out = self.earlier_convicts.iter().filter(|name| !is_seated(name)).count();
+        self.has_had_all_workers |= context.config.ephemeral.is_some()
+            || attempt.seats().len() + left_out >= record.started().workers as usize;
         // Messages that fill the disks of a short-handed team may fit once it is whole again.
         let awaits_workers = kind == Kind::Overflow && !self.has_had_all_workers;
         let can_try_elsewhere = !partners.is_empty()

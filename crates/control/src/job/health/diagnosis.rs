@@ -162,7 +162,8 @@ impl Diagnosis {
             self.refusals = Culprits::default();
         }
         if std::mem::replace(&mut self.frontier, frontier) != frontier {
-            (self.breakdowns, self.overflows, self.links) = Default::default();
+            (self.breakdowns, self.links) = Default::default();
+            self.overflows.begin_again();
         }
     }
 
