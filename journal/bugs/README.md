@@ -1,0 +1,200 @@
+# The bugs
+
+Each page says how one bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixes.md) has a page of its own, and
+[the list of promises](../../audit/promises.md) says what the checks from outside have found since.
+
+## Open
+
+- [A leader that reaches only half of the workers keeps the lead, although a standby reaches all](a-leader-that-reaches-half-keeps-the-lead.md)
+- [A job that was done is shown as failed once the log has lost the entries of its end](done-job-fails-when-the-log-loses-its-end.md)
+- [A staged part that is lost between the commit and its publication fails the job](part-lost-after-the-commit-fails-the-job.md)
+- [After the store is put back to a copy from the same attempt, the leader logs files that the restore has wiped](restored-store-logs-wiped-files.md)
+- [Two tests of relays failed on an overloaded host](tests-of-relays-starve.md)
+- [`doctor` cannot check the workers of a paused job](the-doctor-cannot-check-a-paused-jobs-workers.md)
+
+## Lost data
+
+- [A staged part that was altered but kept its size was published, and the job was done](altered-part-is-published.md)
+- [Ctrl-C during a submission cancelled another job that had the same name](ctrl-c-cancels-another-job-of-the-same-name.md)
+- [On S3, a job was done without `_SUCCESS` if the server gave its copy up after saying 200](done-without-success.md)
+- [A Python that exited while a thread's job ran deleted that job's input](exiting-driver-deletes-a-running-jobs-table.md)
+- [A value with a field named `id` made a result that could not be read](field-named-id-makes-the-result-unreadable.md)
+- [A new cluster deleted old files in its store's folder that were named like a client's](files-older-than-the-cluster-are-swept.md)
+- [`generate --share` replaced files that it had not written](generate-share-overwrites-users-files.md)
+- [A job on S3 aborted other programs' uploads below its output](job-aborts-other-programs-uploads.md)
+- [A `run` whose coordinator had been replaced lost its output to a second job](live-run-loses-its-claim.md)
+- [One submission with a very large `--workers` wrote a log entry that no coordinator could read](one-submission-makes-the-log-unreadable.md)
+- [A worker that lacked the output's mount staged its part on its own disk, and the job failed after its commit](part-on-the-wrong-disk-is-committed.md)
+- [One passing I/O error just before the commit failed a job that had computed everything](passing-error-fails-a-finished-job.md)
+- [On Azure, a copy that was still pending counted as published](pending-copy-counts-as-done.md)
+- [`--report` replaced any file that began with `{`, and any file under `/dev/shm`](report-replaces-a-users-file.md)
+- [After the store was restored, the reports of a lost attempt counted in a new one of the same number](restored-store-reuses-an-attempts-number.md)
+- [A Python result gave only some of its rows, or those of a later job](result-silently-lacks-rows.md)
+- [The retention deleted a result that a Python client still held](retention-deletes-a-live-clients-result.md)
+- [A write that was tried again never synced the folders that its first try had made](retried-write-leaves-parent-folders-unsynced.md)
+- [`run` that was interrupted after the commit reported `cancelled`, and left parts in the output](run-says-cancelled-after-the-commit.md)
+- [A staged part that was cut short was published, and the job was done with rows missing](short-part-is-published.md)
+- [SIGTERM to a Ray driver cancelled its job and deleted the checkpoints](sigterm-to-a-ray-driver-cancels-the-job.md)
+- [A worker of a cancelled job woke, and staged its part inside a later job's finished output](sleeper-writes-into-a-finished-output.md)
+- [On S3, one lost reply to a slow completion of an upload failed a committed job](slow-completion-fails-a-committed-job.md)
+- [A job whose claim was removed added a part of another format to a later job's finished output](stray-part-lands-after-success.md)
+- [A user's file in a job's folder was deleted if the job could have chosen its name](users-file-in-a-jobs-folder-is-deleted.md)
+- [A committed job failed if its output's mount vanished for a moment](vanished-mount-fails-a-committed-job.md)
+- [When the store's mount vanished on one machine, what that machine wrote was confirmed and then lost](vanished-mount-loses-confirmed-writes.md)
+
+## Wrong answers
+
+- [A block of zero bytes in a text file swallowed the edges that it had replaced](block-of-zeros-in-text-swallows-edges.md)
+- [A file from `bgzip` that was cut between two blocks was read as a smaller graph](blocked-gzip-that-is-cut-short-is-accepted.md)
+- [A folder whose source was only in a partition's name was read as another graph](column-only-in-the-path-is-not-refused.md)
+- [`--columns 1,2` read the second and third columns of a table that pandas had numbered from 0](columns-1-2-takes-the-second-and-third-column.md)
+- [A job ran the text that a file once had, or has now, and not the function that it was given](compiled-code-is-not-the-functions-code.md)
+- [Some expressions compiled and then did something other than Python does](compiled-expressions-differ-from-python.md)
+- [An empty `.gr` or `.mtx` file beside a whole one was skipped](empty-matrix-file-is-skipped.md)
+- [An empty string in a Parquet column of ids became a vertex](empty-string-in-parquet-becomes-a-vertex.md)
+- [A Python that ignored SIGCHLD got a result for a job that had failed](failed-job-is-returned-when-sigchld-is-ignored.md)
+- [A first row was dropped if one of its cells looked like a column's name](first-row-is-dropped-as-a-header.md)
+- [In a bucket, an empty object with the name of a folder hid that folder](folder-marker-hides-the-folder.md)
+- [A glob or a folder stood for other files than it named](glob-or-folder-stands-for-other-files.md)
+- [With string ids, some headers became an edge](header-above-string-ids-becomes-an-edge.md)
+- [`--header` dropped the first edge below a header that starts with `#`](header-option-drops-the-edge-below-a-commented-header.md)
+- [What an interrupted `generate` had left was taken for a whole graph](interrupted-generate-passes-for-a-whole-graph.md)
+- [A first line with the numbers of vertices and edges became an edge](line-of-counts-becomes-an-edge.md)
+- [Rows and headers that start with `#` or `%` were passed over as comments](line-that-starts-with-a-hash-is-taken-for-a-comment.md)
+- [With string ids, a list of ids was written as the engine's own numbers](list-of-string-ids-is-written-as-numbers.md)
+- [A record's own comparisons, truth and constructor were left out of the compiled program](methods-of-a-record-are-ignored.md)
+- [The header and the index that pandas writes by default were read as edges and vertices](pandas-header-and-index-are-read-as-the-graph.md)
+- [`--undirected` doubled the edges of a prepared symmetric matrix](prepared-symmetric-matrix-is-doubled-by-undirected.md)
+- [A program ran with another value of a parameter than its caller gave](program-gets-another-parameter-than-was-given.md)
+- [Submitting a done job again succeeded if its input had changed into one that a new job would refuse](resubmission-passes-a-changed-input.md)
+- [Submitting a done job again succeeded if its input had been replaced with the same sizes and times](resubmission-passes-a-disguised-input.md)
+- [An input that was replaced with the same size and time gave the answer for a mixture of two graphs](rewritten-input-mixes-two-graphs.md)
+- [A row with more cells than the first was cut short](row-with-more-cells-than-the-first-is-cut-short.md)
+- [PageRank of an undirected NetworkX graph with a self-loop changed when the graph was prepared](self-loops-of-a-prepared-networkx-graph-count-twice.md)
+- [`verify-shares` accepted an output whose parts held the ranks of different updates](shares-accept-ranks-of-two-updates.md)
+- [Some tables and graphs in Python were read as another graph than they hold](table-in-memory-is-read-as-another-graph.md)
+- [With a tight tolerance, the last update depended on the number of workers](tight-tolerance-stops-by-the-number-of-workers.md)
+- [A transactional Hive table was read with its replaced and aborted rows](transactional-hive-table-is-read.md)
+- [Unfinished output of Spark was read as the whole graph](unfinished-spark-output-is-read.md)
+- [Where pandas' unnamed index held the ids, another column was read as the vertices](unnamed-index-that-holds-the-ids-is-passed-over.md)
+- [`verify` rejected right weighted ranks if a vertex had millions of out-edges](verify-rejects-right-weighted-ranks.md)
+- [`verify-shares` and `verify --cache` accepted a wrong output by what they had found earlier](verify-trusts-stale-summaries-and-answers.md)
+- [`weighted=false` turned weights on](weighted-false-turns-weights-on.md)
+- [Weighted ranks drifted past 1e-9 in a long job with a damping near 1](weighted-ranks-drift-in-a-long-job.md)
+- [Weighted ranks were infinite, zero or far off if weights or initial values were very large or small](weighted-ranks-overflow-or-vanish.md)
+
+## Starting over
+
+- [After a worker with many threads had left, the job paused for good on workers that had held all of it](a-large-worker-that-left-pauses-the-job-for-good.md)
+- [An outage of the network for a few seconds started the job over](a-short-outage-of-the-network-starts-the-job-over.md)
+- [A Python job failed for good after a loss, because the engine's own memory was blamed on the program](engines-memory-failed-a-python-job.md)
+- [Copies of the graph could take the room of every later checkpoint on the peers](graph-copies-crowded-out-checkpoints.md)
+- [After a restart, a job for the whole cluster took only the first workers back, and failed for memory](job-takes-the-first-workers-back-and-fails.md)
+- [With ordinary memory limits, one loss during a checkpoint lost the checkpoint before it](loss-during-a-checkpoint-started-over.md)
+- [Losses that came faster than a file of the graph was saved kept every checkpoint from the store](losses-kept-the-graph-from-the-store.md)
+- [After the secret had been replaced, one closed connection cost a worker and a rollback](new-secret-breaks-reconnection.md)
+- [One worker whose links broke a moment apart started the job over](one-cut-off-worker-starts-the-job-over.md)
+- [One worker whose mount turned read-only failed the job](one-read-only-mount-fails-the-job.md)
+- [One worker whose executors kept dying failed the job, although a spare stood by](one-unfit-worker-fails-the-job.md)
+- [A job that had run within its memory was failed as too large when lost partitions were built again](rebuild-beside-the-graph-failed-the-job.md)
+- [Without scratch space, a survivor threw away the copies that it was about to resume from](recovery-dropped-the-copies-that-it-needed.md)
+- [An attempt that resumed from a checkpoint without copies dropped the complete one before it](resuming-dropped-the-complete-checkpoint.md)
+- [A job whose graph was saved failed after a loss, because it preferred to read an input that was gone](saved-graph-was-passed-over-for-a-deleted-input.md)
+- [A second loss while the first worker's partitions were being rebuilt made the job start over](second-loss-during-a-rebuild-started-over.md)
+- [A second SIGTERM during a move started the job over](second-sigterm-during-a-move-starts-over.md)
+- [A worker that got SIGTERM left although nobody had kept what it handed over](sigterm-without-room-for-copies-started-over.md)
+- [A job that had been running was failed for memory after a spare changed its exchange](spare-on-another-machine-fails-the-job.md)
+- [After an outage, spares replaced members that were on their way back, and the job started over](spares-replace-members-that-are-on-their-way-back.md)
+- [The store's first checkpoint was of superstep 1, however late it arrived](store-got-the-first-checkpoint.md)
+- [With two jobs in a cluster, an outage of over 20 s started them over](two-jobs-start-over-after-an-outage.md)
+
+## Security
+
+- [A link in an input folder showed the first line of a private file on the API](a-link-in-the-input-shows-private-files.md)
+- [A compressed header of 1 KB stopped every coordinator from answering](a-long-header-wedges-every-coordinator.md)
+- [Another user could read or replace a job's staged parts](another-user-forges-an-output.md)
+- [Running a Python program executed files that lay in the working folder](compiling-runs-code-from-the-working-folder.md)
+- [One small Parquet file crashed every coordinator that took the lead](one-input-file-crashes-every-coordinator.md)
+- [A claim or a pipe that a stranger had planted above an output crashed or stalled every coordinator](planted-claim-crashes-the-coordinators.md)
+- [A job that was slow to claim its output held up every later job](slow-claim-holds-up-the-queue.md)
+- [A new store was readable by every user if another command came before the first coordinator](store-is-left-readable-by-all.md)
+- [Another user who made a store's folder first could run code as the user who then started a cluster on it](store-of-another-user-is-trusted.md)
+- [Some reasons showed a file's content without the token](unquoted-content-in-reasons.md)
+
+## Hangs
+
+- [One worker whose scratch disk hung held its job up for ever](a-hung-scratch-disk-hangs-the-job.md)
+- [In a cluster that had shrunk for good, a job with the old `--workers` blocked the queue for ever](a-job-too-large-for-a-shrunken-cluster-blocks-the-queue.md)
+- [A panic in an operation's thread was never answered](a-panic-in-an-operation-is-never-answered.md)
+- [An input file that was replaced by a named pipe held its reader for ever](an-input-that-becomes-a-pipe-hangs-its-reader.md)
+- [A broken link in the place of a log entry or of a published part was taken for an outage](broken-link-in-the-log-is-waited-for.md)
+- [With a full store, `cancel` and `submit` said nothing for 90 s and then blamed the coordinator](cancel-is-silent-when-the-store-is-full.md)
+- [A job that fitted its scratch disk without checkpoints lost sound workers again and again with them](checkpoints-take-the-scratch-of-messages.md)
+- [A job whose output had no hard links, or could not be written, could neither end nor be cancelled](committed-job-can-never-end.md)
+- [Workers behind long queues called each other unreachable](congested-network-unreachable.md)
+- [Each record whose length was damaged stalled its link eight times as long as the one before](damaged-lengths-stall-a-link-ever-longer.md)
+- [A short DIMACS or Matrix Market file that declared huge sizes hung its job](file-that-declares-too-much-hangs-the-load.md)
+- [A link that could not be made was waited for without end while another one flapped](flapping-link-hides-missing-link.md)
+- [A job waited for ever if its workers might not enter the folders above its staging](forbidden-staging-is-waited-for.md)
+- [A job whose messages outgrew the scratch disks was tried again for ever, and blocked the queue](full-scratch-is-retried-for-ever.md)
+- [On Google's storage, an input that was stored with `Content-Encoding: gzip` made its job wait for ever](gzip-encoded-object-on-google-hangs-the-job.md)
+- [`lockstep run` did not notice that a child had died if its parent ignored SIGCHLD](ignored-sigchld-hides-deaths.md)
+- [A job whose input was a loop of symbolic links waited for ever](input-that-is-a-loop-of-links-waits-for-ever.md)
+- [A job waited for ever at its last step if the store had been restored, or its claim had been removed](job-without-its-claim-waits-for-ever.md)
+- [A mistake in a bucket's settings that no waiting can mend was waited for without end](lasting-error-of-a-bucket-is-waited-for.md)
+- [An output whose name held one of S3's error codes made its job hang after the commit](name-of-an-output-is-read-as-an-s3-error.md)
+- [On SeaweedFS, a job whose output was named `a\b`, `.uploads` or `a.versions` never ended](odd-output-name-hangs-the-commit.md)
+- [A job waited for ever for a worker whose own mount hung, although spares stood by](one-workers-bad-mount-hangs-the-job.md)
+- [A job whose bucket denied deletions published its answer, and then never ended](output-without-deletion-never-ends.md)
+- [A user's program that hung anywhere but in a vertex's call or the master step could hold its job for ever](program-hangs-outside-a-vertex.md)
+- [`lockstep run` never exited if a `tee` read its output](run-waits-for-inherited-child.md)
+- [A failure timeout of 100 ms or less was accepted, and then no job ended](senseless-failure-timeout.md)
+- [Clusters that lasted under two minutes left their beacons, until no client found a leader in time](short-lived-clusters-make-a-store-unusable.md)
+- [A link that was slow but alive was replaced again and again, so its job never ended](slow-link-redialled.md)
+- [A Slurm batch job held its nodes for ever when the node of its script died](slurm-first-node-lost.md)
+- [`wait` on a mistyped store never ended, and printed nothing](wait-hangs-silently-on-a-wrong-store.md)
+- [Without credentials for a bucket, `run` and `wait` never ended and did not say what was missing](waits-for-ever-without-credentials.md)
+- [Workers never followed a coordinator again once their store had been restored or emptied](workers-ignore-a-restored-or-new-store.md)
+- [Workers that returned for a paused job went to the jobs queued behind it](younger-jobs-starve-a-paused-job.md)
+
+## Memory
+
+- [A small Parquet file could take far more than a worker's memory](a-small-parquet-file-unpacks-beyond-the-memory-limit.md)
+- [Workers took several times their memory while they decoded ordinary inputs](decoders-pass-the-memory-limit.md)
+- [Tens of thousands of jobs took the leader and waiting clients past their pods' memory](many-jobs-outgrow-the-pods-memory.md)
+- [A recovery took a lost worker's spilled messages into memory](recovery-took-spilled-messages-into-memory.md)
+- [The owner of many hubs took more than its memory in `wcc`, because all requests for them waited there at once](requests-for-hubs-pass-the-limit.md)
+- [A worker of a job that settles took far more than its memory when its peers had several threads](settling-inbox-passes-the-limit.md)
+
+## Other broken promises
+
+- [A change of leader made a paused or queued job lose the time that it had waited](a-new-leader-forgets-a-jobs-age.md)
+- [Members that had lost their leader computed on while the job showed as paused](a-paused-job-advances-without-its-leader.md)
+- [A rollout on Kubernetes could stop the leader while its only standby was still reading a long log](a-rollout-outruns-a-long-log.md)
+- [`az://` did not work with the variables of Azure's own tools](azures-usual-variables-are-not-read.md)
+- [A job that was cancelled while its commit was stuck could have parts in its output](cancelled-commit-leaves-parts.md)
+- [Ctrl-C just as the submission started left the job running](ctrl-c-as-submit-starts-leaves-the-job-running.md)
+- [Under Google's limit on changes to one object, `doctor` called a sound store broken and no coordinator started](doctor-fails-under-googles-limit-on-one-object.md)
+- [An exception in a combiner or in `along_edge` aborted the executor while a vertex was sending](exception-in-a-combiner-aborts-the-executor.md)
+- [150,000 sources raised a bare `OSError` in Python](many-sources-raise-a-bare-error.md)
+- [In a bucket, the marker of a subfolder was read as an empty file](marker-of-a-subfolder-is-read-as-a-file.md)
+- [The Python client ignored bucket settings that the command follows](python-client-ignores-the-buckets-settings.md)
+- [On a wide cluster, resumable uploads passed the bounds on a report's size and on the store's requests](resumable-uploads-flooded-a-wide-cluster.md)
+- [On S3, the right to read and list exactly the input folder was not enough](right-to-read-a-folder-is-not-enough.md)
+- [The history and the count of redone supersteps disagreed about where a rollback began](rollback-history-disagrees.md)
+- [On S3 Express, the listing of uploads was signed with one key and carried the token of another](s3-express-listing-is-missigned.md)
+- [A worker that got SIGTERM near the end was not let finish its parts](sigterm-near-the-end-costs-a-rollback.md)
+- [A job outlived the cancellation of a batch job that was waiting after a requeue](slurm-cancelled-while-pending.md)
+- [A sound worker was evicted in place of a machine that lost many packets](sound-worker-is-evicted-beside-a-lossy-machine.md)
+- [Members that were cut off from the leader could leave an upload behind after their job had ended](upload-left-by-a-cut-off-worker.md)
+- [On Azure, one worker whose clock was over 15 minutes off failed the job](wrong-clock-fails-a-job-on-azure.md)
+
+## Tests
+
+- [The test of a loss in the middle of a copy sometimes found its job already writing](test-of-loss-in-a-copy-races.md)
+- [The test of a slow link failed when the slow machine left by a move](test-of-slow-link-expects-rollback.md)
+- [The tests of outages sometimes counted an attempt that came before the outage](tests-of-outages-count-two-deaths-as-one.md)
+- [The tests of relief did not slow their worker down on an overloaded host](tests-of-relief-miss-their-fault.md)
+- [Several tests had lost cases or bounds](tests-that-were-loosened.md)
+- [Three fresh seeds failed through faults of the simulator](three-fresh-seeds-fail-the-simulators-own-checks.md)
