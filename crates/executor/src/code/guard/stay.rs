@@ -60,3 +60,34 @@ fn state_of(thread: i32) -> Option<(bool, Duration)> {
     let (state, user, system) = (fields.next()?, fields.nth(10)?, fields.next()?);
     Some((state == "S", CLOCK_TICK * user.parse().ok()? + CLOCK_TICK * system.parse().ok()?))
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_engine::Chore;
+
+    use super::*;
+
+    /// Computes for long enough to show in this thread's CPU time, and then looks at the `stay`.
+    fn compute_and_look(caller: &Caller, stay: &mut Stay) -> Duration {
+        let cpu_time = || state_of(caller.thread).unwrap().1;
+        let start = cpu_time();
+        while cpu_time() == start {}
+        stay.extend(caller, CLOCK_TICK);
+        stay.length()
+    }
+
+    #[test]
+    fn a_call_is_not_charged_with_what_its_thread_does_afterwards() {
+        let thread = rustix::thread::gettid().as_raw_pid();
+        let (caller, mut stay) = Chore::Data.run(|| {
+            let caller = Caller::all().into_iter().rfind(|caller| caller.thread == thread).unwrap();
+            let mut stay = Stay::new(caller.call().unwrap(), 0);
+            stay.extend(caller, CLOCK_TICK);
+            assert!(compute_and_look(caller, &mut stay) >= CLOCK_TICK);
+            (caller, stay)
+        });
+        let length = stay.length();
+        assert_eq!(compute_and_look(caller, &mut stay), length);
+        assert_eq!(Chore::Data.run(|| compute_and_look(caller, &mut stay)), length);
+    }
+}
