@@ -23,10 +23,15 @@ struct Disk {
 
 impl Disk {
     fn at(rig: &StorageRig, name: &str) -> Disk {
-        Disk::of_size(rig, name, 8)
+        Disk::mounted(rig, name, 8).unwrap_or_else(|why| {
+            // Not through `eprintln!`, which a passing test hides.
+            let _ = write!(io::stderr(), "a full disk is only imitated, by failing to create files: {why}");
+            Disk { folder: format!("/volume/{name}"), mount: None }
+        })
     }
 
-    fn of_size(rig: &StorageRig, name: &str, mib: u64) -> Disk {
+    /// For a test in which the disk's size matters, since an imitated one has none.
+    fn mounted(rig: &StorageRig, name: &str, mib: u64) -> Result<Disk, String> {
         let (site, folder) = (rig.cluster.site, format!("/volume/{name}"));
         fs::create_dir(site.path("mount")).unwrap();
         let mut unshare = site.program("sh");
@@ -37,13 +42,11 @@ impl Disk {
         let said =
             eventually(|| Some(holder.log()).filter(|log| log.ends_with('\n')).ok_or("silence".into()));
         if said != "mounted\n" {
-            // Not through `eprintln!`, which a passing test hides.
-            let _ = write!(io::stderr(), "a full disk is only imitated, by failing to create files: {said}");
-            return Disk { folder, mount: None };
+            return Err(said);
         }
         let root = PathBuf::from(format!("/proc/{}/cwd/mount", holder.pid().as_raw_nonzero()));
         symlink(&root, site.path(&folder[1..])).unwrap();
-        Disk { folder, mount: Some((holder, root.join("filler"))) }
+        Ok(Disk { folder, mount: Some((holder, root.join("filler"))) })
     }
 
     fn fill(&self, rig: &StorageRig) {
@@ -187,9 +190,10 @@ fn start_spilling_workers(rig: &mut StorageRig) {
 }
 
 #[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
 fn checkpoints_give_their_scratch_space_up_to_messages() {
     in_each([FOLDER], |rig| {
-        let _disk = Disk::of_size(rig, "scratch", 44);
+        let _disk = Disk::mounted(rig, "scratch", 44).unwrap();
         start_spilling_workers(rig);
         let report = rig.finish(&rig.submit("--workers 2 --no-combiner --checkpoint-every 1"));
         assert!(report.attempt.0 == 1 && report.spilled_bytes > 88 << 20, "{report:?}");
@@ -197,10 +201,10 @@ fn checkpoints_give_their_scratch_space_up_to_messages() {
 }
 
 #[test]
+#[ignore = "it mounts a tmpfs; scripts/test runs it where that is allowed"]
 fn a_job_whose_messages_outgrow_the_scratch_disks_fails_and_says_so() {
     in_each([FOLDER], |rig| {
-        // An imitated disk has no size.
-        let Disk { mount: Some(_mount), .. } = Disk::of_size(rig, "scratch", 4) else { return };
+        let _disk = Disk::mounted(rig, "scratch", 4).unwrap();
         start_spilling_workers(rig);
         let job = rig.submit("--workers 2 --no-combiner");
         rig.assert_ends_without_output(
