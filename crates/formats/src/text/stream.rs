@@ -81,11 +81,12 @@ impl Operation for ZstdFrames<'_> {
         input: &mut InBuffer<'_>,
         output: &mut OutBuffer<'_, C>,
     ) -> io::Result<usize> {
-        // A window takes memory only as it fills, so a short file needs little whatever it declares.
         let window_bytes = self.context.sizeof() as u64;
-        if self.decoded_bytes > UNASKED_BYTES && window_bytes > self.admitted_bytes {
-            self.file.room.admit(&self.file.url, "a zstd window", window_bytes).map_err(io::Error::other)?;
-            self.admitted_bytes = window_bytes;
+        if self.decoded_bytes > UNASKED_BYTES && window_bytes.min(self.decoded_bytes) > self.admitted_bytes {
+            let admit = |bytes| self.file.room.admit(&self.file.url, "a zstd window", bytes).map(|()| bytes);
+            // A window takes memory only as it fills, so a short file needs little whatever it declares.
+            let admit_part = |refusal| admit(window_bytes.min(2 * self.decoded_bytes)).map_err(|_| refusal);
+            self.admitted_bytes = admit(window_bytes).or_else(admit_part).map_err(io::Error::other)?;
         }
         let start = output.pos();
         let hint = self.context.decompress_stream(output, input);

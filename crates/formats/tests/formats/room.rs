@@ -38,6 +38,29 @@ pq.write_table(pa.table({'src': few, 'dst': many}), 'dictionary.parquet', **larg
 }
 
 #[test]
+#[should_panic(expected = "known bug: a page is unpacked beyond the size in its header")]
+fn a_page_that_understates_its_size_is_not_unpacked_beyond_it() {
+    let folder = Folder::new();
+    folder.python(
+        "ids = pa.repeat(7, 2**20)
+one_page = dict(data_page_size=2**30, max_rows_per_page=2**30, use_dictionary=False, data_page_version='1.0')
+schema = pa.schema([pa.field(name, pa.int64(), nullable=False) for name in ['src', 'dst']])
+pq.write_table(pa.table([ids, ids], schema=schema), 'true.parquet', compression='gzip', **one_page)
+# A header begins with the page's type and its size, which is 8 MiB and becomes 1 MiB.
+true, false = bytes.fromhex('15001580808008'), bytes.fromhex('15001580808001')
+file = open('true.parquet', 'rb').read()
+assert file.count(true) == 2
+open('edges.parquet', 'wb').write(file.replace(true, false))",
+    );
+    let why = Listing::list(&folder.input("edges.parquet")).unwrap_err().to_string();
+    // The library says how many bytes it has unpacked.
+    assert!(
+        !why.contains(&(8 << 20).to_string()),
+        "known bug: a page is unpacked beyond the size in its header: {why}"
+    );
+}
+
+#[test]
 fn the_look_at_an_input_finds_its_columns_without_decoding_a_large_page() {
     let folder = Folder::new();
     folder.python(
@@ -60,6 +83,8 @@ fn a_large_zstd_window_is_admitted_in_any_frame_unless_the_file_is_short() {
     let folder = Folder::new();
     assert_eq!(read_within(&folder.write("short.zst", frame(27, 1000)), 0), Ok(1));
     assert_eq!(read_within(&folder.write("usual.zst", frame(21, 6000)), 0), Ok(1));
-    let later = folder.write("later.zst", [frame(21, 6000), frame(25, 6000)].concat());
+    let partly_filled = folder.write("partly-filled.zst", frame(27, 12_000));
+    assert_eq!([read_within(&partly_filled, 11), read_within(&partly_filled, 24)], [Err(128), Ok(1)]);
+    let later = folder.write("later.zst", [frame(21, 6000), frame(25, 34_000)].concat());
     assert_eq!([read_within(&later, 31), read_within(&later, 33)], [Err(32), Ok(2)]);
 }
