@@ -1,4 +1,4 @@
-# A leader that reaches only half of the workers keeps the lead, although a standby reaches all
+# A standby that every worker can reach does not replace a leader that half of them have lost
 
 **Harm:** hang. **Status:** open.
 

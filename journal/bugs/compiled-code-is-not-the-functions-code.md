@@ -1,4 +1,4 @@
-# A job ran the text that a file once had, or has now, and not the function that it was given
+# After its file was edited, a Python function could be compiled from another version's source
 
 **Harm:** wrong answer. **Status:** fixed.
 

@@ -5,7 +5,7 @@
 **How it showed.** Behind a proxy that allows one change a second to an object, the deletion of an object that had just been written was turned away
 and never tried again.
 
-**Cause.** `object_store` sends even one deletion as a batch, whose reply succeeds and has the 429 inside. Only a reply's own status was taken for a
+**Cause.** Every deletion goes through the batch request of `object_store`, and a batch reports a 429 in the body of a successful reply. Only a reply's own status was taken for a
 sign of a busy server.
 
 **Fix.** A batch of deletions is sent again, after the usual pauses, if any part of its reply says that the server is busy. That holds for Azure's and

@@ -1,4 +1,4 @@
-# A mistake in a bucket's settings that no waiting can mend was waited for without end
+# A wrong endpoint or key for a bucket was taken for an outage, and waited for without end
 
 **Harm:** hang. **Status:** fixed.
 

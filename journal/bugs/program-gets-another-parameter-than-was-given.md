@@ -1,4 +1,4 @@
-# A program ran with another value of a parameter than its caller gave
+# A parameter's value could change on its way from the caller to the program
 
 **Harm:** wrong answer. **Status:** fixed.
 

@@ -1,4 +1,4 @@
-# PageRank of an undirected NetworkX graph with a self-loop changed when the graph was prepared
+# Preparing an undirected graph from NetworkX doubled its self-loops, and so changed its ranks
 
 **Harm:** wrong answer. **Status:** fixed.
 

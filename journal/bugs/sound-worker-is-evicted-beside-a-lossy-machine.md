@@ -10,7 +10,7 @@ their links to the same sound one, evicting that one covered both links, and the
 
 **Fix.** An end that retransmissions show to be at fault goes, and only the other links are left to the cover.
 
-**Test.** `a_sound_worker_stays_although_two_workers_of_a_lossy_machine_lose_their_links_to_it`. The original reproduction took
-the cause for a want of counts, but its logs had plenty.
+**Test.** `a_sound_worker_stays_although_two_workers_of_a_lossy_machine_lose_their_links_to_it`. Too few retransmissions were
+suspected at first, but the logs had plenty.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 **Harm:** starting over. **Status:** fixed.
 
-**How it showed.** As soon as the first worker of the younger job was heard again, that job gave all its workers up to the older,
+**How it showed.** When the network came back, the younger job needed to hear only one of its members before it gave all its workers up to the older,
 which lacked only its own.
 
 **Cause.** A job yielded once its pause had lasted four failure timeouts, outage included, to any older job that was paused.

@@ -1,4 +1,4 @@
-# Weighted ranks drifted past 1e-9 in a long job with a damping near 1
+# Rounding errors in the out-weights added up to more than 1e-9 over many lightly damped updates
 
 **Harm:** wrong answer. **Status:** fixed.
 
