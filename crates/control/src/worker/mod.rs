@@ -175,7 +175,7 @@ impl Worker {
         self.coordinators.step(|| self.post.as_ref().map(Post::work), &mut self.outbox);
     }
 
-    /// Trouble that comes after the notice is not reported: it is more likely the shutdown's doing than the
+    /// Its own trouble after the notice is not reported: it is more likely the shutdown's doing than the
     /// program's, and if not, the next attempt will meet it again.
     fn reason_to_leave(&self) -> Option<&'static str> {
         let since_notice = self.io.clock().real - self.noticed_at?;

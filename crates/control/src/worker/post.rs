@@ -97,9 +97,9 @@ impl Post {
         self.work.progress.attempt < next.plan.attempt
     }
 
-    /// Whether this attempt will get no further here.
+    /// Whether this executor will get no further. One that has only lost a peer may go on in the next attempt.
     pub fn is_over(&self) -> bool {
-        self.work.halted || self.work.progress.trouble.is_some()
+        self.work.halted || !matches!(self.work.progress.trouble, None | Some(Trouble::Unreachable(_)))
     }
 
     pub fn leave(self, outbox: &mut Outbox) {

@@ -174,6 +174,37 @@ fn a_worker_whose_notice_comes_as_a_move_is_logged_leaves_by_a_second_move() {
 }
 
 #[test]
+fn a_worker_that_has_notice_stays_for_the_recovery_from_the_loss_of_its_holder() {
+    for lose in [World::kill_worker, World::kill_executor] {
+        let mut world = with_copies(6, 4);
+        let executor = world.executor(1).id;
+        world.ignores_stops = true;
+        world.give_notice(1);
+        world.run(MOMENT);
+        lose(&mut world, 2);
+        world.complain(1, Trouble::Unreachable(Rank(2)));
+        world.run(SECOND);
+        assert!(world.member_names().contains(&"w1".to_owned()), "it has the only copy of its partitions");
+        assert_eq!((world.executor(1).id, world.executor(1).progress.attempt.0), (executor, 2));
+
+        world.ignores_stops = false;
+        world.run(20 * SECOND);
+        assert_eq!(world.status().state, Running);
+        assert!(!world.member_names().contains(&"w1".to_owned()));
+    }
+}
+
+#[test]
+fn a_silent_worker_is_waited_for_if_the_executor_of_its_holder_has_died() {
+    let mut world = with_copies(6, 4);
+    set_silent(&mut world, [1], true);
+    world.run(TIMEOUT / 2);
+    world.kill_executor(2);
+    world.run(TIMEOUT);
+    world.assert_job(Recovering, 1, "waiting a moment for worker w1");
+}
+
+#[test]
 fn a_worker_that_gets_notice_while_the_job_writes_may_finish_its_parts() {
     let mut world = World::running(4, spec("out", 4));
     world.checkpoint(50);

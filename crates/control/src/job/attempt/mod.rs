@@ -346,6 +346,12 @@ impl LiveAttempt {
         self.troubles().any(|(_, trouble)| matches!(trouble, Trouble::OutOfMemory(_)))
     }
 
+    /// Whether the member's executor may have ended, and taken what it held with it.
+    pub(super) fn has_broken_down(&self, rank: Rank) -> bool {
+        self.progress(rank)
+            .is_some_and(|it| matches!(it.trouble, Some(Trouble::Broken(_) | Trouble::Unfit(_))))
+    }
+
     /// Gives the superstep in which a member ran out of memory, if it had got beyond loading.
     pub(super) fn outgrew_memory_in(&self) -> Option<u64> {
         let mut computing =

@@ -114,7 +114,7 @@ impl<'a> Prospects<'a> {
         };
         let others =
             membership.joined().filter(|it| !is_own(it) && membership.standing(it) != Standing::Leaving);
-        self.team_from(others.collect(), |worker| self.bars.on(worker).is_none()).is_ok()
+        self.team_from(others.collect(), false, |worker| self.bars.on(worker).is_none()).is_ok()
     }
 
     /// A job that has not said how many workers it wants may have all of the cluster's.
@@ -123,15 +123,29 @@ impl<'a> Prospects<'a> {
     }
 
     fn team(&self, is_eligible: impl Fn(&WorkerInfo) -> bool) -> Result<Team<'a>, Shortage> {
-        self.team_from(self.context.free.clone(), is_eligible)
+        self.team_from(self.context.free.clone(), false, is_eligible)
+    }
+
+    /// Gives a team with the members that have notice, if a loss may have left them with the only copies of part of the
+    /// checkpoint. They leave once it has been copied again.
+    fn team_with_needed_leavers(&self) -> Option<Team<'a>> {
+        let Prospects { record, attempt, bars, context, .. } = *self;
+        let leavers = Vec::from_iter(attempt.leavers(context.membership));
+        let is_lost = |rank| attempt.is_lost(rank, context.membership) || attempt.has_broken_down(rank);
+        let are_needed = !leavers.is_empty()
+            && !attempt.is_halted()
+            && attempt.ranks().any(is_lost)
+            && attempt.risks_checkpoint_without(record, |rank| is_lost(rank) || leavers.contains(&rank));
+        are_needed.then(|| self.team_from(context.free.clone(), true, |it| bars.on(it).is_none()).ok())?
     }
 
     fn team_from(
         &self,
         spares: Vec<&'a WorkerInfo>,
+        keeps_leavers: bool,
         is_eligible: impl Fn(&WorkerInfo) -> bool,
     ) -> Result<Team<'a>, Shortage> {
-        let old_ranks = team::old_ranks(self.record, self.attempt, self.context);
+        let old_ranks = team::old_ranks(self.record, self.attempt, self.context, keeps_leavers);
         team::assemble(
             (self.record.started(), self.may_grow()),
             self.footprint,

@@ -33,12 +33,17 @@ pub(super) fn old_ranks<'a>(
     record: &JobRecord,
     attempt: &'a LiveAttempt,
     context: &Context,
+    keeps_leavers: bool,
 ) -> Vec<OldRank<'a>> {
     let all_did_fit = !attempt.ran_out_of_memory();
     let old = |(rank, seat): (_, &'a Seat)| OldRank {
         worker: &seat.worker,
         is_kept: !record.seats().is_empty()
-            && matches!(context.membership.standing(&seat.worker), Standing::Present | Standing::Quiet),
+            && match context.membership.standing(&seat.worker) {
+                Standing::Present | Standing::Quiet => true,
+                Standing::Leaving => keeps_leavers,
+                Standing::Expected | Standing::Lost => false,
+            },
         partitions: Vec::new(),
         rank,
         attempt,

@@ -63,7 +63,7 @@ impl Vacancies {
         let Prospects { record, attempt, bars, context, .. } = *prospects;
         self.note_fit(attempt);
         let (team, ready): (_, fn(Roster) -> Staffing) = match best_team(io, prospects, |_| true) {
-            Ok(team) => (team, Staffing::Ready),
+            Ok(team) => (prospects.team_with_needed_leavers().unwrap_or(team), Staffing::Ready),
             Err(shortage) => match self.fall_back(io, prospects, meter) {
                 Some(team) => (team, Staffing::FallBack),
                 None => {
@@ -150,7 +150,9 @@ impl Vacancies {
         let Prospects { record, attempt, context, .. } = *prospects;
         let seated = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
         let is_left_out = |rank| !seated.contains(&attempt.worker(rank).incarnation);
-        if !attempt.risks_checkpoint_without(record, is_left_out) {
+        if !attempt
+            .risks_checkpoint_without(record, |rank| is_left_out(rank) || attempt.has_broken_down(rank))
+        {
             self.lacks_holders_since = None;
             return None;
         }
