@@ -247,8 +247,10 @@ fn the_store_gets_a_checkpoint_even_if_no_attempt_lasts_long_enough_to_upload_on
     workers.iter().for_each(|name| rig.hold_writes(name, "/checkpoints/"));
     let mut job = rig.submit("job", CHECKSUM, [3, 3], "--checkpoint-every 2");
     let mut status = job.until(|status| status.workers.len() == 3);
+    // If only its executor died, twice and without progress in between, the worker would be given another's partitions.
     let end_attempt = |rig: &mut NetworkRig, status: &JobStatus| {
-        rig.kill("w2", Target::Executor);
+        rig.kill("w2", Target::Both);
+        rig.launch("w2");
         job.until(|next| next.attempt > status.attempt)
     };
     for _ in 0..3 {
