@@ -6,8 +6,9 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Open
 
-- [A leader that reaches only half of the workers keeps the lead, although a standby reaches all](a-leader-that-reaches-half-keeps-the-lead.md)
+- [A standby that every worker can reach does not replace a leader that half of them have lost](a-leader-that-reaches-half-keeps-the-lead.md)
 - [A job that was done is shown as failed once the log has lost the entries of its end](done-job-fails-when-the-log-loses-its-end.md)
+- [A Parquet page with a forged header can take more than a worker's memory before it is refused](forged-parquet-page-passes-the-memory-limit.md)
 - [A staged part that is lost between the commit and its publication fails the job](part-lost-after-the-commit-fails-the-job.md)
 - [After the store is put back to a copy from the same attempt, the leader logs files that the restore has wiped](restored-store-logs-wiped-files.md)
 - [Two tests of relays failed on an overloaded host](tests-of-relays-starve.md)
@@ -49,7 +50,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A file from `bgzip` that was cut between two blocks was read as a smaller graph](blocked-gzip-that-is-cut-short-is-accepted.md)
 - [A folder whose source was only in a partition's name was read as another graph](column-only-in-the-path-is-not-refused.md)
 - [`--columns 1,2` read the second and third columns of a table that pandas had numbered from 0](columns-1-2-takes-the-second-and-third-column.md)
-- [A job ran the text that a file once had, or has now, and not the function that it was given](compiled-code-is-not-the-functions-code.md)
+- [After its file was edited, a Python function could be compiled from another version's source](compiled-code-is-not-the-functions-code.md)
 - [Some expressions compiled and then did something other than Python does](compiled-expressions-differ-from-python.md)
 - [An empty `.gr` or `.mtx` file beside a whole one was skipped](empty-matrix-file-is-skipped.md)
 - [An empty string in a Parquet column of ids became a vertex](empty-string-in-parquet-becomes-a-vertex.md)
@@ -66,12 +67,12 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A record's own comparisons, truth and constructor were left out of the compiled program](methods-of-a-record-are-ignored.md)
 - [The header and the index that pandas writes by default were read as edges and vertices](pandas-header-and-index-are-read-as-the-graph.md)
 - [`--undirected` doubled the edges of a prepared symmetric matrix](prepared-symmetric-matrix-is-doubled-by-undirected.md)
-- [A program ran with another value of a parameter than its caller gave](program-gets-another-parameter-than-was-given.md)
+- [A parameter's value could change on its way from the caller to the program](program-gets-another-parameter-than-was-given.md)
 - [Submitting a done job again succeeded if its input had changed into one that a new job would refuse](resubmission-passes-a-changed-input.md)
 - [Submitting a done job again succeeded if its input had been replaced with the same sizes and times](resubmission-passes-a-disguised-input.md)
 - [An input that was replaced with the same size and time gave the answer for a mixture of two graphs](rewritten-input-mixes-two-graphs.md)
 - [A row with more cells than the first was cut short](row-with-more-cells-than-the-first-is-cut-short.md)
-- [PageRank of an undirected NetworkX graph with a self-loop changed when the graph was prepared](self-loops-of-a-prepared-networkx-graph-count-twice.md)
+- [Preparing an undirected graph from NetworkX doubled its self-loops, and so changed its ranks](self-loops-of-a-prepared-networkx-graph-count-twice.md)
 - [`verify-shares` accepted an output whose parts held the ranks of different updates](shares-accept-ranks-of-two-updates.md)
 - [Some tables and graphs in Python were read as another graph than they hold](table-in-memory-is-read-as-another-graph.md)
 - [With a tight tolerance, the last update depended on the number of workers](tight-tolerance-stops-by-the-number-of-workers.md)
@@ -81,7 +82,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [`verify` rejected right weighted ranks if a vertex had millions of out-edges](verify-rejects-right-weighted-ranks.md)
 - [`verify-shares` and `verify --cache` accepted a wrong output by what they had found earlier](verify-trusts-stale-summaries-and-answers.md)
 - [`weighted=false` turned weights on](weighted-false-turns-weights-on.md)
-- [Weighted ranks drifted past 1e-9 in a long job with a damping near 1](weighted-ranks-drift-in-a-long-job.md)
+- [Rounding errors in the out-weights added up to more than 1e-9 over many lightly damped updates](weighted-ranks-drift-in-a-long-job.md)
 - [Weighted ranks were infinite, zero or far off if weights or initial values were very large or small](weighted-ranks-overflow-or-vanish.md)
 
 ## Starting over
@@ -92,6 +93,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Copies of the graph could take the room of every later checkpoint on the peers](graph-copies-crowded-out-checkpoints.md)
 - [After a restart, a job for the whole cluster took only the first workers back, and failed for memory](job-takes-the-first-workers-back-and-fails.md)
 - [With ordinary memory limits, one loss during a checkpoint lost the checkpoint before it](loss-during-a-checkpoint-started-over.md)
+- [One loss just after another worker's SIGTERM started the job over](loss-during-a-hand-over-starts-over.md)
 - [Losses that came faster than a file of the graph was saved kept every checkpoint from the store](losses-kept-the-graph-from-the-store.md)
 - [After the secret had been replaced, one closed connection cost a worker and a rollback](new-secret-breaks-reconnection.md)
 - [One worker whose links broke a moment apart started the job over](one-cut-off-worker-starts-the-job-over.md)
@@ -142,7 +144,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [`lockstep run` did not notice that a child had died if its parent ignored SIGCHLD](ignored-sigchld-hides-deaths.md)
 - [A job whose input was a loop of symbolic links waited for ever](input-that-is-a-loop-of-links-waits-for-ever.md)
 - [A job waited for ever at its last step if the store had been restored, or its claim had been removed](job-without-its-claim-waits-for-ever.md)
-- [A mistake in a bucket's settings that no waiting can mend was waited for without end](lasting-error-of-a-bucket-is-waited-for.md)
+- [A wrong endpoint or key for a bucket was taken for an outage, and waited for without end](lasting-error-of-a-bucket-is-waited-for.md)
 - [An output whose name held one of S3's error codes made its job hang after the commit](name-of-an-output-is-read-as-an-s3-error.md)
 - [On SeaweedFS, a job whose output was named `a\b`, `.uploads` or `a.versions` never ended](odd-output-name-hangs-the-commit.md)
 - [A job waited for ever for a worker whose own mount hung, although spares stood by](one-workers-bad-mount-hangs-the-job.md)
@@ -177,6 +179,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [Ctrl-C just as the submission started left the job running](ctrl-c-as-submit-starts-leaves-the-job-running.md)
 - [Under Google's limit on changes to one object, `doctor` called a sound store broken and no coordinator started](doctor-fails-under-googles-limit-on-one-object.md)
 - [An exception in a combiner or in `along_edge` aborted the executor while a vertex was sending](exception-in-a-combiner-aborts-the-executor.md)
+- [On a busy machine the guard could charge a call with what its thread did afterwards](guard-charged-a-call-with-later-work.md)
 - [150,000 sources raised a bare `OSError` in Python](many-sources-raise-a-bare-error.md)
 - [In a bucket, the marker of a subfolder was read as an empty file](marker-of-a-subfolder-is-read-as-a-file.md)
 - [The Python client ignored bucket settings that the command follows](python-client-ignores-the-buckets-settings.md)
@@ -184,6 +187,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [On S3, the right to read and list exactly the input folder was not enough](right-to-read-a-folder-is-not-enough.md)
 - [The history and the count of redone supersteps disagreed about where a rollback began](rollback-history-disagrees.md)
 - [On S3 Express, the listing of uploads was signed with one key and carried the token of another](s3-express-listing-is-missigned.md)
+- [A short file was refused for a zstd window that it would never have filled](short-file-is-refused-for-its-zstd-window.md)
 - [A worker that got SIGTERM near the end was not let finish its parts](sigterm-near-the-end-costs-a-rollback.md)
 - [A job outlived the cancellation of a batch job that was waiting after a requeue](slurm-cancelled-while-pending.md)
 - [A sound worker was evicted in place of a machine that lost many packets](sound-worker-is-evicted-beside-a-lossy-machine.md)
@@ -192,9 +196,11 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 ## Tests
 
+- [The test of interrupted uploads often made a worker look faulty](test-of-interrupted-uploads-convicts-a-worker.md)
 - [The test of a loss in the middle of a copy sometimes found its job already writing](test-of-loss-in-a-copy-races.md)
 - [The test of a slow link failed when the slow machine left by a move](test-of-slow-link-expects-rollback.md)
 - [The tests of outages sometimes counted an attempt that came before the outage](tests-of-outages-count-two-deaths-as-one.md)
 - [The tests of relief did not slow their worker down on an overloaded host](tests-of-relief-miss-their-fault.md)
+- [Two tests of small scratch disks passed where no such disk could be made](tests-of-small-scratch-disks-pass-without-one.md)
 - [Several tests had lost cases or bounds](tests-that-were-loosened.md)
 - [Three fresh seeds failed through faults of the simulator](three-fresh-seeds-fail-the-simulators-own-checks.md)

@@ -18,20 +18,19 @@ fn on_each_schedule<Program: Copy>(programs: &[Program]) -> impl Iterator<Item =
     programs.iter().flat_map(|&program| [(program, ""), (program, EVERY_SUPERSTEP)])
 }
 
-/// Stops a short job at its next checkpoint on the peers. The default schedule goes by the clock, so the job stands
-/// still for ever longer until one is due. It must not do so in a copy, whose cost would put the next one off.
+/// Stops the job at its next checkpoint on the peers. The default schedule goes by the clock, so the job stands still
+/// for ever longer until one is due. It must not do so in a copy, whose cost would put the next one off.
 fn linger_past_copy(job: &Job, older: Option<u64>) -> JobStatus {
-    let (mut superstep, mut pause) =
-        (older.unwrap_or(0), Duration::from_secs(5) * u32::from(older.is_some()));
+    let mut pause = Duration::from_secs(5) * u32::from(older.is_some());
     loop {
         thread::sleep(pause);
+        let superstep = job.statuses.latest().map_or(0, |status| status.superstep);
         let is_copied = |status: &JobStatus| status.peer_checkpoint_superstep > older;
-        let status =
-            job.step_until(usize::MAX, |status| is_copied(status) || status.superstep > superstep + 3);
+        let status = job.step_until(usize::MAX, |it| is_copied(it) || it.superstep > superstep + 3);
         if is_copied(&status) {
             return status;
         }
-        (superstep, pause) = (status.superstep, pause * 4);
+        pause *= 3;
     }
 }
 
@@ -43,7 +42,9 @@ fn a_loss_after_many_incremental_checkpoints_resumes_from_the_last() {
         let mut job = rig.submit("job", program, [2, 3], schedule);
         let copied = match schedule {
             EVERY_SUPERSTEP => advance_past_copy(&job, 20),
-            _ => (0..4).fold(0, |copied, _| advance_past_copy(&job, copied + 1)),
+            _ => {
+                (0..4).fold(None, |older, _| linger_past_copy(&job, older).peer_checkpoint_superstep).unwrap()
+            }
         };
         rig.kill("w1", Target::Both);
         let (_, resumed) = finish(&mut job);
