@@ -202,5 +202,6 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The tests of outages sometimes counted an attempt that came before the outage](tests-of-outages-count-two-deaths-as-one.md)
 - [The tests of relief did not slow their worker down on an overloaded host](tests-of-relief-miss-their-fault.md)
 - [Two tests of small scratch disks passed where no such disk could be made](tests-of-small-scratch-disks-pass-without-one.md)
+- [Fault tests starved each other when the host gave CI only part of its cores](tests-starve-each-other.md)
 - [Several tests had lost cases or bounds](tests-that-were-loosened.md)
 - [Three fresh seeds failed through faults of the simulator](three-fresh-seeds-fail-the-simulators-own-checks.md)
