@@ -7,6 +7,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 ## Open
 
 - [A standby that every worker can reach does not replace a leader that half of them have lost](a-leader-that-reaches-half-keeps-the-lead.md)
+- [Compiled `/` rounds an int beyond 2^53 before it divides](compiled-division-rounds-large-ints.md)
 - [A job that was done is shown as failed once the log has lost the entries of its end](done-job-fails-when-the-log-loses-its-end.md)
 - [A Parquet page with a forged header can take more than a worker's memory before it is refused](forged-parquet-page-passes-the-memory-limit.md)
 - [A staged part that is lost between the commit and its publication fails the job](part-lost-after-the-commit-fails-the-job.md)

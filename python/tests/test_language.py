@@ -355,3 +355,12 @@ def assert_random_function_agrees(seed, folder):
 @pytest.mark.parametrize("seed", range(2))
 def test_a_random_function_means_what_it_does_in_python(seed, tmp_path):
     assert_random_function_agrees(seed, tmp_path)
+
+
+def quotient(case, weight):
+    return Case(0, x=case.n / 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug: the int is rounded first")
+def test_an_int_beyond_the_exact_floats_is_divided_as_in_python(tmp_path):
+    assert_agrees(quotient, tmp_path, [Case(0, n=2**53 + 1)])
