@@ -199,6 +199,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 
 - [The test of interrupted uploads often made a worker look faulty](test-of-interrupted-uploads-convicts-a-worker.md)
 - [The test of a loss in the middle of a copy sometimes found its job already writing](test-of-loss-in-a-copy-races.md)
+- [The test of a whole attempt that wakes sometimes let its later job end first](test-of-sleepers-races-a-later-job.md)
 - [The test of a slow link failed when the slow machine left by a move](test-of-slow-link-expects-rollback.md)
 - [The tests of outages sometimes counted an attempt that came before the outage](tests-of-outages-count-two-deaths-as-one.md)
 - [The tests of relief did not slow their worker down on an overloaded host](tests-of-relief-miss-their-fault.md)

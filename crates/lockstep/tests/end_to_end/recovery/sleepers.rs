@@ -66,8 +66,9 @@ fn a_frozen_executor_does_not_hang_the_job() {
     assert!(report.attempt > Attempt(1) && report.workers.len() >= 2, "{report:?}");
 }
 
-/// Both members of the first attempt sleep, and stay out of the coordinator's reach. So when they wake,
-/// nothing tells them to stop: they compute to the end, save checkpoints, and try to write their parts.
+/// Both members of the first attempt sleep, and stay out of the coordinator's reach. Their executors wake first, since
+/// a worker without a leader would soon hold its executor. So nothing tells them to stop: they compute to the end, save
+/// checkpoints, and try to write their parts.
 #[test]
 fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_later_one() {
     side_by_side(
@@ -84,13 +85,16 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
             let beside_output = rig.place.store(".out.lockstep");
             assert_eq!(beside_output.list("").unwrap(), []);
             let await_their_parts = |meanwhile: &dyn Fn()| {
-                sleepers.iter().for_each(|sleeper| wake(&rig, &sleeper.name));
+                for sleeper in &sleepers {
+                    assert!(rig.signal(&sleeper.name, Target::Executor, Signal::CONT));
+                }
                 eventually(|| {
                     meanwhile();
                     let has_tried = |name: &str| rig.logs()[name].contains("/.out.lockstep/staging-");
                     let all_have = sleepers.iter().all(|sleeper| has_tried(&sleeper.name));
                     all_have.then_some(()).ok_or("the sleepers have not tried to write".into())
                 });
+                sleepers.iter().for_each(|sleeper| wake(&rig, &sleeper.name));
                 let staged = beside_output.list("").unwrap();
                 assert!(!staged.iter().any(|it| it.path.contains("/part-")), "{staged:?}");
             };
@@ -102,7 +106,12 @@ fn a_whole_attempt_that_wakes_after_success_touches_neither_that_output_nor_a_la
             job.empty_output();
             let mut later = rig.submit("later", ("pagerank --iterations 1000", ""), [2, 2], "");
             later.advance_until(|status| status.state == JobState::Running);
-            await_their_parts(&|| rig.network().tick(usize::MAX));
+            // The ticks move both jobs, and the sleepers say only after some seconds that they cannot write.
+            await_their_parts(&|| {
+                if later.statuses.latest().is_some_and(|status| status.superstep < 750) {
+                    rig.network().tick(usize::MAX);
+                }
+            });
             assert!(later.output.now().is_empty());
             later.finish();
         },
