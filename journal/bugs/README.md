@@ -13,6 +13,7 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [A staged part that is lost between the commit and its publication fails the job](part-lost-after-the-commit-fails-the-job.md)
 - [After the store is put back to a copy from the same attempt, the leader logs files that the restore has wiped](restored-store-logs-wiped-files.md)
 - [Two tests of relays failed on an overloaded host](tests-of-relays-starve.md)
+- [Fault tests starved each other when the host gave CI only part of its cores](tests-starve-each-other.md)
 - [`doctor` cannot check the workers of a paused job](the-doctor-cannot-check-a-paused-jobs-workers.md)
 
 ## Lost data
@@ -204,6 +205,5 @@ Most were found in `2fdcd74`. [What the fixes cost together](../cost-of-the-fixe
 - [The tests of outages sometimes counted an attempt that came before the outage](tests-of-outages-count-two-deaths-as-one.md)
 - [The tests of relief did not slow their worker down on an overloaded host](tests-of-relief-miss-their-fault.md)
 - [Two tests of small scratch disks passed where no such disk could be made](tests-of-small-scratch-disks-pass-without-one.md)
-- [Fault tests starved each other when the host gave CI only part of its cores](tests-starve-each-other.md)
 - [Several tests had lost cases or bounds](tests-that-were-loosened.md)
 - [Three fresh seeds failed through faults of the simulator](three-fresh-seeds-fail-the-simulators-own-checks.md)
