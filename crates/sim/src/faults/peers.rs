@@ -98,11 +98,14 @@ impl Saboteur {
         first.start();
     }
 
-    /// A worker is killed too, so that the copies are needed.
+    /// A worker is killed too, so that the copies are needed. They may first serve as the bases of the next ones.
     async fn damage_copies(&self) {
         self.world().see(Seen::CopyDamaged);
         let odds = self.dice().pick(&[1, 10, 50]);
         self.world().checks.damage_copies(|| self.dice().one_in(odds));
+        if self.dice().one_in(2) {
+            self.world().await_seeing(&self.process, Seen::DamagedBaseFound, seconds(2)).await;
+        }
         self.kill(vec![self.worker()]).await;
     }
 
