@@ -98,6 +98,7 @@ mod tests {
     fn only_a_loopback_url_of_another_machine_is_out_of_reach() {
         let beacon = |address: &str, url: &str| Beacon {
             has_left: false,
+            lacks_workers: false,
             log_length: 0,
             coordinator: CoordinatorId(1),
             address: address.into(),

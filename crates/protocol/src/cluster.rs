@@ -34,6 +34,9 @@ pub struct Beacon {
     /// How many entries of the log a leader knows to be durable, so that the loss of the last can be noticed.
     /// A standby gives 0, since it may have read an entry that was not yet synced.
     pub log_length: u64,
+    /// Whether a leader has a job that is paused or queued, so that a standby which reaches more workers should take over.
+    #[serde(default)]
+    pub lacks_workers: bool,
 }
 
 impl Beacon {
@@ -165,6 +168,8 @@ pub struct Directive {
     pub in_doubt: bool,
     /// The worker's reports on this connection are overdue, so it should dial a replacement.
     pub misses_reports: bool,
+    /// Standbys to connect to, with their addresses, so that they can tell whether they reach more workers than the sender.
+    pub standbys: Box<[(CoordinatorId, String)]>,
     /// Comes with the first duty of each attempt on each connection.
     pub assignment: Option<Assignment>,
     /// `None` for a worker that has no job.

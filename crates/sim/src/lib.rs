@@ -61,6 +61,7 @@ const LONGEST_RUN: Duration = seconds(900);
         Scale::Peers => " --peers".to_owned(),
         Scale::Wide(workers) => format!(" --workers {workers}"),
         Scale::WideSharing(workers) => format!(" --workers {workers} --sharing"),
+        Scale::Divide => " --divide".to_owned(),
         Scale::Outage => " --outage".to_owned(),
         Scale::Restore => " --restore".to_owned(),
         Scale::Silence => " --silence".to_owned(),

@@ -42,6 +42,9 @@ struct Options {
     /// Put the store back to an earlier copy in the middle of one job
     #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage"])]
     restore: bool,
+    /// Cut each coordinator off from some workers, which must leave the lead with the one that reaches most
+    #[arg(long, conflicts_with_all = ["workers", "overlapping", "bad_control_connections", "silence", "peers", "outage", "restore"])]
+    divide: bool,
     /// Stop soon after the first seed that fails
     #[arg(long)]
     until_failure: bool,
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
         Options { silence: true, .. } => Scale::Silence,
         Options { outage: true, .. } => Scale::Outage,
         Options { restore: true, .. } => Scale::Restore,
+        Options { divide: true, .. } => Scale::Divide,
         _ => Scale::Small,
     };
     let wide = if options.sharing { Scale::WideSharing } else { Scale::Wide };

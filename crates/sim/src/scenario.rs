@@ -35,6 +35,8 @@ pub enum Scale {
     Outage,
     /// As peers, but the store is put back to an earlier copy in the middle of the job.
     Restore,
+    /// One job that needs every worker, while each coordinator is cut off from some of them.
+    Divide,
     /// One job on nine workers, of which one falls silent in some way.
     Silence,
     /// One job on this many workers, through each of the faults that a large cluster expects.
@@ -90,6 +92,8 @@ pub enum Theme {
     Moves,
     /// The network goes away and comes back. No worker fails, so the checkpoint on the peers may not be lost.
     Outage,
+    /// See [`Scale::Divide`].
+    Divide,
     /// See [`Scale::Restore`].
     Restore,
     /// See [`Scale::Wide`]. What the cluster asks of the coordinator and the store is bounded.
@@ -156,6 +160,14 @@ impl Scenario {
             Scale::Peers => Scenario::peers(dice),
             Scale::Outage => Scenario { theme: Theme::Outage, ..Scenario::peers(dice) },
             Scale::Restore => Scenario { theme: Theme::Restore, ..Scenario::peers(dice) },
+            Scale::Divide => {
+                let mut scenario = Scenario { theme: Theme::Divide, ..Scenario::peers(dice) };
+                let (cluster, spec) = (&mut scenario.clusters[0], &mut scenario.jobs[0].spec);
+                cluster.coordinators = dice.among(2..=3);
+                spec.workers = Some(cluster.worker_machines.len() as u32);
+                spec.min_workers = spec.workers;
+                scenario
+            }
             Scale::Silence => {
                 let mut scenario = Scenario::wide(dice, 9, &[dice.pick(&[1, 2, 9])]);
                 scenario.jobs[0].spec.exchange = Some(dice.pick(&[Exchange::Direct, Exchange::Relayed]));

@@ -140,6 +140,14 @@ fn an_outage_of_the_whole_network_never_costs_the_checkpoint_on_the_peers() {
     );
 }
 
+#[test]
+fn the_lead_settles_on_the_coordinator_that_reaches_most_workers() {
+    let summary = run_all(0..100, Scale::Divide);
+    let failures: Vec<String> = summary.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(summary.coverage.count(Seen::Takeover) > 100 && summary.coverage.count(Seen::Done) > 90);
+}
+
 /// The bounds are in `src/checks/load.rs`, and what each fault may cost in `src/faults/wide.rs`.
 #[test]
 fn two_thousand_workers_come_through_their_faults_without_flooding_the_coordinator_or_the_store() {

@@ -55,6 +55,10 @@ impl Leader {
         !self.jobs.is_empty() || !self.historians.is_empty()
     }
 
+    pub fn lacks_workers(&self) -> bool {
+        self.jobs.iter().any(Job::lacks_workers)
+    }
+
     pub fn resign(self, outbox: &mut Outbox) {
         self.desk.close(outbox);
     }

@@ -188,8 +188,14 @@ impl Coordinator {
             self.enter_term();
         }
         self.membership.step(&mut self.outbox);
-        let figures = Figures { workers: self.membership.beacon_count(), log_length: self.ledger().length };
+        let figures = Figures {
+            workers: self.membership.beacon_count(),
+            log_length: self.ledger().length,
+            lacks_workers: self.leader.as_ref().is_some_and(Leader::lacks_workers),
+            reach: self.membership.reach(),
+        };
         let vacancy = self.presence.as_mut().and_then(|presence| presence.poll(figures));
+        self.membership.name_standbys(self.presence.as_ref().map(Presence::rivals).unwrap_or_default());
         match &mut self.leader {
             Some(leader) => leader.step(&self.config, &mut self.log, &mut self.membership, &mut self.outbox),
             None => self.membership.reassure_knockers(&mut self.outbox),

@@ -2,6 +2,9 @@
 //!
 //! Nothing here bears on safety, which is the log's business. A needless bid costs one entry: the new
 //! leader carries on the running attempts.
+//!
+//! A leader that lacks workers looks for standbys that have workers without a leader, and has its own connect to those. A standby
+//! bids only if it reaches more workers than follow the leader, so the lead stops moving once the network stops changing.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -23,12 +26,22 @@ const BEACONS_SWEPT_AT_ONCE: usize = 64;
 /// However long the failure timeout, a standby learns this soon that the leader has left.
 const LONGEST_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The fields of a [`Beacon`] that change within a term.
+/// A standby that reaches only a few more workers waits this long, in which the last of them find a leader that is new.
+const COMPARISON_TIMEOUTS: u32 = 2;
+
+/// What changes within a term.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Figures {
+    /// These three are the [`Beacon`]'s.
     pub workers: u32,
     pub log_length: u64,
+    pub lacks_workers: bool,
+    /// The workers that would follow a standby, whether or not they have a leader.
+    pub reach: u32,
 }
+
+/// Each comes with its address.
+type Standbys = Vec<(CoordinatorId, String)>;
 
 /// One coordinator's beacon throughout one term.
 pub(super) struct Presence {
@@ -36,16 +49,21 @@ pub(super) struct Presence {
     leader_beacon: Rc<RefCell<Option<Beacon>>>,
     /// Ends only for a standby, with its reason for a bid.
     beat: Task<&'static str>,
-    sweep: Option<Task<()>>,
+    /// These two are a leader's.
+    chores: Vec<Task<()>>,
+    rivals: Rc<RefCell<Standbys>>,
 }
 
 impl Presence {
     pub fn leading(io: &Io, config: &Config, id: CoordinatorId, term: Term, log_length: u64) -> Presence {
-        let figures = Rc::new(Cell::new(Figures { workers: 0, log_length }));
+        let figures = Rc::new(Cell::new(Figures { log_length, ..Figures::default() }));
         let beacon = OwnBeacon { config: config.clone(), id, term: Some(term), figures: Rc::clone(&figures) };
         let beat = Task::start(io, |io| lead(io, beacon));
         let sweep = Task::start(io, |io| sweep_beacons(io, config.clone(), id, term));
-        Presence { figures, leader_beacon: Rc::default(), beat, sweep: Some(sweep) }
+        let rivals = Rc::default();
+        let watch =
+            Task::start(io, |io| watch_rivals(io, config.clone(), Rc::clone(&figures), Rc::clone(&rivals)));
+        Presence { figures, leader_beacon: Rc::default(), beat, chores: vec![sweep, watch], rivals }
     }
 
     pub fn standing_by(
@@ -60,17 +78,22 @@ impl Presence {
         let leader_beacon = Rc::default();
         let beat =
             Task::start(io, |io| await_vacancy(io, beacon, leader, Rc::clone(&leader_beacon), is_starting));
-        Presence { figures, leader_beacon, beat, sweep: None }
+        Presence { figures, leader_beacon, beat, chores: Vec::new(), rivals: Rc::default() }
     }
 
     pub fn leader_beacon(&self) -> Option<Beacon> {
         self.leader_beacon.borrow().clone()
     }
 
+    /// The standbys that have workers which this leader lacks.
+    pub fn rivals(&self) -> Standbys {
+        self.rivals.borrow().clone()
+    }
+
     /// Gives a reason once this standby should bid for the lead.
     pub fn poll(&mut self, figures: Figures) -> Option<&'static str> {
         self.figures.set(figures);
-        Task::take_result(&mut self.sweep);
+        self.chores.retain_mut(|chore| chore.poll().is_none());
         self.beat.poll().copied()
     }
 }
@@ -86,7 +109,12 @@ pub(super) async fn say_farewell(
     log_length: u64,
 ) {
     io.await_puts(&config.store_url, Beacon::FOLDER).await;
-    let own = OwnBeacon { config, id, term, figures: Rc::new(Cell::new(Figures { workers: 0, log_length })) };
+    let own = OwnBeacon {
+        config,
+        id,
+        term,
+        figures: Rc::new(Cell::new(Figures { log_length, ..Figures::default() })),
+    };
     io.persist(|| own.put(&io, Beacon { has_left: true, ..own.next(&io) })).await.ok();
 }
 
@@ -103,7 +131,7 @@ impl OwnBeacon {
     }
 
     fn next(&self, io: &Io) -> Beacon {
-        let Figures { workers, log_length } = self.figures.get();
+        let Figures { workers, log_length, lacks_workers, .. } = self.figures.get();
         Beacon {
             coordinator: self.id,
             address: self.config.address.clone(),
@@ -111,6 +139,7 @@ impl OwnBeacon {
             beat: io.nonce(),
             workers,
             log_length: if self.term.is_some() { log_length } else { 0 },
+            lacks_workers,
             has_left: false,
             version: lockstep_protocol::VERSION,
             url: self.config.url.clone(),
@@ -152,7 +181,7 @@ async fn await_vacancy(
     tracing::info!("standing by for the leader of term {}, at {}", leader.term, leader.address);
     let timeout = own.config.failure_timeout;
     let mut last_beat = None;
-    let (mut silent_for, mut outnumbered_for) = (Duration::ZERO, Duration::ZERO);
+    let [mut silent_for, mut outnumbered_for, mut outreached_for] = [Duration::ZERO; 3];
     let mut looked_at = None;
     loop {
         match look(&io, &own, leader.coordinator).await {
@@ -162,22 +191,21 @@ async fn await_vacancy(
                 // A store that is slow for us is slow for the leader, so a long round counts for little.
                 let round = looked_at.replace(io.now()).map_or(Duration::ZERO, |before| io.now() - before);
                 let round = round.min(beat_interval(timeout) * 5 / 4);
-                let (beat, followers) =
-                    beacon.map_or((None, 0), |beacon| (Some(beacon.beat), beacon.workers));
-                silent_for = if beat == last_beat { silent_for + round } else { Duration::ZERO };
-                outnumbered_for = if own.figures.get().workers > followers {
-                    outnumbered_for + round
-                } else {
-                    Duration::ZERO
-                };
+                let (beat, followers, lacks_workers) =
+                    beacon.map_or((None, 0, false), |it| (Some(it.beat), it.workers, it.lacks_workers));
+                let Figures { workers, reach, .. } = own.figures.get();
+                let prolong = |lasted, holds| if holds { lasted + round } else { Duration::ZERO };
+                silent_for = prolong(silent_for, beat == last_beat);
+                outnumbered_for = prolong(outnumbered_for, workers > followers);
+                outreached_for = prolong(outreached_for, lacks_workers && workers > 0 && reach > followers);
                 last_beat = beat;
             }
-            Err(_) => (silent_for, outnumbered_for, looked_at) = (Duration::ZERO, Duration::ZERO, None),
+            Err(_) => (silent_for, outnumbered_for, outreached_for, looked_at) = Default::default(),
         }
         if silent_for >= timeout {
             return "the leader's beacon has stopped";
         }
-        if outnumbered_for >= timeout {
+        if outnumbered_for >= timeout || outreached_for >= timeout * COMPARISON_TIMEOUTS {
             return "more workers reach this coordinator than the leader";
         }
         io.sleep(beat_interval(timeout).min(LONGEST_LOOK_INTERVAL)).await;
@@ -190,6 +218,24 @@ async fn look(io: &Io, own: &OwnBeacon, leader: CoordinatorId) -> Result<Option<
     match io.store(&own.config.store_url).get(&Beacon::path(leader)).await {
         Err(Error::NotFound(_)) => Ok(None),
         content => Ok(Beacon::decode(&content?)),
+    }
+}
+
+/// While the leader lacks workers, this lists the live standbys that have workers without a leader.
+async fn watch_rivals(io: Io, config: Config, figures: Rc<Cell<Figures>>, rivals: Rc<RefCell<Standbys>>) {
+    let (store, mut last_beats) = (io.store(&config.store_url), Vec::new());
+    loop {
+        io.sleep(config.failure_timeout).await;
+        let mut beacons = Vec::new();
+        if figures.get().lacks_workers {
+            for object in store.list(Beacon::FOLDER).await.unwrap_or_default() {
+                beacons.extend(store.get(&object.path).await.ok().and_then(|bytes| Beacon::decode(&bytes)));
+            }
+        }
+        beacons.retain(|beacon| beacon.term.is_none() && beacon.workers > 0);
+        let beats = std::mem::replace(&mut last_beats, beacons.iter().map(|beacon| beacon.beat).collect());
+        let live = beacons.into_iter().filter(|beacon| !beats.contains(&beacon.beat));
+        rivals.replace(live.map(|beacon| (beacon.coordinator, beacon.address)).collect());
     }
 }
 

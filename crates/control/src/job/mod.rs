@@ -180,6 +180,11 @@ impl Job {
         self.monitor.take_silent_members()
     }
 
+    /// Whether the job is queued or paused, other than by an obstacle in the way of its members.
+    pub fn lacks_workers(&self) -> bool {
+        matches!(self.meter.counters().state, JobState::Queued | JobState::Paused)
+    }
+
     /// Whether the job is committed, but its storage refuses even the first part.
     pub fn is_stuck(&self) -> bool {
         self.ending.is_stuck()
@@ -281,8 +286,8 @@ impl Job {
         }
         if let Some(over) = &self.attempt {
             self.vacancies.end_attempt(over);
-            self.reserves.end_attempt(over, record);
         }
+        self.reserves = Reserves::of(logged);
         self.retire_attempt(context.membership);
         let attempt = LiveAttempt::new(&self.io, context.config, record, &self.output, is_inherited);
         let is_move = logged.moved.is_some();

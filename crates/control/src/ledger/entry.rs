@@ -107,6 +107,16 @@ pub struct Roster {
     /// Indexed by partition.
     #[serde(with = "lockstep_protocol::runs")]
     pub owners: Arc<[Rank]>,
+    #[serde(default)]
+    pub reserves: Vec<Reserve>,
+}
+
+/// A former member that keeps its executor, until the checkpoint on the peers has been copied again without it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reserve {
+    /// The seat that it would have had as a member.
+    pub seat: Seat,
+    pub last_attempt: Attempt,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

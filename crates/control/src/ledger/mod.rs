@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lockstep_protocol::{
-    Attempt, Checkpoint, CheckpointId, CoordinatorId, Exchange, JobId, JobKey, JobSpec, JobState, JobStatus,
-    Phases, Rank, SavedFile, SubmissionKey, Term,
+    Attempt, Checkpoint, CheckpointId, CoordinatorId, Exchange, Incarnation, JobId, JobKey, JobSpec,
+    JobState, JobStatus, Phases, Rank, SavedFile, SubmissionKey, Term,
 };
 
 pub use self::entry::*;
@@ -96,6 +96,8 @@ pub struct Plan {
 pub struct AttemptRecord {
     pub plan: Arc<Plan>,
     pub seats: Vec<Seat>,
+    /// Each comes with its witnesses, which have been members of every attempt that it has missed.
+    pub reserves: Vec<(Reserve, BTreeSet<Incarnation>)>,
     /// Why the attempt before this one ended.
     pub reason: Option<String>,
     /// Set if a move began this attempt.
@@ -305,7 +307,16 @@ impl JobRecord {
         let kept = BTreeSet::from_iter(roster.seats.iter().map(|seat| seat.worker.incarnation));
         let before = self.attempt.iter().flat_map(|attempt| &attempt.seats).map(|seat| &seat.worker);
         let lost = before.filter(|worker| !kept.contains(&worker.incarnation));
+        let earlier = self.attempt.iter().flat_map(|attempt| &attempt.reserves);
+        let earlier =
+            BTreeMap::from_iter(earlier.map(|(it, witnesses)| (it.seat.worker.incarnation, witnesses)));
+        let with_witnesses = |reserve: Reserve| {
+            let witnesses =
+                earlier.get(&reserve.seat.worker.incarnation).map_or(kept.clone(), |it| *it & &kept);
+            (reserve, witnesses)
+        };
         self.attempt = Some(AttemptRecord {
+            reserves: roster.reserves.into_iter().map(with_witnesses).collect(),
             superstep_before: self.tally.status.superstep,
             lost: lost.map(|worker| worker.name.clone()).collect(),
             plan: Arc::new(plan),

@@ -47,7 +47,8 @@ mod tests {
         let (key, submission) = Default::default();
         ledger.extend(vec![Entry::Submitted { id: id.clone(), key, submission, spec, unix_seconds: 0.0 }]);
 
-        let roster = Roster { seats: Vec::new(), owners: vec![Rank(0); MOST_PARTITIONS as usize + 1].into() };
+        let roster =
+            Roster { owners: vec![Rank(0); MOST_PARTITIONS as usize + 1].into(), ..Roster::default() };
         let events = vec![JobEvent::Attempt { roster, reason: None }];
         let entry = ensure(&ledger, Entry::Job { id: id.clone(), events, tally: Box::default() });
         ledger.extend(decode(1, &encode(1, Vec::from_iter(entry))).expect("the entry can be read"));

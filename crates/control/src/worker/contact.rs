@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{Beacon, CoordinatorId, FromCoordinator, Term, ToCoordinator, WorkerInfo};
+use lockstep_protocol::{CoordinatorId, FromCoordinator, Term, ToCoordinator, WorkerInfo};
 
 use super::lineage::Verdict;
 use super::{Action, Outbox};
@@ -58,11 +58,17 @@ pub(super) struct Contact {
 }
 
 impl Contact {
-    pub fn dial(io: &Io, beacon: &Beacon, dialler: &mut Dialler, outbox: &mut Outbox) -> Contact {
+    pub fn dial(
+        io: &Io,
+        coordinator: CoordinatorId,
+        address: &str,
+        dialler: &mut Dialler,
+        outbox: &mut Outbox,
+    ) -> Contact {
         Contact {
-            coordinator: beacon.coordinator,
-            address: beacon.address.clone(),
-            connection: Some(dialler.dial(beacon.coordinator, &beacon.address, outbox)),
+            coordinator,
+            address: address.to_owned(),
+            connection: Some(dialler.dial(coordinator, address, outbox)),
             replacement: None,
             dialled_at: io.now(),
             heard_at: io.now(),

@@ -137,6 +137,7 @@ impl Coordinators {
                 }
                 (self.lineage, self.failure_timeout) = (Some(sender), directive.failure_timeout);
                 self.workers = directive.workers;
+                self.dial_each(&directive.standbys, outbox);
                 if directive.build != self.dialler.info.build {
                     self.complain(format!(
                         "this worker has build {}, and the coordinator {}, so it gets no new jobs; run one build \
@@ -255,11 +256,14 @@ impl Coordinators {
     }
 
     fn dial(&mut self, is_wanted: impl Fn(&str) -> bool, outbox: &mut Outbox) {
-        for (path, beacon) in &self.beacons {
-            if is_wanted(path) && !self.contacts.contains_key(&beacon.coordinator) {
-                self.contacts
-                    .insert(beacon.coordinator, Contact::dial(&self.io, beacon, &mut self.dialler, outbox));
-            }
+        let wanted = self.beacons.iter().filter(|(path, _)| is_wanted(path));
+        self.dial_each(&Vec::from_iter(wanted.map(|(_, it)| (it.coordinator, it.address.clone()))), outbox);
+    }
+
+    fn dial_each(&mut self, coordinators: &[(CoordinatorId, String)], outbox: &mut Outbox) {
+        for (id, address) in coordinators {
+            let dial = || Contact::dial(&self.io, *id, address, &mut self.dialler, outbox);
+            self.contacts.entry(*id).or_insert_with(dial);
         }
     }
 

@@ -270,18 +270,39 @@ fn a_new_leader_waits_for_a_member_whose_dead_namesake_is_still_in_a_paused_job(
 }
 
 #[test]
-#[should_panic(expected = "known bug: the leader keeps the lead")]
 fn a_standby_that_reaches_all_workers_takes_over_from_a_leader_that_reaches_half() {
     let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
     world.add_coordinator();
     world.cut_pairs = vec![(0, 2), (0, 3)];
     world.run(12 * TIMEOUT);
-    assert_eq!(
-        world.coordinators[1].machine.ledger().term(),
-        Term(2),
-        "known bug: the leader keeps the lead"
-    );
+    assert_eq!(world.coordinators[1].machine.ledger().term(), Term(2));
     assert_eq!(world.status().state, Running);
+}
+
+#[test]
+fn the_lead_moves_only_for_a_job_that_waits_and_to_a_standby_that_reaches_more() {
+    for (min_workers, cut_pairs, term) in [
+        (4, vec![(0, 2), (0, 3), (1, 0), (1, 1)], 1),
+        (4, vec![(0, 3), (1, 0)], 1),
+        (4, vec![(0, 2), (0, 3), (1, 0)], 2),
+        (4, vec![(0, 3)], 2),
+        (3, vec![(0, 3)], 1),
+    ] {
+        let mut world = World::running(4, JobSpec { min_workers: Some(min_workers), ..spec("out", 4) });
+        world.add_coordinator();
+        world.cut_pairs = cut_pairs;
+        world.run(40 * TIMEOUT);
+        assert_eq!(world.coordinators[1].machine.ledger().term(), Term(term), "{:?}", world.cut_pairs);
+    }
+}
+
+#[test]
+fn a_worker_that_hears_standbys_but_no_leader_does_not_make_them_take_turns() {
+    let mut world = World::running(4, JobSpec { min_workers: Some(4), ..spec("out", 4) });
+    world.add_coordinator();
+    world.loses_directives = Some(3);
+    world.run(60 * TIMEOUT);
+    assert!(world.coordinators[1].machine.ledger().term() <= Term(3));
 }
 
 #[test]

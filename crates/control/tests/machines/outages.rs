@@ -242,3 +242,24 @@ fn an_evicted_worker_is_recalled_when_another_is_lost_before_the_copies_are_made
     world.run(MOMENT);
     assert_eq!((world.executor(3).id, world.executor(3).progress.attempt.0), (executor, 3));
 }
+
+#[test]
+fn a_new_leader_keeps_and_recalls_a_worker_that_the_old_one_evicted() {
+    for is_late in [false, true] {
+        let mut world = with_copies(10, 8);
+        let (executor, attempt) = (world.executor(3).id, world.plan().attempt);
+        (world.begins_by_loading, world.last_stop) = (true, Some(CheckpointId { attempt, superstep: 50 }));
+        world.complain(3, Trouble::Refused("read-only file system".into()));
+        world.run(MOMENT);
+        world.kill_coordinator(0);
+        set_silent(&mut world, [3], is_late);
+        world.add_coordinator();
+        world.run(TIMEOUT);
+        assert!(world.executors.get(&3).is_some_and(|it| it.orders.halt), "the reserve was let go");
+        world.kill_worker(4);
+        world.run(SECOND);
+        set_silent(&mut world, [3], false);
+        world.run(TIMEOUT);
+        assert_eq!((world.executor(3).id, world.executor(3).progress.attempt.0), (executor, 3));
+    }
+}

@@ -1,6 +1,7 @@
 //! What goes wrong, and when. Each fault is a thread that strikes, waits, and undoes what it did.
 
 mod control_connections;
+mod divide;
 mod lasting;
 mod notice;
 mod passing;
@@ -68,6 +69,7 @@ impl Saboteur {
             | Theme::Wide
             | Theme::Moves
             | Theme::Outage
+            | Theme::Divide
             | Theme::Restore => (0, 0),
             Theme::Peers => (dice.among(1..=2), 3),
             Theme::Sleeper => (dice.among(0..=1), 2),
@@ -91,6 +93,7 @@ impl Saboteur {
         match world.scenario.theme {
             Theme::Sleeper => self.sleep_into_next_job().await,
             Theme::Rift => self.open_rift().await,
+            Theme::Divide => self.divide_coordinators().await,
             Theme::Outage => self.cause_outage().await,
             Theme::Restore => self.restore_store().await,
             Theme::Storm => self.storm().await,

@@ -77,6 +77,7 @@ impl Membership {
                 workers,
                 in_doubt,
                 misses_reports,
+                standbys: self.standbys.as_slice().into(),
                 assignment,
                 duty,
             };

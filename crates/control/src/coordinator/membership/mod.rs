@@ -14,7 +14,7 @@ mod builds;
 mod directives;
 mod register;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lockstep_protocol::{
@@ -59,9 +59,12 @@ pub(crate) struct Membership {
     build: Build,
     /// The term in which this coordinator leads.
     term: Option<Term>,
-    /// These two are a leader's, for its directives.
+    /// These three are a leader's, for its directives.
     log: LogEnd,
     predecessors: Vec<(CoordinatorId, u64)>,
+    standbys: Vec<(CoordinatorId, String)>,
+    /// The workers that were connected when this coordinator last took the lead, and have followed no leader since.
+    aloof: BTreeSet<Incarnation>,
     contacts: BTreeMap<ConnectionId, Contact>,
     by_name: BTreeMap<String, ConnectionId>,
     by_incarnation: FxHashMap<Incarnation, ConnectionId>,
@@ -118,6 +121,8 @@ impl Membership {
             term: None,
             log: LogEnd::default(),
             predecessors: Vec::new(),
+            standbys: Vec::new(),
+            aloof: BTreeSet::new(),
             contacts: BTreeMap::new(),
             by_name: BTreeMap::new(),
             by_incarnation: FxHashMap::default(),
@@ -137,6 +142,7 @@ impl Membership {
         self.stand_by();
         (self.term, self.predecessors) = (Some(ledger.term()), ledger.predecessors.clone());
         (self.last_arrival, self.wave_began) = (self.io.now(), self.io.now());
+        self.aloof = self.by_incarnation.keys().copied().collect();
         self.most_workers = self.most_workers.max(ledger.most_workers);
         for seat in ledger.open_records().flat_map(|job| job.seats()) {
             self.expect(&seat.worker, self.search_deadline(), None);
@@ -146,6 +152,10 @@ impl Membership {
     /// For a leader, before it acts on new entries.
     pub fn follow_log(&mut self, last: LogEnd) {
         self.log = last;
+    }
+
+    pub fn name_standbys(&mut self, standbys: Vec<(CoordinatorId, String)>) {
+        self.standbys = standbys;
     }
 
     pub fn stand_by(&mut self) {
@@ -201,6 +211,9 @@ impl Membership {
     pub fn hear(&mut self, connection: ConnectionId, report: &Report) -> Option<Incarnation> {
         let contact = self.contacts.get_mut(&connection)?;
         (contact.following, contact.hears_us) = (report.following, report.hears_you);
+        if report.following.is_some() {
+            self.aloof.remove(&contact.worker.incarnation);
+        }
         // To a leader, a worker that cannot hear it is as good as silent.
         if self.term.is_some() && report.following != self.term {
             return None;
@@ -370,6 +383,13 @@ impl Membership {
     pub fn beacon_count(&self) -> u32 {
         self.contacts.values().filter(|contact| contact.hears_us && contact.following == self.term).count()
             as u32
+    }
+
+    /// Gives how many workers would follow this standby. One that has failed to do so before does not count, or the lead
+    /// would keep moving for its sake.
+    pub fn reach(&self) -> u32 {
+        let would_follow = |it: &&Contact| it.hears_us && !self.aloof.contains(&it.worker.incarnation);
+        self.contacts.values().filter(would_follow).count() as u32
     }
 
     fn contact(&self, worker: Incarnation) -> Option<&Contact> {

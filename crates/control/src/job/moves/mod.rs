@@ -285,6 +285,7 @@ fn roster(prospects: &Prospects, joiners: &[WorkerInfo], quotas: &[u32]) -> Rost
     let owners = balance::assign(&owners, &candidates(prospects, joiners, |_| 1.0), quotas);
     let workers = attempt.seats().iter().map(|seat| &seat.worker).chain(joiners);
     Roster {
+        reserves: Vec::new(),
         seats: workers.map(|worker| prospects.next_seat(worker)).collect(),
         owners: owners.into_iter().map(|owner| Rank(owner as u32)).collect(),
     }

@@ -2,49 +2,27 @@
 //!
 //! A worker may be evicted for another's fault, or given up and still be alive. If the next attempt then loses a member too,
 //! the two may have had the only copies of some partitions. So such a worker is only halted until the members compute again.
-//! It is free all the same, and ends its executor if another job takes it.
+//! It is free all the same, and ends its executor if another job takes it. Reserves are logged with each attempt, so a new
+//! leader keeps them.
 //!
 //! Invariant: a reserve's executor is trusted only beside a member of every attempt that it has missed. That member knows
 //! which checkpoints those attempts have abandoned.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lockstep_protocol::{Attempt, Duty, Incarnation, JobKey, Orders, WorkerInfo};
+use lockstep_protocol::{Duty, Incarnation, JobKey, Orders, WorkerInfo};
 
-use super::{Prospects, next_seat};
+use super::Prospects;
 use crate::job::LiveAttempt;
-use crate::ledger::{JobRecord, Roster, Seat};
+use crate::ledger::{AttemptRecord, JobRecord, Reserve, Roster, Seat};
 
+/// Each comes with its witnesses.
 #[derive(Default)]
-pub(crate) struct Reserves(BTreeMap<Incarnation, Reserve>);
-
-struct Reserve {
-    /// The seat that it would have had as a member.
-    seat: Seat,
-    last_attempt: Attempt,
-    /// The members of every attempt since then.
-    witnesses: BTreeSet<Incarnation>,
-}
+pub(crate) struct Reserves(BTreeMap<Incarnation, (Reserve, BTreeSet<Incarnation>)>);
 
 impl Reserves {
-    /// The record has the attempt that follows the one that is over.
-    pub fn end_attempt(&mut self, over: &LiveAttempt, record: &JobRecord) {
-        let members = BTreeSet::from_iter(record.seats().iter().map(|seat| seat.worker.incarnation));
-        self.0.retain(|worker, reserve| {
-            reserve.witnesses.retain(|witness| members.contains(witness));
-            !members.contains(worker)
-        });
-        let logged = record.attempt.as_ref().expect("the job has an attempt");
-        let has_none_yet = over.furthest().is_some_and(|it| it.superstep == 0);
-        if logged.moved.is_some() || has_none_yet || !over.risks_checkpoint_without(record, |_| true) {
-            return;
-        }
-        let last_attempt = over.plan().attempt;
-        for Seat { worker, .. } in over.seats().iter().filter(|it| !members.contains(&it.worker.incarnation))
-        {
-            let seat = next_seat(over, last_attempt, worker);
-            self.0.insert(worker.incarnation, Reserve { seat, last_attempt, witnesses: members.clone() });
-        }
+    pub fn of(logged: &AttemptRecord) -> Reserves {
+        Reserves(logged.reserves.iter().map(|it| (it.0.seat.worker.incarnation, it.clone())).collect())
     }
 
     pub fn release_if_needless(&mut self, record: &JobRecord, attempt: &LiveAttempt) {
@@ -55,22 +33,21 @@ impl Reserves {
     }
 
     pub fn workers(&self) -> impl Iterator<Item = &WorkerInfo> {
-        self.0.values().map(|reserve| &reserve.seat.worker)
+        self.0.values().map(|(reserve, _)| &reserve.seat.worker)
     }
 
     pub fn duty(&self, worker: Incarnation, job: JobKey) -> Option<Duty> {
-        let attempt = self.0.get(&worker)?.last_attempt;
+        let attempt = self.0.get(&worker)?.0.last_attempt;
         Some(Duty { job, orders: Orders { attempt, halt: true, ..Orders::default() }, transfer: 0 })
     }
 
     /// Gives the seats of newcomers to the reserves that are free and under no bar.
     pub fn recall(&self, roster: &mut Roster, prospects: &Prospects) {
         let Prospects { record, bars, context, .. } = *prospects;
-        for reserve @ Reserve { seat, .. } in
-            self.0.values().filter(|it| context.free.contains(&&it.seat.worker))
+        for (Reserve { seat, .. }, witnesses) in
+            self.0.values().filter(|(it, _)| context.free.contains(&&it.seat.worker))
         {
-            let has_witness =
-                roster.seats.iter().any(|it| reserve.witnesses.contains(&it.worker.incarnation));
+            let has_witness = roster.seats.iter().any(|it| witnesses.contains(&it.worker.incarnation));
             let own = roster.seats.iter().position(|it| it.worker == seat.worker);
             let newcomer = roster.seats.iter().position(|it| {
                 it.since == record.next_attempt()
@@ -83,5 +60,21 @@ impl Reserves {
                 roster.seats[position] = seat.clone();
             }
         }
+    }
+
+    /// Gives the reserves of a next attempt that has these seats.
+    pub fn beside(&self, seats: &[Seat], prospects: &Prospects) -> Vec<Reserve> {
+        let Prospects { record, attempt, context, .. } = *prospects;
+        let has_none_yet = attempt.furthest().is_some_and(|it| it.superstep == 0);
+        let are_needed = !has_none_yet && attempt.risks_checkpoint_without(record, |_| true);
+        let last_attempt = attempt.plan().attempt;
+        let members = record.seats().iter().filter(|_| are_needed);
+        let members = members.map(|it| Reserve { seat: prospects.next_seat(&it.worker), last_attempt });
+        // A worker that has been succeeded by another of its name is dead, and would only lengthen each entry.
+        let names = BTreeSet::from_iter(seats.iter().map(|seat| &seat.worker.name));
+        let is_kept = |Reserve { seat: Seat { worker, .. }, .. }: &Reserve| {
+            !names.contains(&worker.name) && !context.membership.has_just_died(worker.incarnation)
+        };
+        self.0.values().map(|(reserve, _)| reserve.clone()).chain(members).filter(is_kept).collect()
     }
 }

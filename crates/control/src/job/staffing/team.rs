@@ -234,5 +234,5 @@ fn close_ranks<T>(ranks: impl Iterator<Item = Option<T>>) -> Vec<T> {
 pub(super) fn roster(start: &Start, team: &Team, seat: impl Fn(&WorkerInfo) -> Seat) -> Roster {
     let (seats, candidates): (_, Vec<_>) =
         team.iter().map(|(worker, candidate)| (seat(worker), candidate.clone())).unzip();
-    Roster { seats, owners: placement::deal(start.partitions, &candidates).into() }
+    Roster { seats, owners: placement::deal(start.partitions, &candidates).into(), reserves: Vec::new() }
 }

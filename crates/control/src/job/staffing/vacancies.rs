@@ -100,6 +100,7 @@ impl Vacancies {
             }
         }
         reserves.recall(&mut roster, prospects);
+        roster.reserves = reserves.beside(&roster.seats, prospects);
         match self.awaited_holder(io, prospects, reserves, &roster, stake(prospects, meter, pace)) {
             Some(name) => Staffing::Wait(format!(
                 "waiting a moment for worker {name}, which may have the only copy of part of the newest checkpoint"

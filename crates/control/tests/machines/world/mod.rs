@@ -46,6 +46,8 @@ pub struct World {
     pub cut_from_stores: Vec<usize>,
     /// Each coordinator and worker that cannot reach each other, beyond those.
     pub cut_pairs: Vec<(usize, usize)>,
+    /// A worker that gets the short messages of standbys, but no directive.
+    pub loses_directives: Option<usize>,
     /// Operations on paths that start with this are not answered, unless [`World::answer_late`] is called.
     pub hanging_prefix: Option<&'static str>,
     hanging: Vec<(usize, OperationId, Operation)>,
@@ -215,6 +217,8 @@ impl World {
                 if let Some(&(_, worker, far_end)) = self.links.get(&connection)
                     && !self.cut_from_workers.contains(&index)
                     && !self.cut_pairs.contains(&(index, worker))
+                    && !(self.loses_directives == Some(worker)
+                        && matches!(message, FromCoordinator::Directive(_)))
                 {
                     let event = worker::Event::Received(far_end, message);
                     match &mut self.delayed {
