@@ -10,6 +10,8 @@ from client import now
 
 PHASES = ["loading", "running", "running", "running", "running", "recovering", "writing"]
 AIM_SECONDS = 1
+# A fault that lasts is undone after this many failure timeouts, even if its job has not ended.
+LASTING_TIMEOUTS = 24
 
 
 @dataclass
@@ -17,6 +19,7 @@ class Aim:
     job: str
     leader: str
     members: list
+    is_lasting: bool = False
 
 
 class Busy(Exception):
@@ -80,6 +83,18 @@ class Dealer:
 
     def outlast_timeout(self, random, times=1):
         time.sleep(self.cluster.failure_timeout_seconds * random.uniform(1.2, 2.5) * times)
+
+    def hold(self, aim, fault, random, times=1):
+        """Keeps a fault beyond the failure timeout or, if it is to last, until its job has ended."""
+        if not aim.is_lasting:
+            return self.outlast_timeout(random, times)
+        fault["is_lasting"], client = True, self.cluster.client
+        deadline = time.monotonic() + LASTING_TIMEOUTS * self.cluster.failure_timeout_seconds
+        while time.monotonic() < deadline:
+            statuses = [client.http(it, f"/api/jobs/{aim.job}", "GET", 2)[1] for it in client.http_addresses]
+            if any(it and it["ended_unix_seconds"] for it in statuses):
+                return
+            time.sleep(0.5)
 
     @contextlib.contextmanager
     def fault(self, what, names, workers=None, **facts):

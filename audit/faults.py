@@ -130,8 +130,10 @@ def partition(whom, choose):
         way, links = random.choice([("", out + back), (", one way", out), (", one way", back)])
         if not links:
             return
-        with dealer.fault(f"cut {whom}{way}", near, victims), dealer.cluster.network.cut(links):
-            dealer.outlast_timeout(random, times=2 if far == ["store"] else 1)
+        struck = [it for it in near if it in dealer.cluster.workers]
+        held = dealer.fault(f"cut {whom}{way}", near, victims, struck=struck)
+        with held as facts, dealer.cluster.network.cut(links):
+            dealer.hold(aim, facts, random, times=2 if far == ["store"] else 1)
 
     return fault
 

@@ -3,11 +3,23 @@
 import contextlib
 import ctypes
 import os
+import shutil
+import signal
 import subprocess
 import tempfile
 import time
 
-from client import insist
+import faults
+from client import insist, now
+
+# A job with this many supersteps left cannot end between a look at it and the death of its leader.
+SUPERSTEPS_LEFT = 100
+
+
+def swap(one, other):
+    here, exchange = -100, 2
+    if ctypes.CDLL(None).renameat2(here, bytes(one), here, bytes(other), exchange):
+        raise OSError(f"cannot swap {one} with {other}")
 
 
 class Disk:
@@ -25,9 +37,7 @@ class Disk:
             (self.dead_ends / name).symlink_to(name)
 
     def swap_with_loop(self):
-        here, exchange = -100, 2
-        if ctypes.CDLL(None).renameat2(here, bytes(self.folder), here, bytes(self.loop), exchange):
-            raise OSError(f"cannot swap {self.folder} with {self.loop}")
+        swap(self.folder, self.loop)
 
     def resize(self, size):
         return succeeds("mount", "-o", f"remount,size={size}", self.volume)
@@ -56,31 +66,83 @@ def fill(dealer, aim, random):
         assert disk.resize("8g")
 
 
-def hide(dealer, name, what, random, cover=None, below=""):
+def hide(dealer, aim, names, what, random, cover=None, below="", mode="rw"):
     cluster = dealer.cluster
     cover, hidden = cover or cluster.disk.dead_ends, cluster.disk.folder / below
-    with dealer.fault(what, [name, "store"], is_wide=name in cluster.coordinators):
-        mounts = f"/proc/{cluster.machines[name].process.pid}/ns/mnt"
-        while os.readlink(mounts) == os.readlink("/proc/self/ns/mnt"):
-            time.sleep(0.01)
-        assert succeeds("nsenter", f"--mount={mounts}", "mount", "--bind", cover, hidden)
-        dealer.outlast_timeout(random, times=2)
-        succeeds("nsenter", f"--mount={mounts}", "umount", "--lazy", hidden)
+    with dealer.fault(what, [*names, "store"], is_wide=aim.leader in names) as fault:
+        spaces = [f"/proc/{cluster.machines[name].process.pid}/ns/mnt" for name in names]
+        for mounts in spaces:
+            while os.readlink(mounts) == os.readlink("/proc/self/ns/mnt"):
+                time.sleep(0.01)
+            assert succeeds("nsenter", f"--mount={mounts}", "mount", "--bind", "-o", mode, cover, hidden)
+        dealer.hold(aim, fault, random, times=2)
+        for mounts in spaces:
+            succeeds("nsenter", f"--mount={mounts}", "umount", "--lazy", hidden)
+
+
+def hide_from_a_machine(dealer, aim, random):
+    hide(dealer, aim, dealer.cluster.machine_of(aim.members[0]), "cut a machine from the folder", random)
 
 
 def hide_from_a_worker(dealer, aim, random):
-    hide(dealer, aim.members[0], "cut a worker from the folder", random)
+    hide(dealer, aim, aim.members[:1], "cut a worker from the folder", random)
 
 
 def hide_from_the_leader(dealer, aim, random):
-    hide(dealer, aim.leader, "cut the leader from the folder", random)
+    hide(dealer, aim, [aim.leader], "cut the leader from the folder", random)
 
 
 def unmount(dealer, aim, random):
     """The store's mount vanishes on one machine, and leaves an empty, writable folder."""
     whom, name = random.choice([("a worker", aim.members[0]), ("the leader", aim.leader)])
     with tempfile.TemporaryDirectory() as empty:
-        hide(dealer, name, f"cut {whom} from the store's mount", random, empty, "store")
+        hide(dealer, aim, [name], f"cut {whom} from the store's mount", random, empty, "store")
+
+
+def make_read_only(dealer, aim, random):
+    """A kernel does this to one machine's mount after an error."""
+    what = "cut a worker from writing to the folder"
+    hide(dealer, aim, aim.members[:1], what, random, dealer.cluster.disk.folder, mode="ro")
+
+
+def unmount_and_lose_all(dealer, aim, random):
+    """The job must then resume from the store, so whatever was saved beside it is missed."""
+    unmount(dealer, aim, random)
+    faults.kill(dealer, "kill all workers", dealer.cluster.workers, random)
+
+
+def is_far_from_its_end(dealer, aim):
+    _, status = dealer.cluster.client.ask_leader(f"/api/jobs/{aim.job}") or (0, None)
+    is_open = status and not status["ended_unix_seconds"]
+    return is_open and status["superstep"] + SUPERSTEPS_LEFT < (status["last_superstep"] or 0)
+
+
+def back_up(cluster, backup):
+    """The coordinators stand still, so the copy has every file that its log names."""
+    coordinators = [cluster.machines[name] for name in cluster.coordinators]
+    for machine in coordinators:
+        machine.send(signal.SIGSTOP)
+    # A file that a worker is still writing may be renamed meanwhile.
+    with contextlib.suppress(shutil.Error):
+        shutil.copytree(cluster.client.store, backup)
+    for machine in coordinators:
+        machine.send(signal.SIGCONT)
+
+
+def restore(dealer, aim, random):
+    """The store goes back to a copy that was made earlier in the same job, often before a loss."""
+    cluster, backup, copied = dealer.cluster, dealer.cluster.disk.volume / "backup", now() - 1
+    back_up(cluster, backup)
+    if random.random() < 0.7:
+        faults.kill(dealer, "kill a worker", aim.members[:1], random)
+    time.sleep(random.uniform(0.5, 3))
+    if is_far_from_its_end(dealer, aim):
+        with dealer.fault("restore the store", cluster.coordinators, cluster.workers, back_to=copied):
+            for name in cluster.coordinators:
+                cluster.machines[name].kill()
+            swap(cluster.disk.folder / "store", backup)
+            faults.restart(dealer, cluster.coordinators, random)
+    shutil.rmtree(backup, ignore_errors=True)
 
 
 def damage(dealer, aim, random):

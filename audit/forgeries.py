@@ -12,6 +12,9 @@ from records import ENDED, SUCCESS
 def forge(record, lie):
     """The doctored record, or None if the lie does not fit."""
     forged = type(record)(record.name, copy.deepcopy(record.events))
+    # A restore has already taken back what it does, and must not take the lie back too.
+    for fault in forged.of("fault"):
+        fault.pop("back_to", None)
     try:
         lie(forged)
     except LookupError:
@@ -300,6 +303,108 @@ def stage(verb, victims=("w0",), rollback=(), recovery_seconds=9, **before):
     return lie
 
 
+def add_fault(job, what, at, until, workers=(), **facts):
+    fault = {"kind": "fault", "job": None, "what": what, "at": at, "until": until, "workers": list(workers)}
+    job.events.append(fault | facts)
+
+
+def staged(job, kind):
+    return [event for event in job.events if event["kind"] == kind]
+
+
+def overlook_a_freeze(job):
+    stage("freeze")(job)
+    staged(job, "status")[-1]["attempt"] = 1
+    staged(job, "history")[0]["events"] = []
+
+
+def roll_back_twice(job):
+    """One worker is killed, and a second rollback comes as it joins again."""
+    stage("kill")(job)
+    job.events.append({**staged(job, "status")[-1], "at": 19, "attempt": 3})
+    events = staged(job, "history")[0]["events"]
+    events.append({**events[0], "attempt": 3, "at_seconds": 18.5})
+
+
+def roll_back_for_a_joiner(job):
+    """It had handed over on SIGTERM, and the job had gone on without it."""
+    stage("SIGTERM", rollback={"at_seconds": 17.8})(job)
+    job.events.append({**staged(job, "status")[0], "asked": 17.1, "at": 17.2, "workers": ["w1", "w2", "w3"]})
+
+
+def lose_copies_amid(what, workers=(), **facts):
+    """One member is killed while another fault lasts, which takes no copy."""
+
+    def lie(job):
+        stage("kill", rollback={"to_superstep": 10})(job)
+        add_fault(job, what, 9.5, 16, workers, **facts)
+
+    return lie
+
+
+def wait_for_the_partition_to_heal(job):
+    stage("cut a worker from all")(job)
+    staged(job, "fault")[0].update(is_lasting=True, until=50)
+    staged(job, "settings")[0]["failure_timeout_seconds"] = 2
+
+
+def advance(job, shown, **settings):
+    """Replaces the job's life by a status a second, with what `shown` gives for each of those."""
+    stage("kill")(job)
+    wait, status = job.events[0], staged(job, "status")[0]
+    wait["report"].update(vertices=1000, edges=1000)
+    job.events[:] = [wait, {"at": 0, "kind": "settings", **settings}]
+    job.events += [{**status, "asked": n, "at": n, "superstep": 2 * n, **shown(n)} for n in range(1, 30)]
+
+
+def lag(saved, flags=""):
+    """An upload of a checkpoint takes about a second, and so does that of the graph."""
+
+    def lie(job):
+        advance(job, lambda n: {"checkpoint_superstep": saved(n)}, store_bandwidth="10KiB", users=1)
+        job.events.append({"at": 0, "kind": "submit", "words": f"checksum {flags}"})
+
+    return lie
+
+
+def count_a_dead_worker(job):
+    advance(job, lambda _: {})
+    job.events.append({"at": 0, "kind": "executors", "workers": ["w0", "w1", "w2", "w3", "spare"]})
+    job.events.append({"at": 20, "kind": "executors", "workers": ["w1", "w2", "w3", "spare"]})
+
+
+def misstate_the_age(seconds):
+    """Its parts still add up."""
+
+    def lie(job):
+        report = having(job, "wait", code=0)["report"]
+        advance(job, lambda _: {})
+        job.events[0]["at"] = 30
+        job.events.append({"asked": 0, "at": 0, "kind": "submit", "stdout": job.name})
+        report["seconds"] = {"load": 0, "compute": seconds, "recovery": 0, "write": 0, "total": seconds}
+
+    return lie
+
+
+def restore_too_little(job):
+    """The restored store lacks a checkpoint that was shown before its copy was made."""
+    stage("restore the store")(job)
+    staged(job, "fault")[0]["back_to"] = 9.5
+    staged(job, "status")[-1].update(checkpoint_superstep=None, asked=18)
+
+
+def move_a_repeatable_job_after(what, victim, **move):
+    """The only fault comes before the job's first status, and cannot be the cause of its move."""
+
+    def lie(job):
+        stage(what, [victim], {"kind": "move", "lost": [], "reason": "worker w3 joins", **move}, moves=1)(job)
+        staged(job, "submit")[0]["words"] = "--repeatable --workers 4 "
+        staged(job, "fault")[0].update(at=1, until=2)
+        staged(job, "status")[-1].update(attempt=1, moves=1)
+
+    return lie
+
+
 def lose_copies_in_an_outage(job):
     stage("kill", rollback={"to_superstep": 10, "at_seconds": 25})(job)
     outage = {"at": 9.5, "until": 25, "what": "freeze the store", "workers": [], "is_wide": True}
@@ -351,6 +456,19 @@ LIES = {
         lose_copies_in_an_outage,
         stage("freeze", ["w0", "w1"], {"to_superstep": 39}, machines={"w0": "m0", "w1": "m0"}),
     ],
+    "a checkpoint on peers outlives faults that overlap": [
+        lose_copies_amid("kill the leader", is_wide=True),
+        lose_copies_amid("freeze a worker", ["w0"]),
+        lose_copies_amid("cut the whole network", ["w0", "w1", "w2", "w3"], struck=[], is_wide=True),
+    ],
+    "the store gets recent checkpoints": [
+        lag(lambda n: 1 if n == 29 else 0),
+        lag(lambda n: None),
+        lag(lambda n: 5 if n > 3 else None, "--checkpoint-every 5"),
+    ],
+    "a job outlasts a fault that does not heal": [wait_for_the_partition_to_heal],
+    "a job's members are at work": [count_a_dead_worker],
+    "a job's age is the clock's": [misstate_the_age(28), misstate_the_age(31)],
     "copies end with their workers": [
         stage("kill", ["w0", "w1", "w2", "w3"]),
         stage("kill", state="paused", workers=[]),
@@ -359,8 +477,13 @@ LIES = {
     "only a rollback redoes supersteps": [after_a_move(supersteps_redone=1)],
     "the superstep falls only with a rollback": [after_a_move(superstep=-1), repeat_a_superstep],
     "a job has no more than its --workers": [take_in_too_many],
-    "a repeatable job is not moved by speed": [move_a_repeatable_job],
-    "a freeze is noticed soon": [stage("freeze", rollback={"at_seconds": 13.1})],
+    "a repeatable job is not moved by speed": [
+        move_a_repeatable_job,
+        move_a_repeatable_job_after("kill", "bystander"),
+        move_a_repeatable_job_after("kill", "w0", reason="worker w1 is 2 times as slow as the others"),
+        move_a_repeatable_job_after("slow a worker down", "w9", lost=["w9"]),
+    ],
+    "a freeze is noticed soon": [stage("freeze", rollback={"at_seconds": 13.1}), overlook_a_freeze],
     "recovery includes the time to notice": [stage("freeze", recovery_seconds=0.3)],
     "it finishes": [lambda job: job.last("wait").update(code=None)],
     "a job that must fail says why": [
@@ -381,7 +504,10 @@ LIES = {
     "no message is lost or doubled": [lose_a_message],
     "done means written": [mark_late, lambda job: having(job, "http", state="done").update(files=[])],
     "the output only grows, until _SUCCESS": [add_a_late_part],
-    "it resumes from its last checkpoint": [lambda job: after_a_checkpoint(job).update(superstep=0)],
+    "it resumes from its last checkpoint": [
+        lambda job: after_a_checkpoint(job).update(superstep=0),
+        restore_too_little,
+    ],
     "history is not rewritten": [reopen],
     "the API agrees with the command": [
         reopen_by_http,
@@ -414,7 +540,13 @@ LIES = {
         ),
     ],
     "only a fault's victims leave the job": [evict_a_bystander],
-    "only a worker's fault rolls a job back": [blame_no_worker],
+    "only a worker's fault rolls a job back": [
+        blame_no_worker,
+        stage("slow a worker down"),
+        stage("kill", ["bystander"]),
+        roll_back_twice,
+        roll_back_for_a_joiner,
+    ],
     "a job has its history": [lose_the_history],
     "the report's times add up": [lambda job: job.last("wait")["report"]["seconds"].update(total=1e6)],
     "a power cut loses no confirmed file": [lose_the_marker],

@@ -137,8 +137,13 @@ class Machine:
         return pids
 
 
-def is_alive(pid):
+def state_of(pid):
+    """Returns the kernel's letter for it, such as T if it is stopped, and Z or X if it is dead."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
     except OSError:
-        return False
+        return "X"
+
+
+def is_alive(pid):
+    return state_of(pid) not in "ZX"

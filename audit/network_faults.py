@@ -8,6 +8,9 @@ from machines import LISTEN_PORT
 SLOW_MEGABITS_PER_SECOND = [1, 2, 4]
 LOSS_PERCENTS = [5, 20, 30]
 EVEN_LOSS_PERCENT = 2
+# Less than the default failure timeout, more than it, and long enough for paused jobs to yield to each other.
+OUTAGE_SECONDS = [2, 3, 4, 7, 7, 22]
+RETURN_SECONDS = 1
 
 
 def stall(network, near, far, ports, random):
@@ -92,6 +95,20 @@ def lossy_network(dealer, aim, random):
         f"lose {EVEN_LOSS_PERCENT}% of all packets", ["client"], touched=workers, is_wide=False
     ):
         lose_packets(dealer, workers, EVEN_LOSS_PERCENT, random)
+
+
+def outage(dealer, aim, random):
+    """No packet passes within the cluster. A third of its workers then come back a little late."""
+    cluster, names = dealer.cluster, list(dealer.cluster.machines)
+    late = set(random.sample(cluster.workers, len(cluster.workers) // 3))
+    links = [(a, b) for a in names for b in names if a != b]
+    with dealer.fault("cut the whole network", ["client"], cluster.workers, struck=[]) as fault:
+        fault["addresses"] = list(map(cluster.network.host, names))
+        cluster.network.change(links, 1)
+        time.sleep(random.choice(OUTAGE_SECONDS))
+        cluster.network.change([it for it in links if not set(it) & late], -1)
+        time.sleep(random.uniform(0, RETURN_SECONDS))
+        cluster.network.change([it for it in links if set(it) & late], -1)
 
 
 ACTS = {"stall": stall, "reset": reset, "half-close": orphan}

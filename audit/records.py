@@ -8,6 +8,8 @@ import math
 
 SUCCESS = "_SUCCESS"
 ENDED = {"done", "failed", "cancelled"}
+WORKING = {"loading", "running", "writing"}
+SHARED_KINDS = ["fault", "settings", "executors"]
 # A fault that has been undone can still be the reason for a verdict: three failure timeouts, and a margin.
 VERDICT_TIMEOUTS = 4
 DEFAULT_FAILURE_TIMEOUT_SECONDS = 5
@@ -37,17 +39,29 @@ class Events:
         return [it for it in self.of("fault") if it["at"] <= end and start <= it["until"] + lasting_seconds]
 
 
+def takes_back(restore, event):
+    """A restore of the store takes back what was shown since its copy was made, and nothing earlier."""
+    is_between = restore["back_to"] <= event["at"] and event.get("asked", event["at"]) <= restore["until"]
+    return is_between and event["kind"] in ["status", "http", "saved"]
+
+
 class Job(Events):
-    """One job's events, with its cluster's faults and settings. Every status has its workers."""
+    """One job's events, with its cluster's faults, settings and executors. Every status has its workers."""
 
     def __init__(self, name, events):
         super().__init__(events)
         self.name, workers = name, []
         for status in self.of("status"):
             workers = status.setdefault("workers", workers)
+        restores = [it for it in self.of("fault") if "back_to" in it]
+        super().__init__(it for it in self.events if not any(takes_back(fault, it) for fault in restores))
 
     def status_at(self, moment):
         return next((status for status in reversed(self.of("status")) if status["at"] <= moment), {})
+
+    def history(self):
+        """Returns its rollbacks and moves, or None if it had no history when the recorder asked."""
+        return next((it["events"] for it in self.of("history") if "events" in it), None)
 
     def was_damaged(self, by):
         """If so, a checkpoint may give way to the one before."""
@@ -73,7 +87,7 @@ class Cluster(Events):
         by_job = collections.defaultdict(list)
         for event in self.events:
             by_job[event.setdefault("job", None)].append(event)
-        shared = [event for event in by_job.pop(None, []) if event["kind"] in ["fault", "settings"]]
+        shared = [event for event in by_job.pop(None, []) if event["kind"] in SHARED_KINDS]
         self.name, self.jobs = name, {job: Job(job, its + shared) for job, its in by_job.items()}
 
 

@@ -40,8 +40,10 @@ MACHINE_SIZES = [[2, 2, 2, 2, 2], [3, 3, 2, 2], [4, 3, 2, 1], [3, 2, 2, 1, 1, 1]
 # This job has large frames, and fills most of its workers' memory.
 BULK_JOB = ["checksum", "--no-combiner", "--iterations", 6, "--input", "generated:web?scale=20"]
 BULK_SETTINGS = {"megabits_per_second": 200, "mebibytes": 160, "users": 1}
-# These themes have the default timeouts and bound on writers. Their faults come one at a time, with calm
-# between them, so that each rollback has one cause. Their jobs often have no spare, so workers join them.
+# Whatever side of a partition the leader is on, it has enough workers for this one job.
+SPARED = {"users": 1, "job_workers": [3, 4], "is_meddling": False}
+# Most of these themes have the default timeouts and bound on writers. Their faults come one at a time, with
+# calm between them, so that each rollback has one cause. Jobs often have no spare, so workers join them.
 RECOVERY_THEMES = {
     "copies": {"users": 3, "job_workers": [2, 5]},
     "moves": {"users": 2, "job_workers": [3, 8]},
@@ -50,14 +52,24 @@ RECOVERY_THEMES = {
     "cramped": {"users": 1, "job_workers": [4, 6], "megabits_per_second": 200, "mebibytes": 128},
     "roads": {"users": 1, "job_workers": [3, 5], "megabits_per_second": 50},
     "saturated": {"users": 2, "job_workers": [3, 5]},
+    "partitions": SPARED,
+    "mounts": SPARED | {"has_bucket": False, "machine_sizes": [2, 2, 2, 2, 2]},
+    "restores": {"users": 1, "job_workers": [3, 5], "has_bucket": False, "is_meddling": False},
+    "outages": {"users": 2, "job_workers": [4, 5], "store_bandwidth": "32KiB", "is_meddling": False},
+    "backlog": {"users": 1, "job_workers": [3, 5], "store_bandwidth": "96KiB", "is_meddling": False},
+    "tight": {"users": 1, "job_workers": [4, 4], "store_bandwidth": "50KiB", "is_meddling": False}
+    | {"megabits_per_second": 200, "mebibytes": 110, "checkpoint_every": 1},
 }
+# The faults of these themes last for up to two dozen failure timeouts, so they keep the short one.
+LASTING_THEMES = ["partitions", "mounts"]
+LONG_JOB = ["checksum", "--iterations", 1500, "--input", "generated:web?scale=14"]
 # Every job of these themes asks the same. That of `returns` lasts long enough to take workers in again.
 ONLY_JOBS = {
     "bulk": BULK_JOB,
     "cramped": ["checksum", "--iterations", 40, "--input", "generated:web?scale=20"],
     "roads": ["sssp", "--source", 1125750, "--input", "generated:road?side=1500"],
-    "returns": ["checksum", "--iterations", 1500, "--input", "generated:web?scale=14"],
-}
+    "tight": ["checksum", "--iterations", 400, "--input", "generated:road?scale=19"],
+} | dict.fromkeys(["returns", "restores", "outages", "backlog"], LONG_JOB)
 CALM_SECONDS, SATURATED_CORES = 2.5, 2
 DEFAULTS = {"has_defaults": True, "failure_timeout_seconds": 5, "max_store_transfers": 32}
 
@@ -209,11 +221,8 @@ def draw_settings(seed, chosen_themes, has_defaults):
     if theme in ["copies", "moves", "returns"]:
         settings["store_bandwidth"] = random.choice([None, "256KiB"])
         settings["machine_sizes"] = random.choice([settings["machine_sizes"], random.choice(MACHINE_SIZES)])
-    return (
-        settings
-        | RECOVERY_THEMES.get(theme, {})
-        | (DEFAULTS if has_defaults or theme in RECOVERY_THEMES else {})
-    )
+    has_defaults |= theme in RECOVERY_THEMES and theme not in LASTING_THEMES
+    return settings | RECOVERY_THEMES.get(theme, {}) | (DEFAULTS if has_defaults else {})
 
 
 def main(options, seed):
@@ -225,14 +234,15 @@ def main(options, seed):
     cluster = Cluster(options, settings, folder, scratch)
     log.note("settings", **settings)
     wiretap = Wiretap(cluster, cluster.workers[0])
-    gauge = Gauge([cluster.machines[name] for name in cluster.workers])
+    gauge = Gauge([cluster.machines[name] for name in cluster.workers], log)
     words = [sys.executable, Path(__file__).with_name("record"), "--store", cluster.client.store]
     words += ["--data", cluster.root, "--results", folder, "--seed", seed, "--users", settings["users"]]
     words += ["--workers", *settings["job_workers"]]
     words += ["--min-workers", settings["min_workers"]] if "min_workers" in settings else []
-    words += [
-        word for name in ["binary", "katz", "answers", "seconds"] for word in (f"--{name}", options[name])
-    ]
+    words += ["--checkpoint-every", settings["checkpoint_every"]] if "checkpoint_every" in settings else []
+    words += [] if settings.get("is_meddling", True) else ["--no-meddling"]
+    passed_on = [name for name in ["binary", "katz", "answers", "seconds"] if options[name]]
+    words += [word for name in passed_on for word in (f"--{name}", options[name])]
     words += ["--http", *cluster.client.http_addresses]
     words += ["--ports", *map(cluster.address, cluster.coordinators + cluster.workers)]
     words += ["--", *ONLY_JOBS[settings["theme"]]] if settings["theme"] in ONLY_JOBS else []

@@ -1,5 +1,6 @@
 """Which faults, and at whom, each kind of round draws from."""
 
+import dataclasses
 import signal
 
 import folder_faults
@@ -15,7 +16,7 @@ from faults import (
     starve,
     terminate,
 )
-from network_faults import BAD_LINKS, CONNECTIONS
+from network_faults import BAD_LINKS, CONNECTIONS, outage
 
 
 def to(verb, act, whom, choose):
@@ -88,18 +89,28 @@ WHOLE_MACHINES = [
 ]
 
 
+HALF = partition(
+    "the leader from half of the workers", lambda c, aim: ([aim.leader], c.workers[::2], c.workers)
+)
+BAD_MOUNTS = FOLDER[2:] + 2 * [folder_faults.make_read_only, folder_faults.hide_from_a_machine]
+
+
+def lasting(fault):
+    return lambda dealer, aim, random: fault(dealer, dataclasses.replace(aim, is_lasting=True), random)
+
+
 def recovery_decks(has_bucket):
     one, some = (
         {"a worker": WORKERS["a worker"]},
         WORKERS | {"all workers": lambda cluster, _: cluster.workers},
     )
-    outages = BUCKET[:3] if has_bucket else FOLDER[:3]
+    away = BUCKET[:3] if has_bucket else FOLDER[:3]
     losses = 3 * each(["kill", "freeze"], one) + each(["kill"], some) + 2 * [recovery_faults.kill_in_turn]
     losses += 2 * [recovery_faults.kill_amid(recovery_faults.fill_scratch)]
     moves = 2 * each(["SIGTERM"], one) + each(["SIGTERM"], {"two workers": WORKERS["two workers"]})
     moves += 4 * [recovery_faults.strike_during_a_move] + 2 * [recovery_faults.strike_a_joiner]
     return {
-        "copies": losses + EXECUTORS + [recovery_faults.kill_amid(outage) for outage in outages],
+        "copies": losses + EXECUTORS + [recovery_faults.kill_amid(it) for it in away],
         "moves": moves + [recovery_faults.slow_worker, *each(["freeze"], one)],
         "returns": moves
         + 4 * [recovery_faults.strike_a_joiner]
@@ -109,6 +120,12 @@ def recovery_decks(has_bucket):
         "cramped": losses + moves[:4],
         "roads": losses + moves,
         "saturated": [recovery_faults.saturate],
+        "partitions": list(map(lasting, [*PARTITIONS, HALF, *BUCKET[2:] * has_bucket])),
+        "mounts": [*map(lasting, BAD_MOUNTS), *2 * [folder_faults.unmount_and_lose_all]],
+        "restores": [folder_faults.restore],
+        "outages": 3 * [outage] + [recovery_faults.kill_amid(outage)],
+        "backlog": 3 * each(["kill"], one) + each(["SIGTERM"], one) + each(["kill"], LEADER),
+        "tight": 3 * each(["kill"], one) + each(["SIGTERM"], one) + [recovery_faults.kill_in_turn],
     }
 
 

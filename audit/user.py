@@ -23,7 +23,8 @@ class User:
         recorder = Recorder(self.client, self.log, job, self.free_output or f"{options.data}/outputs/{job}")
         question, fate = random.choice(questions), random.choice(FATES)
         if (
-            question.is_doomed()
+            options.no_meddling
+            or question.is_doomed()
             and fate != "cancelled"
             or fate == "input changed"
             and not question.has_text()
@@ -55,7 +56,9 @@ class User:
         random = self.random
         workers = random.randint(*self.options.workers)
         words = ["--workers", workers, "--output-format", random.choice(["parquet", "parquet", "tsv", "csv"])]
-        words += random.choice([[], *(["--checkpoint-every", it] for it in [0, 1, 5, 20, 100, 100])])
+        every = random.choice([None, 0, 1, 5, 20, 100, 100])
+        every = every if self.options.checkpoint_every is None else self.options.checkpoint_every
+        words += [] if every is None else ["--checkpoint-every", every]
         words += random.choice([[], [], ["--exchange", "relayed"]])
         words += random.choice([[], [], ["--strict"]])
         return words, self.options.min_workers or random.choice([1, (workers + 1) // 2, workers])

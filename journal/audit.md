@@ -169,13 +169,39 @@ Three of the new checks were wrong at first, and were corrected after they had r
 At `fa19da6` the record has 121 moves: 89 for workers that left, 28 for workers that joined, and 4 for slow links. None was for a slow worker, although three were slowed down, so
 relief was seen only on earlier commits, four times. The checks of lone faults rest on 32 kills, 15 freezes and 19 SIGTERMs. Nineteen faults came just after a status had shown a move.
 
-**A second reading of the new checks found three gaps, which are open.**
+**A second reading of the new checks found three gaps, which have [since been closed](#closing-the-blind-spots).**
 
-- `freeze_is_noticed_soon` passes if a freeze is never noticed, since only a late rollback counts against it.
-- `only_a_workers_fault_rolls_back` excuses a rollback for 20 s after any fault of a worker, so one that a slowed or joining worker causes can pass.
-- The correction made for seed 180109 is too broad. A fault of any worker from 20 s before a submission until the first status excuses all of that job's moves.
+- `freeze_is_noticed_soon` passed if a freeze was never noticed, since only a late rollback counted against it.
+- `only_a_workers_fault_rolls_back` excused a rollback for 20 s after any fault of a worker, so one that a slowed or joining worker caused could pass.
+- The correction made for seed 180109 was too broad. A fault of any worker from 20 s before a submission until the first status excused all of that job's moves.
+
+## Closing the blind spots
+
+Aimed cases found over a hundred bugs at `2fdcd74`, and the audit hardly any. It healed every partition within seconds, held only lone faults to the
+checkpoint on the peers, and took the engine's word for a job's workers and its age. It now has five more checks, six more themes and 111 forgeries, and
+[the three gaps](bugs/audit-excused-too-much.md) are closed. The old checker believes seven of the new forgeries of its own checks.
+
+- **Each rollback needs a cause of its own.** Rollbacks are matched with the faults of members. A kill, a SIGTERM or a freeze explains one for each victim, and none once the job has
+  been seen to run without that worker. A slowed worker explains only one in which it is lost. Cuts explain any number, since broken links are tried again.
+- **Overlapping faults.** Between two statuses of a running job, the members that faults have struck are taken together. If they are on one machine, or there are none, the job must
+  resume from the checkpoint that the first status showed on the peers.
+- **The store's lag** is measured in the recorder's time. An upload's length follows from `--store-bandwidth` and the documented sizes, and not from the status.
+- **A restore takes back** the statuses since its copy was made. All checks then apply across the gap, so the job may go back to the copy's checkpoint and no further.
+
+For the first time the audit was run against an engine with known bugs, that of `2fdcd74`:
+
+| Theme | What the checker reported |
+|---|---|
+| `outages` | A job went from superstep 170 back to 0, though no worker had died |
+| `tight` | Single kills cost the checkpoint on the peers, and 755 supersteps were redone in a job of 400 |
+| `backlog` | The store had no checkpoint after 888 supersteps |
+| `mounts` | One worker's read-only mount failed job after job |
+| `restores` | A status showed a checkpoint that the store lacked, and a job of 84 s reported 52 s |
+
+The check of a job's age also finds that bug in 139 jobs of the kept records, each of which had met a fault of a coordinator, the store or the power, and in one of the old sample. The sample is therefore a new round, seed 312003 at `fceaff3`.
+`members_are_at_work` has caught only its forgery, since no known bug miscounts workers.
 
 ## What it does not show
 
 Outside `bulk`, `cramped` and `roads`, the graphs have at most 656,000 edges, and no job has more than 16 workers, so memory, spilling and balance are hardly tried. Folders are in memory
-and a killed process loses no write, so durability rests on the power cuts. No bug was planted in the engine to see the audit catch it. Only the record was doctored.
+and a killed process loses no write, so durability rests on the power cuts. No mount hangs, since that takes a file system of the audit's own. No bug was planted in the engine for the audit to catch.

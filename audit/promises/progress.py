@@ -2,14 +2,20 @@
 
 import itertools
 import math
+import re
 
-from records import ENDED, brief
+from records import ENDED, WORKING, brief
 
 # Reports that were on their way when a job paused may still arrive for this long.
 PAUSE_SETTLING_SECONDS = 1
 MOST_SPANS = 1024
 # How long a leader tries to see in the store that it still leads, before it answers all the same.
 LEADERS_CHECK_SECONDS = 1
+# The longest wait that the documents name is twelve failure timeouts. The rest is for the recovery.
+STANDSTILL_TIMEOUTS = 18
+# The gauge looks ten times a second, and later than that on a loaded machine.
+GAUGE_SECONDS = 1
+CLOCK_SECONDS = 0.5
 
 
 def status_is_given(job):
@@ -103,12 +109,83 @@ def only_victims_leave(job):
             yield f"{sorted(innocent)} left at {brief(after)}"
 
 
+def causes_of(job, attempt):
+    """Yields each fault and victim that can have cost the job this attempt's predecessor.
+
+    A kill, a SIGTERM or a freeze ends one attempt for each victim. Cuts and the like go on ending them, so
+    their causes differ by the attempt. A loss of power closes no connection, and is first seen as a cut.
+    """
+    statuses = job.of("status")
+    after = next(it for it in statuses if it["attempt"] >= attempt)
+    earlier = [it for it in statuses if it["attempt"] < attempt and it["state"] in WORKING]
+    start = earlier[-1]["at"] if earlier else job.events[0]["at"]
+    event = next(
+        (it for it in job.history() or [] if (it["kind"], it["attempt"]) == ("rollback", attempt)), {}
+    )
+    members = {name for it in statuses if start <= it["at"] <= after["at"] for name in it["workers"]}
+    # An attempt can begin and end between two statuses, and only the history has its members.
+    members |= {*event.get("lost", []), *re.findall(r"worker (\S+)", event.get("reason") or "")}
+    for fault in job.faults_in(start, after["at"]):
+        since = [it for it in earlier if it["state"] == "running" and it.get("asked", 0) > fault["until"]]
+        for victim in set(fault["workers"]) & members if event else fault["workers"]:
+            if fault["what"] == "slow a worker down":
+                # It goes by a rollback only if it is evicted, and cannot hand over in time.
+                yield from [(id(fault), victim)] * (victim in event.get("lost", []))
+            elif not fault["what"].startswith(("kill", "SIGTERM", "freeze")) or "power" in fault["what"]:
+                yield id(fault), victim, attempt
+            elif all(victim in it["workers"] for it in since):
+                yield id(fault), victim
+
+
 def only_a_workers_fault_rolls_back(job):
-    """So a coordinator or a store that goes away does not, nor does a stranger."""
-    for before, after in job.changes("status"):
-        faults = job.faults_in(before["at"], after["at"])
-        if after["attempt"] > before["attempt"] and not any(fault["workers"] for fault in faults):
-            yield f"{brief(before)}, then {brief(after)}, amid {[fault['what'] for fault in faults]}"
+    """Each rollback needs a cause of its own. A coordinator, the store or a worker that joins is none."""
+
+    def explain(attempt, tried):
+        for cause in causes[attempt] - tried:
+            tried.add(cause)
+            if cause not in blamed or explain(blamed[cause], tried):
+                blamed[cause] = attempt
+                return True
+        return False
+
+    last = max((it["attempt"] for it in job.of("status")), default=1)
+    causes, blamed = {attempt: set(causes_of(job, attempt)) for attempt in range(2, last + 1)}, {}
+    for attempt in (it for it in causes if not explain(it, set())):
+        after = next(it for it in job.of("status") if it["attempt"] >= attempt)
+        near = [fault["what"] for fault in job.faults_in(after["at"], after["at"])]
+        yield f"attempt {attempt} has no cause of its own at {brief(after)}, amid {near}"
+
+
+def outlasts_a_fault(job):
+    """A fault that lasts is dealt only where the job can do without its victims, so it must advance."""
+    ended = job.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
+    advances, furthest = [job.of("submit")[0]["at"]] if job.of("submit") else [], 0
+    for status in job.of("status"):
+        advances += [status["at"]] * (status["superstep"] > furthest)
+        furthest = max(furthest, status["superstep"])
+    for fault in (it for it in job.of("fault") if it.get("is_lasting")):
+        for last, following in itertools.pairwise([*advances, ended]):
+            seconds = min(following, fault["until"]) - max(last, fault["at"])
+            if seconds > STANDSTILL_TIMEOUTS * job.failure_timeout_seconds():
+                status = job.status_at(min(following, fault["until"]))
+                yield f"it stood still for {seconds:.0f} s under {fault['what']}, at {brief(status)}"
+
+
+def members_are_at_work(job):
+    """While supersteps pass, the kernel must show an executor on every member, and on enough of them."""
+    statuses, counts = job.of("status"), job.of("executors")
+    for first, second, last in zip(statuses, statuses[1:], statuses[2:], strict=False) if counts else []:
+        runs = {(it["state"], it["attempt"], it.get("moves"), *it["workers"]) for it in (first, second, last)}
+        if len(runs) > 1 or not first["superstep"] < second["superstep"] < last["superstep"] - 1:
+            continue
+        # A leader that has been away hears late of what was computed meanwhile.
+        wide = [it["at"] for it in job.faults_in(first["asked"], last["at"]) if it.get("is_wide")]
+        start = min([first["asked"], *wide]) - GAUGE_SECONDS
+        seen = [it for it in counts if it["at"] < start][-1:]
+        seen += [it for it in counts if start <= it["at"] <= last["at"] + GAUGE_SECONDS]
+        working = {name for it in seen for name in it["workers"]} & set(last["workers"])
+        if len(working) < max(len(last["workers"]), job.last("submit").get("min_workers", 0)):
+            yield f"only {sorted(working)} had an executor from {brief(first)} to {brief(last)}"
 
 
 def has_its_history(job):
@@ -136,6 +213,22 @@ def times_add_up(job):
             yield f"its seconds are {seconds}"
 
 
+def age_is_the_clocks(job):
+    """It is at least as old as the recorder saw it open, and no older than the recorder has known it."""
+    total = (job.last("wait").get("report", {}).get("seconds") or {}).get("total")
+    submits = [it for it in job.of("submit") if "asked" in it]
+    accepted = next((it["at"] for it in submits if it["stdout"] == job.name), None)
+    if total is None or accepted is None or not job.last("wait")["report"]["ended_unix_seconds"]:
+        return
+    open_until = max((it.get("asked", 0) for it in job.of("status") if it["state"] not in ENDED), default=0)
+    ended_by = min(
+        it["at"] for it in [job.last("wait"), *job.of("status")] if it.get("state", "done") in ENDED
+    )
+    least, most = open_until - accepted, ended_by - submits[0]["asked"]
+    if not least - CLOCK_SECONDS <= total <= most + CLOCK_SECONDS:
+        yield f"its total is {total:.1f} s, but it took between {least:.1f} and {most:.1f} s"
+
+
 def faults_hit(job):
     """A promise of the experiment, for the faults that name this job. Without it the others are idle."""
     for fault in (it for it in job.of("fault") if it["job"]):
@@ -160,6 +253,9 @@ PROMISES = {
     "a wait has a reason": gives_reasons,
     "only a fault's victims leave the job": only_victims_leave,
     "only a worker's fault rolls a job back": only_a_workers_fault_rolls_back,
+    "a job outlasts a fault that does not heal": outlasts_a_fault,
+    "a job's members are at work": members_are_at_work,
+    "a job's age is the clock's": age_is_the_clocks,
     "a job has its history": has_its_history,
     "the report's times add up": times_add_up,
     "every fault hit": faults_hit,

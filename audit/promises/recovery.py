@@ -1,5 +1,6 @@
 """What is promised of copies on peers, of moves, and of how soon a loss is noticed."""
 
+import itertools
 import math
 import re
 
@@ -11,13 +12,17 @@ SETTLING_SECONDS = 2
 NOTICE_SECONDS = 3
 # One more barrier may open after a freeze has begun, and its report takes time on a loaded machine.
 LAST_BARRIER_SECONDS = 0.5
+# The page on operations gives 6 and 8. The rest is for the headers of small files.
+GRAPH_BYTES_AN_EDGE, CHECKPOINT_BYTES_A_VERTEX = 6, 10
+# The store may lag by about two uploads. The seconds are for orders, the log, and a loaded machine.
+LAG_UPLOADS, LAG_SECONDS = 3, 3
 STORE_OUTAGES = ["freeze the store", "slow the store", "take the folder away", "fill the folder's disk"]
 
 
 def rollbacks(job):
     """Returns the rollbacks in the job's history, each with the Unix time at which the leader made it."""
     submitted = job.last("wait").get("report", {}).get("submitted_unix_seconds")
-    events = next((it["events"] for it in job.of("history") if "events" in it), [])
+    events = job.history() or []
     return [{**it, "at": submitted + it["at_seconds"]} for it in events if it["kind"] == "rollback"]
 
 
@@ -99,6 +104,61 @@ def peer_checkpoint_is_true(job):
                     yield f"{brief(before)}, then {fault['what']}, and then {rollback}"
 
 
+def peer_checkpoint_outlives_any_faults(job):
+    """However many faults overlap, it stands if the members that they have struck are on one machine."""
+    statuses = job.of("status")
+    for before, after in itertools.pairwise(it for it in statuses if it["state"] in ["running", "writing"]):
+        events = [it for it in rollbacks(job) if before["attempt"] < it["attempt"] <= after["attempt"]]
+        members = {
+            name for it in statuses if before["at"] <= it["at"] <= after["at"] for name in it["workers"]
+        }
+        members |= {name for it in events for name in it.get("lost", [])}
+        faults = job.faults_in(before.get("asked", before["at"]), after["at"], job.failure_timeout_seconds())
+        struck = {name for it in faults for name in it.get("struck", it["workers"])} & members
+        has_copies = len(machines_of(job, struck)) <= 1 < len(machines_of(job, before["workers"]))
+        shown = before.get("peer_checkpoint_superstep")
+        if events and shown and has_copies and resumed_at(job, events[-1]) < shown:
+            yield f"{brief(before)}, then {[it['what'] for it in faults]}, and then {events[-1]}"
+
+
+def computing_since(job, superstep, end):
+    """Returns the seconds that it has run since it last passed that superstep, and its interruptions."""
+    statuses = [it for it in job.of("status") if it["at"] <= end]
+    since = [*itertools.takewhile(lambda it: it["superstep"] > superstep, reversed(statuses))][::-1]
+    pairs = list(itertools.pairwise(since))
+    seconds = sum(b["at"] - a["at"] for a, b in pairs if a["state"] == b["state"] == "running")
+    breaks = sum((a["attempt"], a.get("moves")) != (b["attempt"], b.get("moves")) for a, b in pairs)
+    faults = job.faults_in(since[0]["at"], end, 0) if since else []
+    return seconds, breaks + sum(bool(it.get("is_wide")) for it in faults)
+
+
+def store_gets_recent_checkpoints(job):
+    """Judged for a `checksum` that has `--store-bandwidth` to itself, which tells how long an upload takes.
+
+    A checkpoint must be recent when it arrives, and one that is due must arrive. Every interruption may
+    cost another upload.
+    """
+    settings, report = job.last("settings"), job.last("wait").get("report", {})
+    words, limit = job.last("submit").get("words", ""), settings.get("store_bandwidth")
+    every = int(found[1]) if (found := re.search(r"--checkpoint-every (\d+)", words)) else None
+    if not limit or settings["users"] > 1 or not words.startswith("checksum") or every == 0 or not report:
+        return
+    bytes_a_second = int(limit.removesuffix("KiB")) << 10
+    upload = CHECKPOINT_BYTES_A_VERTEX * (report["vertices"] or 0) / bytes_a_second
+    graph = GRAPH_BYTES_AN_EDGE * (report["edges"] or 0) / bytes_a_second
+    for last, status in itertools.pairwise(it for it in job.of("status") if it["state"] == "running"):
+        saved = status["checkpoint_superstep"]
+        is_new = saved != last["checkpoint_superstep"]
+        # By default the later ones are due by a reckoning that no client sees.
+        if not is_new and saved is not None and every is None:
+            continue
+        due = (saved or 0) + (0 if is_new else every or 0)
+        seconds, breaks = computing_since(job, due, last["at"])
+        allowed = (LAG_UPLOADS + breaks) * upload + LAG_SECONDS + graph * (saved is None)
+        if seconds > allowed:
+            yield f"{seconds:.1f} s after superstep {due}, where {allowed:.1f} s would do: {brief(status)}"
+
+
 def copies_end_with_their_workers(job):
     """When all members have been killed, only the store is left, whatever their scratch still holds."""
     for fault, before, victims in lone_hits(job, "kill"):
@@ -157,15 +217,19 @@ def keeps_to_its_width(job):
 def repeatable_job_ignores_speed(job):
     """Its partitions may move only to replace a worker that it has lost, or when it began short."""
     words, statuses = job.last("submit").get("words", ""), [it for it in job.of("status") if it["workers"]]
-    if (
-        "--repeatable" not in words
-        or not statuses
-        or f"--workers {len(statuses[0]['workers'])} " not in words
-    ):
+    if "--repeatable" not in words or not statuses:
+        return
+    events = job.history() or []
+    lost = {name for it in events for name in it["lost"]}
+    victims = {name for it in job.of("fault") if it["what"] != "slow a worker down" for name in it["workers"]}
+    for move in (it for it in events if it["kind"] == "move"):
+        if not (set(move["lost"]) <= victims if move["lost"] else re.search(r" joins?$", move["reason"])):
+            yield f"its partitions moved: {move}"
+    if f"--workers {len(statuses[0]['workers'])} " not in words:
         return
     faults = job.faults_in(job.of("submit")[0].get("asked", 0), statuses[-1]["at"])
-    # A job's first status can come late, so its members at the time of an earlier fault are unknown.
-    faults = [it for it in faults if concerns(job, it) or it["workers"] and it["at"] < statuses[0]["at"]]
+    # A job's first status can come late. Its history then says whether a fault had hit one of its members.
+    faults = [it for it in faults if concerns(job, it) or set(it["workers"]) & lost]
     if statuses[-1].get("moves") and all(it["what"] == "slow a worker down" for it in faults):
         yield f"it ended as {brief(statuses[-1])}"
 
@@ -183,10 +247,13 @@ def freeze_is_noticed_soon(job):
         )
         is_clear = len(machines_of(job, victims)) == 1 and len(witnesses) >= 2
         is_clear &= 2 * len(victims) < len(before["workers"])
-        rollback = rollback_after(job, fault)
-        is_late = rollback and rollback["at"] - fault["at"] > NOTICE_SECONDS
-        if is_first and is_clear and can_spare(job, before, victims) and is_late:
-            yield f"{fault['what']} at {brief(before)} was noticed after {rollback['at'] - fault['at']:.1f} s"
+        # A job that ends first, as by being cancelled, no longer waits for the worker either.
+        ended = job.last("wait").get("report", {}).get("ended_unix_seconds") or math.inf
+        shown = next((it["at"] for it in job.of("status") if it["attempt"] > before["attempt"]), math.inf)
+        noticed = (rollback_after(job, fault) or {"at": shown})["at"]
+        seconds = min(noticed, ended, fault["until"]) - fault["at"]
+        if is_first and is_clear and can_spare(job, before, victims) and seconds > NOTICE_SECONDS:
+            yield f"{fault['what']} at {brief(before)} went unnoticed for {seconds:.1f} s"
 
 
 def recovery_includes_the_wait(job):
@@ -204,6 +271,8 @@ def recovery_includes_the_wait(job):
 PROMISES = {
     "checkpoint_superstep is in the store": stored_checkpoint_is_in_the_store,
     "a checkpoint on peers outlives a machine": peer_checkpoint_is_true,
+    "a checkpoint on peers outlives faults that overlap": peer_checkpoint_outlives_any_faults,
+    "the store gets recent checkpoints": store_gets_recent_checkpoints,
     "copies end with their workers": copies_end_with_their_workers,
     "SIGTERM costs no rollback": drain_costs_no_rollback,
     "only a rollback redoes supersteps": only_rollbacks_redo_supersteps,
